@@ -36,6 +36,8 @@ No rule for the copies can close this, as they cannot know what they are. The me
 | A copy that has once called the pool never keeps away again | It mends only the drained address, and leaves the copies waiting for a vacancy. |
 | Drop such news from members too | If it was really decided, those who refuse it could stay behind for good. |
 
+On real peers the live pool then kept its five members. But the copies had kept one live peer in their view, and went on calling it. Both pools count the same terms, and a replica took any batch of its term, so it could have stored the copies' batches. It now takes them only from its term's owner (`aReplicaTakesBatchesOnlyFromItsTermsOwner`, which failed before).
+
 **Cost.** When most voters move at once, the peers that stayed vote for that after up to 6 s, not 3. A removed peer that hears of it only from a newer member learns it up to 6 s later.
 
 **Test.** `CopiedFolderStoriesTest.copiesPutOutNoPeerThatRunsAndIsInTouch` has five ways to meet. Eleven of its fifteen cases failed before, and a split that heals never did. With the rule, 79 seeds of each way passed.
@@ -53,6 +55,7 @@ Both sides' status, and the warning of `recover`, now say to add a peer that sta
 - **keeper-8.** A copy whose `--join` names a live peer is the same, to the pool, as a folder that has moved. It takes the place of an original that stops. `aCopyThatReachesThePoolLeavesARestartingPeerItsPlace` is the expected failure.
 - **recheck-copies-3.** Four of five copies were tried under the old key, while the pool was stopped. The fifth live peer started first and joined the trial, and the other four stayed out. In the simulator it joins if it starts within about 6 s of the copies, while they still call its address. Four peers that have really moved must take it in just so. `aPeerWhoseFolderWasNotCopiedDoesNotJoinTheCopies` is the expected failure.
 - By reading, a live peer that restarts or has lost its majority can take the copies' view, if the live pool has had no view since the one that they began from.
+- Copies that keep a live peer in their view still send it requests and offers of tasks. What it does with those was not tested.
 - By reading, a folder from 0.5.0 or before has no stored address. Its view gives one only if it has a seat, so other such copies still call the live pool.
 
 So the manual says to try a backup under a new key, which rules out all of these. That held on real peers.

@@ -97,6 +97,14 @@ public record Member(
     return disk == other.disk || (address.equals(other.address) && host.equals(other.host));
   }
 
+  /**
+   * Whether this member may run on although that new peer has its address. One in its very location
+   * would show that it has ended.
+   */
+  public boolean mayRunBeside(Member newcomer) {
+    return newcomer.newDisk && location != 0 && location != newcomer.location;
+  }
+
   public Member in(State newState, long wallMs) {
     return with(newState, cordoned, newState == State.UP ? 0 : wallMs, refusedAccounts, stopping);
   }

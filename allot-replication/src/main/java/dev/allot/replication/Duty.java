@@ -92,10 +92,13 @@ final class Duty {
 
   void receive(PeerId from, ShardMessage message) {
     ownerActive = true;
+    // A pool that grew from copies of these folders counts the same terms.
+    boolean fromOwner = from.equals(term.set().owner());
     switch (message) {
-      case ShardMessage.Append append when follower != null -> follower.handle(append);
+      case ShardMessage.Append append when follower != null && fromOwner -> follower.handle(append);
       case ShardMessage.Synced synced when log != null -> log.handle(from, synced);
-      case ShardMessage.Confirm confirm when follower != null -> follower.handle(confirm);
+      case ShardMessage.Confirm confirm when follower != null && fromOwner ->
+          follower.handle(confirm);
       case ShardMessage.Missing _ when log != null -> log.orderPatch(from);
       case ShardMessage.Seal _ -> answerSeal(from);
       case ShardMessage.Sealed sealed when recovery != null -> recovery.handle(from, sealed);

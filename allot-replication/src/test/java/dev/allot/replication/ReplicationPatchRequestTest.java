@@ -71,6 +71,26 @@ class ReplicationPatchRequestTest {
     assertThat(ReplicationRig.rowsOn(behind.machine())).isEqualTo(rows);
   }
 
+  /** Copies of the folders may go on as a second pool, which counts the same terms. */
+  @Test
+  void aReplicaTakesBatchesOnlyFromItsTermsOwner() {
+    ReplicationRig rig = ReplicationRig.founded(4, 1);
+    RigHost owner = rig.host(rig.machinesOf(0).getFirst());
+    RigHost other = rig.host(rig.machinesOf(0).get(1));
+    RigHost behind = rig.host(rig.machinesOf(0).getLast());
+    List<ShardMessage> batches = new ArrayList<>();
+    onSent(rig, ShardMessage.Append.class, (_, append) -> batches.add(append));
+    rig.world().network().split(List.of(behind.machine()));
+    rig.loadForMs(10);
+    int rows = ReplicationRig.rowsOn(behind.machine());
+
+    deliver(rig, other, behind, batches);
+    assertThat(ReplicationRig.rowsOn(behind.machine())).isEqualTo(rows);
+
+    deliver(rig, owner, behind, batches);
+    assertThat(ReplicationRig.rowsOn(behind.machine())).isGreaterThan(rows);
+  }
+
   private static void deliver(
       ReplicationRig rig, RigHost from, RigHost to, List<ShardMessage> messages) {
     to.run(() -> to.replicas().receive(from.id(), new ReplicationMessage.Parcel(messages)));

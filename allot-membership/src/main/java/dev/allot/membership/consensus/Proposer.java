@@ -286,6 +286,7 @@ public final class Proposer implements PaxosRound.Question {
     // The newest first: of two incarnations on one disk, it is the likelier to be alive.
     Stream.concat(fromVoters.stream(), applications.values().reversed().stream())
         .filter(application -> unasked || !originals.mayBeCopy(application.member(), draft))
+        .filter(application -> !removalPolicy.holdsBack(application.member()))
         .forEach(draft::admit);
     removalPolicy.removeOverdue(draft);
     draftId = self.random().nextLong();

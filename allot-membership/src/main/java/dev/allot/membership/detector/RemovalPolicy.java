@@ -123,6 +123,22 @@ public final class RemovalPolicy {
     }
   }
 
+  /**
+   * Whether the applicant must wait until the member at its address is removed. That one may be
+   * only cut off, and have yet to suspend its tasks.
+   */
+  public boolean holdsBack(Member applicant) {
+    Member holder = self.view().roster().at(applicant.address());
+    if (holder == null || !holder.mayRunBeside(applicant)) {
+      return false;
+    }
+    Suspicion suspicion = suspicions.get(holder.id());
+    if (suspicion != null) {
+      suspicion.noteAddressTaken();
+    }
+    return true;
+  }
+
   /** Grants a member's wish to drain or to be suspected, or a suspect's to be restored. */
   public void weigh(Plea plea, boolean manyAccused, ViewDraft draft) {
     if (plea.stopping()) {

@@ -141,10 +141,16 @@ public final class JoinSponsor {
     // A peer that was removed may sit behind a partial cut, and would only be removed again.
     boolean wasRemoved = knock.pool() != 0 && incumbents.isEmpty();
     List<Member> witnesses = wasRemoved ? view.roster().neighbours(peer.id()) : List.of();
-    reply(
-        peer,
-        new Invitation(
-            view.epoch(), incumbents, witnesses, self.address(), stuckBecause.get().orElse("")));
+    String delay = stuckBecause.get().orElseGet(() -> addressInUse(peer));
+    reply(peer, new Invitation(view.epoch(), incumbents, witnesses, self.address(), delay));
+  }
+
+  private String addressInUse(Member applicant) {
+    Member holder = self.view().roster().at(applicant.address());
+    return holder == null || !holder.mayRunBeside(applicant)
+        ? ""
+        : "%s is still a member, and must be removed first. If it runs, correct this peer's --advertise."
+            .formatted(holder.name());
   }
 
   /**

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TlsNetworkTest {
   private static final Identity KEY = Certificates.newAuthority();
@@ -124,6 +125,24 @@ class TlsNetworkTest {
       name.leadTo(listen);
       eventually(() -> sendUntilHeard(a, b.address, b, "home"));
     }
+  }
+
+  @Test
+  @ExpectedToFail("ring-2: the newer connection wins, as it must after a restart")
+  void aSecondPeerUnderOneAddressDoesNotTakeItsLink() throws Exception {
+    TestPeer a = start(LinkLimits.DEFAULT);
+    TestPeer b = start(LinkLimits.DEFAULT);
+    TestPeer second = new TestPeer(KEY, freeAddress(), b.address, LinkLimits.DEFAULT);
+    peers.add(second);
+    b.send(a.address, "beat");
+    assertThat(a.next()).isEqualTo("beat");
+    second.send(a.address, "knock");
+    assertThat(a.next()).isEqualTo("knock");
+
+    a.send(b.address, "answer");
+
+    eventually(() -> b.received.size() + second.received.size() == 1);
+    assertThat(second.received).isEmpty();
   }
 
   @Test

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.PeerId;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Disk;
 import dev.allot.testkit.Machine;
@@ -132,6 +133,24 @@ class AddressStoriesTest {
     stage.world.runForMs(30_000);
 
     assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  /** A peer that is cut off is as silent, and takes 10 s to suspend its tasks. */
+  @Test
+  void anotherMachineGetsASilentMembersAddressOnlyOnceThatIsRemoved() {
+    formNamedByAddress();
+    SimulatedHost silent = strangers.getLast();
+    PeerId member = requireNonNull(silent.peer()).id();
+    SimulatedHost standby = newMachine();
+    stage.pool.retire(silent);
+    swap(silent, standby);
+
+    stage.pool.start(standby);
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.view().member(member)).isNotNull();
+    assertThat(stage.waitingFor(standby)).contains("is still a member", "--advertise");
+    assertThat(stage.pool.await(standby::ready, 50_000)).isTrue();
   }
 
   /** The harder case, as a host's name then tells no more than its address. */
