@@ -18,6 +18,8 @@ import dev.allot.replication.Replication;
 import dev.allot.replication.ReplicationMessage;
 import dev.allot.replication.ShardLog;
 import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One life of a peer, from its request to join until it is removed. */
@@ -33,6 +35,9 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
   private final PoolClock clock;
   private final Runnable onEnd;
   private @Nullable Duties duties;
+
+  /** It stays true, or a later failure would take every peer out of a load balancer. */
+  private boolean couldSpareAVoter;
 
   Incarnation(PeerConfig config, Environment world, Runnable onEnd) {
     this.config = config;
@@ -84,6 +89,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
     // Shards that this view takes away are closed before anything acts on it.
     duties.router.viewChanged(view);
     replication.viewChanged(view);
+    couldSpareAVoter |= replication.caughtUp() && !membership.strainedBySuspects();
     duties.viewChanged(view);
   }
 
@@ -115,6 +121,16 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
 
   /** See {@link Peer#caughtUp}. */
   boolean caughtUp() {
-    return duties() != null && membership.inTouch() && replication.caughtUp();
+    return duties() != null && membership.inTouch() && replication.caughtUp() && couldSpareAVoter;
+  }
+
+  List<String> waitingFor() {
+    List<String> sentences = new ArrayList<>(membership.waitingFor());
+    sentences.addAll(replication.waitingFor());
+    if (replication.caughtUp() && !couldSpareAVoter) {
+      sentences.add(
+          "A silent peer still has a vote. Until it is removed, this peer is not ready; take no other down.");
+    }
+    return sentences;
   }
 }

@@ -33,7 +33,6 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Hands each call to the present incarnation, or says why it cannot be served. */
@@ -220,7 +219,7 @@ final class PeerApi implements PoolApi {
   public void readings(Reply<PeerReadings> reply) {
     Incarnation life = present.get();
     Duties duties = life.duties();
-    int waitingFor = life.membership.waitingFor().size() + life.replication.waitingFor().size();
+    int waitingFor = life.waitingFor().size();
     if (duties == null) {
       reply.ok(PeerReadings.outside(waitingFor));
     } else {
@@ -256,9 +255,7 @@ final class PeerApi implements PoolApi {
   @Override
   public void status(Reply<PoolStatus> reply) {
     Incarnation life = present.get();
-    List<String> waitingFor =
-        Stream.concat(life.membership.waitingFor().stream(), life.replication.waitingFor().stream())
-            .toList();
+    List<String> waitingFor = life.waitingFor();
     if (life.duties() == null) {
       reply.ok(
           new PoolStatus(

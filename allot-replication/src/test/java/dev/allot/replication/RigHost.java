@@ -229,6 +229,11 @@ final class RigHost implements Network.Listener, ShardLog.Listener, Membership {
   }
 
   @Override
+  public boolean strainedBySuspects() {
+    return false;
+  }
+
+  @Override
   public boolean inTouch() {
     throw new UnsupportedOperationException();
   }

@@ -103,9 +103,12 @@ public final class DataFolder implements AutoCloseable {
 
   private void prepare(Log log) throws IOException {
     Path format = root.resolve(FORMAT);
-    if (!Files.exists(format) || !isCurrent(format, log)) {
-      String line = "allot data format " + Codec.FORMAT_VERSION + "\n";
-      DurableFiles.replace(format, ByteBuffer.wrap(line.getBytes(UTF_8)));
+    var line =
+        ByteBuffer.wrap(("allot data format " + Codec.FORMAT_VERSION + "\n").getBytes(UTF_8));
+    if (!Files.exists(format)) {
+      DurableFiles.replace(format, line);
+    } else if (!isCurrent(format, log)) {
+      DurableFiles.overwrite(format, line);
     }
     DurableFiles.makePrivateFolder(state());
     // A killed process may have left a rename unsynced, which this one is about to read.

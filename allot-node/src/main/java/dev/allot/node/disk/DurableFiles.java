@@ -34,6 +34,15 @@ final class DurableFiles {
     syncParent(file);
   }
 
+  /** Needs no room on the disk. It is atomic only for content that fits in a sector. */
+  static void overwrite(Path file, ByteBuffer content) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      int length = content.remaining();
+      write(channel, content, 0);
+      channel.truncate(length).force(true);
+    }
+  }
+
   /**
    * As {@link #replace}, but it works on a full disk. Two files take turns, each with room for
    * twice the content and for {@code leastRoomBytes}, and neither ever gives up a block. So old

@@ -55,6 +55,18 @@ class DataFolderTest {
     assertThat(parent.resolve("format")).hasContent("allot data format " + Codec.FORMAT_VERSION);
   }
 
+  /** A full disk has no room for a new file. */
+  @Test
+  void theMarkIsRaisedInTheFileThatHoldsIt() throws IOException {
+    Path format = Files.writeString(parent.resolve("format"), "allot data format 3\n");
+    Object inode = Files.getAttribute(format, "unix:ino");
+
+    DataFolder.open(parent, log).close();
+
+    assertThat(format).hasContent("allot data format " + Codec.FORMAT_VERSION);
+    assertThat(Files.getAttribute(format, "unix:ino")).isEqualTo(inode);
+  }
+
   @Test
   void aLaterFormatIsRefusedButADamagedMarkIsRepaired() throws IOException {
     Files.writeString(parent.resolve("format"), "allot data format 99\n");

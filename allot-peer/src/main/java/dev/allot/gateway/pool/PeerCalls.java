@@ -52,7 +52,7 @@ public final class PeerCalls {
 
   private List<Member> find(String name) {
     Set<String> ids =
-        PeerNames.onOneHost(name, list().peers().withGone()).stream()
+        PeerNames.toCordon(name, list().peers()).stream()
             .map(Peers.Peer::id)
             .collect(Collectors.toSet());
     return known().filter(peer -> ids.contains(peer.id().toString())).toList();

@@ -1,6 +1,7 @@
 package dev.allot.gateway.pool;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
@@ -8,6 +9,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Peers;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -40,6 +42,17 @@ public final class PeerNames {
     return onOneHost(typed, all).getFirst().host();
   }
 
+  /** Those that are down too. But one whose address a member has taken gives way to that member. */
+  static List<Peers.Peer> toCordon(String typed, Peers pool) {
+    Set<String> taken = pool.peers().stream().map(Peers.Peer::address).collect(toSet());
+    List<Peers.Peer> present =
+        Stream.concat(
+                pool.peers().stream(),
+                pool.gone().stream().filter(peer -> !taken.contains(peer.address())))
+            .toList();
+    return onOneHost(typed, search(typed, present).isEmpty() ? pool.withGone() : present);
+  }
+
   /** A host's name stands for all the peers that it runs. */
   static List<Peers.Peer> onOneHost(String typed, List<Peers.Peer> peers) {
     List<Peers.Peer> found = find(typed, peers);
@@ -50,12 +63,14 @@ public final class PeerNames {
   }
 
   /** A host's short name counts only if no peer has exactly that name. */
-  private static List<Peers.Peer> find(String typed, List<Peers.Peer> peers) {
+  private static List<Peers.Peer> search(String typed, List<Peers.Peer> peers) {
     String name = cleaned(typed);
     List<Peers.Peer> found = named(peers, name::equalsIgnoreCase);
-    if (found.isEmpty()) {
-      found = named(peers, each -> shortened(each).equalsIgnoreCase(name));
-    }
+    return found.isEmpty() ? named(peers, each -> shortened(each).equalsIgnoreCase(name)) : found;
+  }
+
+  private static List<Peers.Peer> find(String typed, List<Peers.Peer> peers) {
+    List<Peers.Peer> found = search(typed, peers);
     if (found.isEmpty()) {
       throw new ApiException(
           new ApiError(

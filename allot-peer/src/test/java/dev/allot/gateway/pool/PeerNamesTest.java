@@ -89,6 +89,15 @@ class PeerNamesTest {
     assertThatThrownBy(() -> PeerNames.only("node1", pool)).hasMessageContaining(cause);
   }
 
+  @ParameterizedTest
+  @CsvSource({"node1, node1, a1", "node1, 10.0.0.1:7400, a1", "old, old, e5"})
+  void aCordonIsForTheMemberThatTookAGonePeersAddressUnlessOnlyThatHasTheName(
+      String gone, String typed, String id) {
+    Peers pool = new Peers(1, POOL.peers(), List.of(peer("e5", gone, "10.0.0.1:7400", "")));
+
+    assertThat(PeerNames.toCordon(typed, pool)).map(Peers.Peer::id).containsExactly(id);
+  }
+
   @Test
   void anAddressFindsTheMemberThatHasItNow() {
     Peers pool = new Peers(1, POOL.peers(), List.of(peer("e5", "old", "10.0.0.1:7400", "")));

@@ -25,6 +25,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an operator sees of five peers, and does to them. */
 class PeerStoriesTest {
@@ -70,6 +71,26 @@ class PeerStoriesTest {
     assertThat(runsOn(last)).isZero();
     assertThat(stage.call(PoolApi::peers).peers())
         .hasSize(5)
+        .filteredOn(Peers.Peer::cordoned)
+        .map(Peers.Peer::address)
+        .containsExactly(addressOf(last));
+  }
+
+  @Test
+  @ExpectedToFail("kit-3: a cordon knows its peer by its disk, or by its address and host")
+  void aCordonOutlastsANewDiskAndANewAddressAtOnce() {
+    last.machine().crash();
+    last.takeOwnName();
+    restartAfterMs(List.of(last), 0);
+    cordon(last, true);
+    SimulatedHost spare = stage.pool.add(peers(1, 2));
+    last.machine().crash();
+    last.machine().disk().wipe();
+    stage.world.swapAddresses(last.machine(), spare.machine());
+
+    restartAfterMs(List.of(last), 0);
+
+    assertThat(stage.call(PoolApi::peers).peers())
         .filteredOn(Peers.Peer::cordoned)
         .map(Peers.Peer::address)
         .containsExactly(addressOf(last));

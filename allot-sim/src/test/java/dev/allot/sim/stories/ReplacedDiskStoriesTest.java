@@ -16,6 +16,7 @@ import dev.allot.replication.ReplicationMessage;
 import dev.allot.replication.ShardMessage;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Disk;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -292,6 +293,37 @@ class ReplacedDiskStoriesTest {
     stage.world.runForMs(5_000);
 
     assertThat(stage.states(ids.subList(0, 100))).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5})
+  void soCanMachinesBeReplacedByOthersAtNewAddresses(int size) {
+    replaceEveryMachine(size, 6_000);
+  }
+
+  @Test
+  @ExpectedToFail("kit-5: a new peer is ready before anyone suspects the machine that it replaces")
+  void evenIfEachComesRightAfterAPowerCut() {
+    replaceEveryMachine(3, 2_000);
+  }
+
+  private static void replaceEveryMachine(int size, long gapMs) {
+    Stage stage = new Stage(2, Map.of("a", lane(1)), peers(size, 50));
+    List<String> ids = stage.submit(100, sleep("a", 1));
+    stage.world.runForMs(5_000);
+    List<SimulatedHost> running = new ArrayList<>(stage.pool.hosts());
+
+    for (int replaced = 0; replaced < size; replaced++) {
+      stage.pool.retire(running.removeFirst());
+      stage.world.runForMs(gapMs);
+      SimulatedHost next = stage.pool.add(peers(1, 50));
+      stage.pool.start(next, List.copyOf(running));
+      running.add(next);
+      assertThat(stage.world.runUntil(requireNonNull(next.peer())::caughtUp, 60_000)).isTrue();
+    }
+
+    Task first = stage.call(running.getFirst(), (api, reply) -> api.task(ids.getFirst(), 0, reply));
+    assertThat(first.state()).isEqualTo(Task.State.SUCCEEDED);
   }
 
   /** What keeps a peer from copying, or hides that it has to. */
