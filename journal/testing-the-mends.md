@@ -26,7 +26,17 @@ A second such comparison took in the mends of the second pass.
 | Tasks a second | 92,100, 81,800, 98,400 | 85,600, 91,400, 90,300 |
 | CPU for a task | 0.163, 0.163, 0.152 ms | 0.170, 0.156, 0.160 ms |
 
-Both differences are within the noise. `main-job` and the launch of real commands are not in these figures. Costs in availability are in the bugs' own files.
+A third took in the third pass, and `main-job` cut to 60 s.
+
+| | 0.5.0 | `d1f6c816` |
+| --- | --- | --- |
+| `short-tasks`: tasks a second | 82,000, 100,600, 96,500 | 105,100, 95,100, 92,600 |
+| CPU for a task | 0.170, 0.146, 0.156 ms | 0.128, 0.148, 0.153 ms |
+| `main-job`: median start wait | 4.8, 4.5, 4.7 ms | 4.7, 5.1, 4.7 ms |
+| Its p99 | 11.4, 10.3, 11.0 ms | 10.7, 11.5, 10.5 ms |
+| Its worst lane over 30 s, which is too short to judge | 7.4, 6.5, 6.7% | 8.4, 5.7, 10.0% |
+
+All these differences are within the noise. The launch of real commands is not in these figures. Costs in availability are in the bugs' own files.
 
 ## What no tester has tried
 

@@ -32,7 +32,7 @@
 | All three | 42 | 136 |
 | The first two, run on the 167 seeds that all three had changed | 40 | 135 |
 
-Chance could explain that, but we did not show that it does. Seeds 91053 and 91225, which failed already, account for the rise in the sum. Seeds 91346 and 92020 had passed with ease and now failed, and were not traced. With only the first two changes, one run of 360 s on real peers gave the lanes just 0.65 and 0.63. Tests were using the same cores, and we did not find out how the slots were lost. We kept all three changes, as one more failing seed is a smaller harm than a lane that gets a sixth of its slot.
+Chance could explain that, but we did not show that it does. Seeds 91053 and 91225, which failed already, account for the rise in the sum. Seeds 91346 and 92020 had passed with ease and now failed, and were not traced. With only the first two changes, one run of 360 s on real peers gave the lanes just 0.65 and 0.63. Tests were using the same cores, and we did not find out how the slots were lost. We kept all three changes, as one more failing seed is a smaller harm than a lane that gets a sixth of its slot. With them, 62 of the seeds 40001 to 40500 fail, where 65 had.
 
 **What it does not cover.** If the permit and the offer reach the first shard's owner in different rounds, or the transfer has to be sent again, they still part. A lane that wakes can also take a slot before gossip has told of its long tasks.
 
