@@ -7,6 +7,7 @@ import dev.allot.api.Json;
 import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
 import dev.allot.api.ResultPage;
+import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * The disks of a pool of three that lost power in the middle of a ballot, and what they hold.
@@ -90,11 +92,19 @@ record FormatSample(
   private static final TaskRequest LINK =
       TaskRequest.builder("held").sleepMs(1L).after(List.of("first")).build();
 
+  /** Their lane refuses most of them, which leaves the notes of a large gap that format 4 added. */
+  private static final List<TaskRequest> TOO_MANY =
+      IntStream.range(0, 140)
+          .mapToObj(i -> TaskRequest.sleep("held", "gap" + i, 1 + i).toBuilder().job("gap").build())
+          .toList();
+
   static Lanes lanes(double weightOfHeld) {
     var leaf = new Lanes.Node(2, null, null, 2, null, 500L);
     var team = new Lanes.Node(3, 7, null, null, Map.of("a", leaf));
     var held =
-        new Lanes.Node(weightOfHeld, null, true, 1, null).withAccount("games").withTimeLimit("1h");
+        new Lanes.Node(weightOfHeld, null, true, 1, null, 4L)
+            .withAccount("games")
+            .withTimeLimit("1h");
     return new Lanes(new TreeMap<>(Map.of("team", team, "held", held)), "30d");
   }
 
@@ -132,6 +142,7 @@ record FormatSample(
     unfinished.addAll(stage.submit(1, sleep("team/a", 20_000)));
     unfinished.addAll(stage.submit(1, SCRIPT));
     stage.submit(List.of(LIMITED, LINK));
+    stage.<List<Submission>>call((api, reply) -> api.submit(TOO_MANY, reply));
     stage.world.runForMs(2_000);
     ResultPage page = stage.call((api, reply) -> api.results(null, null, 0, reply));
     long spentMs = stage.call(PoolApi::ledger).spentMs();

@@ -55,6 +55,13 @@ class FormatTest {
     assertThat(stage.task(id).submitter()).isEqualTo("ci");
   }
 
+  @Test
+  void aJobStillLacksTheTasksThatWereRefused() throws Exception {
+    Stage stage = new Stage(FormatSample.PEERS, FormatSample.of(4).disks());
+
+    assertThat(stage.jobs("gap")).map(Job::missing).containsExactly(139L);
+  }
+
   @ParameterizedTest
   @MethodSource("versions")
   void aPoolCarriesOnFromItsOldDisks(int version) throws Exception {

@@ -38,6 +38,7 @@ final class StoredFields {
           Map.entry("52", "shard.result.ResultBlock"),
           Map.entry("54", "shard.store.TaskRow"),
           Map.entry("55", "shard.usage.UsageSample"),
+          Map.entry("58", "shard.job.ExpectedLists$Entry"),
           Map.entry("ffff50", "replication.storage.PoolMark$Origin"),
           Map.entry("ff00", "replication.storage.Replica$Header"),
           Map.entry("ff01", "replication.storage.UndoRecord"));
