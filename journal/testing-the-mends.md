@@ -8,6 +8,8 @@ The whole black box ran too, but for the scenarios that need 13 CPUs. At first 1
 
 In a third pass, three new testers found 23 bugs: three in the core (`ledger-`), twelve in the clients (`sdk-`) and eight in the operator's tools (`keeper-`). The first checked 91,600 calls through about 110 faults, and found nothing lost. The last opened busy pools of 0.3.0, 0.4.0 and 0.5.0, and went back to each from a backup. Testers of the fixes found 24 more (`recheck-seats-`, `-gaps-`, `-names-`, `-votes-`, `-widths-` and `-copies-`), and again a mend had caused about half.
 
+In a fourth pass, three new testers found 18 bugs: three in the core (`ring-`), nine in the clients (`desk-`) and six in the operator's tools (`kit-`). None lost an accepted task. The first checked 127,000 calls and 47,000 tasks through eleven storms, on 4 to 136 peers. The second ran most examples in the manual of 0.5.0, and each worked or had its upgrade step. The third checked 7,600 tasks through 97 random operations, among them upgrades and restores.
+
 Five of the fault seeds 4001 to 24000 failed, and two of those [lost writes](bugs/new-disk-stood-for-one-that-had-moved.md). After the mend, seeds 24001 to 44000 all passed at `0565fed0`. `./mvnw verify` passed on two cores at `9603fac4`, in 36 minutes.
 
 ## What the mends cost
@@ -40,20 +42,18 @@ All these differences are within the noise. The launch of real commands is not i
 
 ## What no tester has tried
 
-Each tester worked on one commit, and nobody has attacked what came after it.
+The last testers worked on `5af62d49`. **Nobody but its author has attacked any change after it**, or judged the tests that those changes touched. In earlier passes about half of such mends had a fault. They are:
 
-| Part | Tested at | Mended since |
-| --- | --- | --- |
-| Shares | `565f1621` | The `recheck-widths-` finds |
-| Storage and membership | `1fcbf54c`, and joining at `1a3d0386` | recheck-votes-4 |
-| Jobs and clients | `c3546dbf` | recheck-gaps-3, and the `recheck-names-` finds. The mends of recheck-gaps-1, -2 and -4 were in that commit, but not tried. |
-| Cells | `565f1621` | A launch on a disk that only seems to have room |
+- Which new disk stands for a lost one, the guards against copied folders, and the wait for a silent member's address.
+- Links to a name that led to another peer, inodes, readiness beside a dead voter, cordons by name, and the upgrade on a full disk.
+- The notes of large gaps in jobs, `later`, the search for a single task's key, and an expired job over several lanes.
+- The mends of the `desk-` finds: make, Snakemake, lists of commands, and the `Executor`.
+- A capped lane's slot, which now travels with its permit.
 
 These were in the testers' copies, but were not tried:
 
-- The fence around GPUs, the last resort for processes, and a slowed task's priority in its grace period.
+- The last resort for processes, a slowed task's priority in its grace period, and the alert on full disks.
 - Backfill by itself, lanes that need two kinds of peer, debts of commands that sleep, and a stopped peer with slowed commands.
-- A replacement disk under another host name, a retried `init`, short host names, and the alert on full disks.
 - An expired job's name that is used again in an outage, a drain with readers, and jobs that lack tasks in a split.
 - A kill just as a full disk has room again, which only `BackendTest` shows.
 - The limit of 20 evictions, a pool on pure cgroup v2, real GPUs, and lanes' identities in a container.
@@ -147,6 +147,8 @@ These come from reading, or were seen only a few times. None has a test, and lat
 
 Storage and membership:
 
+- Any peer at a dead peer's old IP address answers its probe, which may put off the removal from 15 s to between 40 and 180 s.
+- On a tmpfs with no inodes left, the status once advised `allot recover` though all peers ran.
 - Nobody has tried torn sectors, a failed sync that drops its pages, or a power cut during the redo log's renewal on a real disk. A sync that only reports failure [was tried](bugs/failed-sync-of-the-reserve.md).
 - By reading, a stale `steppingDown` flag could remove a busy voter, a backup that is tried out could silence live peers as a restore does, and a left-out folder that has moved may never be turned away.
 - record-1 was not tried in full on five real peers or more, or with a damaged store.
@@ -169,15 +171,20 @@ Scheduling and charges:
 
 Jobs and clients:
 
+- A second Ctrl-C, while Snakemake waits for a lock, may leave a cut output as desk-1 did. After one Ctrl-C, the next Snakemake can exit with `IncompleteFilesException` and not wait.
+- `job wait NAME` once said that there was no such job after it had expired, though its rerun still waited.
+- By reading, desk-6 returns for a job of over 1,000 tasks if the retention is more than doubled.
+- In a call, `functools.singledispatch` and a `cached_property` gave `cannot_travel`, and an enum's member lost its `__doc__`.
 - By the code, a list of several requests with a follower before its job's second lane is refused at each resend.
 - A list of commands refused `source f && echo $ID >&2` and `cd /tmp && echo hello`.
-- An Executor's call that is too large fails, and yet a follower of its job runs. Followers of a half-sent job wait on after its lane is removed.
+- Followers of a half-sent job wait on after its lane is removed.
 - By the code, a late copy of a job's cancel could cancel a later rerun.
-- Make's grouped targets are guarded only for `$@`. A Snakefile with `workdir:` once could not find `job.sh`.
+- A Snakefile with `workdir:` once could not find `job.sh`.
 - `job logs` refuses a job over two lanes, which `job wait` takes as one.
 
 Running commands:
 
+- A GPU task runs unfenced if the device nodes are missing when it starts, and the indexes shift if a GPU drops out of the driver's list.
 - At a load of 270 on 32 cores, `stalled-peer` had a charge 0.8 s over its command's life, against a limit of 0.5. `memory-leftovers` and `no-cpu-cgroup` also fail on loaded cores. All three passed on quiet ones.
 - On an emulated machine with only cgroup v2, `aCeilingHoldsWhileThePeerIsStopped` finds 1.8 s of waiting where it asks for 2, and the test of many arguments on a long path runs out of time. The emulator's speed may explain both. The black box has not run there.
 - Under cgroup v2 on newer kernels, a fork that the limit of all tasks refuses may be counted only in their parent group, so that the task is blamed. `LimitsTest` tries that case only under version 1.

@@ -10,4 +10,4 @@
 
 **Cost.** The job has that one task more, and `shutdown` waits for it. The pool still does not hear of a call that it refuses for good, or of one that is cancelled before it is sent.
 
-**Test.** `test_a_call_that_cannot_be_sent_stops_the_followers_of_its_job`.
+**Test.** `test_a_call_that_cannot_be_sent_stops_the_followers_of_its_job`. `test_so_does_a_call_that_the_pool_refuses` is an expected failure, and no fix was tried. A stand-in for such a call would have to be sent before any follower that already waits for the call.

@@ -15,3 +15,5 @@ It is renamed because allot cannot see whether it is `.PRECIOUS`. We thought of 
 **Test.** `LocalPoolTest.anInterruptedMakeLeavesNoTaskAndNoHalfMadeTarget`.
 
 **SIGQUIT (desk-9).** A model tester of the clients showed the same after Ctrl-\\, at which the JVM only prints its threads. It lets no program handle that signal, and `-Xrs` would turn off the shutdown hooks. So for a line of make, the start script leaves a small watcher that turns SIGQUIT into SIGTERM. The threads are still printed. The test is `LocalPoolTest.sigquitEndsALineOfMakeThoughJavaOutlivesIt`.
+
+**Still open.** Make tells a line only one of a rule's grouped targets, in `$@`, so the others are not set aside. A model tester of the clients saw that, and no fix was tried. `LocalPoolTest.norDoesItLeaveTheOthersOfAGroup` is the expected failure.

@@ -12,6 +12,6 @@ It came with [the notes of missing tasks](../missing-tasks.md).
 
 **Cost.** The round reads a page of counts in a tick. It was not timed.
 
-**What is left.** A task can still expire unseen if the noting shard is away for a whole retention, or if the retention is cut to less than the task's age before the next round. The job then lacks it until it is sent again.
+**What is left.** A task can still expire unseen if the noting shard is away for a whole retention, or if the retention is cut to less than the task's age before the next round. The job then lacks it until it is sent again. That is by reading: `evenIfTheRetentionIsThenCutBelowTheirAge` was written to show the second case, and passes.
 
 **Test.** `MissingTasksStoriesTest.andOneWhoseMissingTasksWereResentMuchLater`.

@@ -5,6 +5,7 @@ import signal
 import tempfile
 import threading
 import time
+import unittest
 from collections.abc import Iterable
 from dataclasses import replace
 from pathlib import Path
@@ -72,6 +73,36 @@ class ExecutorFaultsTest(PoolTestCase):
         self.assertIsNotNone(executor.submit(len, os.urandom(270_000)).exception(0))
         follower = self.client.run(TaskRequest("batch", sleep_ms=1, after=[executor.job]))
         self.assertEqual(follower.state, "cancelled")
+
+    @unittest.expectedFailure  # desk-8: the pool keeps no trace of a call that it refuses.
+    def test_so_does_a_call_that_the_pool_refuses(self) -> None:
+        submit = Client.submit
+
+        def spoiling(client: Client, tasks: Iterable[TaskRequest]) -> list[Submission]:
+            spoilt = [replace(t, slots=0) if str(t.key).endswith(":1") else t for t in tasks]
+            return submit(client, spoilt)
+
+        with mock.patch.object(Client, "submit", spoiling):
+            executor = self.executor()
+            executor.submit(abs, 1).result(PATIENCE_S)
+            executor.submit(abs, 2).exception(PATIENCE_S)
+        follower = self.client.run(TaskRequest("batch", sleep_ms=1, after=[executor.job]))
+        self.assertEqual(follower.state, "cancelled")
+
+    @unittest.expectedFailure  # desk-2: only classes on their way to a call get their hash first.
+    def test_a_set_finds_keys_of_a_class_that_the_call_has_defined(self) -> None:
+        def define() -> Any:
+            class Cell:
+                def __hash__(self) -> int:
+                    return 1
+
+                def is_wall(self) -> bool:
+                    return self in walls
+
+            walls = {Cell()}
+            return next(iter(walls))
+
+        self.assertTrue(self.executor().submit(define).result(PATIENCE_S).is_wall())
 
     def test_a_follower_of_its_job_waits_for_calls_that_are_unsent(self) -> None:
         submit = Client.submit

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the command line takes from the machine that it runs on. */
 @Timeout(180)
@@ -199,6 +200,22 @@ class LocalPoolTest {
     assertThat(task.state()).isEqualTo(Task.State.CANCELLED);
     assertThat(dir.resolve("out")).doesNotExist();
     assertThat(dir.resolve("out.interrupted-" + id)).content().endsWith("late\n");
+  }
+
+  @Test
+  @ExpectedToFail("make tells a line only the first of a group of targets")
+  void norDoesItLeaveTheOthersOfAGroup(@TempDir Path dir) throws IOException, InterruptedException {
+    Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxrwxrwx"));
+    Process process =
+        make(
+            dir,
+            "out log &:\n\t@trap 'echo late >>log; exit 1' TERM; echo early >out; echo begun; sleep 600\n");
+    process.inputReader().readLine();
+
+    process.toHandle().destroy();
+    process.waitFor();
+
+    assertThat(dir.resolve("log")).doesNotExist();
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobSourcesTest {
   @Test
@@ -246,6 +247,12 @@ class JobSourcesTest {
       assertThatThrownBy(() -> itemsOf(source)).hasMessageStartingWith("input, line 2: ");
       assertThat(dir).isEmptyDirectory();
     }
+  }
+
+  @Test
+  @ExpectedToFail("desk-5: any wait is taken to cover all the work before it")
+  void soIsOneThatWaitsForOnlySomeOfItsWork(@TempDir Path dir) throws IOException {
+    aListThatBashWouldReadOtherwiseIsRefusedAndNotRun("slow & quick & wait $!", dir);
   }
 
   @ParameterizedTest

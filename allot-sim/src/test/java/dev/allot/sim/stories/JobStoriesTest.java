@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobStoriesTest {
   private final Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 64));
@@ -301,6 +302,19 @@ class JobStoriesTest {
             ApiError.Code.CONFLICT,
             null,
             ApiError.Code.UNAVAILABLE);
+  }
+
+  @Test
+  @ExpectedToFail("a job's counts outlast those of the rerun that mended it")
+  void aMendedJobThatHasGrownStaysMendedOnceItsRerunHasExpired() {
+    stage.submit(
+        List.of(Stage.inJob("a", "cc.rerun-1").withKey("cc.rerun-1:" + cancelledTaskOf("cc"))));
+    stage.submit(1, Stage.inJob("a", "cc").toBuilder().sleepMs(200_000L).build());
+    Lanes brief = new Lanes(Map.of("a", lane(1)), "60s", null);
+    stage.<Lanes>call((api, reply) -> api.setLanes(brief, true, reply));
+    stage.world.runForMs(210_000);
+
+    assertThat(stage.jobs("cc")).map(Job::state).containsExactly(Job.State.SUCCEEDED);
   }
 
   private static TaskRequest after(String job, String earlier) {

@@ -307,6 +307,20 @@ class MissingTasksStoriesTest {
     assertThat(stage.jobs("frames")).map(Job::missing).containsExactly(0L);
   }
 
+  @Test
+  void evenIfTheRetentionIsThenCutBelowTheirAge() {
+    List<TaskRequest> refused = sendToAFullLane(frames(1, 20));
+    stage.submit(1, OTHER.toBuilder().sleepMs(900_000L).build());
+    stage.world.runForMs(45_000);
+    refused.forEach(task -> stage.submit(List.of(task)));
+    stage.world.runForMs(120_000);
+    Lanes brief = new Lanes(Map.of("a", lane(1), "b", lane(1)), "10s", null);
+    stage.<Lanes>call((api, reply) -> api.setLanes(brief, true, reply));
+    stage.world.runForMs(100_000);
+
+    assertThat(stage.jobs("frames")).map(Job::missing).containsExactly(0L);
+  }
+
   private static List<TaskRequest> frames(int first, int last) {
     return IntStream.rangeClosed(first, last)
         .mapToObj(i -> OTHER.toBuilder().key("f" + i).sleepMs(10L + i).build())
