@@ -85,6 +85,7 @@ public final class Proposer implements PaxosRound.Question {
   private List<Petition> weighed = List.of();
 
   private long draftId;
+  private boolean needsAPair;
 
   public Proposer(
       Self self,
@@ -196,6 +197,9 @@ public final class Proposer implements PaxosRound.Question {
   private void sit() {
     Decree decree = round == null && self.seated() ? propose(List.of()) : null;
     if (decree == null) {
+      if (needsAPair) {
+        settle(); // The other voter's application comes with its promise.
+      }
       return;
     }
     round = new PaxosRound(self, this);
@@ -288,6 +292,7 @@ public final class Proposer implements PaxosRound.Question {
         .filter(application -> unasked || !originals.mayBeCopy(application.member(), draft))
         .filter(application -> !removalPolicy.holdsBack(application.member()))
         .forEach(draft::admit);
+    needsAPair = draft.needsAPair();
     removalPolicy.removeOverdue(draft);
     draftId = self.random().nextLong();
     Decree decree = draft.finish(draftId);

@@ -46,6 +46,7 @@ public final class ViewDraft {
   private int size;
   private int trusted;
   private boolean afterRestart;
+  private @Nullable Member unpaired;
 
   public ViewDraft(AgreedView base, long wallMs) {
     this.base = base;
@@ -151,12 +152,35 @@ public final class ViewDraft {
     if (base.member(newcomer.id()) != null
         || base.mayHaveRemoved(newcomer.id(), application.sinceEpoch())
         || !application.replaces().containsAll(incumbents)
-        || size - left.size() + 1 < MIN_TRUSTED
         || addressesTaken.contains(newcomer.address())
         || disksTaken.contains(newcomer.disk())) {
       return;
     }
-    left.forEach(this::drop);
+    if (size - left.size() + 1 >= MIN_TRUSTED) {
+      left.forEach(this::drop);
+      add(newcomer);
+    } else if (left.size() == MIN_TRUSTED) {
+      admitAsAPair(newcomer, left);
+    }
+  }
+
+  /** If the only two members have swapped addresses, each replaces both, so neither may alone. */
+  private void admitAsAPair(Member newcomer, List<Member> both) {
+    if (unpaired == null) {
+      unpaired = newcomer;
+    } else if (unpaired.disk() != newcomer.disk()) {
+      both.forEach(this::drop);
+      add(unpaired);
+      add(newcomer);
+    }
+  }
+
+  /** Whether an applicant can be admitted only together with the other member's successor. */
+  boolean needsAPair() {
+    return unpaired != null;
+  }
+
+  private void add(Member newcomer) {
     addressesTaken.add(newcomer.address());
     disksTaken.add(newcomer.disk());
     changed.put(newcomer.id(), newcomer);

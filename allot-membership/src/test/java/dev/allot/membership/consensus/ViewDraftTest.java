@@ -11,6 +11,7 @@ import dev.allot.view.AgreedView;
 import dev.allot.view.Member;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -35,9 +36,34 @@ class ViewDraftTest {
     assertThat(new LeaveRules(next).drained(displaced)).isFalse();
   }
 
+  @Test
+  void theOnlyTwoMembersAreReplacedTogetherIfTheyHaveSwappedAddresses() {
+    List<Member> founders = List.of(member(1, 1), member(2, 2), member(3, 3));
+    Lanes lanes = new Lanes(Map.of("a", Lanes.Node.of(1)));
+    AgreedView view = AgreedView.founded(ViewDraft.founding(1, founders, lanes, "", 1));
+    ViewDraft shrinking = new ViewDraft(view, 1);
+    shrinking.mark(new PeerId(3), Member.State.SUSPECT);
+    shrinking.removeSuspect(new PeerId(3));
+    view = view.next(requireNonNull(shrinking.finish(2)));
+    List<PeerId> both = List.of(new PeerId(1), new PeerId(2));
+
+    ViewDraft draft = new ViewDraft(view, 2);
+    draft.admit(new Application(member(11, 1, 2), view.epoch(), both, false));
+    assertThat(draft.member(new PeerId(11))).isNull();
+    draft.admit(new Application(member(12, 2, 1), view.epoch(), both, false));
+
+    assertThat(view.next(requireNonNull(draft.finish(3))).members())
+        .map(Member::id)
+        .containsExactlyInAnyOrder(new PeerId(11), new PeerId(12));
+  }
+
   private static Member member(int machine, int address) {
+    return member(machine, machine, address);
+  }
+
+  private static Member member(int id, int machine, int address) {
     return new Member(
-        new PeerId(machine),
+        new PeerId(id),
         new Address("10.0.0." + address, 1),
         machine,
         1,

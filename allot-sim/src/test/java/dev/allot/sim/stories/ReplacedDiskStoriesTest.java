@@ -326,6 +326,26 @@ class ReplacedDiskStoriesTest {
     assertThat(first.state()).isEqualTo(Task.State.SUCCEEDED);
   }
 
+  @Test
+  @ExpectedToFail("swarm-52232: only an empty folder stands for a lost one")
+  void aShardOpensThoughOnePeerIsRestoredFromBeforeItsFolderWasEmptied() {
+    Stage stage = new Stage(1, Map.of("a", lane(1)), peers(5, 1));
+    SimulatedHost restored = stage.replicas(0).getLast();
+    restored.machine().crash();
+    Disk.Snapshot backup = restored.machine().disk().snapshot();
+    restored.machine().disk().wipe();
+    start(stage, List.of(restored));
+    List<String> ids = stage.submit(20, sleep("a", 1));
+    assertThat(stage.replicas(0)).contains(restored);
+
+    stage.pool.hosts().forEach(host -> host.machine().powerOff());
+    restored.machine().disk().restore(backup);
+    start(stage, stage.pool.hosts());
+
+    assertThat(stage.waitingFor(restored)).doesNotContain("waits for the disks at");
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
   /** What keeps a peer from copying, or hides that it has to. */
   enum Hitch {
     ANOTHER_PEER_STALLS,
