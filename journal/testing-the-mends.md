@@ -10,7 +10,7 @@ In a third pass, three new testers found 23 bugs: three in the core (`ledger-`),
 
 In a fourth pass, three new testers found 18 bugs: three in the core (`ring-`), nine in the clients (`desk-`) and six in the operator's tools (`kit-`). None lost an accepted task. The first checked 127,000 calls and 47,000 tasks through eleven storms, on 4 to 136 peers. The second ran most examples in the manual of 0.5.0, and each worked or had its upgrade step. The third checked 7,600 tasks through 97 random operations, among them upgrades and restores.
 
-Five of the fault seeds 4001 to 24000 failed, and two of those [lost writes](bugs/new-disk-stood-for-one-that-had-moved.md). After the mend, seeds 24001 to 44000 all passed at `0565fed0`. `./mvnw verify` passed on two cores at `9603fac4`, in 36 minutes.
+Five of the fault seeds 4001 to 24000 failed, and two of those [lost writes](bugs/new-disk-stood-for-one-that-had-moved.md). After the mend, seeds 24001 to 44000 all passed at `0565fed0`. Of the 15,700 seeds from 50001 on, three failed at `ad555b18`, and none of them lost anything. [One](bugs/two-members-swapped-addresses.md) is mended, and [two](bugs/backup-from-before-an-emptying.md) are open. `./mvnw verify` passed on two cores at `9603fac4`, in 36 minutes.
 
 ## What the mends cost
 
@@ -49,6 +49,8 @@ The last testers worked on `5af62d49`. **Nobody but its author has attacked any 
 - The notes of large gaps in jobs, `later`, the search for a single task's key, and an expired job over several lanes.
 - The mends of the `desk-` finds: make, Snakemake, lists of commands, and the `Executor`.
 - A capped lane's slot, which now travels with its permit.
+- The admission of two members that have swapped addresses.
+- The scenario `upgrade-stopped`, which failed only for the three fields that jobs have gained. It now requires the values that an old job's counts imply.
 
 These were in the testers' copies, but were not tried:
 
@@ -156,6 +158,7 @@ Storage and membership:
 
 Scheduling and charges:
 
+- With four starved cores each, ten of 83 black-box scenarios failed, mostly as views were still changing after 60 s. All but `operator-recovers` were run again, and passed on more cores or quieter ones. In one starved run a task that ran 3.5 s was charged 1.6 s.
 - On loaded cores, the scripts of first-look-1 and recheck-shares-3 [still miss](mixed-shapes.md#a-second-pass), the second by reading 107 to 110% of due. `drawn-mix --seed 4` has not been run on quiet cores.
 - `drawn-mix --seed 4` once failed `charge_is_time_run`, with three tasks charged about 1 s too little, and `borrowers_keep_a_tenth`. The machine was heavily loaded, and there was no control.
 - In a storm of 12 peers on starved cores, a task that measured 4.0 s was charged 5.9 s. That was before slow launches were left out of charges.

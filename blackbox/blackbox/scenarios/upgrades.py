@@ -27,6 +27,13 @@ def upgrade(stage: Stage) -> None:
     stage.wait(4)
 
 
+def _implied(job: Json) -> Json:
+    """Earlier releases lack these fields, which must be true of their jobs."""
+    ended = "failed" if job["failed"] + job["cancelled"] + job["lost"] else "succeeded"
+    state = "unfinished" if job["waiting"] + job["running"] else ended
+    return {"suspended": 0, "slowed": 0, "missing": 0, "missing_lanes": 0, "state": state}
+
+
 def _books(stage: Stage, printed: str) -> Json:
     """What must read the same before and after. Nothing runs under `web` in between."""
     usage = stage.ask("GET", "/v1/usage").reply["lanes"]
@@ -35,8 +42,7 @@ def _books(stage: Stage, printed: str) -> Json:
     return {
         "lanes": stage.ask("GET", "/v1/lanes").reply,
         "tokens": stage.ask("GET", "/v1/tokens").reply,
-        # Earlier releases lack these counts. Any other new field would have to be true of old jobs.
-        "jobs": [{"suspended": 0, "slowed": 0} | job for reply in jobs for job in reply["jobs"]],
+        "jobs": [_implied(job) | job for reply in jobs for job in reply["jobs"]],
         "usage": {u["lane"]: sum(u["received_ms"]) for u in usage if u["lane"].startswith("web")},
         "spent": stage.ask("GET", "/v1/ledger").reply["lanes"]["web"],
         "output": base64.b64decode(output.get("bytes", "")).decode(),
