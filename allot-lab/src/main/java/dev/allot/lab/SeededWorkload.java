@@ -17,14 +17,19 @@ final class SeededWorkload {
   @Option(names = "--seed", paramLabel = "N", description = "Use this seed, not the file's.")
   @Nullable Long seed;
 
-  /** Also applies the pool's rules for lanes, which the file's format does not know. */
   Workload read() {
+    Workload workload = read(file);
+    return seed == null ? workload : workload.withSeed(seed);
+  }
+
+  /** Also applies the pool's rules for lanes, which the file's format does not know. */
+  static Workload read(Path file) {
     Workload workload = WorkloadFile.read(file);
     try {
       LaneTree.validate(workload.initialLanes());
     } catch (ApiException e) {
       throw ApiException.invalid(file + ": lanes: " + e.getMessage());
     }
-    return seed == null ? workload : workload.withSeed(seed);
+    return workload;
   }
 }

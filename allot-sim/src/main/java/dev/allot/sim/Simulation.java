@@ -1,5 +1,7 @@
 package dev.allot.sim;
 
+import dev.allot.workload.history.Evidence;
+
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.TaskRequest;
@@ -66,7 +68,10 @@ public final class Simulation {
   }
 
   /** Runs once, and tells how many simulated seconds have passed since the pool formed. */
-  public Report run(LongConsumer progress) {
+  public Report run(LongConsumer progress) { Evidence evidence = play(progress); return Judge.judge(evidence.history(), evidence.runs()); }
+
+/** The same, for a caller that judges the run itself. */
+public Evidence play(LongConsumer progress) {
     RunLog runs = new RunLog();
     world.watch(new RunRecorder(world, runs));
     SimulatedPool pool = new SimulatedPool(world);
@@ -102,7 +107,7 @@ public final class Simulation {
       }
       progress.accept(second);
     }
-    return Judge.judge(history, runs);
+    return new Evidence(history, runs);
   }
 
   private MemoryUse.Profile memoryOf(TaskRequest request, TaskLog tasks) {

@@ -2,6 +2,7 @@ package dev.allot.workload.format;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.collect.Maps;
@@ -10,6 +11,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param lanes every node of the weight tree, by path, with its weight among its siblings
  * @param caps the most slots that may be in use under a node, by its path
  * @param neverSuspended the nodes that have {@code suspend: false}
+ * @param shards the setting of that name for every lane
  */
 public record Workload(
     @Nullable String about,
@@ -30,6 +33,7 @@ public record Workload(
     Map<String, Double> lanes,
     Map<String, Integer> caps,
     List<String> neverSuspended,
+    @Nullable Integer shards,
     List<TaskStream> streams,
     List<Fault> faults) {
 
@@ -76,6 +80,7 @@ public record Workload(
     checkArgument(pool != null && !pool.isEmpty(), "pool must have a group of peers");
     checkArgument(lanes != null && !lanes.isEmpty(), "lanes must have a lane");
     checkArgument(streams != null && !streams.isEmpty(), "streams must have a stream");
+    checkArgument(shards == null || shards > 0, "shards must be 1 or more");
     pool = List.copyOf(pool);
     lanes = Collections.unmodifiableMap(new LinkedHashMap<>(lanes));
     caps = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(caps, Map.of())));
@@ -116,11 +121,13 @@ public record Workload(
 
   /** The tree with these weights, and the workload's other settings. */
   public Lanes lanesWith(Map<String, Double> weights) {
+    Set<String> groups = weights.keySet().stream().map(LanePaths::parent).collect(toSet());
     return LanePaths.nest(
         Maps.transformEntries(
             weights,
             (path, weight) ->
-                new Lanes.Node(weight, caps.get(path), null, null, null)
+                new Lanes.Node(
+                        weight, caps.get(path), null, groups.contains(path) ? null : shards, null)
                     .withSuspend(neverSuspended.contains(path) ? false : null)));
   }
 
@@ -158,7 +165,12 @@ public record Workload(
 
   public Workload withSeed(long newSeed) {
     return new Workload(
-        about, newSeed, runS, warmupS, pool, lanes, caps, neverSuspended, streams, faults);
+        about, newSeed, runS, warmupS, pool, lanes, caps, neverSuspended, shards, streams, faults);
+  }
+
+  public Workload withShards(int count) {
+    return new Workload(
+        about, seed, runS, warmupS, pool, lanes, caps, neverSuspended, count, streams, faults);
   }
 
   /** The file's seconds in the unit of every clock and record. */

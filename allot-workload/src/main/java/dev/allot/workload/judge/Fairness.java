@@ -91,7 +91,8 @@ final class Fairness {
     List<Span> windows = FairnessCheck.windows(history);
     Margin margin = new Margin();
     FairnessCheck check = new FairnessCheck(layout, findings, margin);
-    check.check(windows.stream().map(span -> LaneWindow.all(shares, excuses::of, cpu, span)));
+    List<Report.WorstWindow> worst =
+        check.check(windows.stream().map(span -> LaneWindow.all(shares, excuses::of, cpu, span)));
     if (windows.stream()
         .anyMatch(span -> span.fromMicros() / 1_000_000 == window.fromMicros() / 1_000_000)) {
       check.checkAtFinish(lanes, ideal);
@@ -106,7 +107,7 @@ final class Fairness {
         ideal,
         service.withRunsLostLater(shares),
         idle.figures(window),
-        new Report.Windows(windows.size(), margin.closest()),
+        new Report.Windows(windows.size(), margin.closest(), worst),
         figures);
   }
 

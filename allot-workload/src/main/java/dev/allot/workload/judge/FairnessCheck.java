@@ -9,7 +9,9 @@ import dev.allot.workload.format.Workload;
 import dev.allot.workload.history.Findings;
 import dev.allot.workload.history.History;
 import dev.allot.workload.report.Figures;
+import dev.allot.workload.report.Report;
 import dev.allot.workload.report.Violation.Promise;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -59,17 +61,20 @@ final class FairnessCheck {
             kind -> kind == Fault.Kind.SPLIT || (kind == Fault.Kind.GOSSIP_LAG && lagIsLong));
   }
 
-  /** Names each lane once, for its worst window. */
-  void check(Stream<List<LaneWindow>> windows) {
+  /** Names each lane once, for its worst window, and returns those windows. */
+  List<Report.WorstWindow> check(Stream<List<LaneWindow>> windows) {
     Map<Integer, LaneWindow> worst = new TreeMap<>();
+    Map<Integer, Double> leastPart = new HashMap<>();
     windows
         .flatMap(List::stream)
         .forEach(
-            lane ->
-                worst.merge(
-                    lane.tally().meter.node,
-                    lane,
-                    (one, other) -> ofLimit(other) > ofLimit(one) ? other : one));
+            lane -> {
+              worst.merge(
+                  lane.node(), lane, (one, other) -> ofLimit(other) > ofLimit(one) ? other : one);
+              if (lane.backlogged() && lane.due() > 0) {
+                leastPart.merge(lane.node(), lane.got() / lane.due(), Math::min);
+              }
+            });
     for (LaneWindow lane : worst.values()) {
       if (margin.exceeded(ofLimit(lane), () -> describe(lane, lane.got()))) {
         findings.add(
@@ -80,15 +85,30 @@ final class FairnessCheck {
             () -> describe(lane, lane.got()));
       }
     }
+    return worst.values().stream()
+        .map(
+            lane ->
+                new Report.WorstWindow(
+                    layout.tree.path(lane.node()),
+                    lane.span().fromMicros() / 1e6,
+                    lane.due() / lane.span().lengthS(),
+                    lane.got() / lane.span().lengthS(),
+                    error(lane),
+                    leastPart.get(lane.node())))
+        .toList();
   }
 
   /**
    * A lane that is awake for a part of the window may be off by as many slot-seconds as if it were
    * awake throughout, or one that woke at the very end could never pass.
    */
-  private static double ofLimit(LaneWindow lane) {
+  private static double error(LaneWindow lane) {
     double awake = lane.tally().active.over(lane.span()) / lane.span().lengthS();
-    return Math.abs(lane.unexcusedError(lane.got())) * awake / LIMIT;
+    return lane.unexcusedError(lane.got()) * awake;
+  }
+
+  private static double ofLimit(LaneWindow lane) {
+    return Math.abs(error(lane)) / LIMIT;
   }
 
   /** The stricter reading, for the window on which the ideal was measured. */
@@ -101,7 +121,7 @@ final class FairnessCheck {
     for (LaneWindow lane : lanes) {
       double credited = lane.tally().meter.creditedAtFinish / creditPerService;
       Supplier<String> what = () -> describe(lane, credited) + ", crediting tasks as they finish";
-      if (lane.tally().backlogged(lane.span())
+      if (lane.backlogged()
           && margin.exceeded(Math.abs(lane.unexcusedError(credited)) / LIMIT, what)) {
         findings.add(
             Promise.FAIRNESS,
@@ -117,7 +137,7 @@ final class FairnessCheck {
         Locale.ROOT,
         "from %.0f s, %s was due %.2f slots and got %.2f, which is %+.1f%% beyond the %.2f excused%s",
         lane.span().fromMicros() / 1e6,
-        layout.tree.path(lane.tally().meter.node),
+        layout.tree.path(lane.node()),
         lane.due() / seconds,
         service / seconds,
         100 * lane.unexcusedError(service),

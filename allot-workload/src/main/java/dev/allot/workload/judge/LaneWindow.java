@@ -78,6 +78,14 @@ record LaneWindow(
     return lanes;
   }
 
+  int node() {
+    return tally.meter.node;
+  }
+
+  boolean backlogged() {
+    return tally.backlogged(span);
+  }
+
   /** The figure, which makes allowance only for the peers' CPU. */
   double error() {
     return startsError != null ? startsError : errorBeyond(got, 0, lentForCpu);
@@ -119,6 +127,7 @@ record LaneWindow(
         meter.slowdowns.percentile(50),
         meter.slowdowns.percentile(99),
         meter.waits.percentileMs(50),
-        meter.waits.percentileMs(99));
+        meter.waits.percentileMs(99),
+        meter.waits.percentileMs(100));
   }
 }

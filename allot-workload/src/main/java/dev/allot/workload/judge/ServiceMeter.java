@@ -97,6 +97,7 @@ final class ServiceMeter {
     return new Figures(
         waits.percentileMs(50),
         waits.percentileMs(99),
+        waits.percentileMs(100),
         worstLaneWait(all),
         waits.size(),
         worst(backlogged, LaneShare::error),

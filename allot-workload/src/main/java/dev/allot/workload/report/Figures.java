@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public record Figures(
     @Nullable Double startWaitP50Ms,
     @Nullable Double startWaitP99Ms,
+    @Nullable Double startWaitMaxMs,
     @Nullable LaneWait worstLaneWait,
     int watchedTasks,
     @Nullable Double worstShareError,

@@ -22,4 +22,5 @@ public record LaneShare(
     @Nullable Double slowdownP50,
     @Nullable Double slowdownP99,
     @Nullable Double startWaitP50Ms,
-    @Nullable Double startWaitP99Ms) {}
+    @Nullable Double startWaitP99Ms,
+    @Nullable Double startWaitMaxMs) {}

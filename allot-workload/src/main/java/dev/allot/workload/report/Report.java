@@ -59,7 +59,22 @@ public record Report(
       double unexplained) {}
 
   /** How many ten-minute windows were judged, and the worst reading in any of them. */
-  public record Windows(int judgedWindows, @Nullable Closest closest) {}
+  public record Windows(
+      int judgedWindows, @Nullable Closest closest, List<WorstWindow> worstWindows) {}
+
+  /**
+   * The judged window in which a lane was furthest from its due. Slots are means.
+   *
+   * @param unexcusedError how far, beyond all that is excused, as a part of the due
+   * @param leastPartOfDue in any window in which it was backlogged, with no excuse
+   */
+  public record WorstWindow(
+      String lane,
+      double fromS,
+      double dueSlots,
+      double servedSlots,
+      double unexcusedError,
+      @Nullable Double leastPartOfDue) {}
 
   /** A share error or a part that idled, over what is allowed. Above 1 it is a violation. */
   public record Closest(double ofLimit, String what) {}

@@ -40,6 +40,7 @@ public final class ReportText {
     compare("start wait p50", f -> number("%.2f ms", f.startWaitP50Ms()));
     compare("start wait p99", f -> number("%.2f ms", f.startWaitP99Ms()));
     compare("  in the worst lane", f -> number("%.2f ms", worstLaneP99(f)));
+    compare("start wait, longest", f -> number("%.2f ms", f.startWaitMaxMs()));
     compare("  tasks watched", f -> f.watchedTasks() == 0 ? "-" : "" + f.watchedTasks());
     compare("worst share error", f -> percent(f.worstShareError()));
     compare("  lanes due 20 slots or more", f -> percent(f.worstShareError20()));

@@ -1,8 +1,9 @@
-package dev.allot.sim.swarm;
+package dev.allot.sim.shares;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.lane.LaneTree;
+import dev.allot.sim.swarm.Swarm;
 import dev.allot.workload.format.WorkloadFile;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.Test;

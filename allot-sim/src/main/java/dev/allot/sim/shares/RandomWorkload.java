@@ -1,7 +1,8 @@
-package dev.allot.sim.swarm;
+package dev.allot.sim.shares;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.allot.sim.swarm.Dice;
 import dev.allot.workload.format.LanePaths;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.format.Workload.Group;

@@ -1,4 +1,4 @@
-package dev.allot.sim.swarm;
+package dev.allot.sim.shares;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
