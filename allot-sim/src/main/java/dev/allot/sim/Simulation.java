@@ -1,7 +1,5 @@
 package dev.allot.sim;
 
-import dev.allot.workload.history.Evidence;
-
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.TaskRequest;
@@ -17,6 +15,7 @@ import dev.allot.testkit.World;
 import dev.allot.view.ShardTable;
 import dev.allot.workload.format.TaskStream;
 import dev.allot.workload.format.Workload;
+import dev.allot.workload.history.Evidence;
 import dev.allot.workload.history.History;
 import dev.allot.workload.history.RunLog;
 import dev.allot.workload.history.TaskLog;
@@ -68,10 +67,13 @@ public final class Simulation {
   }
 
   /** Runs once, and tells how many simulated seconds have passed since the pool formed. */
-  public Report run(LongConsumer progress) { Evidence evidence = play(progress); return Judge.judge(evidence.history(), evidence.runs()); }
+  public Report run(LongConsumer progress) {
+    Evidence evidence = play(progress);
+    return Judge.judge(evidence.history(), evidence.runs());
+  }
 
-/** The same, for a caller that judges the run itself. */
-public Evidence play(LongConsumer progress) {
+  /** The same, for a caller that judges the run itself. */
+  public Evidence play(LongConsumer progress) {
     RunLog runs = new RunLog();
     world.watch(new RunRecorder(world, runs));
     SimulatedPool pool = new SimulatedPool(world);
