@@ -12,4 +12,4 @@ We did not fill the sets anew after loading. That cannot mend a `frozenset`, and
 
 **Cost.** A call with such a class is a few KB larger. One whose `__hash__` needs a method that is defined after the one that names the set is refused. A class that a call defines and returns still travels as before.
 
-**Test.** `test_hashed_classes.py`. `test_a_set_finds_keys_of_a_class_that_the_call_has_defined` is the expected failure for a returned class, for which no fix was tried.
+**Test.** `test_travelling_classes.py`. This fix was later [replaced by a general one](../rebuilding-classes.md), which also covers a returned class.

@@ -4,41 +4,53 @@ import copy
 import functools
 import io
 import os
+import pickle
 import random
 import sys
 import threading
-from types import FunctionType
+from types import CodeType, FunctionType
 from typing import Any
 
 import cloudpickle
 
-from allot import _callee, _hashed_class
+from allot import _callee
 
-cloudpickle.register_pickle_by_value(_hashed_class)
+cloudpickle.register_pickle_by_value(_callee)
 
 # By process, as a fork can inherit a lock that is held.
 _locks: dict[int, threading.Lock] = {}
 
 
-def dumps(call: tuple[object, object, object]) -> tuple[bytes, list[object]]:
+def dumps(call: tuple[object, object, object]) -> tuple[bytes, list[type]]:
     """The pickle, and the classes in it to which the outcome may refer."""
     file = io.BytesIO()
     pickler = _CallPickler(file)
     pickler.take_stream(call[0])
-    # The list is complete by the time that its turn comes.
-    pickler.dump((call, pickler.definitions))
+    decimal = sys.modules.get("decimal")
+    precision = decimal and _callee.Step(decimal.setcontext, decimal.getcontext())
+    # The lists are complete by the time that their turn comes.
+    pickler.dump((call, pickler.definitions, pickler.hooks, precision))
+    bases = (kind for kind in pickler.definitions if type.__subclasses__(kind))
+    if pickler.lists_subclasses and (base := next(bases, None)):
+        raise pickle.PicklingError(
+            f"__subclasses__ would miss those of {base.__name__} that the call does not name;"
+            f" import {base.__name__} and its subclasses from a module"
+        )
     return file.getvalue(), pickler.definitions
 
 
 class _CallPickler(_callee.Pickler):
     def __init__(self, file: io.BytesIO) -> None:
         super().__init__(file)
-        self.definitions: list[object] = []
+        self.definitions: list[type] = []
+        self.lists_subclasses = False
         self._snapshots: dict[int, Any] = {}
 
     def reducer_override(self, value: Any) -> Any:
         if id(value) in self._snapshots:
             return self._snapshots[id(value)].__reduce_ex__(self.proto)
+        if isinstance(value, CodeType):
+            self.lists_subclasses |= "__subclasses__" in value.co_names
         reduced = super().reducer_override(value)
         if reduced is NotImplemented:
             return reduced
@@ -46,10 +58,8 @@ class _CallPickler(_callee.Pickler):
             _attributes, slots = reduced[2]
             for used in slots["__globals__"].values():
                 self.take_stream(used)
-        elif isinstance(value, type):
+        elif isinstance(value, type) and len(reduced) > 2:
             self.definitions.append(value)
-            if len(reduced) > 2:
-                return _hashed_class.reduce(value, reduced)
         return reduced
 
     def take_stream(self, used: Any) -> None:

@@ -36,6 +36,13 @@ _SINGLETONS = {
     "numpy.random.mtrand": ["_rand"],
     "dataclasses": ["MISSING", "_FIELD", "_FIELD_CLASSVAR", "_FIELD_INITVAR"],
 }
+# Loading an object may call these, so they are the first of a class's attributes to arrive.
+_FIRST = (
+    *("__new__", "__hash__", "__eq__", "__getattribute__", "__getattr__", "__setattr__"),
+    *("__setstate__", "__setitem__", "append", "extend", "_missing_", "__dataclass_fields__"),
+)
+_CLASS_HOOKS = ("__init_subclass__",)
+_METACLASS_HOOKS = (*_CLASS_HOOKS, "__prepare__", "__new__", "__init__", "__setattr__")
 
 
 class TooLargeError(Exception):
@@ -51,7 +58,23 @@ def home_of(value: object) -> str | None:
     return None
 
 
+class Step:
+    """A call that is made at its place in the pickle."""
+
+    def __init__(self, function: Any, *args: object) -> None:
+        self._reduced = function, args
+
+    def __reduce__(self) -> Any:
+        return self._reduced
+
+
 class Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
+    """Dump `hooks` last, in the same pickle as the value."""
+
+    def __init__(self, file: io.BytesIO) -> None:
+        super().__init__(file)
+        self.hooks: list[Step] = []
+
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, BaseException):
             return self._reduce_error(value)
@@ -66,16 +89,32 @@ class Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
                 return _cached, (value.__wrapped__, value.cache_parameters())
         reduced = super().reducer_override(value)
         maker = None if reduced is NotImplemented else reduced[0].__name__
-        # cloudpickle's copy of a class lacks its slots, and that of an enum much of its members.
-        if (
-            maker == "_make_skeleton_class"
-            and "__slots__" in vars(value)
-            and not issubclass(value, tuple)
-        ):
-            reduced[1][3]["__slots__"] = vars(value)["__slots__"]
-        elif maker == "_make_skeleton_enum":
-            return _reduce_enum(value, reduced)
+        if maker == "_make_skeleton_class":
+            reduced[1][3].update(_first_namespace(value))
+            return self._reduce_class(value, reduced)
+        if maker == "_make_skeleton_enum":
+            return _reduce_enum(value, self._reduce_class(value, reduced, value.__members__))
         return reduced
+
+    def _reduce_class(self, kind: type, reduced: Any, members: Any = ()) -> Any:
+        """cloudpickle makes an empty class, loads its attributes, and only then sets them.
+
+        Objects of the class that are loaded meanwhile would hash, or take their state, as those of
+        its base do. So each attribute is set as it arrives, and to use one earlier is an error.
+        The script's hooks have run once, and what they did travels, so they are set last of all.
+        """
+        given = reduced[2][0]
+        own = {name: given[name] for name in vars(kind) if name in given and name not in members}
+        names = _METACLASS_HOOKS if issubclass(kind, type) else _CLASS_HOOKS
+        hooks = {name: own.pop(name) for name in names if name in own}
+        self.hooks += (Step(type.__setattr__, kind, *hook) for hook in hooks.items())
+        # It stands for a registry, which only cloudpickle can put back.
+        rest = {"_abc_impl": own.pop("_abc_impl")} if "_abc_impl" in own else {}
+        absent = [name for name, each in own.items() if name[-1] != "_" or hasattr(each, "__get__")]
+        order = dict.fromkeys(name for name in (*_FIRST, *own) if name in own)
+        steps = [Step(setattr, kind, name, own[name]) for name in order]
+        state = rest, (Step(_mark_absent, kind, absent), steps, hooks)
+        return *reduced[:2], state, *reduced[3:]
 
     def _reduce_error(self, value: BaseException) -> Any:
         """Pickle calls an exception's class with `args`, which most constructors do not expect."""
@@ -105,6 +144,35 @@ class _OutcomePickler(Pickler):
         return self._places.get(id(value))
 
 
+def _first_namespace(kind: type) -> dict[str, Any]:
+    """What must be there as the class is made. An imported base's hook may read its constants."""
+    namespace: dict[str, Any] = {"__qualname__": kind.__qualname__}
+    if "__slots__" in vars(kind) and not issubclass(kind, tuple):
+        namespace["__slots__"] = vars(kind)["__slots__"]
+    if type(kind) is not type or any("__init_subclass__" in vars(b) for b in kind.__mro__[1:-1]):
+        # A library's metaclass may refuse a field whose annotation has yet to arrive.
+        is_plain = type(kind).__module__ in ("builtins", "abc")
+        fields = () if is_plain else getattr(kind, "__annotations__", ())
+        public = ((n, each) for n, each in vars(kind).items() if n[0] != "_" and n not in fields)
+        namespace.update(item for item in public if type(item[1]) in (str, int, float, bool))
+    return namespace
+
+
+def _mark_absent(kind: type, names: list[str]) -> None:
+    cause = f"{kind.__name__} is used before all of it has arrived; import it from a module"
+
+    def call(*_args: object, **_kwargs: object) -> None:
+        raise pickle.UnpicklingError(cause)
+
+    def get(*_args: object) -> None:
+        raise AttributeError(cause)
+
+    # Python passes over a special method that it cannot get, so that one fails when it is called.
+    absent = type("Absent", (), {"__get__": get})()
+    for name in names:
+        setattr(kind, name, call if name.endswith("__") else absent)
+
+
 def _cached(function: Any, parameters: dict[str, Any]) -> Any:
     return functools.lru_cache(**parameters)(function)
 
@@ -119,14 +187,13 @@ def _reduce_enum(kind: Any, reduced: Any) -> Any:
         # Equal ones would become aliases.
         if len(set(texts.values())) == len(set(map(id, members.values()))):
             seeds = texts
-    attributes = {name: each for name, each in reduced[2][0].items() if name not in members}
     fields = {each._name_: (each._value_, _own_fields(each)) for each in members.values()}
     further_values = [
         (value, member._name_)
         for value, member in kind._value2member_map_.items()
         if member._name_ in members and value is not member._value_
     ]
-    state = reduced[5], (attributes, reduced[2][1]), fields, further_values
+    state = reduced[5], reduced[2], fields, further_values
     return reduced[0], (*reduced[1][:3], seeds, *reduced[1][4:]), state, None, None, _fill_enum
 
 
@@ -169,7 +236,8 @@ def _set_fields(error: BaseException, fields: dict[str, Any]) -> None:
 
 def _dumps(value: object, definitions: list[object]) -> bytes:
     file = io.BytesIO()
-    _OutcomePickler(file, definitions).dump(value)
+    pickler = _OutcomePickler(file, definitions)
+    pickler.dump((value, pickler.hooks))
     return file.getvalue()
 
 
@@ -220,7 +288,7 @@ def _call(version: str, parcel: bytes, file: str | None) -> tuple[str, Any, str]
     if version != (here := sys.implementation.cache_tag):
         return "cannot_travel", f"the caller has {version}, but {sys.executable} is {here}", ""
     try:
-        (function, args, kwargs), definitions = pickle.loads(unpack(parcel, file))
+        (function, args, kwargs), definitions, *_ = pickle.loads(unpack(parcel, file))
     except Exception as error:
         return "cannot_travel", f"its peer cannot load the call: {error!r}", traceback.format_exc()
     # A child that the call forks ends as it would in a script, and has no say in the outcome.

@@ -5,6 +5,7 @@ import inspect
 import io
 import os
 import pickle
+import secrets
 import sys
 import zlib
 from collections.abc import Callable
@@ -12,8 +13,6 @@ from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
-
-import cloudpickle
 
 from allot import _call_pickle, _callee
 from allot.client import Client
@@ -27,8 +26,10 @@ _BOOT = (
     "import pickle,sys,zlib;s,*a=pickle.load(sys.stdin.buffer);"
     "exec(compile(zlib.decompress(s),'<allot>','exec'));serve(*a)"
 )
-
-cloudpickle.register_pickle_by_value(_callee)
+# Python draws a seed for the hashes of text in each process, but a forked pool's workers share one.
+_HASH_SEED = os.environ.get("PYTHONHASHSEED", "")
+if not _HASH_SEED.isdigit():
+    _HASH_SEED = str(secrets.randbits(32))
 
 
 class RemoteTraceback(Exception):  # noqa: N818
@@ -40,7 +41,7 @@ class Call:
     """A call's first key, and the classes that went with it."""
 
     key: str
-    definitions: list[object]
+    definitions: list[type]
 
     def loads(self, data: bytes) -> Any:
         definitions = self.definitions
@@ -49,7 +50,7 @@ class Call:
             def persistent_load(self, place: int) -> object:
                 return definitions[place]
 
-        return Unpickler(io.BytesIO(data)).load()
+        return Unpickler(io.BytesIO(data)).load()[0]
 
 
 class Caller:
@@ -60,7 +61,8 @@ class Caller:
     ) -> None:
         self._client = client
         self._folder = folder
-        env = {"PYTHONPATH": _own_import_path(), **(template.env or {})}
+        env = {"PYTHONPATH": _own_import_path(), "PYTHONHASHSEED": _HASH_SEED}
+        env |= template.env or {}
         self._template = replace(template, command=[python, "-c", _BOOT], env=env)
         # The slack is for the function's name, the key and the envelope.
         self._room = _MAX_TASK_BYTES - len(_SOURCE) - len(f"{self._template}{folder}") - 1024

@@ -89,7 +89,6 @@ class ExecutorFaultsTest(PoolTestCase):
         follower = self.client.run(TaskRequest("batch", sleep_ms=1, after=[executor.job]))
         self.assertEqual(follower.state, "cancelled")
 
-    @unittest.expectedFailure  # desk-2: only classes on their way to a call get their hash first.
     def test_a_set_finds_keys_of_a_class_that_the_call_has_defined(self) -> None:
         def define() -> Any:
             class Cell:

@@ -130,7 +130,6 @@ class LikeALocalPoolTest(PoolTestCase):
         """
         self.assert_both_print("red! 1 LOW NONE True", script)
 
-    @unittest.expectedFailure
     def test_a_registry_of_subclasses_has_each_once(self) -> None:
         script = """
             class Step:
@@ -144,6 +143,24 @@ class LikeALocalPoolTest(PoolTestCase):
             print(*call(list_kinds))
         """
         self.assert_both_print("['Load'] Load", script)
+
+    def test_all_calls_hash_text_alike(self) -> None:
+        script = """
+            def hashes():
+                return hash("key"), hash(b"key"), tuple({"a", "b", "c", "d", "e"})
+            print(count_draws(hashes), call(hashes) == call(hashes))
+        """
+        self.assert_both_print("1 True", script)
+
+    def test_calls_have_the_scripts_decimal_precision(self) -> None:
+        script = """
+            import decimal
+            decimal.getcontext().prec = 3
+            def third():
+                return decimal.Decimal(1) / 3
+            print(call(third))
+        """
+        self.assert_both_print("0.333", script)
 
     def test_a_member_with_several_values_is_found_by_each(self) -> None:
         script = """
