@@ -82,7 +82,8 @@ def commands(stage: Stage) -> None:
 @scenario(peers=3)
 def surroundings(stage: Stage) -> None:
     """Each command gets its team's account, a fresh folder and the documented variables."""
-    hidden = stage.folder / "hidden"
+    hidden = stage.folder / "secrets" / "hidden"
+    hidden.parent.mkdir(mode=0o755)
     hidden.write_text("leaked")
     for peer in stage.pool.peers:
         peer.options = ["--hide", str(hidden), "--task-user=web=daemon", "--task-user=web/ads=bin"]

@@ -23,25 +23,6 @@ class KnownGapsTest extends RunnerCase {
   private static final String UNTIL_GO = "echo; until [ -e $1/go ]; do sleep 0.01; done; ";
 
   @Test
-  @ExpectedToFail("tasks-7: in a folder that tasks may write, a replaced secret shows for a moment")
-  void aPryingTaskMissesASecretThatIsReplacedInAFolderThatItMayWrite()
-      throws IOException, InterruptedException {
-    Path secrets = Folders.create(peer.secret.getParent(), "rwxrwxrwx");
-    Folders.replace(peer.secret, "SECRET\n", "rw-r--r--");
-    String pry = "echo; until read line <$1; do :; done 2>/dev/null; echo $line";
-    TestRunner.Started task = peer.start(shell("a", pry, peer.secret));
-    await(() -> !peer.printed(task).isEmpty());
-
-    for (int rotation = 0; rotation < 1_000 && !task.exit().isDone(); rotation++) {
-      Path next = Folders.replace(secrets.resolve("next"), "SECRET\n", "rw-r--r--");
-      Files.move(next, peer.secret, StandardCopyOption.ATOMIC_MOVE);
-      Thread.sleep(10);
-    }
-
-    assertThat(peer.printed(task)).doesNotContain("SECRET");
-  }
-
-  @Test
   @ExpectedToFail("K5: under cgroup v1, nothing holds a ceiling within one system call")
   void aTaskThatTakesItsMemoryInOneCallWaitsAtItsCeiling()
       throws IOException, InterruptedException {

@@ -95,6 +95,7 @@ public final class Node implements AutoCloseable {
     String machine = machineName();
     var endpoint = HttpEndpoint.of(config, machine);
     DataFolder data = own(DataFolder.open(config.data(), log));
+    config.checkHiddenPaths();
     PeerConfig peerConfig =
         config.peerConfig(machine, endpoint.url(), FolderLocation.of(config.data()));
     NettyLoop loop = own(new NettyLoop(crash));

@@ -1,5 +1,7 @@
 package dev.allot.node;
 
+import java.io.IOException;
+import dev.allot.exec.isolation.HidingRules;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.net.InetAddresses;
@@ -58,6 +60,14 @@ public record NodeConfig(
     if (listen.port() == http.port()
         && (listen.host().equals(http.host()) || isWildcard(listen) || isWildcard(http))) {
       throw new MisconfiguredException("--listen and --http need different ports");
+    }
+  }
+
+  /** Call it once the data folder exists. */
+  void checkHiddenPaths() throws IOException {
+    String objection = HidingRules.objection(execConfig());
+    if (objection != null) {
+      throw new MisconfiguredException(objection);
     }
   }
 

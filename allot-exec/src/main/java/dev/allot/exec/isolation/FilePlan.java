@@ -31,7 +31,11 @@ public record FilePlan(
   private static final Path LOGINS = Path.of("/run/user");
 
   /** A path to hide. Inode and birth reveal a replaced file, whose mount the kernel drops. */
-  record Cover(Path path, boolean folder, long inode, long bornNanos) {}
+  record Cover(Path path, boolean folder, long inode, long bornNanos) {
+    static Cover of(Path path, FileStatus file) {
+      return new Cover(path, file.isFolder(), file.inode(), file.bornNanos());
+    }
+  }
 
   /**
    * Whom a plan is for.
@@ -99,11 +103,15 @@ public record FilePlan(
     for (Path path : hidden) {
       // What the peer cannot reach, its tasks cannot.
       FileStatus file = FileStatus.of(path);
-      if (file != null
-          && (forRoot || TaskUser.mayBe(file.uid()) || (file.mode() & GROUP_AND_OTHER_BITS) != 0)) {
-        covers.add(new Cover(path, file.isFolder(), file.inode(), file.bornNanos()));
+      if (file != null && (forRoot || !shutsTasksOut(file))) {
+        covers.add(Cover.of(path, file));
       }
     }
     return covers;
+  }
+
+  /** Whether its owner and mode keep out every task that does not run as root. */
+  static boolean shutsTasksOut(FileStatus file) {
+    return !TaskUser.mayBe(file.uid()) && (file.mode() & GROUP_AND_OTHER_BITS) == 0;
   }
 }

@@ -1,0 +1,64 @@
+package dev.allot.exec.isolation;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.exec.ExecConfig;
+import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.linux.FileStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells which paths a peer can keep hidden. The kernel drops a cover when the file under it is
+ * replaced, and a task can read a new file before any cover is there. So a hidden file needs a mode
+ * that shuts tasks out, a hidden folder around it, or a {@link Shield}.
+ */
+public final class HidingRules {
+  private HidingRules() {}
+
+  /** Why the peer must not start with these hidden paths, or null if it can keep them all. */
+  public static @Nullable String objection(ExecConfig config) throws IOException {
+    if (!config.isolate() || config.slots() == 0) {
+      return null;
+    }
+    List<Path> all = config.hidden().stream().map(Path::toAbsolutePath).toList();
+    List<Path> folders =
+        all.stream().filter(Files::isDirectory).map(HiddenPaths::resolve).toList();
+    FilePlan plan = FilePlan.of(ResolvedPath.ofAll(all), List.of(), FilePlan.Viewer.USUAL);
+    for (Path path : all) {
+      Path real = HiddenPaths.resolve(path);
+      if (folders.stream().anyMatch(real::startsWith) || isClosedToTasks(real)) {
+        continue;
+      }
+      if (Files.notExists(real)) {
+        return path
+            + " does not exist, and running tasks could read it as it appears;"
+            + " make it first, or hide a folder that holds it";
+      }
+      // No mode keeps an ordinary user's key from their own tasks, and every peer needs a key.
+      boolean ownKey = !TaskUser.PEER_IS_ROOT && path.normalize().equals(config.pool());
+      if (!ownKey && !plan.shielded().contains(requireNonNull(real.getParent()))) {
+        return "running tasks could read %s whenever it is replaced; %s"
+            .formatted(
+                path,
+                (TaskUser.PEER_IS_ROOT ? "make it root's with mode 600, or " : "")
+                    + "move it to a folder of its own and give that to --hide");
+      }
+    }
+    return null;
+  }
+
+  private static boolean isClosedToTasks(Path real) throws IOException {
+    for (Path part : Stream.concat(Stream.of(real), HiddenPaths.ancestors(real)).toList()) {
+      FileStatus status = FileStatus.of(part);
+      if (status != null && FilePlan.shutsTasksOut(status)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
