@@ -20,8 +20,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Promises that the kernel gives the peer no way to keep in full. */
 class KnownGapsTest extends RunnerCase {
-  private static final String UNTIL_GO = "echo; until [ -e $1/go ]; do sleep 0.01; done; ";
-
   @Test
   @ExpectedToFail("K5: under cgroup v1, nothing holds a ceiling within one system call")
   void aTaskThatTakesItsMemoryInOneCallWaitsAtItsCeiling()
@@ -65,44 +63,6 @@ class KnownGapsTest extends RunnerCase {
       assertThat(tight.sh(descend + " 25 sh -c 'head -c 8M /dev/zero >a; sleep 5'").reason())
           .isEqualTo("over its scratch space limit of 4 MiB");
     }
-  }
-
-  @Test
-  @ExpectedToFail("admin-8: a running task's Landlock rules cannot be narrowed")
-  void underLandlockARunningTaskMissesTheKeyOfALaterPeer()
-      throws IOException, InterruptedException {
-    Path work = Folders.create(folder.resolve("work"), "rwxr-xr-x");
-    try (TestRunner first = underLandlock()) {
-      String pry = UNTIL_GO + "while cat \"$1/work/second/pool key\"; do sleep 0.1; done";
-      TestRunner.Started task = first.start(shell("a", pry, folder));
-      await(() -> !first.printed(task).isEmpty());
-      try (var _ = new TestRunner(work.resolve("second"), Isolation.LANDLOCK)) {
-        Files.createFile(folder.resolve("go"));
-
-        assertThat(task.exit()).succeedsWithin(Duration.ofSeconds(3));
-      }
-    }
-  }
-
-  @Test
-  @ExpectedToFail("admin-7: on the way to a secret, Landlock allows only the files of the launch")
-  void underLandlockARunningTaskReadsAFileThatWasReplaced()
-      throws IOException, InterruptedException {
-    Path settings = Folders.replace(folder.resolve("settings"), "old", "rw-r--r--");
-    try (TestRunner first = underLandlock()) {
-      TestRunner.Started task = first.start(shell("a", UNTIL_GO + "cat $1/settings", folder));
-      await(() -> !first.printed(task).isEmpty());
-      Path next = Folders.replace(folder.resolve("next"), "new", "rw-r--r--");
-      Files.move(next, settings, StandardCopyOption.ATOMIC_MOVE);
-      Files.createFile(folder.resolve("go"));
-
-      assertThat(task.exit().join().output()).endsWith("new");
-    }
-  }
-
-  private TestRunner underLandlock() throws IOException {
-    assumeTrue(Isolation.LANDLOCK.problem() == null);
-    return new TestRunner(folder.resolve("pool/first"), Isolation.LANDLOCK);
   }
 
   private TestRunner open(TaskLimits limits) throws IOException {

@@ -143,7 +143,7 @@ public final class TestRunner implements AutoCloseable {
     return new ProcessBuilder(java(main, arguments)).start();
   }
 
-  static List<String> java(Class<?> main, Object... arguments) {
+  public static List<String> java(Class<?> main, Object... arguments) {
     List<String> command = new ArrayList<>();
     command.add(ProcessHandle.current().info().command().orElseThrow());
     command.add("--enable-native-access=ALL-UNNAMED");

@@ -1,5 +1,6 @@
 package dev.allot.node;
 
+import dev.allot.exec.isolation.Exposure;
 import java.io.IOException;
 import dev.allot.exec.isolation.HidingRules;
 import static java.util.Objects.requireNonNullElse;
@@ -69,6 +70,7 @@ public record NodeConfig(
     if (objection != null) {
       throw new MisconfiguredException(objection);
     }
+    Exposure.requireHidden(data);
   }
 
   private static boolean isWildcard(Address address) {

@@ -1,5 +1,6 @@
 package dev.allot.cli.local;
 
+import dev.allot.exec.isolation.Exposure;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.allot.api.Json;
 import dev.allot.api.Lanes;
@@ -46,7 +47,7 @@ final class PoolFolder {
     return Files.exists(dir.resolve(MANIFEST_FILE));
   }
 
-  /** Makes the folder if it is missing, and refuses one that holds another pool. */
+  /** Makes the folder if it is missing, and refuses one that holds another pool or that a running task can read. */
   void create() {
     try {
       Files.createDirectories(dir.resolve("..").normalize());
@@ -56,6 +57,11 @@ final class PoolFolder {
     }
     if (OWN_FILES.stream().map(dir::resolve).anyMatch(Files::exists)) {
       throw new LocalPoolException(dir + " already holds a pool's files");
+    }
+    try {
+      Exposure.requireHidden(dir);
+    } catch (IOException e) {
+      throw new LocalPoolException(String.valueOf(e.getMessage()));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.allot.exec.cell;
 
+import dev.allot.exec.isolation.Exposure;
 import dev.allot.exec.Folders;
 import dev.allot.exec.Janitor;
 import dev.allot.exec.account.TaskUser;
@@ -100,8 +101,17 @@ public final class Cell {
   }
 
   /** See {@link Confinement#hideMore}. */
-  void hideMore(FilePlan now) throws IOException {
-    confinement.hideMore(now, zygote, first.pid());
+  void hideMore(FilePlan now, Exposure exposure) throws IOException {
+    confinement.hideMore(now, zygote, first.pid(), exposure);
+  }
+
+  void spareHidden(Exposure exposure) {
+    confinement.spareHidden(exposure);
+  }
+
+  /** See {@link Confinement#blame}. */
+  public @Nullable String blame(String errors) {
+    return confinement.blame(errors);
   }
 
   /**

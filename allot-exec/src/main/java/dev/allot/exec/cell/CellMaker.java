@@ -168,6 +168,10 @@ public final class CellMaker implements AutoCloseable {
     }
   }
 
+  Isolation isolation() {
+    return isolation;
+  }
+
   public Path cellsFolder() {
     return cells;
   }

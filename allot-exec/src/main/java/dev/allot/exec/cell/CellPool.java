@@ -1,5 +1,6 @@
 package dev.allot.exec.cell;
 
+import dev.allot.exec.isolation.Exposure;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.exec.account.TaskUser;
@@ -44,6 +45,8 @@ public final class CellPool implements AutoCloseable {
     }
   }
 
+  private record Busy(Tenant tenant, Exposure exposure) {}
+
   private record Idle(Cell cell, Tenant tenant, long sinceNanos) {}
 
   private final CellMaker cellMaker;
@@ -55,7 +58,7 @@ public final class CellPool implements AutoCloseable {
   private final Deque<Idle> idle = new ArrayDeque<>();
 
   private final Deque<Cell> spares = new ArrayDeque<>();
-  private final Map<Cell, Tenant> busy = new ConcurrentHashMap<>();
+  private final Map<Cell, Busy> busy = new ConcurrentHashMap<>();
   private boolean makingSpares;
   private boolean closed;
 
@@ -68,9 +71,16 @@ public final class CellPool implements AutoCloseable {
 
   /** The cell must then be given back or destroyed here. */
   public Cell take(Tenant tenant, CellGroups.Limits limits) throws IOException {
-    Cell cell = find(tenant, limits);
-    busy.put(cell, tenant);
-    return cell;
+    var exposure = new Exposure(cellMaker.isolation());
+    try {
+      Cell cell = find(tenant, limits);
+      cell.spareHidden(exposure);
+      busy.put(cell, new Busy(tenant, exposure));
+      return cell;
+    } catch (IOException | RuntimeException e) {
+      exposure.close();
+      throw e;
+    }
   }
 
   private Cell find(Tenant tenant, CellGroups.Limits limits) throws IOException {
@@ -93,7 +103,7 @@ public final class CellPool implements AutoCloseable {
   }
 
   public void giveBack(Cell cell, Tenant tenant) {
-    busy.remove(cell);
+    requireNonNull(busy.remove(cell)).exposure().close();
     if (cell.vacate()) {
       keep(cell, tenant);
     } else {
@@ -103,21 +113,22 @@ public final class CellPool implements AutoCloseable {
   }
 
   public void destroy(Cell taken) {
-    busy.remove(taken);
-    cellMaker.destroy(taken);
+    try (var _ = requireNonNull(busy.remove(taken)).exposure()) {
+      cellMaker.destroy(taken);
+    }
   }
 
   /** Covers, in the cells that are in use, the secrets that have been made or replaced. */
   public void keepHidden(Log log) {
     Map<FilePlan.Viewer, FilePlan> plans = new HashMap<>();
     busy.forEach(
-        (cell, tenant) -> {
-          FilePlan.Viewer viewer = tenant.viewer();
+        (cell, use) -> {
+          FilePlan.Viewer viewer = use.tenant().viewer();
           try {
             if (!plans.containsKey(viewer)) {
               plans.put(viewer, cellMaker.currentPlan(viewer));
             }
-            cell.hideMore(requireNonNull(plans.get(viewer)));
+            cell.hideMore(requireNonNull(plans.get(viewer)), use.exposure());
           } catch (IOException | RuntimeException e) {
             if (busy.containsKey(cell)) {
               log.sayRarely("hide", "a running task may see a secret that was replaced: " + e);

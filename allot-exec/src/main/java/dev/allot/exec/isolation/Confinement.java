@@ -1,5 +1,6 @@
 package dev.allot.exec.isolation;
 
+import org.jspecify.annotations.Nullable;
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.cell.Zygote;
 import dev.allot.exec.linux.CallList;
@@ -28,7 +29,16 @@ public interface Confinement {
   default void enter(CallList list) {}
 
   /** Hides from a running task what has become a secret since it began. One thread calls it. */
-  default void hideMore(FilePlan now, Zygote zygote, long firstPid) throws IOException {}
+  default void hideMore(FilePlan now, Zygote zygote, long firstPid, Exposure exposure)
+      throws IOException {}
+
+  /** Takes what the next task cannot read out of its exposure. */
+  default void spareHidden(Exposure exposure) {}
+
+  /** A reason for a failed command whose last errors point at this confinement, or else null. */
+  default @Nullable String blame(String errors) {
+    return null;
+  }
 
   /** Comes after a task. False if it left something, so that the cell must be replaced. */
   default boolean vacate(Proxy first) {

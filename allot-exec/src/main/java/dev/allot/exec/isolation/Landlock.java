@@ -1,5 +1,9 @@
 package dev.allot.exec.isolation;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import dev.allot.exec.linux.FileStatus;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import dev.allot.exec.Folders;
 import dev.allot.exec.Stamp;
 import dev.allot.exec.account.TaskUser;
@@ -51,14 +55,22 @@ public final class Landlock implements Confinement {
   private static final int REFUSE = 0x50000 | Linux.EPERM;
   private static final int ALLOW = 0x7fff0000;
 
+  private static final String REFUSAL = "Permission denied";
+
+  /** A file's times come from a clock that lags. */
+  private static final long CLOCK_TICK_MS = 20;
+
   private final Set<Path> hidden;
   private final Set<Path> readOnly;
+  private final Set<Path> aboveHidden;
   private final Set<Path> aboveFence;
   private final Path cellFolder;
   private final int sockets = version() >= SOCKETS_VERSION ? RESOLVE_UNIX : 0;
 
   /** The folders whose entries the rules name, as they were. */
   private List<Stamp> listed = List.of();
+
+  private long listedAtMs;
 
   public Landlock(FilePlan plan, List<Path> alsoHidden, Path cellFolder) {
     this.cellFolder = cellFolder;
@@ -69,6 +81,7 @@ public final class Landlock implements Confinement {
                 plan.missing().stream())
             .collect(Collectors.toSet());
     readOnly = Set.copyOf(plan.readOnly());
+    aboveHidden = hidden.stream().flatMap(HiddenPaths::ancestors).collect(Collectors.toSet());
     aboveFence =
         Stream.concat(hidden.stream(), readOnly.stream())
             .flatMap(HiddenPaths::ancestors)
@@ -131,10 +144,14 @@ public final class Landlock implements Confinement {
     list.call(Syscall.LANDLOCK_CREATE_RULESET, handled, 3 * Long.BYTES).require("Landlock");
     list.keepAs(Cell.RULES_DESCRIPTOR);
     List<Stamp> stamps = new ArrayList<>();
+    listedAtMs = System.currentTimeMillis();
     for (Path parent : aboveFence) {
       if (!within(hidden, parent)) {
         stamps.add(Stamp.of(parent));
         allowEntries(list, parent);
+        if (!aboveHidden.contains(parent)) {
+          allow(list, parent, READ);
+        }
       }
     }
     allow(list, cellFolder, USE_FOLDER);
@@ -144,14 +161,19 @@ public final class Landlock implements Confinement {
   }
 
   private void allowEntries(CallList list, Path parent) {
-    try {
-      for (Path entry : Folders.list(parent)) {
-        if (!hidden.contains(entry) && !aboveFence.contains(entry)) {
-          allow(list, entry, within(readOnly, entry) ? READ : USE_FOLDER);
-        }
+    for (Path entry : entries(parent)) {
+      if (!hidden.contains(entry) && !aboveFence.contains(entry)) {
+        allow(list, entry, within(readOnly, entry) ? READ : USE_FOLDER);
       }
+    }
+  }
+
+  /** What cannot be listed stays closed. */
+  private static List<Path> entries(Path folder) {
+    try {
+      return Folders.list(folder);
     } catch (IOException _) {
-      // What cannot be listed stays closed.
+      return List.of();
     }
   }
 
@@ -172,6 +194,39 @@ public final class Landlock implements Confinement {
 
   private static boolean within(Set<Path> paths, Path path) {
     return paths.contains(path) || HiddenPaths.ancestors(path).anyMatch(paths::contains);
+  }
+
+  @Override
+  public void spareHidden(Exposure exposure) {
+    hidden.forEach(exposure::spare);
+  }
+
+  /** No rule can be added to a running task, so it is refused the entries that came later. */
+  @Override
+  public @Nullable String blame(String errors) {
+    List<String> refusals = errors.lines().filter(line -> line.contains(REFUSAL)).toList();
+    return listed.stream()
+        .filter(folder -> !refusals.isEmpty() && aboveHidden.contains(folder.path()))
+        .flatMap(folder -> entries(folder.path()).stream())
+        .filter(entry -> refusals.stream().anyMatch(line -> names(line, entry)))
+        .filter(entry -> !hidden.contains(entry) && cameLater(entry))
+        .findFirst()
+        .map(
+            entry ->
+                entry
+                    + " was made or replaced after it began, which may be the cause;"
+                    + " without namespaces, it can read such a file only in a subfolder")
+        .orElse(null);
+  }
+
+  private static boolean names(String line, Path entry) {
+    String name = Pattern.quote(entry.getFileName().toString());
+    return Pattern.compile("(?<![\\w.-])" + name + "(?![\\w.-])").matcher(line).find();
+  }
+
+  private boolean cameLater(Path entry) {
+    FileStatus file = Stamp.of(entry).status();
+    return file != null && NANOSECONDS.toMillis(file.bornNanos()) >= listedAtMs - CLOCK_TICK_MS;
   }
 
   @Override

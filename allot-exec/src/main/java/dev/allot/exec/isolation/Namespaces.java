@@ -49,7 +49,7 @@ public final class Namespaces implements Confinement {
   /** Null until the first task. */
   private @Nullable PidRange pids;
 
-  private List<FilePlan.Cover> covered;
+  private volatile List<FilePlan.Cover> covered;
   private long firstPid;
   private long namesCheckedAt;
 
@@ -171,7 +171,7 @@ public final class Namespaces implements Confinement {
 
   /** The cell's first process is waiting for its task, so another one enters the cell's mounts. */
   @Override
-  public void hideMore(FilePlan now, Zygote zygote, long pid) throws IOException {
+  public void hideMore(FilePlan now, Zygote zygote, long pid, Exposure exposure) throws IOException {
     List<FilePlan.Cover> more =
         now.covers().stream()
             .filter(cover -> !covered.contains(cover) && !cover.path().equals(files.inside()))
@@ -185,7 +185,15 @@ public final class Namespaces implements Confinement {
         var _ = visitor.run(list);
       }
     }
-    covered = now.covers();
+    if (!now.covers().equals(covered)) {
+      covered = now.covers();
+      spareHidden(exposure);
+    }
+  }
+
+  @Override
+  public void spareHidden(Exposure exposure) {
+    covered.forEach(exposure::spare);
   }
 
   /** Adds the calls by which a process enters the mounts of the cell with this first process. */

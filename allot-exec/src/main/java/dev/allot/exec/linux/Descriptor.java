@@ -201,6 +201,20 @@ public final class Descriptor implements AutoCloseable {
     return false;
   }
 
+  /** A shared lock, so it takes nothing from others. */
+  public void lockAllBytes() {
+    var _ = lockBytes(F_OFD_SETLK, F_RDLCK, 0, 0);
+  }
+
+  /** Whether another descriptor has it. */
+  public boolean isByteLocked(long offset) {
+    return lockBytes(F_OFD_GETLK, F_WRLCK, offset, 1) == F_RDLCK;
+  }
+
+  public void unlockByte(long offset) {
+    var _ = lockBytes(F_OFD_SETLK, F_UNLCK, offset, 1);
+  }
+
   public void unlockBytes() {
     var _ = lockBytes(F_OFD_SETLK, F_UNLCK, 0, 0);
   }

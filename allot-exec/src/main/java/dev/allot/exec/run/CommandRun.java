@@ -311,7 +311,9 @@ public final class CommandRun implements Runner.Run {
     } else if (!told && spawn.signal() != 0) {
       reason = "killed by signal " + spawn.signal();
     } else if (!told && code != 0) {
-      reason = user.blame(output.stderr().tail());
+      String errors = output.stderr().tail();
+      String fenced = seen.cell().blame(errors);
+      reason = fenced != null ? fenced : user.blame(errors);
     }
     return new Runner.Exit(
         code,

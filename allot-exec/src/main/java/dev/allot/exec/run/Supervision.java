@@ -68,6 +68,10 @@ final class Supervision {
     return terminated;
   }
 
+  Cell cell() {
+    return cell;
+  }
+
   CpuWatch cpu() {
     return cpu;
   }
