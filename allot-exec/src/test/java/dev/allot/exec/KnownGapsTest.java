@@ -4,16 +4,13 @@ import static dev.allot.exec.TestRunner.await;
 import static dev.allot.exec.TestRunner.shell;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.allot.exec.account.TaskUsers;
-import dev.allot.exec.isolation.Isolation;
 import dev.allot.exec.limit.Cgroup;
 import dev.allot.exec.linux.Architecture;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;

@@ -1,8 +1,5 @@
 package dev.allot.node;
 
-import dev.allot.exec.isolation.Exposure;
-import java.io.IOException;
-import dev.allot.exec.isolation.HidingRules;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.net.InetAddresses;
@@ -11,6 +8,9 @@ import dev.allot.env.PeerConfig;
 import dev.allot.exec.ExecConfig;
 import dev.allot.exec.TaskLimits;
 import dev.allot.exec.account.TaskUsers;
+import dev.allot.exec.isolation.Exposure;
+import dev.allot.exec.isolation.HidingRules;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.allot.cli.local;
 
-import dev.allot.exec.isolation.Exposure;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.allot.api.Json;
 import dev.allot.api.Lanes;
+import dev.allot.exec.isolation.Exposure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -47,7 +47,10 @@ final class PoolFolder {
     return Files.exists(dir.resolve(MANIFEST_FILE));
   }
 
-  /** Makes the folder if it is missing, and refuses one that holds another pool or that a running task can read. */
+  /**
+   * Makes the folder if it is missing, and refuses one that holds another pool or that a running
+   * task can read.
+   */
   void create() {
     try {
       Files.createDirectories(dir.resolve("..").normalize());

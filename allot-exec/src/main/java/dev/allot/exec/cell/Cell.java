@@ -1,10 +1,10 @@
 package dev.allot.exec.cell;
 
-import dev.allot.exec.isolation.Exposure;
 import dev.allot.exec.Folders;
 import dev.allot.exec.Janitor;
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.isolation.Confinement;
+import dev.allot.exec.isolation.Exposure;
 import dev.allot.exec.isolation.FilePlan;
 import dev.allot.exec.isolation.GpuFilter;
 import dev.allot.exec.isolation.Isolation;

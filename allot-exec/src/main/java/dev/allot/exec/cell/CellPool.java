@@ -1,9 +1,9 @@
 package dev.allot.exec.cell;
 
-import dev.allot.exec.isolation.Exposure;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.isolation.Exposure;
 import dev.allot.exec.isolation.FilePlan;
 import dev.allot.exec.limit.CellGroups;
 import dev.allot.log.Log;

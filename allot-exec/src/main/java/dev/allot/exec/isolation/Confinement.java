@@ -1,11 +1,11 @@
 package dev.allot.exec.isolation;
 
-import org.jspecify.annotations.Nullable;
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.cell.Zygote;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Proxy;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** One cell's {@link Isolation}. */
 public interface Confinement {

@@ -1,7 +1,5 @@
 package dev.allot.exec.isolation;
 
-import java.nio.file.Files;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -11,10 +9,12 @@ import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.FileStatus;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a new pool or peer what a running task can read, so that it makes no secret there.

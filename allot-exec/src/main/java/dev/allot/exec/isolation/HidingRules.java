@@ -26,8 +26,7 @@ public final class HidingRules {
       return null;
     }
     List<Path> all = config.hidden().stream().map(Path::toAbsolutePath).toList();
-    List<Path> folders =
-        all.stream().filter(Files::isDirectory).map(HiddenPaths::resolve).toList();
+    List<Path> folders = all.stream().filter(Files::isDirectory).map(HiddenPaths::resolve).toList();
     FilePlan plan = FilePlan.of(ResolvedPath.ofAll(all), List.of(), FilePlan.Viewer.USUAL);
     for (Path path : all) {
       Path real = HiddenPaths.resolve(path);

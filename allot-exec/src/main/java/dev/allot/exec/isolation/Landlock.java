@@ -1,15 +1,14 @@
 package dev.allot.exec.isolation;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import dev.allot.exec.linux.FileStatus;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
+
 import dev.allot.exec.Folders;
 import dev.allot.exec.Stamp;
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.linux.Architecture;
 import dev.allot.exec.linux.CallList;
+import dev.allot.exec.linux.FileStatus;
 import dev.allot.exec.linux.Libc;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Proxy;
@@ -19,8 +18,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each of a cell's tasks a Landlock domain of its own, out of which it cannot signal or

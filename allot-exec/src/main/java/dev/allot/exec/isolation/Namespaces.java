@@ -171,7 +171,8 @@ public final class Namespaces implements Confinement {
 
   /** The cell's first process is waiting for its task, so another one enters the cell's mounts. */
   @Override
-  public void hideMore(FilePlan now, Zygote zygote, long pid, Exposure exposure) throws IOException {
+  public void hideMore(FilePlan now, Zygote zygote, long pid, Exposure exposure)
+      throws IOException {
     List<FilePlan.Cover> more =
         now.covers().stream()
             .filter(cover -> !covered.contains(cover) && !cover.path().equals(files.inside()))

@@ -66,7 +66,8 @@ class ExposureTest extends RunnerCase {
   private String tell(Isolation isolation) throws IOException {
     assumeTrue(TaskUser.PEER_IS_ROOT);
     String ownList = "mount -t tmpfs own /var/tmp && exec \"$@\"";
-    List<String> command = new ArrayList<>(List.of("unshare", "--mount", "sh", "-c", ownList, "sh"));
+    List<String> command =
+        new ArrayList<>(List.of("unshare", "--mount", "sh", "-c", ownList, "sh"));
     command.addAll(TestRunner.java(ExposureTest.class, isolation, folder));
     Process process =
         new ProcessBuilder(command).redirectError(folder.resolve("log").toFile()).start();
