@@ -15,8 +15,10 @@ public final class ArraySource implements JobSource {
 
   private final List<IndexRange> ranges;
   private final TaskRequest template;
+  private final Placeholder placeholder;
 
-  public ArraySource(String indexes, TaskRequest template) {
+  public ArraySource(String indexes, TaskRequest template, Placeholder placeholder) {
+    this.placeholder = placeholder;
     Matcher limited = LIMITED.matcher(indexes);
     if (!limited.matches()) {
       this.template = template;
@@ -37,10 +39,8 @@ public final class ArraySource implements JobSource {
     for (IndexRange range : ranges) {
       for (long index = range.first(); index <= range.last(); index += range.step()) {
         String item = range.item(index);
-        List<String> command =
-            template.command() == null ? null : Templates.fill(template.command(), item);
-        action.accept(
-            new Item(index, () -> "index " + item, Templates.forItem(template, item, command)));
+        TaskRequest task = Templates.withItem(Templates.filled(template, placeholder, item), item);
+        action.accept(new Item(index, () -> "index " + item, task));
       }
     }
   }

@@ -56,8 +56,10 @@ final class CommandList implements LineFile.Parser {
 
   private final BashParser bash = new BashParser();
   private final TaskRequest template;
+  private final Placeholder placeholder;
 
-  CommandList(TaskRequest template) {
+  CommandList(TaskRequest template, Placeholder placeholder) {
+    this.placeholder = placeholder;
     this.template = template;
   }
 
@@ -94,8 +96,8 @@ final class CommandList implements LineFile.Parser {
     }
     // A task ends with its main process, which would kill the work and call that success.
     String script = endsInBackground(text) ? text + "\nwait $! && wait" : text;
-    TaskRequest numbered = Templates.filled(template, Long.toString(number)).build();
-    return Templates.forItem(numbered, text, List.of("bash", "-c", script));
+    TaskRequest numbered = Templates.filled(template, placeholder, Long.toString(number));
+    return Templates.withItem(numbered.toBuilder().command(List.of("bash", "-c", script)).build(), text);
   }
 
   @Override

@@ -10,9 +10,6 @@ public interface JobSource {
   /** The variable in which a task finds its index or its line. */
   String ITEM_VARIABLE = "ALLOT_ITEM";
 
-  /** Where the index or the line goes in the command. */
-  String PLACEHOLDER = "{}";
-
   /**
    * One task and its origin.
    *

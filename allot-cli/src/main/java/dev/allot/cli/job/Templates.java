@@ -16,40 +16,30 @@ import org.jspecify.annotations.Nullable;
 public final class Templates {
   private Templates() {}
 
-  /** The template with an item of its own, and these words as its command or arguments. */
-  static TaskRequest forItem(TaskRequest template, String item, @Nullable List<String> command) {
-    if (template.sleepMs() != null) {
-      return template;
-    }
-    return withFilesLocated(
-            filled(template, item)
-                .command(command)
-                .env(mergeVariables(Map.of(JobSource.ITEM_VARIABLE, item), template.env()))
-                .build())
-        .build();
+  /** The template with this item in its fields, and with its paths as a peer needs them. */
+  static TaskRequest filled(TaskRequest template, Placeholder placeholder, String item) {
+    return withFilesLocated(withFolderLocated(placeholder.fill(template, item))).build();
   }
 
-  /** Puts the item in the fields that take one, but for the command. */
-  static TaskRequest.Builder filled(TaskRequest template, String item) {
-    return template.toBuilder()
-        .stdout(fill(template.stdout(), item))
-        .stderr(fill(template.stderr(), item))
-        .near(fill(template.near(), item));
+  /** The task with the variable in which it finds its item. A sleep has no variables. */
+  static TaskRequest withItem(TaskRequest task, String item) {
+    return task.sleepMs() != null
+        ? task
+        : task.toBuilder()
+            .env(mergeVariables(Map.of(JobSource.ITEM_VARIABLE, item), task.env()))
+            .build();
+  }
+
+  /** A relative {@code --cwd} starts at the user's folder. */
+  public static TaskRequest withFolderLocated(TaskRequest task) {
+    return task.cwd() == null
+        ? task
+        : task.toBuilder().cwd(UserFiles.absolute(Path.of(task.cwd()))).build();
   }
 
   /** A task with no working folder of its own means its files as the user's shell would. */
   public static TaskRequest.Builder withFilesLocated(TaskRequest task) {
     return task.toBuilder().stdout(locate(task.stdout(), task)).stderr(locate(task.stderr(), task));
-  }
-
-  /** Throws {@link ApiException} if a job's tasks would overwrite each other's output. */
-  public static void checkFilesDiffer(TaskRequest template) {
-    for (String file : Arrays.asList(template.stdout(), template.stderr())) {
-      if (file != null && !file.contains(JobSource.PLACEHOLDER) && !file.equals("/dev/null")) {
-        throw ApiException.invalid(
-            "every task would overwrite " + file + "; put {} in the name, as in out-{}.txt");
-      }
-    }
   }
 
   private static @Nullable String locate(@Nullable String file, TaskRequest task) {
@@ -61,14 +51,6 @@ public final class Templates {
             || file.endsWith("/")
             || file.contains("\0");
     return asItIs ? file : UserFiles.absolute(Path.of(file));
-  }
-
-  private static @Nullable String fill(@Nullable String text, String item) {
-    return text == null ? null : text.replace(JobSource.PLACEHOLDER, item);
-  }
-
-  static List<String> fill(List<String> command, String item) {
-    return command.stream().map(argument -> argument.replace(JobSource.PLACEHOLDER, item)).toList();
   }
 
   /** The task's own fields, and the defaults' where it has none. */

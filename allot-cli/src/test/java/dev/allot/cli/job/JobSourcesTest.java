@@ -21,7 +21,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class JobSourcesTest {
   @Test
   void anArrayPutsEachIndexInTheCommandAndTheEnvironment() throws IOException {
-    List<JobSource.Item> items = itemsOf(new ArraySource("10-30:10,7", command("run", "out-{}")));
+    List<JobSource.Item> items = itemsOf(array("10-30:10,7", command("run", "out-{}")));
 
     assertThat(items).extracting(JobSource.Item::number).containsExactly(7L, 10L, 20L, 30L);
     assertThat(items.getFirst().task().command()).containsExactly("run", "out-7");
@@ -48,7 +48,7 @@ class JobSourcesTest {
         "1-5%2%3"
       })
   void aBadArrayIsRefused(String ranges) {
-    assertThatThrownBy(() -> new ArraySource(ranges, command("run")))
+    assertThatThrownBy(() -> array(ranges, command("run")))
         .hasMessageStartingWith("--array: ");
   }
 
@@ -71,7 +71,7 @@ class JobSourcesTest {
           3 1 2,        | 1 2 3
           """)
   void anArrayIsReadAsItWasTyped(String ranges, String items) throws IOException {
-    assertThat(itemsOf(new ArraySource(ranges, command("{}"))))
+    assertThat(itemsOf(array(ranges, command("{}"))))
         .extracting(item -> item.task().command().getFirst())
         .containsExactly(items.split(" ", -1));
   }
@@ -81,7 +81,7 @@ class JobSourcesTest {
     TaskRequest template =
         TaskRequest.builder("batch").script("cat $1").stdout("{}.out").stderr("/dev/null").build();
     try (LineFile file = file("/data/a\nb")) {
-      List<JobSource.Item> items = itemsOf(LineSources.eachLine(file, template));
+      List<JobSource.Item> items = itemsOf(eachLine(file, template));
 
       assertThat(items)
           .extracting(item -> item.task().stdout())
@@ -89,15 +89,13 @@ class JobSourcesTest {
       assertThat(items.getLast().task().command()).containsExactly("b");
       assertThat(items.getLast().task().script()).isEqualTo("cat $1");
     }
-    assertThatThrownBy(() -> Templates.checkFilesDiffer(template.toBuilder().stdout("log").build()))
-        .hasMessageContaining("overwrite log");
   }
 
   @Test
   void aCommandListIsCutWhereBashWouldCutIt() throws IOException {
     String list = "#!/bin/bash\n # note\na \\\n b\nc &&\n d\ne \\\\\nX=1 f\ng &\n";
     try (LineFile file = file(list)) {
-      assertThat(itemsOf(LineSources.eachLine(file, TaskRequest.builder("batch").build())))
+      assertThat(itemsOf(eachLine(file, TaskRequest.builder("batch").build())))
           .extracting(item -> String.join(" ", item.task().command()))
           .containsExactly(
               "bash -c a \\\n b",
@@ -128,7 +126,7 @@ class JobSourcesTest {
       })
   void aLineThatOnlySetsUpTheNextIsRefused(String line) throws IOException {
     try (LineFile file = file(line + " && run\n" + line + "\nrun")) {
-      JobSource source = LineSources.eachLine(file, TaskRequest.builder("batch").build());
+      JobSource source = eachLine(file, TaskRequest.builder("batch").build());
 
       assertThatThrownBy(() -> itemsOf(source)).hasMessageStartingWith("input, line 2: each line");
     }
@@ -152,7 +150,7 @@ class JobSourcesTest {
       })
   void aCommandIsOneTaskWhateverItsCommentsAndQuotes(String command) throws IOException {
     try (LineFile file = file(command + "\nnext\n")) {
-      assertThat(itemsOf(LineSources.eachLine(file, TaskRequest.builder("batch").build())))
+      assertThat(itemsOf(eachLine(file, TaskRequest.builder("batch").build())))
           .extracting(item -> item.task().command().getLast())
           .containsExactly(command, "next");
     }
@@ -190,7 +188,7 @@ class JobSourcesTest {
       })
   void aCommandThatEndsItsOwnWorkAndUsesItsOwnSettingsIsTaken(String line) throws IOException {
     try (LineFile file = file(line + "\nrun\n")) {
-      assertThat(itemsOf(LineSources.eachLine(file, TaskRequest.builder("batch").build())))
+      assertThat(itemsOf(eachLine(file, TaskRequest.builder("batch").build())))
           .hasSize(2);
     }
   }
@@ -198,7 +196,7 @@ class JobSourcesTest {
   @Test
   void aStrayQuoteIsNotClosedByAnotherFarBelow() throws IOException {
     try (LineFile file = file("cat bob's\n" + "true\n".repeat(300) + "cat ann's\n")) {
-      JobSource source = LineSources.eachLine(file, TaskRequest.builder("batch").build());
+      JobSource source = eachLine(file, TaskRequest.builder("batch").build());
 
       assertThatThrownBy(() -> itemsOf(source)).hasMessageStartingWith("input, line 1: ");
     }
@@ -207,7 +205,7 @@ class JobSourcesTest {
   @Test
   void workInTheBackgroundIsWaitedForThoughACommentFollows() throws IOException {
     try (LineFile file = file("slow '#' &  # one\n")) {
-      assertThat(itemsOf(LineSources.eachLine(file, TaskRequest.builder("batch").build())))
+      assertThat(itemsOf(eachLine(file, TaskRequest.builder("batch").build())))
           .extracting(item -> item.task().command().getLast())
           .containsExactly("slow '#' &  # one\nwait $! && wait");
     }
@@ -242,7 +240,7 @@ class JobSourcesTest {
   void aListThatBashWouldReadOtherwiseIsRefusedAndNotRun(String last, @TempDir Path dir)
       throws IOException {
     try (LineFile file = file("touch " + dir + "/a $(touch " + dir + "/b)\n" + last + "\n")) {
-      JobSource source = LineSources.eachLine(file, TaskRequest.builder("batch").build());
+      JobSource source = eachLine(file, TaskRequest.builder("batch").build());
 
       assertThatThrownBy(() -> itemsOf(source)).hasMessageStartingWith("input, line 2: ");
       assertThat(dir).isEmptyDirectory();
@@ -255,22 +253,10 @@ class JobSourcesTest {
     aListThatBashWouldReadOtherwiseIsRefusedAndNotRun("slow & quick & wait $!", dir);
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {"sh -c ./t/{}", "env /bin/bash -o pipefail -ec -- t/{}", "python3 -c x={}"})
-  void aLineIsNotPastedIntoCodeOfOneWord(String words) throws IOException {
-    try (LineFile file = file("a; b\n")) {
-      assertThatThrownBy(() -> LineSources.eachLine(file, command(words.split(" ", -1))))
-          .hasMessageContaining("would run each line as code");
-      assertThat(itemsOf(LineSources.eachLine(file, command("sh", "t.sh", "-c", "t/{}"))))
-          .hasSize(1);
-    }
-  }
-
   @Test
   void aLineIsOneArgumentHoweverTheFileWasSaved() throws IOException {
     try (LineFile file = file("\ufeffa b; $(c)\r\n\r\n  \n{}\rlast")) {
-      JobSource source = LineSources.eachLine(file, command("gzip"));
+      JobSource source = eachLine(file, command("gzip"));
 
       assertThat(itemsOf(source))
           .extracting(item -> item.task().command())
@@ -283,7 +269,7 @@ class JobSourcesTest {
   @Test
   void spacesAroundALineAreKeptAndPointedOutUnlessTrimmed() throws IOException {
     try (LineFile file = file("a\nb \n")) {
-      JobSource source = LineSources.eachLine(file, command("gzip"));
+      JobSource source = eachLine(file, command("gzip"));
       assertThat(itemsOf(source).getLast().task().command()).containsExactly("gzip", "b ");
       assertThat(file.firstPaddedLine()).contains("input, line 2");
 
@@ -293,18 +279,10 @@ class JobSourcesTest {
   }
 
   @Test
-  void aLineIsNeverPastedIntoAScript() throws IOException {
-    try (LineFile file = file("name")) {
-      assertThatThrownBy(() -> LineSources.eachLine(file, command("sh", "-c", "gzip {}")))
-          .hasMessageContaining("$ALLOT_ITEM");
-    }
-  }
-
-  @Test
   void jsonLinesTakeTheOptionsAsDefaultsAndKeepTheirOwnKeys() throws IOException {
     try (LineFile file = file("{}\n{\"lane\": \"web\", \"key\": \"own\", \"sleep_ms\": 5.0}")) {
       List<TaskRequest> tasks =
-          itemsOf(LineSources.jsonLines(file, command("run"))).stream()
+          itemsOf(jsonLines(file, command("run"))).stream()
               .map(item -> Templates.inJob(item.task(), "nightly", item.number()))
               .toList();
 
@@ -330,9 +308,21 @@ class JobSourcesTest {
       })
   void aBadJsonLineIsNamed(String line) throws IOException {
     try (LineFile file = file("{}\n\n" + line)) {
-      assertThatThrownBy(() -> itemsOf(LineSources.jsonLines(file, command("run"))))
+      assertThatThrownBy(() -> itemsOf(jsonLines(file, command("run"))))
           .hasMessageStartingWith("input, line 3: ");
     }
+  }
+
+  private static JobSource array(String ranges, TaskRequest template) {
+    return new ArraySource(ranges, template, Placeholder.DEFAULT);
+  }
+
+  private static JobSource eachLine(LineFile file, TaskRequest template) {
+    return LineSources.eachLine(file, template, Placeholder.DEFAULT);
+  }
+
+  private static JobSource jsonLines(LineFile file, TaskRequest defaults) {
+    return LineSources.jsonLines(file, defaults, Placeholder.DEFAULT);
   }
 
   private static TaskRequest command(String... command) {

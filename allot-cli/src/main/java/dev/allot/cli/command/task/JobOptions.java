@@ -1,6 +1,7 @@
 package dev.allot.cli.command.task;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.TaskRequest;
 import dev.allot.cli.command.CommandHost;
@@ -9,7 +10,11 @@ import dev.allot.cli.job.JobSender;
 import dev.allot.cli.job.JobSource;
 import dev.allot.cli.job.LineFile;
 import dev.allot.cli.job.LineSources;
+import dev.allot.cli.job.Placeholder;
+import dev.allot.cli.job.PlaceholderCheck;
 import dev.allot.cli.job.SentJob;
+import dev.allot.cli.job.SharedFiles;
+import dev.allot.cli.output.Warnings;
 import dev.allot.cli.job.Templates;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
@@ -17,6 +22,7 @@ import java.io.InputStream;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -46,15 +52,33 @@ final class JobOptions {
       description = "A task on each line, as JSON. The options are its defaults.")
   @Nullable Path jsonLines;
 
+  @Option(
+      names = "--placeholder",
+      paramLabel = "TEXT",
+      description =
+          "Stands for the item in the command and the options, in place of {}, which is then plain text.")
+  @Nullable String placeholder;
+
   long given() {
     return Stream.of(array, eachLine, jsonLines).filter(Objects::nonNull).count();
   }
 
-  SentJob send(AllotClient client, TaskRequest template, CommandHost host, PrintWriter err)
+  Placeholder placeholder(Set<String> typedVariables) {
+    return new Placeholder(
+        requireNonNullElse(placeholder, Placeholder.BRACES), placeholder != null, typedVariables);
+  }
+
+  SentJob send(
+      AllotClient client, TaskRequest template, Placeholder mark, CommandHost host, PrintWriter err)
       throws IOException {
-    Templates.checkFilesDiffer(template);
+    boolean itemsAreLines = eachLine != null && !LineSources.linesAreCommands(template);
+    new PlaceholderCheck(template, mark, new Warnings(err)).ofJob(itemsAreLines);
+    // A line of JSON may have a folder or files of its own.
+    if (jsonLines == null) {
+      SharedFiles.check(template, mark);
+    }
     if (array != null) {
-      return JobSender.send(client, new ArraySource(array, template), template.job(), err);
+      return JobSender.send(client, new ArraySource(array, template, mark), template.job(), err);
     }
     Path path = requireNonNull(eachLine != null ? eachLine : jsonLines);
     try (InputStream in = host.open(path);
@@ -64,8 +88,12 @@ final class JobOptions {
       }
       JobSource source =
           eachLine != null
-              ? LineSources.eachLine(file, template)
-              : LineSources.jsonLines(file, template);
+              ? LineSources.eachLine(file, template, mark)
+              : LineSources.jsonLines(file, template, mark);
+      if (jsonLines != null
+          || (itemsAreLines && (template.stdout() != null || template.stderr() != null))) {
+        SharedFiles.check(source);
+      }
       SentJob sent = JobSender.send(client, source, template.job(), err);
       // A file's name may need its spaces, and to bash or JSON they mean nothing.
       if (eachLine != null && (template.command() != null || template.script() != null)) {

@@ -8,6 +8,9 @@ import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.input.MakeFlags;
+import dev.allot.cli.job.Placeholder;
+import dev.allot.cli.job.PlaceholderCheck;
+import dev.allot.cli.output.Warnings;
 import dev.allot.cli.job.SentJob;
 import dev.allot.cli.job.SoleTask;
 import dev.allot.cli.job.Templates;
@@ -55,6 +58,12 @@ public final class SubmitCommand extends Subcommand {
     if (job.given() == 1 && task.key != null) {
       throw usage("a job's keys come from its name; give --job in place of --key");
     }
+    if (job.placeholder != null && job.given() == 0) {
+      throw usage("--placeholder needs --array, --each-line or --json-lines");
+    }
+    if (job.placeholder != null && job.placeholder.isBlank()) {
+      throw usage("--placeholder needs some text, such as @@");
+    }
     if (task.lane == null && job.jsonLines == null) {
       throw usage("--lane is missing; `allot lanes` lists them");
     }
@@ -70,6 +79,10 @@ public final class SubmitCommand extends Subcommand {
     }
   }
 
+  private Placeholder placeholder() {
+    return job.placeholder(task.typedVariables());
+  }
+
   private long readersOfInput() {
     return Stream.of(task.stdinFile, task.scriptFile, job.eachLine, job.jsonLines)
         .filter(file -> file != null && List.of("-", "/dev/stdin").contains(file.toString()))
@@ -77,12 +90,13 @@ public final class SubmitCommand extends Subcommand {
   }
 
   private int submitJob(AllotClient client, TaskRequest template) throws IOException {
-    SentJob sent = job.send(client, template, host(), err());
+    SentJob sent = job.send(client, template, placeholder(), host(), err());
     return sent.report(client, wait, out(), err()) ? OK : FAILED;
   }
 
   private int submitOne(AllotClient client, TaskRequest template) throws IOException {
-    TaskRequest request = Templates.withFilesLocated(template).followed(wait ? true : null).build();
+    new PlaceholderCheck(template, placeholder(), new Warnings(err())).ofOneTask();
+    TaskRequest request = Templates.withFilesLocated(Templates.withFolderLocated(template)).followed(wait ? true : null).build();
     if (!wait) {
       out().println(idOf(send(client, request)));
       return OK;

@@ -2,6 +2,7 @@ package dev.allot.cli.command.task;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Utf8;
 import dev.allot.api.TaskRequest;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
@@ -174,7 +176,7 @@ final class TaskOptions {
       description = "The program and its arguments, run with no shell.")
   List<String> command = new ArrayList<>();
 
-  /** The task as far as the options describe it. Its lane is empty if they name none. */
+  /** The task as far as the options describe it. Its lane is empty if they name none, and its paths are as they were typed. */
   TaskRequest template(CommandHost host) throws IOException {
     byte[] stdin = stdinFile == null ? null : read("--stdin", stdinFile, host);
     String stdinText = stdin == null ? null : textOf(stdin);
@@ -183,7 +185,7 @@ final class TaskOptions {
         .command(command.isEmpty() ? null : command)
         .sleepMs(sleep == null ? null : sleep.toMillis())
         .env(environment(host))
-        .cwd(cwd == null ? null : UserFiles.absolute(cwd))
+        .cwd(cwd == null ? null : cwd.toString())
         .script(scriptFile == null ? null : readScript(scriptFile, host))
         .stdin(stdinText)
         .stdinBase64(
@@ -205,6 +207,14 @@ final class TaskOptions {
         .after(after)
         .maxRunning(maxRunning)
         .build();
+  }
+
+  /** The names of the variables whose values are on the command line. */
+  Set<String> typedVariables() {
+    return variables.stream()
+        .filter(variable -> variable.contains("="))
+        .map(variable -> variable.substring(0, variable.indexOf('=')))
+        .collect(toSet());
   }
 
   private @Nullable Map<String, String> environment(CommandHost host) {

@@ -1,0 +1,31 @@
+# One rule for placeholders
+
+**The problem.** Each source of tasks had its own rule for `{}`. Model testers showed wrong answers that ended in success (user-2, public-5).
+
+| Source in 0.6.0 | In the command | In code | In `--env` and `--cwd` |
+| --- | --- | --- | --- |
+| `--array` | Replaced | Replaced, so `'loss={}'.format(x)` printed `loss=1` | Kept, so all tasks got one value |
+| `--each-line` | Replaced | Refused, with no way to write plain braces | Kept |
+| `--json-lines` | Kept | Kept | Kept |
+
+**Chosen.** The placeholder is replaced in what was typed on the command line, and never in what was read from a file or from the caller's variables. `Placeholder.fill` is the only code that replaces it. `--placeholder` names another text.
+
+**Braces in code.** These options were reasoned about, and not built.
+
+| Option | Outcome |
+| --- | --- |
+| Refuse every `{}` in code | It is safe, but breaks `--array 1-9 -- sh -c 'run {} > out-{}'`, which the manual of 0.6.0 allows and which is right. |
+| Leave `{}` in code alone | That same command would run nine equal tasks, in silence. |
+| An escape, such as `{{}}` | It has a meaning in Python's format strings, and users would have to edit the code that they paste. |
+| Only warn | The job would still run, and `find -exec rm {}` would remove a file that is named like the index. |
+| **Refuse where the braces have a known owner, and warn in other code** | Chosen. Naming the placeholder ends both, as the user has then said what is meant. |
+
+The list of owners is a guess from text, as no fact could be recorded here. But it only chooses between a refusal and a warning, so code is not changed in silence when it misses. A line is still never pasted into code, whatever the placeholder, since a file's name could then do anything.
+
+**Files.** The old check asked only whether `--stdout` held `{}`. It missed a line that occurs twice and two lines of JSON that name one file, and it would have refused `--cwd run-{} --stdout log`. Now the paths themselves are compared, by hashes of 8 bytes each. That costs one more reading of a file of lines, and none for an array, whose indexes differ.
+
+**A wrong first step.** At first a line went last unless the command itself held `{}`, as in 0.6.0. Then `--cwd {} -- make` ran `make DIR`. So a `{}` in the working folder or a variable counts too. One in `--stdout` does not, as the command cannot see it.
+
+**Limits.** A bare `{}` that a program takes for its own, as in `jq {}`, looks just like an item. Files that a command opens itself are not compared, and links are not followed.
+
+**Tests.** `PlaceholderTest`.
