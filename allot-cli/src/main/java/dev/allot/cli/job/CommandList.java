@@ -97,7 +97,8 @@ final class CommandList implements LineFile.Parser {
     // A task ends with its main process, which would kill the work and call that success.
     String script = endsInBackground(text) ? text + "\nwait $! && wait" : text;
     TaskRequest numbered = Templates.filled(template, placeholder, Long.toString(number));
-    return Templates.withItem(numbered.toBuilder().command(List.of("bash", "-c", script)).build(), text);
+    return Templates.withItem(
+        numbered.toBuilder().command(List.of("bash", "-c", script)).build(), text);
   }
 
   @Override

@@ -7,7 +7,6 @@ import dev.allot.api.ApiException;
 import dev.allot.api.TaskRequest;
 import dev.allot.node.http.StrictJson;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The jobs whose tasks come from a file's lines. */
@@ -15,8 +14,8 @@ public final class LineSources {
   private LineSources() {}
 
   /**
-   * The line replaces each placeholder. Unless the command learns it so, it is the last argument. With no command and no
-   * script, the line is itself a command for bash.
+   * The line replaces each placeholder. Unless the command learns it so, it is the last argument.
+   * With no command and no script, the line is itself a command for bash.
    */
   public static JobSource eachLine(LineFile file, TaskRequest template, Placeholder placeholder) {
     if (linesAreCommands(template)) {
@@ -45,7 +44,8 @@ public final class LineSources {
           if (own.job() != null && !own.job().equals(defaults.job())) {
             throw ApiException.invalid("job: one command sends one job; name it with --job");
           }
-          TaskRequest numbered = Templates.withFolderLocated(placeholder.fill(defaults, Long.toString(number)));
+          TaskRequest numbered =
+              Templates.withFolderLocated(placeholder.fill(defaults, Long.toString(number)));
           TaskRequest task = Templates.merge(own, numbered);
           if (task.lane().isEmpty()) {
             throw ApiException.invalid("lane: missing, and no --lane was given");

@@ -44,7 +44,9 @@ public final class PlaceholderCheck {
   private static final List<Owner> OWNERS =
       List.of(
           new Owner("find", "\\s-(?:exec|ok)(?:dir)?\\s[^;]*\\{}"),
-          new Owner("xargs", "\\bxargs\\s(?:[^|;]*\\s)?(?:-\\w*I\\s*['\"]?\\{}|-i\\s|--replace\\s|--replace=\\{})"),
+          new Owner(
+              "xargs",
+              "\\bxargs\\s(?:[^|;]*\\s)?(?:-\\w*I\\s*['\"]?\\{}|-i\\s|--replace\\s|--replace=\\{})"),
           new Owner("parallel or fd", RUNS_PARALLEL + ".*\\{}"),
           new Owner("a format string", "\\{}[^'\"]*['\"]+\\s*\\.format\\("),
           new Owner("JSON", "\"\\s*:\\s*\\[?\\s*\\{}"));
@@ -77,7 +79,6 @@ public final class PlaceholderCheck {
     for (int i = 0; i < command.size(); i++) {
       // A bare placeholder there says that the item is itself the code.
       boolean isProgram =
-
           !command.get(i).equals(placeholder.text())
               && BEFORE_CODE.matcher(String.join(" ", command.subList(0, i))).find();
       words.add(new Word(command.get(i), isProgram || hasSignOfCode(command.get(i))));
@@ -129,7 +130,9 @@ public final class PlaceholderCheck {
                     placeholder.text(),
                     word.text(),
                     JobSource.ITEM_VARIABLE,
-                    placeholder.chosen() ? "" : ". If the braces are plain text, give --placeholder @@"));
+                    placeholder.chosen()
+                        ? ""
+                        : ". If the braces are plain text, give --placeholder @@"));
       }
       if (word.isCode() && !placeholder.chosen()) {
         warn.accept(

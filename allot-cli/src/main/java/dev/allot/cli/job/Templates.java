@@ -2,12 +2,9 @@ package dev.allot.cli.job;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.allot.api.ApiException;
 import dev.allot.api.TaskRequest;
 import dev.allot.cli.input.UserFiles;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

@@ -48,8 +48,7 @@ class JobSourcesTest {
         "1-5%2%3"
       })
   void aBadArrayIsRefused(String ranges) {
-    assertThatThrownBy(() -> array(ranges, command("run")))
-        .hasMessageStartingWith("--array: ");
+    assertThatThrownBy(() -> array(ranges, command("run"))).hasMessageStartingWith("--array: ");
   }
 
   @ParameterizedTest
@@ -188,8 +187,7 @@ class JobSourcesTest {
       })
   void aCommandThatEndsItsOwnWorkAndUsesItsOwnSettingsIsTaken(String line) throws IOException {
     try (LineFile file = file(line + "\nrun\n")) {
-      assertThat(itemsOf(eachLine(file, TaskRequest.builder("batch").build())))
-          .hasSize(2);
+      assertThat(itemsOf(eachLine(file, TaskRequest.builder("batch").build()))).hasSize(2);
     }
   }
 

@@ -172,7 +172,8 @@ class PlaceholderTest {
     TaskRequest task = command("run  {}").toBuilder().stdout("o-{}").stderr("slurm-%j").build();
     new PlaceholderCheck(task, BRACES, said::add).ofOneTask();
 
-    assertThat(said).containsExactly("{} in 'o-{}' stays as it is", "%j in 'slurm-%j' stays as it is");
+    assertThat(said)
+        .containsExactly("{} in 'o-{}' stays as it is", "%j in 'slurm-%j' stays as it is");
   }
 
   @Test
@@ -186,7 +187,8 @@ class PlaceholderTest {
 
     try (LineFile lines = file("a\nb\na/");
         LineFile json = file("{\"stdout\": \"/x\"}\n{\"cwd\": \"/\", \"stderr\": \"x\"}");
-        LineFile twice = file("{\"key\": \"k\", \"stdout\": \"/x\", \"stderr\": \"/x\"}\n".repeat(2))) {
+        LineFile twice =
+            file("{\"key\": \"k\", \"stdout\": \"/x\", \"stderr\": \"/x\"}\n".repeat(2))) {
       assertThatThrownBy(() -> SharedFiles.check(LineSources.eachLine(lines, task.build(), BRACES)))
           .hasMessageStartingWith("input, line 3");
       assertThatThrownBy(() -> SharedFiles.check(LineSources.jsonLines(json, command("a"), BRACES)))

@@ -15,7 +15,6 @@ import dev.allot.cli.job.PlaceholderCheck;
 import dev.allot.cli.job.SentJob;
 import dev.allot.cli.job.SharedFiles;
 import dev.allot.cli.output.Warnings;
-import dev.allot.cli.job.Templates;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
 import java.io.InputStream;

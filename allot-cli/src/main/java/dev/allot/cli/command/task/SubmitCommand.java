@@ -10,10 +10,10 @@ import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.input.MakeFlags;
 import dev.allot.cli.job.Placeholder;
 import dev.allot.cli.job.PlaceholderCheck;
-import dev.allot.cli.output.Warnings;
 import dev.allot.cli.job.SentJob;
 import dev.allot.cli.job.SoleTask;
 import dev.allot.cli.job.Templates;
+import dev.allot.cli.output.Warnings;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
 import java.util.List;
@@ -96,7 +96,10 @@ public final class SubmitCommand extends Subcommand {
 
   private int submitOne(AllotClient client, TaskRequest template) throws IOException {
     new PlaceholderCheck(template, placeholder(), new Warnings(err())).ofOneTask();
-    TaskRequest request = Templates.withFilesLocated(Templates.withFolderLocated(template)).followed(wait ? true : null).build();
+    TaskRequest request =
+        Templates.withFilesLocated(Templates.withFolderLocated(template))
+            .followed(wait ? true : null)
+            .build();
     if (!wait) {
       out().println(idOf(send(client, request)));
       return OK;

@@ -13,7 +13,6 @@ import dev.allot.cli.input.MakeFlags;
 import dev.allot.cli.input.Sizes;
 import dev.allot.cli.input.SystemText;
 import dev.allot.cli.input.TimeLimits;
-import dev.allot.cli.input.UserFiles;
 import dev.allot.task.TaskRules;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -176,7 +175,10 @@ final class TaskOptions {
       description = "The program and its arguments, run with no shell.")
   List<String> command = new ArrayList<>();
 
-  /** The task as far as the options describe it. Its lane is empty if they name none, and its paths are as they were typed. */
+  /**
+   * The task as far as the options describe it. Its lane is empty if they name none, and its paths
+   * are as they were typed.
+   */
   TaskRequest template(CommandHost host) throws IOException {
     byte[] stdin = stdinFile == null ? null : read("--stdin", stdinFile, host);
     String stdinText = stdin == null ? null : textOf(stdin);
