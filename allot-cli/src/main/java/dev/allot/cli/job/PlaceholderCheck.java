@@ -107,6 +107,8 @@ public final class PlaceholderCheck {
   }
 
   /**
+   * Checks the template of a job.
+   *
    * @param itemsAreLines whether an item can be any text, and not only a number
    */
   public void ofJob(boolean itemsAreLines) {
