@@ -1,5 +1,7 @@
 package dev.allot.codec;
 
+import dev.allot.api.Json;
+import com.fasterxml.jackson.dataformat.cbor.CBORFactory;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
@@ -37,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Codec {
   /** Stands in every data folder. Raise it when an older release could misread what is stored. */
-  public static final int FORMAT_VERSION = 4;
+  public static final int FORMAT_VERSION = 5;
 
   public static final Codec PLAIN = new Codec(List.of());
 
@@ -57,7 +59,7 @@ public final class Codec {
 
   /** Defines the format. The writers and readers added to it only make it quicker. */
   static CBORMapper.Builder format() {
-    return CBORMapper.builder()
+    return CBORMapper.builder(CBORFactory.builder().streamReadConstraints(Json.NO_LIMITS).build())
         .annotationIntrospector(new RecordsAsArrays())
         .disable(MapperFeature.AUTO_DETECT_IS_GETTERS)
         .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);

@@ -27,6 +27,9 @@ public final class TaskRules {
 
   private static final int MAX_VARIABLES = 10_000;
 
+  /** In any encoding, this is within what clients' JSON readers take for a name. */
+  private static final int MAX_VARIABLE_NAME_CHARS = 4_096;
+
   // Beside their text, in memory and in work.
   private static final int BYTES_PER_WORD = 16;
   private static final int BYTES_PER_VARIABLE = 128;
@@ -218,6 +221,10 @@ public final class TaskRules {
   private static @Nullable String textProblem(TaskRequest task) {
     if (task.env() != null && !validEnv(task.env())) {
       return "env: a name is not empty and has no '=', and names and values are text with no NUL";
+    }
+    if (task.env() != null
+        && task.env().keySet().stream().anyMatch(name -> name.length() > MAX_VARIABLE_NAME_CHARS)) {
+      return "env: a name has at most " + MAX_VARIABLE_NAME_CHARS + " characters";
     }
     if (task.cwd() != null && !(task.cwd().startsWith("/") && plain(task.cwd()))) {
       return "cwd: must be an absolute path";

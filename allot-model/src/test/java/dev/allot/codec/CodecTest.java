@@ -43,6 +43,16 @@ class CodecTest {
       float rough,
       double fine) {}
 
+  record Texts(Map<String, String> byName, String text) {}
+
+  /** A row that could be written and not read would quarantine its shard. */
+  @Test
+  void whateverCanBeWrittenCanBeRead() {
+    var texts = new Texts(Map.of("日".repeat(100_000), "x"), "x".repeat(21_000_000));
+
+    assertThat(Codec.PLAIN.decode(Codec.PLAIN.encode(texts), Texts.class).equals(texts)).isTrue();
+  }
+
   record Checked(int lane) {
     Checked {
       checkArgument(lane >= 0, "no such lane");

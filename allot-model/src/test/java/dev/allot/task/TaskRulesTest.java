@@ -21,6 +21,8 @@ class TaskRulesTest {
     assertThat(TaskRules.problem(echo().command(List.of("echo", "a\0b")).build()))
         .startsWith("command:");
     assertThat(TaskRules.problem(echo().env(Map.of("a=b", "")).build())).startsWith("env:");
+    assertThat(TaskRules.problem(echo().env(Map.of("日".repeat(20_000), "")).build()))
+        .startsWith("env: a name has at most");
     assertThat(TaskRules.problem(echo().cwd("/a\0").build())).startsWith("cwd:");
     assertThat(TaskRules.problem(echo().key("a\0").build())).startsWith("key:");
   }

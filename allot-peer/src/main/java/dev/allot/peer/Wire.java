@@ -13,7 +13,7 @@ import java.util.List;
 /** Every family of messages that peers exchange. */
 public final class Wire {
   /** Opens every link. Raise it when an older release could misread a message. */
-  public static final int VERSION = 5;
+  public static final int VERSION = 6;
 
   public static final List<Class<?>> FAMILIES =
       List.of(

@@ -128,8 +128,8 @@ public final class StrictJson {
     return switch (Throwables.getRootCause(failure)) {
       case StreamConstraintsException _ ->
           ApiException.invalid(
-              "the body is too intricate: the limits are %,d JSON tokens and a depth of %d"
-                  .formatted(MAX_TOKENS, MAX_DEPTH));
+              "the body is too intricate: the limits are %,d JSON tokens, a depth of %d, and %,d bytes for a name"
+                  .formatted(MAX_TOKENS, MAX_DEPTH, StreamReadConstraints.DEFAULT_MAX_NAME_LEN));
       case UnrecognizedPropertyException e ->
           ApiException.invalid(field + ": unknown field; the fields here are " + knownFields(e));
       case InvalidNullException _ -> ApiException.invalid(field + ": must not hold null");
