@@ -9,7 +9,7 @@ import java.util.RandomAccess;
  * Many words in one text. As strings of their own, short words would take 25 times their length on
  * the heap, and peers bound what they hold by its encoded size.
  */
-final class PackedWords extends AbstractList<String> implements RandomAccess {
+public final class PackedWords extends AbstractList<String> implements RandomAccess {
   private static final int FEW = 32;
 
   private final String text;
@@ -26,7 +26,7 @@ final class PackedWords extends AbstractList<String> implements RandomAccess {
   }
 
   /** An equal list. One that holds null is left for validation to refuse. */
-  static List<String> of(List<String> words) {
+  public static List<String> of(List<String> words) {
     return words.size() <= FEW
             || words instanceof PackedWords
             || words.stream().anyMatch(Objects::isNull)

@@ -1,15 +1,13 @@
 package dev.allot.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A task as its team sends it. It has a command, a script or a sleep; null means the default.
+ * A task as its team sends it. It has a command, a script or a sleep; null means the default. The
+ * pool stores it in another form, so its components may change from release to release.
  *
  * @param key makes a resend harmless: a lane accepts each key once
  * @param priority higher starts first, within the lane only
@@ -39,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * @param position its place in its job, for a task whose key does not give that
  * @param jobLastKey the key of the task that its sender will send last for its job in this lane.
  *     The job lacks that task until it has come, whatever others join it.
+ * @param killLeftovers processes that outlive the main one are killed at once, and the task still
+ *     succeeds
+ * @param append the files of {@code stdout} and {@code stderr} are appended to
  * @param jobLater set by the pool from a request's {@link LaterTask}s, and never stored or shown
  */
 public record TaskRequest(
@@ -74,6 +75,8 @@ public record TaskRequest(
     @Nullable FirstSender firstSender,
     @Nullable Long position,
     @Nullable String jobLastKey,
+    @Nullable Boolean killLeftovers,
+    @Nullable Boolean append,
     LaterTask.@Nullable Digest jobLater) {
 
   public static final long DEFAULT_GRACE_MS = 10_000;
@@ -126,6 +129,8 @@ public record TaskRequest(
         .firstSender(firstSender)
         .position(position)
         .jobLastKey(jobLastKey)
+        .killLeftovers(killLeftovers)
+        .append(append)
         .jobLater(jobLater)
         .followed(followed)
         .sender(sender);
@@ -137,11 +142,6 @@ public record TaskRequest(
 
   public TaskRequest sentBy(@Nullable Sender who) {
     return toBuilder().sender(who).build();
-  }
-
-  /** As it is shown to those who may run it again. */
-  public TaskRequest forRerun(long laneSerial) {
-    return toBuilder().sender(null).firstSender(FirstSender.of(sender, laneSerial)).build();
   }
 
   /** The Unix account of its sender's token, or empty if that has none. */
@@ -172,14 +172,6 @@ public record TaskRequest(
 
   public boolean maySuspend() {
     return !Boolean.FALSE.equals(suspend);
-  }
-
-  /** Its standard input, from whichever field has it. */
-  public byte[] stdinBytes() {
-    if (stdinBase64 != null) {
-      return Base64.getDecoder().decode(stdinBase64);
-    }
-    return stdin == null ? new byte[0] : stdin.getBytes(UTF_8);
   }
 
   /** Sets a task's fields by name. Null puts a field back to its default. */
@@ -216,6 +208,8 @@ public record TaskRequest(
     private @Nullable FirstSender firstSender;
     private @Nullable Long position;
     private @Nullable String jobLastKey;
+    private @Nullable Boolean killLeftovers;
+    private @Nullable Boolean append;
     private LaterTask.@Nullable Digest jobLater;
 
     private Builder(String lane) {
@@ -387,6 +381,16 @@ public record TaskRequest(
       return this;
     }
 
+    public Builder killLeftovers(@Nullable Boolean killLeftovers) {
+      this.killLeftovers = killLeftovers;
+      return this;
+    }
+
+    public Builder append(@Nullable Boolean append) {
+      this.append = append;
+      return this;
+    }
+
     public TaskRequest build() {
       return new TaskRequest(
           lane,
@@ -421,6 +425,8 @@ public record TaskRequest(
           firstSender,
           position,
           jobLastKey,
+          killLeftovers,
+          append,
           jobLater);
     }
   }

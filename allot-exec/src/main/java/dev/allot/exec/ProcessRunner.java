@@ -20,11 +20,13 @@ import dev.allot.exec.output.OutputStore;
 import dev.allot.exec.output.RunOutput;
 import dev.allot.exec.run.CommandRun;
 import dev.allot.log.Log;
+import dev.allot.spec.TaskSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -149,8 +151,8 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
   /** Runs a command in the background, so that the first real one finds cells and loaded code. */
   public void prepare() {
-    TaskRequest request = TaskRequest.command("", null, List.of("true"));
-    Launch rehearsal = new Launch("rehearsal", 0, request, 0, null, REHEARSAL_MEMORY_MB, 1);
+    TaskSpec task = TaskSpec.of(TaskRequest.command("", null, List.of("true")));
+    Launch rehearsal = Launch.of("rehearsal", 0, task, 1, Map.of(), 0, null, REHEARSAL_MEMORY_MB);
     // If it fails, the first real command tries again, and reports the fault.
     new Attempt(rehearsal).begin().go(1, _ -> outputs.forget(rehearsal.taskId(), 0));
   }

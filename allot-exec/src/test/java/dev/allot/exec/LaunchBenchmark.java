@@ -3,7 +3,6 @@ package dev.allot.exec;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.allot.api.TaskRequest;
-import dev.allot.env.Runner;
 import dev.allot.exec.isolation.Isolation;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,7 +42,7 @@ final class LaunchBenchmark {
     for (int task = 0; task < count; task++) {
       slots.acquireUninterruptibly();
       var _ =
-          peer.start(new Runner.Launch("t" + task, 1, TRUE, 1, null, 1024, 1))
+          peer.start(TestRunner.launch("t" + task, 1, TRUE, 1, null, 1024))
               .exit()
               .thenAccept(
                   exit -> {
@@ -63,8 +62,7 @@ final class LaunchBenchmark {
     for (int task = 0; task < SINGLES; task++) {
       long start = System.nanoTime();
       checkState(
-          peer.start(new Runner.Launch("s", task, TRUE, 1, null, 1024, 1)).exit().join().code()
-              == 0);
+          peer.start(TestRunner.launch("s", task, TRUE, 1, null, 1024)).exit().join().code() == 0);
       ms[task] = (System.nanoTime() - start) / 1e6;
     }
     Arrays.sort(ms);

@@ -3,6 +3,7 @@ package dev.allot.exec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.TaskRequest;
@@ -11,6 +12,7 @@ import dev.allot.env.TaskName;
 import dev.allot.exec.account.TaskUsers;
 import dev.allot.exec.isolation.Isolation;
 import dev.allot.log.Log;
+import dev.allot.spec.TaskSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -106,8 +108,27 @@ public final class TestRunner implements AutoCloseable {
   private static Runner.Launch launch(TaskRequest request, String account, double speed) {
     int laneId = Math.floorMod(request.lane().hashCode(), 1000);
     long memoryMb = request.memoryMb() == null ? 1024 : request.memoryMb();
-    return new Runner.Launch(
-        UUID.randomUUID().toString(), 2, request, laneId, account, memoryMb, speed);
+    return launch(UUID.randomUUID().toString(), 2, request, laneId, account, memoryMb)
+        .withSpeed(speed);
+  }
+
+  /** A request's {@code ALLOT_DEVICES_GPU} names the GPUs that its peer gives it. */
+  public static Runner.Launch launch(
+      String id, int attempt, TaskRequest request, int laneId, String account, long memoryMb) {
+    String gpus = request.env() == null ? null : request.env().get("ALLOT_DEVICES_GPU");
+    Map<String, List<String>> devices =
+        gpus == null
+            ? Map.of()
+            : Map.of("gpu", Splitter.on(',').omitEmptyStrings().splitToList(gpus));
+    return Runner.Launch.of(
+        id,
+        attempt,
+        TaskSpec.of(request),
+        request.slotsOrDefault(),
+        devices,
+        laneId,
+        account,
+        memoryMb);
   }
 
   public Started start(TaskRequest request) {
@@ -120,8 +141,7 @@ public final class TestRunner implements AutoCloseable {
 
   public Started start(Runner.Launch launch) {
     CompletableFuture<Runner.Exit> exit = new CompletableFuture<>();
-    return new Started(
-        TaskName.of(launch.taskId(), launch.request()), runner.start(launch, exit::complete), exit);
+    return new Started(launch.name(), runner.start(launch, exit::complete), exit);
   }
 
   /** Asserts an end that is the command's own, with nothing on standard error. */

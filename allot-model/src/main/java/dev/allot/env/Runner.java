@@ -1,8 +1,14 @@
 package dev.allot.env;
 
 import dev.allot.api.OutputQuery;
-import dev.allot.api.TaskRequest;
+import dev.allot.api.Sender;
+import dev.allot.spec.ProcessSpec;
+import dev.allot.spec.RunPolicy;
+import dev.allot.spec.TaskSpec;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +42,7 @@ public interface Runner {
   void checkAccounts(List<String> accounts, Consumer<List<String>> onRefused);
 
   /** What a sleep holds. It has no process, but in a simulation it stands in for a command. */
-  default long memoryOfSleepMb(TaskRequest request) {
+  default long memoryOfSleepMb(Launch launch) {
     return 0;
   }
 
@@ -57,21 +63,82 @@ public interface Runner {
   /**
    * One attempt at a task. The worker, not the runner, enforces the time limit.
    *
+   * @param slots those that it takes on this peer, which its memory may make more than it asked for
+   * @param devices the names of its own, for every kind that this peer gives out
    * @param laneId the lane's number from {@link dev.allot.lane.Identities}, which no other lane has
    * @param account the account that the lane file names, in place of that identity
    * @param memoryMb the limit, beyond which the task fails
    * @param speed its first, as in {@link Run#setSpeed}
    */
   record Launch(
-      String taskId,
+      TaskName name,
       int attempt,
-      TaskRequest request,
+      @Nullable Sender sender,
+      ProcessSpec process,
+      RunPolicy policy,
+      int slots,
+      Map<String, List<String>> devices,
       int laneId,
       @Nullable String account,
       long memoryMb,
       double speed) {
+    private static final String GPU = "gpu";
+
+    /** At full speed. */
+    public static Launch of(
+        String taskId,
+        int attempt,
+        TaskSpec task,
+        int slots,
+        Map<String, List<String>> devices,
+        int laneId,
+        @Nullable String account,
+        long memoryMb) {
+      TaskName name = new TaskName(taskId, task.lane(), task.key());
+      return new Launch(
+          name,
+          attempt,
+          task.sender(),
+          task.process(),
+          task.policy(),
+          slots,
+          devices,
+          laneId,
+          account,
+          memoryMb,
+          1);
+    }
+
     public Launch withSpeed(double first) {
-      return new Launch(taskId, attempt, request, laneId, account, memoryMb, first);
+      return new Launch(
+          name, attempt, sender, process, policy, slots, devices, laneId, account, memoryMb, first);
+    }
+
+    public String taskId() {
+      return name.id();
+    }
+
+    public String lane() {
+      return name.lane();
+    }
+
+    /** The names of its GPUs, with commas. Null on a peer that gives out none. */
+    public @Nullable String gpus() {
+      List<String> names = devices.get(GPU);
+      return names == null ? null : String.join(",", names);
+    }
+
+    /** A task that has none of a kind is told so, or CUDA would show it every GPU. */
+    public Map<String, String> deviceVariables() {
+      Map<String, String> variables = new TreeMap<>();
+      devices.forEach(
+          (kind, names) ->
+              variables.put(
+                  "ALLOT_DEVICES_" + kind.toUpperCase(Locale.ROOT), String.join(",", names)));
+      if (gpus() != null) {
+        variables.put("CUDA_VISIBLE_DEVICES", gpus());
+      }
+      return variables;
     }
   }
 

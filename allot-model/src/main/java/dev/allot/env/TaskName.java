@@ -1,14 +1,9 @@
 package dev.allot.env;
 
-import dev.allot.api.TaskRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Names a task beyond doubt. A shard that has lost data might give an id to another task, while a
  * worker still keeps the first one's output.
  */
-public record TaskName(String id, String lane, @Nullable String key) {
-  public static TaskName of(String id, TaskRequest request) {
-    return new TaskName(id, request.lane(), request.key());
-  }
-}
+public record TaskName(String id, String lane, @Nullable String key) {}

@@ -1,6 +1,6 @@
 package dev.allot.env;
 
-import dev.allot.api.TaskRequest;
+import dev.allot.spec.TaskSpec;
 
 /** What a peer reports about itself. Nothing in the protocol depends on it. */
 public interface Trace {
@@ -13,7 +13,7 @@ public interface Trace {
   }
 
   /** The worker's own record of a start, from which benchmarks take their figures. */
-  void runStarted(PeerId peer, String taskId, int attempt, TaskRequest request, double speed);
+  void runStarted(PeerId peer, TaskSpec task, Runner.Launch launch);
 
   /**
    * The part of its slots that the run is given has changed, to between 0 and 1. Others are slowed

@@ -1,6 +1,6 @@
 package dev.allot.task;
 
-import dev.allot.api.TaskRequest;
+import dev.allot.spec.TaskSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +17,7 @@ public record Assignment(
     TaskRef task,
     long claim,
     int attempt,
-    TaskRequest request,
+    TaskSpec spec,
     Team team,
     int slots,
     long allowanceMs,

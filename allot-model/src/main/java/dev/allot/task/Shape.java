@@ -1,5 +1,7 @@
 package dev.allot.task;
 
+import dev.allot.spec.Resources;
+import dev.allot.spec.TaskSpec;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.TaskRequest;
@@ -36,12 +38,17 @@ public record Shape(
   }
 
   public static Shape of(TaskRequest task) {
+    return of(TaskSpec.of(task));
+  }
+
+  public static Shape of(TaskSpec task) {
+    Resources asked = task.resources();
     return new Shape(
-        task.slotsOrDefault(),
-        requireNonNullElse(task.needs(), List.of()),
-        requireNonNullElse(task.memoryMb(), 0),
-        !task.maySuspend(),
-        task.devicesOrDefault(),
+        asked.slotsOrDefault(),
+        requireNonNullElse(asked.needs(), List.of()),
+        requireNonNullElse(asked.memoryMb(), 0),
+        !asked.maySuspend(),
+        asked.devicesOrDefault(),
         task.sender() == null ? null : task.sender().account());
   }
 

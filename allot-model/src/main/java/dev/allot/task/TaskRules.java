@@ -1,24 +1,23 @@
 package dev.allot.task;
 
+import dev.allot.spec.TaskDigest;
+import dev.allot.spec.ProcessSpec;
+import dev.allot.spec.TaskSpec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import dev.allot.api.ApiException;
 import dev.allot.api.TaskRequest;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The limits on a task, and what makes two requests the same task. */
+/** The limits on a task. */
 public final class TaskRules {
   public static final int MAX_TASKS_PER_CALL = 10_000;
 
@@ -197,7 +196,7 @@ public final class TaskRules {
       return encodable(task.stdin()) ? null : "stdin: is not text; use stdin_base64";
     }
     try {
-      var _ = task.stdinBytes();
+      var _ = ProcessSpec.of(task).stdinBytes();
       return null;
     } catch (IllegalArgumentException e) {
       return "stdin_base64: is not base64: " + e.getMessage();
@@ -249,19 +248,27 @@ public final class TaskRules {
 
   /** About the bytes that the parts which can be large take, in memory or in a message. */
   public static int size(TaskRequest task) {
+    return size(ProcessSpec.of(task), task.afterOrDefault());
+  }
+
+  public static int size(TaskSpec task) {
+    return size(task.process(), task.job().afterOrDefault());
+  }
+
+  private static int size(ProcessSpec task, List<String> after) {
     int names = 0;
-    for (String job : task.afterOrDefault()) {
+    for (String job : after) {
       names += BYTES_PER_WORD + mostBytes(job);
     }
     return names + measure(task, TaskRules::mostBytes, BYTES_PER_WORD, BYTES_PER_VARIABLE);
   }
 
   private static int characters(TaskRequest task) {
-    return measure(task, TaskRules::length, 1, 1);
+    return measure(ProcessSpec.of(task), TaskRules::length, 1, 1);
   }
 
   private static int measure(
-      TaskRequest task, ToIntFunction<@Nullable String> text, int perWord, int perVariable) {
+      ProcessSpec task, ToIntFunction<@Nullable String> text, int perWord, int perVariable) {
     int sum = length(task.stdinBase64()) / 4 * 3;
     sum += text.applyAsInt(task.stdin()) + text.applyAsInt(task.cwd());
     sum += text.applyAsInt(task.script());
@@ -284,40 +291,9 @@ public final class TaskRules {
     return text == null || ASCII.matchesAllOf(text) ? length(text) : 3 * text.length();
   }
 
-  /**
-   * Equal for requests that mean the same. Digests are stored, so a field that is added must add
-   * nothing while it has its default. Who reads the output, {@code followed}, is no part of it. Nor
-   * is the size of its job, which may grow.
-   */
+  /** See {@link TaskDigest}. */
   public static long digest(TaskRequest task) {
-    Hasher hasher = Hashing.murmur3_128().newHasher();
-    hasher.putLong(requireNonNullElse(task.sleepMs(), -1L));
-    hasher.putLong(requireNonNullElse(task.timeLimitMs(), 0L));
-    hasher.putInt(requireNonNullElse(task.priority(), 0));
-    hasher.putInt(task.slotsOrDefault());
-    hasher.putInt(requireNonNullElse(task.retries(), 0));
-    hasher.putBoolean(Boolean.TRUE.equals(task.atMostOnce()));
-    putAll(hasher, task.command());
-    putAll(hasher, task.needs() == null ? null : new TreeSet<>(task.needs()));
-    if (task.env() != null) {
-      new TreeMap<>(task.env()).forEach((name, value) -> put(hasher, name + "=" + value));
-    }
-    put(hasher, task.cwd());
-    put(hasher, task.stdin());
-    put(hasher, task.job());
-    putIfSet(hasher, "script", task.script());
-    putIfSet(hasher, "stdout", task.stdout());
-    putIfSet(hasher, "stderr", task.stderr());
-    putIfSet(hasher, "stdin_base64", task.stdinBase64());
-    putIfSet(hasher, "memory_mb", task.memoryMb());
-    putIfSet(hasher, "suspend", task.maySuspend() ? null : Boolean.FALSE);
-    putIfSet(hasher, "near", task.near());
-    putIfSet(hasher, "devices", task.devicesOrDefault().isEmpty() ? null : task.devicesOrDefault());
-    long graceMs = task.graceMsOrDefault();
-    putIfSet(hasher, "grace_ms", graceMs == TaskRequest.DEFAULT_GRACE_MS ? null : graceMs);
-    new TreeSet<>(task.afterOrDefault()).forEach(job -> putIfSet(hasher, "after", job));
-    putIfSet(hasher, "max_running", task.maxRunning());
-    return hasher.hash().asLong();
+    return TaskDigest.of(TaskSpec.of(task));
   }
 
   /** Throws {@link ApiException} if the name is given and not valid. */
@@ -367,22 +343,5 @@ public final class TaskRules {
 
   private static int length(@Nullable String text) {
     return text == null ? 0 : text.length();
-  }
-
-  private static void putAll(Hasher hasher, @Nullable Collection<String> texts) {
-    hasher.putInt(texts == null ? 0 : texts.size());
-    if (texts != null) {
-      texts.forEach(text -> put(hasher, text));
-    }
-  }
-
-  private static void putIfSet(Hasher hasher, String field, @Nullable Object value) {
-    if (value != null) {
-      put(hasher, field + "=" + value);
-    }
-  }
-
-  private static void put(Hasher hasher, @Nullable String text) {
-    hasher.putInt(length(text)).putUnencodedChars(requireNonNullElse(text, ""));
   }
 }

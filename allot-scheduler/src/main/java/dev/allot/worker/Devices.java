@@ -5,14 +5,11 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** A peer's devices, each of which is with one task at a time. */
 final class Devices {
-  private static final String GPU = "gpu";
-
   private final Map<String, List<String>> free = new TreeMap<>();
   private final Map<Tenant, Map<String, List<String>>> held = new HashMap<>();
 
@@ -53,18 +50,12 @@ final class Devices {
     }
   }
 
-  /** A task that asked for none of a kind is told so, or CUDA would show it every GPU. */
-  Map<String, String> environmentOf(Tenant task) {
-    Map<String, String> environment = new TreeMap<>();
+  /** The task's devices, with an entry for every kind that this peer has. */
+  Map<String, List<String>> of(Tenant task) {
+    Map<String, List<String>> given = new TreeMap<>();
     for (String kind : free.keySet()) {
-      String names =
-          String.join(",", held.getOrDefault(task, Map.of()).getOrDefault(kind, List.of()));
-      environment.put(
-          "ALLOT_DEVICES_" + kind.toUpperCase(Locale.ROOT).replaceAll("[^A-Z0-9]", "_"), names);
-      if (kind.equals(GPU)) {
-        environment.put("CUDA_VISIBLE_DEVICES", names);
-      }
+      given.put(kind, held.getOrDefault(task, Map.of()).getOrDefault(kind, List.of()));
     }
-    return environment;
+    return given;
   }
 }

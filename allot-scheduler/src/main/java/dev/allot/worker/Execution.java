@@ -11,6 +11,7 @@ import dev.allot.task.Shape;
 import dev.allot.task.Standing;
 import dev.allot.task.Urgency;
 import dev.allot.task.WorkerMessage;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +69,7 @@ final class Execution implements Tenant {
     this.shard = shard;
     this.assignment = assignment;
     this.onEnd = onEnd;
-    shape = Shape.of(assignment.request());
+    shape = Shape.of(assignment.spec());
     limitMb = shape.limitMb(runner.memoryMb(), peerSlots);
     ceilingMb = limitMb;
     standing = assignment.standing();
@@ -99,7 +100,7 @@ final class Execution implements Tenant {
 
   @Override
   public boolean slowable() {
-    boolean canSlow = assignment.request().sleepMs() != null || runner.canSlow();
+    boolean canSlow = assignment.spec().process().isSleep() || runner.canSlow();
     return shape.slowable() && pausable() && canSlow;
   }
 
@@ -207,18 +208,14 @@ final class Execution implements Tenant {
     inTheWay = now;
   }
 
-  Runner.Launch launch(Map<String, String> environment) {
-    return TaskRun.launchOf(shard, assignment, environment, limitMb);
+  Runner.Launch launch(Map<String, List<String>> devices) {
+    return TaskRun.launchOf(shard, assignment, devices, limitMb);
   }
 
-  void start(Map<String, String> environment, Runner.@Nullable Prepared prepared) {
+  void start(Map<String, List<String>> devices, Runner.@Nullable Prepared prepared) {
     run =
         new TaskRun(
-            context,
-            runner,
-            assignment,
-            launch(environment),
-            outcome -> onEnd.accept(this, outcome));
+            context, runner, assignment, launch(devices), outcome -> onEnd.accept(this, outcome));
     run.start(prepared, ceilingMb, speed, lender);
   }
 

@@ -24,7 +24,7 @@ final class FailingJobs {
 
   private record Job(long lane, @Nullable String name) {
     static Job of(Assignment assignment) {
-      return new Job(assignment.team().serial(), assignment.request().job());
+      return new Job(assignment.team().serial(), assignment.spec().job().name());
     }
   }
 

@@ -77,7 +77,7 @@ public final class HostAccounts {
   }
 
   private static @Nullable String accountOf(Assignment assignment) {
-    return Shape.of(assignment.request()).inLaneOf(assignment.team().account()).account();
+    return Shape.of(assignment.spec()).inLaneOf(assignment.team().account()).account();
   }
 
   private void learn(List<String> accounts) {

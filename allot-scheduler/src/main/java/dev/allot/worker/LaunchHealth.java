@@ -1,9 +1,9 @@
 package dev.allot.worker;
 
-import dev.allot.api.TaskRequest;
 import dev.allot.env.Context;
 import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
+import dev.allot.spec.ProcessSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,16 +37,16 @@ final class LaunchHealth {
     return canSlow || !ranCommands ? null : OwnerMessage.Spare.NO_CPU_CGROUP;
   }
 
-  void launched(TaskRequest request) {
-    ranCommands |= request.sleepMs() == null;
+  void launched(ProcessSpec process) {
+    ranCommands |= !process.isSleep();
   }
 
   /** Launches that fail together count once. */
-  void note(TaskRequest request, Outcome outcome) {
+  void note(ProcessSpec process, Outcome outcome) {
     boolean sound =
         outcome.kind() == Outcome.Kind.DECLINED || outcome.kind() == Outcome.Kind.EVICTED;
     if (outcome.kind() == Outcome.Kind.RAN) {
-      setAsideForMs = request.sleepMs() == null ? 0 : setAsideForMs;
+      setAsideForMs = process.isSleep() ? setAsideForMs : 0;
     } else if (!sound && !setAside()) {
       reason = outcome.reason();
       setAsideForMs = Math.clamp(2 * setAsideForMs, FIRST_SET_ASIDE_MS, MAX_SET_ASIDE_MS);

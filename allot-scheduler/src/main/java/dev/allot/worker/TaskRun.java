@@ -2,7 +2,6 @@ package dev.allot.worker;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.api.TaskRequest;
 import dev.allot.api.Times;
 import dev.allot.env.Context;
 import dev.allot.env.Loop;
@@ -13,7 +12,6 @@ import dev.allot.task.Standing;
 import dev.allot.task.TaskId;
 import dev.allot.task.WorkerMessage;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -48,7 +46,6 @@ final class TaskRun {
   private final Runner runner;
   private final Assignment assignment;
   private final Runner.Launch launch;
-  private final TaskRequest request;
   private final String taskId;
   private final @Nullable Long sleepMs;
   private final @Nullable Long timeLimitMs;
@@ -80,10 +77,9 @@ final class TaskRun {
     this.onEnd = onEnd;
     loop = context.loop();
     this.launch = launch;
-    request = launch.request();
     taskId = launch.taskId();
-    sleepMs = assignment.request().sleepMs();
-    Long own = assignment.request().timeLimitMs();
+    sleepMs = launch.process().sleepMs();
+    Long own = launch.policy().timeLimitMs();
     Long lanes = assignment.team().timeLimitMs();
     timeLimitMs = own == null || (lanes != null && lanes < own) ? lanes : own;
     startedAtWallMicros = loop.wallMicros();
@@ -93,22 +89,23 @@ final class TaskRun {
   }
 
   static Runner.Launch launchOf(
-      int shard, Assignment assignment, Map<String, String> environment, long limitMb) {
-    return new Runner.Launch(
+      int shard, Assignment assignment, Map<String, List<String>> devices, long limitMb) {
+    return Runner.Launch.of(
         new TaskId(shard, assignment.task()).toString(),
         assignment.attempt(),
-        asLaunched(assignment, environment),
+        assignment.spec(),
+        assignment.slots(),
+        devices,
         (int) assignment.team().identity(),
         assignment.team().account(),
-        limitMb,
-        1);
+        limitMb);
   }
 
   void start(
       Runner.@Nullable Prepared prepared, long firstCeilingMb, double firstSpeed, int lender) {
     ceilingMb = firstCeilingMb;
     speed = firstSpeed;
-    context.trace().runStarted(context.self(), taskId, assignment.attempt(), request, speed);
+    context.trace().runStarted(context.self(), assignment.spec(), launch.withSpeed(speed));
     if (speed < 1) {
       clock.change(startedAtMicros, speed, false);
       name(lender);
@@ -179,12 +176,12 @@ final class TaskRun {
   }
 
   boolean atCeiling() {
-    return process == null ? runner.memoryOfSleepMb(request) > ceilingMb : process.atCeiling();
+    return process == null ? runner.memoryOfSleepMb(launch) > ceilingMb : process.atCeiling();
   }
 
   long heldMb() {
     return process == null
-        ? Math.min(ceilingMb, runner.memoryOfSleepMb(request))
+        ? Math.min(ceilingMb, runner.memoryOfSleepMb(launch))
         : process.memoryMb();
   }
 
@@ -223,7 +220,7 @@ final class TaskRun {
       return;
     }
     boolean first = stop == null;
-    long graceMs = Math.min(withinMs, assignment.request().graceMsOrDefault());
+    long graceMs = Math.min(withinMs, launch.policy().graceMsOrDefault());
     if (stop == null) {
       stop = new Stop(reason, exitCode, now());
     } else if (!stopsForItself()) {
@@ -265,20 +262,6 @@ final class TaskRun {
 
   private boolean stopsForItself() {
     return stop != null && !stop.reason().equals(PEER_STOPPED);
-  }
-
-  private static TaskRequest asLaunched(Assignment assignment, Map<String, String> environment) {
-    TaskRequest asked = assignment.request();
-    if (assignment.slots() == asked.slotsOrDefault() && environment.isEmpty()) {
-      return asked;
-    }
-    TaskRequest.Builder launched = asked.toBuilder().slots(assignment.slots());
-    if (!environment.isEmpty() && asked.sleepMs() == null) {
-      Map<String, String> all = new LinkedHashMap<>(asked.env() == null ? Map.of() : asked.env());
-      all.putAll(environment);
-      launched.env(all);
-    }
-    return launched.build();
   }
 
   private double speedOfProcess() {

@@ -120,7 +120,7 @@ public final class Worker {
     try {
       Execution task = new Execution(context, runner, shard, assignment, slots, this::ended);
       if (takesWork() && task.devices().isEmpty() && accounts.allow(assignment)) {
-        preparations.add(shard, assignment, () -> task.launch(devices.environmentOf(task)));
+        preparations.add(shard, assignment, () -> task.launch(devices.of(task)));
       }
     } catch (RuntimeException e) {
       context.trace().bug("a task could not be prepared", e);
@@ -156,7 +156,7 @@ public final class Worker {
   public void abandonTasks(long withinMs) {
     drain();
     for (Execution execution : links.executions()) {
-      long graceMs = Math.min(withinMs, execution.assignment.request().graceMsOrDefault());
+      long graceMs = Math.min(withinMs, execution.assignment.spec().policy().graceMsOrDefault());
       if (graceMs == withinMs) {
         abandon(execution, graceMs);
       } else {
@@ -335,7 +335,7 @@ public final class Worker {
 
   private @Nullable Obstacle admit(Execution execution) {
     Obstacle obstacle = queue.admit(execution);
-    health.launched(execution.assignment.request());
+    health.launched(execution.assignment.spec().process());
     if (obstacle == null && execution.funded()) {
       start(execution);
     } else if (obstacle == null) {
@@ -350,8 +350,7 @@ public final class Worker {
         execution.assignment,
         () ->
             execution.start(
-                devices.environmentOf(execution),
-                preparations.take(execution.shard, execution.assignment)));
+                devices.of(execution), preparations.take(execution.shard, execution.assignment)));
   }
 
   private void answer(ShardLink link, WorkerMessage.Check check) {
@@ -397,7 +396,7 @@ public final class Worker {
     if (outcome.kind() == Outcome.Kind.DECLINED) {
       accounts.lost(execution.assignment);
     }
-    health.note(execution.assignment.request(), outcome);
+    health.note(execution.assignment.spec().process(), outcome);
     if (failures.note(execution.assignment, outcome)) {
       link.chronic.add(outcome.task());
     }

@@ -161,9 +161,7 @@ class RunQueueTest {
     queue.remove(first);
     FakeTenant both = needing(2, 2, Urgency.GATHERS);
     assertThat(queue.admit(both)).isNull();
-    assertThat(devices.environmentOf(both))
-        .containsEntry("CUDA_VISIBLE_DEVICES", "1,0")
-        .containsEntry("ALLOT_DEVICES_GPU", "1,0");
+    assertThat(devices.of(both)).containsEntry("gpu", List.of("1", "0"));
   }
 
   @Test

@@ -17,6 +17,7 @@ import dev.allot.task.Assignment;
 import dev.allot.task.Outcome;
 import dev.allot.task.Standing;
 import dev.allot.task.TaskRef;
+import dev.allot.spec.TaskSpec;
 import dev.allot.task.Urgency;
 import dev.allot.testkit.ManualLoop;
 import java.util.ArrayList;
@@ -210,7 +211,7 @@ class TaskRunTest {
             new TaskRef(0, 0),
             1,
             1,
-            request,
+            TaskSpec.of(request),
             new Assignment.Team(1, 1, 1, null, null, true),
             1,
             60_000,

@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One workload on a simulated pool. The workload's seed decides everything. */
 public final class Simulation {
@@ -85,7 +86,7 @@ public final class Simulation {
     History history = run.history();
     MemoryUse.install(
         pool,
-        request -> memoryOf(request, history.tasks()),
+        key -> memoryOf(key, history.tasks()),
         excess ->
             history
                 .findings()
@@ -112,8 +113,8 @@ public final class Simulation {
     return new Evidence(history, runs);
   }
 
-  private MemoryUse.Profile memoryOf(TaskRequest request, TaskLog tasks) {
-    int task = tasks.numberOf(request.key());
+  private MemoryUse.Profile memoryOf(@Nullable String key, TaskLog tasks) {
+    int task = tasks.numberOf(key);
     TaskStream stream = workload.streams().get(tasks.stream(task));
     int lastMb = stream.memoryMbOrDefault();
     return new MemoryUse.Profile(

@@ -1,7 +1,7 @@
 package dev.allot.testkit;
 
-import dev.allot.api.TaskRequest;
 import dev.allot.env.Address;
+import dev.allot.env.Runner;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.ToLongFunction;
@@ -27,7 +27,7 @@ public final class Commands {
   @Nullable String placeOfOutput;
   final Set<String> keptOutput = new HashSet<>();
   long memoryMb = DEFAULT_MEMORY_MB;
-  ToLongFunction<TaskRequest> useMb = _ -> DEFAULT_USE_MB;
+  ToLongFunction<Runner.Launch> useMb = _ -> DEFAULT_USE_MB;
 
   /** How many are ready to run, and have been neither started nor discarded. */
   public int prepared() {
@@ -40,7 +40,7 @@ public final class Commands {
   }
 
   /** Sets how much memory a run takes just now. A command fails if it starts over its limit. */
-  public void setUseMb(ToLongFunction<TaskRequest> useMb) {
+  public void setUseMb(ToLongFunction<Runner.Launch> useMb) {
     this.useMb = useMb;
   }
 

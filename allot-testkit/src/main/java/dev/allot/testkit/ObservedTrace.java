@@ -1,9 +1,15 @@
 package dev.allot.testkit;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
+import dev.allot.env.Runner;
 import dev.allot.env.Trace;
+import dev.allot.spec.TaskSpec;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Hands one machine's trace to the world's observers. */
 record ObservedTrace(World world, Machine machine) implements Trace {
@@ -23,14 +29,28 @@ record ObservedTrace(World world, Machine machine) implements Trace {
   }
 
   @Override
-  public void runStarted(
-      PeerId peer, String taskId, int attempt, TaskRequest request, double speed) {
+  public void runStarted(PeerId peer, TaskSpec task, Runner.Launch launch) {
+    TaskRequest request = asLaunched(task, launch);
     for (Observer observer : world.observers()) {
-      observer.runStarted(machine, peer, taskId, attempt, request);
+      observer.runStarted(machine, peer, launch.taskId(), launch.attempt(), request);
     }
-    if (speed < 1) {
-      runSpeed(peer, taskId, attempt, speed);
+    if (launch.speed() < 1) {
+      runSpeed(peer, launch.taskId(), launch.attempt(), launch.speed());
     }
+  }
+
+  /** Checkers see a run in its sender's terms, with the slots and devices that it was given. */
+  private static TaskRequest asLaunched(TaskSpec task, Runner.Launch launch) {
+    TaskRequest.Builder request = task.toRequest().sentBy(task.sender()).toBuilder();
+    if (launch.slots() != task.resources().slotsOrDefault()) {
+      request.slots(launch.slots());
+    }
+    if (!launch.devices().isEmpty() && !task.process().isSleep()) {
+      Map<String, String> env = new TreeMap<>(requireNonNullElse(task.process().env(), Map.of()));
+      env.putAll(launch.deviceVariables());
+      request.env(env);
+    }
+    return request.build();
   }
 
   @Override

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Sender;
-import dev.allot.api.TaskRequest;
 import dev.allot.env.Address;
 import dev.allot.env.Loop;
 import dev.allot.env.Runner;
@@ -82,7 +81,7 @@ final class SimulatedRunner implements Runner {
       Exit fault = Exit.ofPeerFault("this peer cannot run commands", false);
       return new Command(0, 0, () -> 0, false, _ -> onExit.accept(fault));
     }
-    Sender sender = launch.request().sender();
+    Sender sender = launch.sender();
     String account =
         sender == null || sender.account() == null ? launch.account() : sender.account();
     boolean refused = account != null && commands.refusedAccounts.contains(account);
@@ -93,7 +92,7 @@ final class SimulatedRunner implements Runner {
       evicted.evicted = true;
       return evicted;
     }
-    LongSupplier useMb = () -> commands.useMb.applyAsLong(launch.request());
+    LongSupplier useMb = () -> commands.useMb.applyAsLong(launch);
     long limitMb = launch.memoryMb();
     if (useMb.getAsLong() > limitMb) {
       String reason = "over its memory limit of " + limitMb + " MiB";
@@ -101,7 +100,7 @@ final class SimulatedRunner implements Runner {
           new Exit(KILLED_EXIT_CODE, "", "", reason, 0, limitMb, null, true, false, 0, 0, 0);
       return new Command(0, 0, () -> limitMb, false, _ -> onExit.accept(killed));
     }
-    List<String> command = requireNonNull(launch.request().command());
+    List<String> command = requireNonNull(launch.process().command());
     String program = commands.failing ? "false" : command.getFirst();
     boolean computes = program.equals("compute");
     boolean stubborn = program.equals("stubborn");
@@ -126,8 +125,8 @@ final class SimulatedRunner implements Runner {
   }
 
   @Override
-  public long memoryOfSleepMb(TaskRequest request) {
-    return commands.useMb.applyAsLong(request);
+  public long memoryOfSleepMb(Launch launch) {
+    return commands.useMb.applyAsLong(launch);
   }
 
   @Override

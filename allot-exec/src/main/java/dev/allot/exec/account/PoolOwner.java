@@ -1,10 +1,11 @@
 package dev.allot.exec.account;
 
 import dev.allot.api.Sender;
-import dev.allot.api.TaskRequest;
+import dev.allot.env.Runner;
 import dev.allot.exec.Stamp;
 import dev.allot.exec.isolation.HiddenPaths;
 import dev.allot.exec.linux.FileStatus;
+import dev.allot.spec.ProcessSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -26,10 +27,11 @@ record PoolOwner(Path home) {
   /**
    * Whether they sent it, and the lane's identity could not write its folder or run its program.
    */
-  boolean isNeededBy(TaskRequest request, int laneUid) {
-    List<String> words = request.script() == null ? request.command() : null;
-    return Sender.ADMIN.equals(request.sender())
-        && (isClosed(request.cwd(), laneUid, OTHERS_ENTER | OTHERS_WRITE)
+  boolean isNeededBy(Runner.Launch launch, int laneUid) {
+    ProcessSpec process = launch.process();
+    List<String> words = process.script() == null ? process.command() : null;
+    return Sender.ADMIN.equals(launch.sender())
+        && (isClosed(process.cwd(), laneUid, OTHERS_ENTER | OTHERS_WRITE)
             || (words != null && isClosed(words.getFirst(), laneUid, OTHERS_ENTER)));
   }
 

@@ -141,7 +141,7 @@ public final class TaskUsers {
   }
 
   public TaskUser of(Runner.Launch launch) throws IOException, AccountRefused {
-    Sender sender = launch.request().sender();
+    Sender sender = launch.sender();
     if (sender != null && sender.account() != null) {
       NameService.User person = requireAllowed("token", sender.account());
       UnixAccount account = person.account();
@@ -155,12 +155,12 @@ public final class TaskUsers {
     if (launch.account() != null) {
       return given(requireAllowed("lane", launch.account()).account(), Role.TEAM);
     }
-    String subtree = nearest(launch.request().lane());
+    String subtree = nearest(launch.lane());
     if (subtree != null) {
       return given(accountOf(subtree), subtree.equals(ALL_LANES) ? Role.COMMON : Role.TEAM);
     }
     int uid = TaskUser.PEER_IS_ROOT ? laneUid(launch.laneId()) : -1;
-    if (owner != null && owner.isNeededBy(launch.request(), uid)) {
+    if (owner != null && owner.isNeededBy(launch, uid)) {
       return new TaskUser(PEER, Role.OWNER, owner.variables(), "");
     }
     return TaskUser.PEER_IS_ROOT

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** NVIDIA's GPUs as their driver lists them, by their places on the bus. */
 public final class Gpus {
-  /** The worker sets both, on a peer that gives out GPUs. */
-  public static final String GIVEN = "ALLOT_DEVICES_GPU";
-
   private static final String VISIBLE = "CUDA_VISIBLE_DEVICES";
 
   private static final Path LISTING = Path.of("/proc/driver/nvidia/gpus");

@@ -88,7 +88,7 @@ public final class OutputStore implements AutoCloseable {
         awaited.ends(fileName(launch, stream), ending.totalBytes(), ending.readerAt());
       }
     }
-    archive(output, succeeded || !launch.request().hasRetries());
+    archive(output, succeeded || launch.policy().retriesOrDefault() == 0);
     held.put(Attempt.of(launch), 0);
   }
 
@@ -116,7 +116,7 @@ public final class OutputStore implements AutoCloseable {
       synchronized (ending) {
         long size = ending.isArchived() ? 0 : ending.end(inResult);
         if (size > 0) {
-          archive.add(launch.request().lane(), fileName(launch, stream), size);
+          archive.add(launch.lane(), fileName(launch, stream), size);
         }
       }
     }
@@ -136,7 +136,7 @@ public final class OutputStore implements AutoCloseable {
         () -> {
           RunOutput output = running.get(attempt);
           if (output == null
-              || !nameOf(output.launch()).equals(task)
+              || !output.launch().name().equals(task)
               || !output.of(query.stream()).read(query, answer)) {
             answer.accept(readFile(task, attempt.number(), query));
           }
@@ -188,15 +188,15 @@ public final class OutputStore implements AutoCloseable {
 
   private OutputLog logOf(Runner.Launch launch, Output.Stream stream) {
     return new OutputLog(
-        () -> archive.prepare(launch.request().lane(), fileName(launch, stream)),
-        Boolean.TRUE.equals(launch.request().followed()),
+        () -> archive.prepare(launch.lane(), fileName(launch, stream)),
+        launch.process().isFollowed(),
         clock,
         keeper,
         log);
   }
 
   private static String fileName(Runner.Launch launch, Output.Stream stream) {
-    return fileName(nameOf(launch), launch.attempt(), stream);
+    return fileName(launch.name(), launch.attempt(), stream);
   }
 
   private static String fileName(TaskName task, int attempt, Output.Stream stream) {
@@ -208,9 +208,5 @@ public final class OutputStore implements AutoCloseable {
   private static String fileName(String task, int attempt, Output.Stream stream) {
     String suffix = stream == Output.Stream.STDOUT ? ".out" : ".err";
     return URLEncoder.encode(task, UTF_8) + "." + attempt + suffix;
-  }
-
-  private static TaskName nameOf(Runner.Launch launch) {
-    return TaskName.of(launch.taskId(), launch.request());
   }
 }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
-import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.cell.CellFiles;
@@ -14,6 +13,7 @@ import dev.allot.exec.linux.Libc;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Syscall;
 import dev.allot.task.LaunchLimits;
+import dev.allot.spec.ProcessSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +39,7 @@ public final class Command {
   /** A file that may be the program. */
   private record Candidate(CallList.Call exists, CallList.Call exec) {}
 
-  private final TaskRequest request;
+  private final ProcessSpec process;
   private final TaskUser user;
   private final String account;
   private final String folder;
@@ -50,16 +50,16 @@ public final class Command {
 
   Command(Runner.Launch launch, TaskUser user, CellFiles files, Map<String, String> ofCell)
       throws CannotRun {
-    request = launch.request();
+    process = launch.process();
     this.user = user;
     account = user.account().name();
     String scratch = files.scratchInside().toString();
-    folder = absolute(scratch, requireNonNullElse(request.cwd(), ""));
-    if (request.script() != null) {
-      words.addAll(Script.of(request.script()).interpreter());
+    folder = absolute(scratch, requireNonNullElse(process.cwd(), ""));
+    if (process.script() != null) {
+      words.addAll(Script.of(process.script()).interpreter());
       words.add(files.scriptInside().toString());
     }
-    words.addAll(requireNonNullElse(request.command(), List.of()));
+    words.addAll(requireNonNullElse(process.command(), List.of()));
 
     environment.put("PATH", "/usr/local/bin:/usr/bin:/bin");
     environment.put("HOME", scratch);
@@ -70,13 +70,14 @@ public final class Command {
     // It sorts as no locale does, on every peer, and lets programs read names that are not ASCII.
     environment.put("LANG", "C.UTF-8");
     environment.putAll(user.variables());
-    environment.putAll(requireNonNullElse(request.env(), Map.<String, String>of()));
+    environment.putAll(requireNonNullElse(process.env(), Map.<String, String>of()));
+    environment.putAll(launch.deviceVariables());
     environment.putAll(ofCell);
     environment.put("ALLOT_TASK_ID", launch.taskId());
-    environment.put("ALLOT_TASK_KEY", requireNonNullElse(request.key(), ""));
-    environment.put("ALLOT_LANE", request.lane());
+    environment.put("ALLOT_TASK_KEY", requireNonNullElse(launch.name().key(), ""));
+    environment.put("ALLOT_LANE", launch.lane());
     environment.put("ALLOT_ATTEMPT", Integer.toString(launch.attempt()));
-    environment.put("ALLOT_SLOTS", Integer.toString(request.slotsOrDefault()));
+    environment.put("ALLOT_SLOTS", Integer.toString(launch.slots()));
     check();
   }
 
@@ -92,7 +93,7 @@ public final class Command {
       checkText("a variable", variable.getValue());
     }
     checkText("the working folder", folder);
-    checkText("an output file's name", request.stdout() + " " + request.stderr());
+    checkText("an output file's name", process.stdout() + " " + process.stderr());
   }
 
   /** What would not arrive as it was sent is refused. */
@@ -110,8 +111,8 @@ public final class Command {
     CallList.Call enter = list.call(Syscall.CHDIR, list.text(folder)).ifLess(failed);
     steps.add(
         new Step(enter, "the account " + account + " cannot enter the working folder " + folder));
-    String stdout = request.stdout();
-    String stderr = request.stderr();
+    String stdout = process.stdout();
+    String stderr = process.stderr();
     if (stdout != null) {
       redirect(list, 1, stdout, failed);
     }

@@ -147,10 +147,10 @@ public final class CommandRun implements Runner.Run {
       var tenant =
           new CellPool.Tenant(
               launch.laneId(),
-              launch.request().lane(),
+              launch.lane(),
               launcher.users().of(launch),
-              "".equals(gpus()),
-              Gpus.minorsOf(requireNonNullElse(gpus(), "")));
+              "".equals(launch.gpus()),
+              Gpus.minorsOf(requireNonNullElse(launch.gpus(), "")));
       Leftovers leftovers = launcher.cellMaker().leftovers();
       leftoverBytes = leftovers.bear(launch.laneId(), launch.memoryMb() << 20);
       try {
@@ -168,15 +168,9 @@ public final class CommandRun implements Runner.Run {
     }
   }
 
-  /** Null on a peer that gives out none. */
-  private @Nullable String gpus() {
-    Map<String, String> variables = launch.request().env();
-    return variables == null ? null : variables.get(Gpus.GIVEN);
-  }
-
   private Runner.Exit executeFor(CellPool.Tenant tenant, Launcher launcher)
       throws IOException, CannotRun, InterruptedException {
-    long processLimit = launcher.cellMaker().processLimit(launch.request().slotsOrDefault());
+    long processLimit = launcher.cellMaker().processLimit(launch.slots());
     long memoryBytes = (launch.memoryMb() << 20) - leftoverBytes;
     Cell cell = launcher.cells().take(tenant, new CellGroups.Limits(memoryBytes, processLimit));
     ScratchWatch.User scratch = new Scratch(cell);
@@ -185,17 +179,17 @@ public final class CommandRun implements Runner.Run {
       launcher.scratch().add(scratch);
       Map<String, String> ofCell =
           launcher.cellMaker().keepToGpus(cell, tenant.gpus())
-              ? Gpus.variablesBehindFilter(requireNonNull(gpus()))
+              ? Gpus.variablesBehindFilter(requireNonNull(launch.gpus()))
               : Map.of();
       Command command = new Command(launch, tenant.user(), cell.files(), ofCell);
-      cell.files().prepare(tenant.user().account(), launch.request().script());
+      cell.files().prepare(tenant.user().account(), launch.process().script());
       Spawn spawn =
           cell.prepare(command, tenant.user(), launcher.cellMaker().priority(), wishes.held());
       CpuShare share = new CpuShare(scratch.slots(), launcher.cellMaker().coresPerSlot());
       var limits = new LimitWatch(cell, wishes, processLimit, launcher.cellMaker().marginBytes());
       Supervision begun = new Supervision(cell, spawn, wishes, times, share, limits);
       supervision = begun;
-      begun.run(launch.request().stdinBytes(), output);
+      begun.run(launch.process().stdinBytes(), output);
       // It may stop this task for its scratch space, so it comes first.
       boolean diskFull = spawn.code() != 0 && launcher.scratch().isFull();
       // A limit too small even for the launch is the task's own.
@@ -371,7 +365,7 @@ public final class CommandRun implements Runner.Run {
 
     @Override
     public int slots() {
-      return launch.request().slotsOrDefault();
+      return launch.slots();
     }
 
     @Override

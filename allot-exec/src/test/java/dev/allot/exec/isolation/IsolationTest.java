@@ -296,7 +296,7 @@ class IsolationTest extends RunnerCase {
     try (TestRunner second = new TestRunner(folder.resolve("pool/second"), isolation())) {
       assertThat(second.said("cat \"$1\"", file)).isEqualTo("SECRET\n");
     }
-    var successor = new Runner.Launch("id", 1, shell("a", "cat \"$1\"", file), 5000, null, 100, 1);
+    var successor = TestRunner.launch("id", 1, shell("a", "cat \"$1\"", file), 5000, null, 100);
     assertThat(peer.start(successor).exit().join().errors()).contains("Permission denied");
   }
 

@@ -10,6 +10,7 @@ import dev.allot.api.Tail;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
 import dev.allot.env.TaskName;
+import dev.allot.exec.TestRunner;
 import dev.allot.log.Log;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -365,7 +366,7 @@ class OutputTest {
   }
 
   private static Runner.Launch launch(String id, TaskRequest.Builder task) {
-    return new Runner.Launch(id, 1, task.build(), 0, null, 64, 1);
+    return TestRunner.launch(id, 1, task.build(), 0, null, 64);
   }
 
   private void keep(OutputStore store, String lane, String id, byte[] printed) {

@@ -4,11 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
-import dev.allot.api.TaskRequest;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
+import dev.allot.env.Runner;
 import dev.allot.env.Trace;
 import dev.allot.log.Log;
+import dev.allot.spec.TaskSpec;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -60,16 +61,15 @@ public final class ProcessTrace implements Trace, AutoCloseable {
   }
 
   @Override
-  public void runStarted(
-      PeerId peer, String taskId, int attempt, TaskRequest request, double speed) {
+  public void runStarted(PeerId peer, TaskSpec task, Runner.Launch launch) {
     if (runs == null) {
       return;
     }
     // The slots add up only after both lines, so they have one time.
     long atMicros = loop.wallMicros();
-    append('S', atMicros, peer, taskId, attempt, request.slotsOrDefault());
-    if (speed < 1) {
-      append('V', atMicros, peer, taskId, attempt, (int) (speed * 1e6));
+    append('S', atMicros, peer, launch.taskId(), launch.attempt(), launch.slots());
+    if (launch.speed() < 1) {
+      append('V', atMicros, peer, launch.taskId(), launch.attempt(), (int) (launch.speed() * 1e6));
     }
   }
 

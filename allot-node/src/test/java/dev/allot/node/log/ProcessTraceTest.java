@@ -4,18 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
+import dev.allot.env.Runner;
 import dev.allot.log.Log;
 import dev.allot.node.TestLoop;
+import dev.allot.spec.TaskSpec;
 import dev.allot.testkit.ManualLoop;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ProcessTraceTest {
+  private static final TaskSpec TASK = TaskSpec.of(TaskRequest.sleep("a", null, 5));
+
+  private static Runner.Launch launch(int attempt) {
+    return Runner.Launch.of("t1", attempt, TASK, 1, Map.of(), 0, null, 64);
+  }
+
   @Test
   void runsAreAppendedBeforeTheTurnsMessagesLeave(@TempDir Path folder) throws Exception {
     Path file = Files.writeString(folder.resolve("runs"), "earlier\n");
@@ -25,7 +34,7 @@ class ProcessTraceTest {
       test.run(
           () -> {
             test.loop.closeEveryTurnWith(() -> sizeAtFlush.add(file.toFile().length()));
-            trace.runStarted(new PeerId(10), "t1", 2, TaskRequest.sleep("a", null, 5), 1);
+            trace.runStarted(new PeerId(10), TASK, launch(2));
             trace.runSpeed(new PeerId(10), "t1", 2, 0.25);
             trace.runSuspended(new PeerId(10), "t1", 2);
             trace.runResumed(new PeerId(10), "t1", 2);
@@ -43,7 +52,7 @@ class ProcessTraceTest {
     Path file = folder.resolve("runs");
     var loop = new ManualLoop();
     try (var trace = new ProcessTrace(loop, new Log(_ -> {}), file)) {
-      trace.runStarted(new PeerId(10), "t1", 1, TaskRequest.sleep("a", null, 5), 0.999_999_9);
+      trace.runStarted(new PeerId(10), TASK, launch(1).withSpeed(0.999_999_9));
       loop.stallMs(170);
       trace.runSpeed(new PeerId(10), "t1", 1, 1);
       loop.runForMs(0);

@@ -105,7 +105,7 @@ public final class Cancellations {
   }
 
   private void awaitStop(OpenTask task) {
-    long leftMs = task.request().graceMsOrDefault() + KILL_PATIENCE_MS;
+    long leftMs = task.spec().policy().graceMsOrDefault() + KILL_PATIENCE_MS;
     TaskRef ref = task.ref();
     batch.afterCommit(() -> askAgainSoon(ref, 0, leftMs));
   }

@@ -105,7 +105,7 @@ public final class Claims {
     Claim waiting = requireNonNullElse(state.claims.get(task.ref()), Claim.first(task.ref()));
     Member member = router.view().member(worker);
     String host = member == null ? null : member.host();
-    long wantedMs = Retries.atMostOnce(task.request()) ? 0 : slots * Purse.FIRST_ALLOWANCE_MS;
+    long wantedMs = task.spec().policy().runsAtMostOnce() ? 0 : slots * Purse.FIRST_ALLOWANCE_MS;
     long allowanceMs = Math.min(wantedMs, queue.lanePart.purse().raisableMs());
     Claim claim =
         waiting.granted(state.nextClaim++, worker, host, slots, allowanceMs, loop.wallMs());
@@ -128,7 +128,7 @@ public final class Claims {
             task.ref(),
             claim.number(),
             claim.attempts().size(),
-            task.request(),
+            task.spec(),
             queue.lanePart.team(),
             slots,
             claim.allowanceMs(),
@@ -330,7 +330,7 @@ public final class Claims {
     OpenTask task = taskOf(claim);
     TaskQueue queue = state.queueOf(claim.task());
     long chargeMs = outcome.kind() == Outcome.Kind.RAN ? outcome.meteredMs() : 0;
-    Claim again = Retries.after(claim, outcome, task.request());
+    Claim again = Retries.after(claim, outcome, task.spec().policy());
     if (!queue.lanePart.purse().canRaise(chargeMs - claim.allowanceMs())) {
       return false;
     }
@@ -345,7 +345,7 @@ public final class Claims {
     }
     if (again == null) {
       results.finish(task, outcome.ending(), claim, resultOf(claim, outcome, chargeMs));
-      if (task.request().sleepMs() == null) {
+      if (!task.spec().process().isSleep()) {
         var result = new WorkerMessage.Decisive(claim.task(), claim.attempts().size());
         outbox.to(requireNonNull(claim.worker())).results().add(result);
       }
@@ -439,7 +439,7 @@ public final class Claims {
       end(claim, 0, claim.givenBack().waitingSince(loop.wallMs(), null));
       return;
     }
-    boolean again = task != null && !Retries.atMostOnce(task.request());
+    boolean again = task != null && !task.spec().policy().runsAtMostOnce();
     var lost =
         new Attempt(
             claim.attempts().size(),

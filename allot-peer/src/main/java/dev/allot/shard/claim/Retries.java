@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Attempt;
 import dev.allot.api.Task;
-import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
 import dev.allot.task.Outcome;
+import dev.allot.spec.RunPolicy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,22 +39,24 @@ public final class Retries {
   private Retries() {}
 
   /** The claim as it waits again, or null if this outcome is the task's result. */
-  static @Nullable Claim after(Claim claim, Outcome outcome, TaskRequest request) {
+  static @Nullable Claim after(Claim claim, Outcome outcome, RunPolicy policy) {
     return switch (outcome.kind()) {
       case GIVEN_BACK -> claim.givenBack();
       case RAN -> {
-        boolean retriesLeft = claim.failures() < requireNonNullElse(request.retries(), 0);
+        boolean retriesLeft = claim.failures() < policy.retriesOrDefault();
         boolean failed = outcome.ending() == Task.State.FAILED;
         yield failed && retriesLeft ? claim.failed(outcome.meteredMs(), outcome.cpuMs()) : null;
       }
-      case PEER_FAULT -> atMostOnce(request) ? null : afterPeerFault(claim);
+      case PEER_FAULT -> policy.runsAtMostOnce() ? null : afterPeerFault(claim);
       case NOT_LAUNCHED -> {
         boolean sameFault = claim.workerTriedBefore() && claim.attempts().size() < MAX_LAUNCHES;
         yield sameFault ? claim.blameless() : afterPeerFault(claim);
       }
       case DECLINED -> claim.attempts().size() < MAX_LAUNCHES ? claim.blameless() : null;
       case EVICTED ->
-          atMostOnce(request) || claim.evictions() + 1 >= MAX_EVICTIONS ? null : claim.evicted();
+          policy.runsAtMostOnce() || claim.evictions() + 1 >= MAX_EVICTIONS
+              ? null
+              : claim.evicted();
     };
   }
 
@@ -98,10 +100,6 @@ public final class Retries {
     List<PeerId> latest = tried.subList(Math.max(0, tried.size() - fittingPeers + 1), tried.size());
     return latest.contains(worker)
         && Math.abs(nowMs - waiting.grantedAtMs()) < pauseMs(waiting.failures()) + ELSEWHERE_MS;
-  }
-
-  static boolean atMostOnce(TaskRequest request) {
-    return Boolean.TRUE.equals(request.atMostOnce());
   }
 
   private static @Nullable Claim afterPeerFault(Claim claim) {

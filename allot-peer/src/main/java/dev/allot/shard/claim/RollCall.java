@@ -69,8 +69,8 @@ final class RollCall {
     called.askedUpTo = assignment.claim();
     called.askedAtMs = loop.nowMs();
     List<Assignment> shown = unannounced.computeIfAbsent(worker, _ -> new ArrayList<>());
-    if (assignment.request().command() != null
-        && TaskRules.size(assignment.request()) <= MAX_CHARS_SHOWN) {
+    if (assignment.spec().process().command() != null
+        && TaskRules.size(assignment.spec()) <= MAX_CHARS_SHOWN) {
       shown.add(assignment);
     }
   }

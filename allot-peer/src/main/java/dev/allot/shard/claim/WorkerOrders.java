@@ -69,7 +69,7 @@ public final class WorkerOrders {
   void assign(PeerId worker, Assignment assignment) {
     to(worker).assignments().add(assignment);
     rollCall.assigned(worker, assignment);
-    assignedChars += TaskRules.size(assignment.request());
+    assignedChars += TaskRules.size(assignment.spec());
     if (assignedChars >= MAX_CHARS) {
       seal();
     }

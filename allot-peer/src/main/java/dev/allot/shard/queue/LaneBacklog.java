@@ -129,13 +129,13 @@ public final class LaneBacklog implements Backlog {
       OpenTask first = first();
       return first == null
           ? 0
-          : Ring.pointOf(requireNonNullElse(first.request().near(), first.request().key()));
+          : Ring.pointOf(requireNonNullElse(first.spec().resources().near(), first.spec().key()));
     }
 
     @Override
     public boolean near() {
       OpenTask first = first();
-      return first != null && first.request().near() != null;
+      return first != null && first.spec().resources().near() != null;
     }
 
     @Override

@@ -2,12 +2,12 @@ package dev.allot.shard.queue;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.api.TaskRequest;
 import dev.allot.codec.Codec;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.shard.store.TaskRow;
 import dev.allot.task.TaskRef;
+import dev.allot.spec.TaskSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param row as it is stored, which the batch that finishes the task must be able to put back
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-public record OpenTask(TaskRef ref, TaskRequest request, long acceptedAtMs, byte[] row) {
+public record OpenTask(TaskRef ref, TaskSpec spec, long acceptedAtMs, byte[] row) {
   /** Reads a task that must have no result yet. */
   static OpenTask load(TaskRef ref, ShardBatch batch) {
     return requireNonNull(read(ref, batch.require(RowKeys.task(ref))), "the task has a result");
@@ -25,8 +25,8 @@ public record OpenTask(TaskRef ref, TaskRequest request, long acceptedAtMs, byte
   /** Null if the row is that of a finished task. */
   public static @Nullable OpenTask read(TaskRef ref, byte[] row) {
     TaskRow stored = Codec.PLAIN.decode(row, TaskRow.class);
-    return stored.request() == null
+    return stored.spec() == null
         ? null
-        : new OpenTask(ref, stored.request(), stored.acceptedAtMs(), row);
+        : new OpenTask(ref, stored.spec(), stored.acceptedAtMs(), row);
   }
 }

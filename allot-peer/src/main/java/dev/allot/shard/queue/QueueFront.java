@@ -1,12 +1,12 @@
 package dev.allot.shard.queue;
 
-import dev.allot.api.TaskRequest;
 import dev.allot.env.Store;
 import dev.allot.shard.store.QueueRow;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.shard.store.TaskRow;
 import dev.allot.task.TaskRef;
+import dev.allot.spec.TaskSpec;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -50,14 +50,14 @@ final class QueueFront {
     return tail;
   }
 
-  OpenTask append(TaskRequest request, long nowMs) {
+  OpenTask append(TaskSpec spec, long nowMs) {
     if (lastBatch != batch.number()) {
       lastBatch = batch.number();
       lastBatchFrom = tail;
     }
     TaskRef ref = new TaskRef(queue, tail++);
-    byte[] row = batch.insert(RowKeys.task(ref), new TaskRow(request, nowMs, 0));
-    OpenTask task = new OpenTask(ref, request, nowMs, row);
+    byte[] row = batch.insert(RowKeys.task(ref), TaskRow.open(spec, nowMs));
+    OpenTask task = new OpenTask(ref, spec, nowMs, row);
     if (cachedUpTo == ref.index() && hasRoom()) {
       cachedUpTo = tail;
       cache(task);

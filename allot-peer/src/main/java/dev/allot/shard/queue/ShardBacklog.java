@@ -15,8 +15,9 @@ import dev.allot.shard.store.QueueRow;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.task.Shape;
+import dev.allot.spec.TaskDigest;
 import dev.allot.task.TaskRef;
-import dev.allot.task.TaskRules;
+import dev.allot.spec.TaskSpec;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,8 @@ public final class ShardBacklog {
   public Admitted admit(NewTask task, long nowMs) {
     TaskRequest request = task.request();
     byte[] keyRow = RowKeys.key(task.lane(), requireNonNull(request.key()));
-    long digest = TaskRules.digest(request);
+    TaskSpec spec = TaskSpec.of(request);
+    long digest = TaskDigest.of(spec);
     KeyRow known = batch.get(keyRow, KeyRow.class);
     if (known != null) {
       Submission.Status status = statusOfRepeat(known, digest, task);
@@ -71,7 +73,7 @@ public final class ShardBacklog {
     if (queue == null) {
       queue = state.addQueue(QueueRow.empty(state.nextQueue++, key));
     }
-    TaskRef ref = queue.append(request, nowMs);
+    TaskRef ref = queue.append(spec, nowMs);
     KeyRow row = new KeyRow(ref, digest, task.origin(), request.accountOrNone(), 0);
     if (request.job() == null) {
       batch.insert(keyRow, row);

@@ -1,7 +1,6 @@
 package dev.allot.shard.queue;
 
 import dev.allot.api.Task;
-import dev.allot.api.TaskRequest;
 import dev.allot.shard.LanePart;
 import dev.allot.shard.ShardState;
 import dev.allot.shard.claim.FailingPeers;
@@ -11,6 +10,7 @@ import dev.allot.shard.job.JobNotes;
 import dev.allot.shard.store.QueueRow;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.task.TaskRef;
+import dev.allot.spec.TaskSpec;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -180,12 +180,12 @@ public final class TaskQueue {
         gate);
   }
 
-  TaskRef append(TaskRequest request, long nowMs) {
+  TaskRef append(TaskSpec spec, long nowMs) {
     if (front.tail() == 0) {
       times = QueueTimes.beginning(nowMs);
     }
     appendedAtMs = nowMs;
-    OpenTask task = front.append(request, nowMs);
+    OpenTask task = front.append(spec, nowMs);
     waitingBytes += task.row().length;
     return task.ref();
   }

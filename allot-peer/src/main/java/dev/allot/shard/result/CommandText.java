@@ -3,8 +3,8 @@ package dev.allot.shard.result;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.CharMatcher;
-import dev.allot.api.TaskRequest;
 import dev.allot.api.Times;
+import dev.allot.spec.ProcessSpec;
 import java.util.List;
 
 /** What a task runs, as a shell would take it. It is kept with every result, so it is short. */
@@ -20,7 +20,7 @@ public final class CommandText {
 
   private CommandText() {}
 
-  static String of(TaskRequest task) {
+  static String of(ProcessSpec task) {
     if (task.sleepMs() != null) {
       return "(sleep " + Times.format(task.sleepMs()) + ")";
     }

@@ -36,9 +36,11 @@ public record ResultBlock(long ageMs, List<LaneResults> lanes, Mark mark) {
    *
    * @param states a bit for each state among them; 0 before data format 3
    * @param jobs the jobs among them; null before data format 4
+   * @param nested false before data format 5, when the results were {@link FlatResult}s
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  public record LaneResults(int lane, byte[] encoded, int states, @Nullable List<String> jobs) {
+  public record LaneResults(
+      int lane, byte[] encoded, int states, @Nullable List<String> jobs, boolean nested) {
     static LaneResults of(int lane, List<Task> tasks) {
       int states = 0;
       for (Task task : tasks) {
@@ -46,7 +48,8 @@ public record ResultBlock(long ageMs, List<LaneResults> lanes, Mark mark) {
       }
       List<String> jobs =
           tasks.stream().map(Task::job).filter(Objects::nonNull).distinct().toList();
-      return new LaneResults(lane, Codec.PLAIN.encode(tasks.toArray(Task[]::new)), states, jobs);
+      StoredResult[] stored = tasks.stream().map(StoredResult::of).toArray(StoredResult[]::new);
+      return new LaneResults(lane, Codec.PLAIN.encode(stored), states, jobs, true);
     }
 
     boolean mayHave(Task.State state) {
@@ -64,7 +67,15 @@ public record ResultBlock(long ageMs, List<LaneResults> lanes, Mark mark) {
     }
 
     public List<Task> tasks() {
-      return Arrays.asList(Codec.PLAIN.decode(encoded, Task[].class));
+      return stored().stream().map(StoredResult::shown).toList();
+    }
+
+    public List<StoredResult> stored() {
+      return nested
+          ? Arrays.asList(Codec.PLAIN.decode(encoded, StoredResult[].class))
+          : Arrays.stream(Codec.PLAIN.decode(encoded, FlatResult[].class))
+              .map(FlatResult::toStored)
+              .toList();
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.allot.shard.result;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.FirstSender;
 import dev.allot.api.Result;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
@@ -20,6 +21,7 @@ import dev.allot.shard.usage.ChargeTally;
 import dev.allot.task.TaskId;
 import dev.allot.task.TaskRef;
 import dev.allot.task.TaskRules;
+import dev.allot.spec.TaskSpec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -67,7 +69,7 @@ public final class Results {
 
   /** The task as users see it. */
   public Task describe(OpenTask task, Task.State taskState, Claim claim, @Nullable Result result) {
-    TaskRequest request = task.request();
+    TaskSpec spec = task.spec();
     List<PeerId> attempts = claim.attempts();
     boolean resultNamesPeer =
         attempts.isEmpty() || (attempts.size() == 1 && result != null && result.peer() != null);
@@ -75,26 +77,34 @@ public final class Results {
     boolean running = taskState == Task.State.RUNNING;
     return new Task(
         new TaskId(state.shard, task.ref()).toString(),
-        request.key(),
-        request.lane(),
+        spec.key(),
+        spec.lane(),
         taskState,
         task.acceptedAtMs(),
         attempts.size(),
         result,
-        request.job(),
+        spec.job().name(),
         resultNamesPeer ? null : attempts.stream().map(PeerId::toString).toList(),
-        mayBeRerun ? request.forRerun(state.queueOf(task.ref()).lanePart.serial) : null,
+        mayBeRerun ? forRerun(task) : null,
         (running && state.suspended(task.ref())) ? true : null,
         running ? Double.valueOf(speedOf(claim)) : null,
-        CommandText.of(request),
-        request.sender() == null ? null : request.sender().name(),
+        CommandText.of(spec.process()),
+        spec.sender() == null ? null : spec.sender().name(),
         running ? claim.host() : null,
         running ? Long.valueOf(claim.grantedAtMs()) : null,
         claim.ends(),
-        request.stdout(),
-        request.stderr(),
+        spec.process().stdout(),
+        spec.process().stderr(),
         null,
-        request.position());
+        spec.job().position());
+  }
+
+  /** As it is shown to those who may run it again. */
+  private TaskRequest forRerun(OpenTask task) {
+    long laneSerial = state.queueOf(task.ref()).lanePart.serial;
+    return task.spec().toRequest().toBuilder()
+        .firstSender(FirstSender.of(task.spec().sender(), laneSerial))
+        .build();
   }
 
   /** The claim must be with a worker. */
@@ -106,7 +116,7 @@ public final class Results {
   public void finish(OpenTask task, Task.State finalState, Claim claim, Result result) {
     TaskQueue queue = state.queueOf(task.ref());
     Task finished = describe(task, finalState, claim, result);
-    batch.replace(RowKeys.task(task.ref()), task.row(), new TaskRow(null, 0, state.nextBlock));
+    batch.replace(RowKeys.task(task.ref()), task.row(), TaskRow.finished(state.nextBlock));
     queue.finished(finalState, state.nextBlock);
     if (finalState != Task.State.SUCCEEDED) {
       queue.notes = queue.notes.merge(JobNotes.unsuccessful(finished.id()));
@@ -118,8 +128,7 @@ public final class Results {
     unreported.add(finished);
     state.resultsInTerm++;
     openChars +=
-        result.output().length()
-            + (finished.request() == null ? 0 : TaskRules.size(task.request()));
+        result.output().length() + (finished.request() == null ? 0 : TaskRules.size(task.spec()));
     if (++openTasks == MAX_BLOCK_TASKS || openChars >= MAX_BLOCK_CHARS) {
       closeBlock();
     }

@@ -48,7 +48,7 @@ class ShardBacklogTest {
     accept(task("single"));
     accept(task("urgent").priority(1));
 
-    assertThat(IntStream.range(0, 4).mapToObj(_ -> runNext().request().job()))
+    assertThat(IntStream.range(0, 4).mapToObj(_ -> runNext().spec().job().name()))
         .containsExactly("urgent", "array", "single", "array");
   }
 
@@ -200,7 +200,7 @@ class ShardBacklogTest {
     List<TaskRef> tasks = IntStream.range(0, 3).mapToObj(job -> accept(task("j" + job))).toList();
 
     assertThat(tasks)
-        .map(task -> backlog.load(task).request().job())
+        .map(task -> backlog.load(task).spec().job().name())
         .containsExactly("j0", "j1", "j2");
     assertThat(tasks)
         .map(task -> new TaskId(0, task))
@@ -237,7 +237,7 @@ class ShardBacklogTest {
   }
 
   private void finish(OpenTask task, Task.State ending) {
-    batch.replace(RowKeys.task(task.ref()), task.row(), new TaskRow(null, 0, 1));
+    batch.replace(RowKeys.task(task.ref()), task.row(), TaskRow.finished(1));
     state.queueOf(task.ref()).finished(ending, 1);
     state.changed(state.queueOf(task.ref()));
   }

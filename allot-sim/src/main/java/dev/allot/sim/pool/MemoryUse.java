@@ -8,8 +8,10 @@ import dev.allot.worker.MemoryCeiling;
 import dev.allot.workload.history.Odometer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The memory that runs really take, and the check that it fits their peer. A run grows with its
@@ -23,14 +25,14 @@ public final class MemoryUse implements Observer {
   private record Attempt(String taskId, int number) {}
 
   private static final class Use {
-    final TaskRequest request;
+    final @Nullable String key;
     final Profile profile;
     final Odometer progress;
     final long startMicros;
     long ceilingMb = Long.MAX_VALUE;
 
-    Use(TaskRequest request, Profile profile, long now) {
-      this.request = request;
+    Use(@Nullable String key, Profile profile, long now) {
+      this.key = key;
       this.profile = profile;
       startMicros = now;
       progress = new Odometer(now);
@@ -53,34 +55,39 @@ public final class MemoryUse implements Observer {
   }
 
   private final SimulatedPool pool;
-  private final Function<TaskRequest, Profile> profiles;
+  private final Function<@Nullable String, Profile> profiles;
   private final Consumer<String> onExcess;
   private final Map<Machine, Runs> byMachine = new HashMap<>();
 
   private MemoryUse(
-      SimulatedPool pool, Function<TaskRequest, Profile> profiles, Consumer<String> onExcess) {
+      SimulatedPool pool, Function<@Nullable String, Profile> profiles, Consumer<String> onExcess) {
     this.pool = pool;
     this.profiles = profiles;
     this.onExcess = onExcess;
   }
 
-  /** From now on the pool's runs use this memory, and each excess is described to the consumer. */
+  /**
+   * From now on the pool's runs use this memory, by key, and each excess is described to the
+   * consumer.
+   */
   public static void install(
-      SimulatedPool pool, Function<TaskRequest, Profile> profiles, Consumer<String> onExcess) {
+      SimulatedPool pool, Function<@Nullable String, Profile> profiles, Consumer<String> onExcess) {
     MemoryUse memory = new MemoryUse(pool, profiles, onExcess);
     pool.world().watch(memory);
     pool.forEveryHost(
         host ->
-            host.machine().commands().setUseMb(request -> memory.useMb(host.machine(), request)));
+            host.machine()
+                .commands()
+                .setUseMb(launch -> memory.useMb(host.machine(), launch.name().key())));
   }
 
-  private long useMb(Machine machine, TaskRequest request) {
-    Profile profile = profiles.apply(request);
+  private long useMb(Machine machine, @Nullable String key) {
+    Profile profile = profiles.apply(key);
     if (profile.firstMb() == profile.lastMb()) {
       return profile.firstMb();
     }
     return runsOn(machine).uses.values().stream()
-        .filter(use -> use.request.equals(request))
+        .filter(use -> Objects.equals(use.key, key))
         .mapToLong(use -> use.wantedMbAt(now()))
         .max()
         .orElse(profile.firstMb());
@@ -90,7 +97,7 @@ public final class MemoryUse implements Observer {
   public void runStarted(
       Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {
     Runs runs = runsOn(machine);
-    Use use = new Use(request, profiles.apply(request), now());
+    Use use = new Use(request.key(), profiles.apply(request.key()), now());
     runs.uses.put(new Attempt(taskId, attempt), use);
     runs.mostMb += use.profile.lastMb();
   }

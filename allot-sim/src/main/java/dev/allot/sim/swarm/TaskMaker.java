@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Draws tasks of every kind, as long as the pool could clear its backlog in good time. */
 final class TaskMaker {
@@ -112,8 +113,8 @@ final class TaskMaker {
   }
 
   /** What a task really uses. One that was not drawn here uses nothing. */
-  MemoryUse.Profile memoryOf(TaskRequest task) {
-    return memoryByKey.getOrDefault(task.key(), new MemoryUse.Profile(0, 0, 1));
+  MemoryUse.Profile memoryOf(@Nullable String key) {
+    return memoryByKey.getOrDefault(key, new MemoryUse.Profile(0, 0, 1));
   }
 
   /** Most tasks are small. The others fill their limit, at once or only by their end. */

@@ -6,13 +6,16 @@ import dev.allot.api.TaskRequest;
 import dev.allot.env.Environment;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
+import dev.allot.env.Runner;
 import dev.allot.peer.Peer;
+import dev.allot.spec.TaskSpec;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.World;
 import dev.allot.worker.MemoryCeiling;
 import dev.allot.workload.format.Workload;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The test plays a worker whose peer has 1,000 MB. Each task grows from 100 to 900 MB in 8 s. */
@@ -24,6 +27,14 @@ class MemoryUseTest {
   private final World world = new World(1);
   private final List<String> excesses = new ArrayList<>();
   private final List<Environment> started = new ArrayList<>();
+
+  private static void start(Environment worker, String id, TaskRequest request) {
+    worker.trace().runStarted(PEER, TaskSpec.of(request), launch(id, request));
+  }
+
+  private static Runner.Launch launch(String id, TaskRequest request) {
+    return Runner.Launch.of(id, 1, TaskSpec.of(request), 1, Map.of(), 0, null, 900);
+  }
 
   private Environment suspendFirstForSecondAfterMs(long ms) {
     SimulatedPool pool = new SimulatedPool(world);
@@ -37,10 +48,10 @@ class MemoryUseTest {
               environment);
         });
     Environment worker = started.getFirst();
-    worker.trace().runStarted(PEER, "1", 1, FIRST, 1);
+    start(worker, "1", FIRST);
     world.runForMs(ms);
     worker.trace().runSuspended(PEER, "1", 1);
-    worker.trace().runStarted(PEER, "2", 1, SECOND, 1);
+    start(worker, "2", SECOND);
     return worker;
   }
 
@@ -49,8 +60,8 @@ class MemoryUseTest {
     Environment worker = suspendFirstForSecondAfterMs(2000);
     world.runForMs(6000);
 
-    assertThat(worker.runner().memoryOfSleepMb(FIRST)).isEqualTo(300);
-    assertThat(worker.runner().memoryOfSleepMb(SECOND)).isEqualTo(700);
+    assertThat(worker.runner().memoryOfSleepMb(launch("1", FIRST))).isEqualTo(300);
+    assertThat(worker.runner().memoryOfSleepMb(launch("2", SECOND))).isEqualTo(700);
     worker.trace().runEnded(PEER, "2", 1, true);
     assertThat(excesses).isEmpty();
   }

@@ -2,6 +2,7 @@ package dev.allot.sim.stories;
 
 import dev.allot.codec.Codec;
 import dev.allot.lane.LaneTree;
+import dev.allot.shard.result.FlatResult;
 import dev.allot.shard.result.ResultBlock;
 import dev.allot.view.AgreedView;
 import java.lang.reflect.Method;
@@ -100,7 +101,8 @@ final class StoredFields {
           add(path + "[" + entry.getKey() + "]", component, entry.getValue());
         }
       }
-      case ResultBlock.LaneResults part -> add(path, component, List.of(part.lane(), part.tasks()));
+      case ResultBlock.LaneResults part ->
+          add(path, component, List.of(part.lane(), resultsOf(part)));
       case Record _ -> {
         for (RecordComponent part : value.getClass().getRecordComponents()) {
           String name = "." + RELEASED_NAMES.getOrDefault(part.getName(), part.getName());
@@ -111,6 +113,12 @@ final class StoredFields {
       case LaneTree tree -> add(path, component, List.of(tree.version(), tree.all()));
       default -> keep(path, component, value.toString());
     }
+  }
+
+  private static List<?> resultsOf(ResultBlock.LaneResults part) {
+    return part.nested()
+        ? part.stored()
+        : List.of(Codec.PLAIN.decode(part.encoded(), FlatResult[].class));
   }
 
   private void keep(String path, String component, String text) {

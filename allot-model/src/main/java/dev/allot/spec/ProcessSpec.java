@@ -1,0 +1,87 @@
+package dev.allot.spec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.allot.api.PackedWords;
+import dev.allot.api.TaskRequest;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What a task runs, and on what input. {@link TaskRequest} describes the components. */
+public record ProcessSpec(
+    @Nullable List<String> command,
+    @Nullable String script,
+    @Nullable Long sleepMs,
+    @Nullable Map<String, String> env,
+    @Nullable String cwd,
+    @Nullable String stdin,
+    @Nullable String stdinBase64,
+    @Nullable String stdout,
+    @Nullable String stderr,
+    @Nullable Boolean append,
+    @Nullable Boolean followed,
+    @Nullable Boolean killLeftovers) {
+
+  public ProcessSpec {
+    command = command == null ? null : PackedWords.of(command);
+  }
+
+  public static ProcessSpec of(TaskRequest task) {
+    return new ProcessSpec(
+        task.command(),
+        task.script(),
+        task.sleepMs(),
+        task.env(),
+        task.cwd(),
+        task.stdin(),
+        task.stdinBase64(),
+        task.stdout(),
+        task.stderr(),
+        task.append(),
+        task.followed(),
+        task.killLeftovers());
+  }
+
+  void copyTo(TaskRequest.Builder request) {
+    request
+        .command(command)
+        .script(script)
+        .sleepMs(sleepMs)
+        .env(env)
+        .cwd(cwd)
+        .stdin(stdin)
+        .stdinBase64(stdinBase64)
+        .stdout(stdout)
+        .stderr(stderr)
+        .append(append)
+        .followed(followed)
+        .killLeftovers(killLeftovers);
+  }
+
+  /** A sleep holds slots, and starts no process. */
+  public boolean isSleep() {
+    return sleepMs != null;
+  }
+
+  public boolean appends() {
+    return Boolean.TRUE.equals(append);
+  }
+
+  public boolean isFollowed() {
+    return Boolean.TRUE.equals(followed);
+  }
+
+  public boolean killsLeftovers() {
+    return Boolean.TRUE.equals(killLeftovers);
+  }
+
+  /** Its standard input, from whichever field has it. */
+  public byte[] stdinBytes() {
+    if (stdinBase64 != null) {
+      return Base64.getDecoder().decode(stdinBase64);
+    }
+    return stdin == null ? new byte[0] : stdin.getBytes(UTF_8);
+  }
+}

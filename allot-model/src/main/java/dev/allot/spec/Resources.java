@@ -1,0 +1,45 @@
+package dev.allot.spec;
+
+import dev.allot.api.TaskRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What a task asks of a peer. {@link TaskRequest} describes the components. */
+public record Resources(
+    @Nullable Integer slots,
+    @Nullable Integer memoryMb,
+    @Nullable Map<String, Integer> devices,
+    @Nullable List<String> needs,
+    @Nullable String near,
+    @Nullable Boolean suspend) {
+
+  static Resources of(TaskRequest task) {
+    return new Resources(
+        task.slots(), task.memoryMb(), task.devices(), task.needs(), task.near(), task.suspend());
+  }
+
+  void copyTo(TaskRequest.Builder request) {
+    request
+        .slots(slots)
+        .memoryMb(memoryMb)
+        .devices(devices)
+        .needs(needs)
+        .near(near)
+        .suspend(suspend);
+  }
+
+  public int slotsOrDefault() {
+    return slots == null ? 1 : slots;
+  }
+
+  /** In order of kind. */
+  public Map<String, Integer> devicesOrDefault() {
+    return devices == null ? Map.of() : new TreeMap<>(devices);
+  }
+
+  public boolean maySuspend() {
+    return !Boolean.FALSE.equals(suspend);
+  }
+}

@@ -1,0 +1,88 @@
+package dev.allot.spec;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import dev.allot.api.TaskRequest;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a resent task from another one under its key. Digests are stored, so a field that is added
+ * must add nothing while it has its default.
+ */
+public final class TaskDigest {
+  private final Hasher hasher = Hashing.murmur3_128().newHasher();
+
+  private TaskDigest() {}
+
+  /** Who reads the output, {@code followed}, is no part of it, nor is its position in its job. */
+  public static long of(TaskSpec task) {
+    TaskDigest digest = new TaskDigest();
+    digest.putFieldsOfFormat1(task);
+    digest.putLaterFields(task);
+    return digest.hasher.hash().asLong();
+  }
+
+  private void putFieldsOfFormat1(TaskSpec task) {
+    ProcessSpec process = task.process();
+    hasher.putLong(requireNonNullElse(process.sleepMs(), -1L));
+    hasher.putLong(requireNonNullElse(task.policy().timeLimitMs(), 0L));
+    hasher.putInt(task.policy().priorityOrDefault());
+    hasher.putInt(task.resources().slotsOrDefault());
+    hasher.putInt(task.policy().retriesOrDefault());
+    hasher.putBoolean(task.policy().runsAtMostOnce());
+    putAll(process.command());
+    putAll(task.resources().needs() == null ? null : new TreeSet<>(task.resources().needs()));
+    if (process.env() != null) {
+      new TreeMap<>(process.env()).forEach((name, value) -> put(name + "=" + value));
+    }
+    put(process.cwd());
+    put(process.stdin());
+    put(task.job().name());
+  }
+
+  private void putLaterFields(TaskSpec task) {
+    ProcessSpec process = task.process();
+    Resources resources = task.resources();
+    putIfSet("script", process.script());
+    putIfSet("stdout", process.stdout());
+    putIfSet("stderr", process.stderr());
+    putIfSet("stdin_base64", process.stdinBase64());
+    putIfSet("memory_mb", resources.memoryMb());
+    putUnless("suspend", resources.maySuspend(), true);
+    putIfSet("near", resources.near());
+    putUnless("devices", resources.devicesOrDefault(), Map.of());
+    putUnless("grace_ms", task.policy().graceMsOrDefault(), TaskRequest.DEFAULT_GRACE_MS);
+    new TreeSet<>(task.job().afterOrDefault()).forEach(job -> putIfSet("after", job));
+    putIfSet("max_running", task.job().maxRunning());
+    putUnless("kill_leftovers", process.killsLeftovers(), false);
+    putUnless("append", process.appends(), false);
+  }
+
+  private void putAll(@Nullable Collection<String> texts) {
+    hasher.putInt(texts == null ? 0 : texts.size());
+    if (texts != null) {
+      texts.forEach(this::put);
+    }
+  }
+
+  private <T> void putUnless(String field, T value, T byDefault) {
+    putIfSet(field, value.equals(byDefault) ? null : value);
+  }
+
+  private void putIfSet(String field, @Nullable Object value) {
+    if (value != null) {
+      put(field + "=" + value);
+    }
+  }
+
+  private void put(@Nullable String text) {
+    String chars = requireNonNullElse(text, "");
+    hasher.putInt(chars.length()).putUnencodedChars(chars);
+  }
+}

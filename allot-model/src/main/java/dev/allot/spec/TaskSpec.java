@@ -1,0 +1,50 @@
+package dev.allot.spec;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.Sender;
+import dev.allot.api.TaskRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A task as its shard stores it and sends it to a worker. A field that the sender left out stays
+ * null, so that the task can be shown as it was sent.
+ *
+ * @param key null only until the gateway has made one up
+ * @param sender null for a task from before senders were recorded
+ */
+public record TaskSpec(
+    String lane,
+    @Nullable String key,
+    @Nullable Sender sender,
+    ProcessSpec process,
+    Resources resources,
+    RunPolicy policy,
+    JobLink job) {
+
+  public static TaskSpec of(TaskRequest task) {
+    return new TaskSpec(
+        task.lane(),
+        task.key(),
+        task.sender(),
+        ProcessSpec.of(task),
+        Resources.of(task),
+        RunPolicy.of(task),
+        JobLink.of(task));
+  }
+
+  /** As it was sent, which is without its sender. */
+  public TaskRequest toRequest() {
+    TaskRequest.Builder request = TaskRequest.builder(lane).key(key);
+    process.copyTo(request);
+    resources.copyTo(request);
+    policy.copyTo(request);
+    job.copyTo(request);
+    return request.build();
+  }
+
+  /** The Unix account of its sender's token, or empty if that has none. */
+  public String accountOrNone() {
+    return sender == null ? "" : requireNonNullElse(sender.account(), "");
+  }
+}

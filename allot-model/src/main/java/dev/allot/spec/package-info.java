@@ -1,0 +1,2 @@
+/** A task as the pool stores it and passes it between peers. */
+package dev.allot.spec;
