@@ -1,10 +1,10 @@
 package dev.allot.task;
 
-import dev.allot.spec.Resources;
-import dev.allot.spec.TaskSpec;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.TaskRequest;
+import dev.allot.spec.Resources;
+import dev.allot.spec.TaskSpec;
 import dev.allot.view.Member;
 import java.util.List;
 import java.util.Map;

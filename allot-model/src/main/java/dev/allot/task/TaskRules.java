@@ -1,14 +1,14 @@
 package dev.allot.task;
 
-import dev.allot.spec.TaskDigest;
-import dev.allot.spec.ProcessSpec;
-import dev.allot.spec.TaskSpec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.CharMatcher;
 import dev.allot.api.ApiException;
 import dev.allot.api.TaskRequest;
+import dev.allot.spec.ProcessSpec;
+import dev.allot.spec.TaskDigest;
+import dev.allot.spec.TaskSpec;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.allot.worker;
 
 import dev.allot.env.Context;
+import dev.allot.spec.ProcessSpec;
 import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
-import dev.allot.spec.ProcessSpec;
 import org.jspecify.annotations.Nullable;
 
 /**

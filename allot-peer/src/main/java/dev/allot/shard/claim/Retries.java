@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import dev.allot.api.Attempt;
 import dev.allot.api.Task;
 import dev.allot.env.PeerId;
-import dev.allot.task.Outcome;
 import dev.allot.spec.RunPolicy;
+import dev.allot.task.Outcome;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -6,8 +6,8 @@ import dev.allot.codec.Codec;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.shard.store.TaskRow;
-import dev.allot.task.TaskRef;
 import dev.allot.spec.TaskSpec;
+import dev.allot.task.TaskRef;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -14,10 +14,10 @@ import dev.allot.shard.store.KeyRow;
 import dev.allot.shard.store.QueueRow;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
-import dev.allot.task.Shape;
 import dev.allot.spec.TaskDigest;
-import dev.allot.task.TaskRef;
 import dev.allot.spec.TaskSpec;
+import dev.allot.task.Shape;
+import dev.allot.task.TaskRef;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
