@@ -4,6 +4,7 @@ import dev.allot.api.ApiException;
 import dev.allot.api.TaskRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -47,25 +48,54 @@ final class CommandList implements LineFile.Parser {
 
   private static final Pattern QUERY =
       Pattern.compile(
-          "(?:set|(?:export|declare|readonly|shopt|umask|ulimit)(?:\\s+-[a-zA-Z]+)*+)\\s*(?:>.*)?");
+          "(?:set|ml(?:\\s+(?:av|list|spider|show).*)?|(?:export|declare|readonly|shopt|umask|ulimit|alias|trap)(?:\\s+-[a-zA-Z]+)*+)\\s*(?:>.*)?");
 
   /** The commands that change only the shell that runs them. */
   private static final Pattern SETTING =
       Pattern.compile(
-          "(?<![\\w./-])(?:cd|pushd|popd|export|declare|readonly|unset|set|shopt|umask|ulimit|source|\\.)(?![^\\s;&|])");
+          "(?<![\\w./-])(?:cd|pushd|popd|export|declare|typeset|readonly|let|unset|set|shopt|umask|ulimit"
+              + "|source|\\.|alias|unalias|trap|shift|mapfile|readarray|deactivate"
+              + "|(?:module|spack)\\s+(?:load|add|unload|rm|purge|swap|switch|use|restore|reset)|ml"
+              + "|(?:conda|(?:micro)?mamba|spack\\s+env)\\s+(?:de)?activate"
+              + "|eval\\s+\"?\\$\\([^)]*\\b(?:hook|init|env|shellenv|ssh-agent)\\b.*"
+              + "|exec(?:\\s*\\d*&?[<>]+&?\\s*(?:[<>]\\(.*\\)|\\S+))+\\z)(?![^\\s;&|])");
+
+  private static final Pattern MAY_SET = Pattern.compile(SETTING.pattern() + "|\\bexec\\b");
+
+  private static final Pattern FUNCTION =
+      Pattern.compile("\\bfunction\\s+[\\w.:-]+\\s|\\b[\\w.:-]++\\s*+\\(\\s*\\)");
+
+  private static final Pattern ACTS_ON_LINES = Pattern.compile("\\s*#DISBATCH\\b");
+  private static final Pattern MAY_ORDER = Pattern.compile("\\b(?:wait|exit)\\b");
+  private static final Pattern WAIT = Pattern.compile("(?:time\\s+)?wait(?:\\s.*)?");
+  private static final Pattern EXIT = Pattern.compile("\\s*exit(?:\\s+\\S+)?\\s*");
+  private static final Pattern STARTS_BEFORE_WAIT =
+      Pattern.compile("(?s)(?<![&>])&(?![&>]).*\\bwait\\b");
 
   private final BashParser bash = new BashParser();
   private final TaskRequest template;
   private final Placeholder placeholder;
+  private final Consumer<String> warn;
+  private boolean afterBarrier;
+  private boolean afterExit;
 
-  CommandList(TaskRequest template, Placeholder placeholder) {
+  CommandList(TaskRequest template, Placeholder placeholder, Consumer<String> warn) {
+    this.warn = warn;
     this.placeholder = placeholder;
     this.template = template;
   }
 
   @Override
   public boolean skips(String line) {
-    return line.isBlank() || line.stripLeading().startsWith("#");
+    if (!line.stripLeading().startsWith("#")) {
+      return line.isBlank();
+    }
+    if (ACTS_ON_LINES.matcher(line).lookingAt()) {
+      throw ApiException.invalid(
+          "'" + line.strip() + "' is for disBatch; write it into each line, or order jobs with --after");
+    }
+    OtherSchedulers.nameDirectives(line, warn);
+    return true;
   }
 
   @Override
@@ -88,21 +118,25 @@ final class CommandList implements LineFile.Parser {
       throw ApiException.invalid(
           "its task would end before the work that it starts with &; end the command with '; wait', or give each piece a line. If that work is a server, end with '&& kill $!'");
     }
+    checkOrder(text);
     if (onlySetsUp(text)) {
       throw ApiException.invalid(
           "each line is a task of its own, so '"
               + text.strip()
-              + "' would not reach the others; use --cwd, --env or --script");
+              + "' would not reach the others; put it on each line that needs it, or use --cwd, --env or --script");
     }
     // A task ends with its main process, which would kill the work and call that success.
     String script = endsInBackground(text) ? text + "\nwait $! && wait" : text;
     TaskRequest numbered = Templates.filled(template, placeholder, Long.toString(number));
+    OtherSchedulers.check(numbered.toBuilder().command(List.of(text)).build(), warn);
     return Templates.withItem(
         numbered.toBuilder().command(List.of("bash", "-c", script)).build(), text);
   }
 
   @Override
   public void close() {
+    afterBarrier = false;
+    afterExit = false;
     bash.close();
   }
 
@@ -164,9 +198,28 @@ final class CommandList implements LineFile.Parser {
     return text;
   }
 
+  /** A last {@code wait} or {@code exit} does no harm, as the job ends when all its tasks have. */
+  private void checkOrder(String text) {
+    List<String> commands = MAY_ORDER.matcher(text).find() ? commandsOf(text) : List.of();
+    List<String> work = commands.stream().dropWhile(USES_NOTHING.asMatchPredicate()).toList();
+    boolean waits = !work.isEmpty() && WAIT.matcher(work.getFirst()).matches() && !STARTS_BEFORE_WAIT.matcher(text).find();
+    boolean goesOn = waits && !work.stream().skip(1).allMatch(USES_NOTHING.asMatchPredicate());
+    if (goesOn || (afterBarrier && !waits && !EXIT.matcher(withoutComment(text)).matches())) {
+      throw ApiException.invalid(
+          "each line is a task of its own, so "
+              + (goesOn ? "its 'wait'" : "the 'wait' above it")
+              + " would not wait for the earlier lines; send those as one job, and the rest with --after");
+    }
+    afterBarrier |= waits;
+    if (afterExit) {
+      warn.accept("an 'exit' line ends only its own task, so the lines below it run too");
+    }
+    afterExit |= !commands.isEmpty() && EXIT.matcher(commands.getFirst()).matches();
+  }
+
   /** Whether it sets something that none of its own commands would use. */
   private boolean onlySetsUp(String text) {
-    if (!SETTING.matcher(text).find() && !ASSIGNMENT.matcher(text).find()) {
+    if (!MAY_SET.matcher(text).find() && !ASSIGNMENT.matcher(text).find() && !FUNCTION.matcher(text).find()) {
       return false;
     }
     boolean sets = false;
@@ -184,6 +237,7 @@ final class CommandList implements LineFile.Parser {
   /** An array can be assigned only where no command has begun. */
   private boolean isSetting(String command) {
     return (SETTING.matcher(command).lookingAt() && !QUERY.matcher(command).matches())
+        || FUNCTION.matcher(command).lookingAt()
         || (ASSIGNMENT.matcher(command).lookingAt() && bash.parses(command + " x=(1)"));
   }
 

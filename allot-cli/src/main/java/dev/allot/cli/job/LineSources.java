@@ -7,6 +7,7 @@ import dev.allot.api.ApiException;
 import dev.allot.api.TaskRequest;
 import dev.allot.node.http.StrictJson;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The jobs whose tasks come from a file's lines. */
@@ -17,9 +18,9 @@ public final class LineSources {
    * The line replaces each placeholder. Unless the command learns it so, it is the last argument.
    * With no command and no script, the line is itself a command for bash.
    */
-  public static JobSource eachLine(LineFile file, TaskRequest template, Placeholder placeholder) {
+  public static JobSource eachLine(LineFile file, TaskRequest template, Placeholder placeholder, Consumer<String> warn) {
     if (linesAreCommands(template)) {
-      return file.asTasks(new CommandList(template, placeholder));
+      return file.asTasks(new CommandList(template, placeholder, warn));
     }
     List<String> command = requireNonNullElse(template.command(), List.of());
     TaskRequest pattern =
@@ -37,7 +38,7 @@ public final class LineSources {
   }
 
   /** Each line is a task as in {@code POST /v1/tasks}; the options give what it leaves out. */
-  public static JobSource jsonLines(LineFile file, TaskRequest defaults, Placeholder placeholder) {
+  public static JobSource jsonLines(LineFile file, TaskRequest defaults, Placeholder placeholder, Consumer<String> warn) {
     return file.asTasks(
         (line, number) -> {
           TaskRequest own = parse(line);
@@ -50,6 +51,7 @@ public final class LineSources {
           if (task.lane().isEmpty()) {
             throw ApiException.invalid("lane: missing, and no --lane was given");
           }
+          OtherSchedulers.check(own.toBuilder().env(task.env()).build(), warn);
           return Templates.withFilesLocated(task).build();
         });
   }

@@ -121,7 +121,16 @@ class JobSourcesTest {
         "cd $A || echo \"no $A\" >&2",
         "if [ -d a ]; then cd a; fi",
         "mkdir a && cd a",
-        ". env/bin/activate"
+        ". env/bin/activate",
+        "sum() { echo $(($1 + 1)); }",
+        "function go { a; b; }",
+        "alias l='ls -l'",
+        "trap 'rm -f x' EXIT",
+        "module load gcc/12",
+        "conda activate ml",
+        "eval \"$(conda shell.bash hook)\"",
+        "exec >log 2>&1",
+        "exec > >(tee -a log)"
       })
   void aLineThatOnlySetsUpTheNextIsRefused(String line) throws IOException {
     try (LineFile file = file(line + " && run\n" + line + "\nrun")) {
@@ -183,6 +192,12 @@ class JobSourcesTest {
         "cd a; echo one >b",
         "x=3; exit $x",
         "ulimit -a",
+        "module list",
+        "exec >log run",
+        "exec run >log",
+        "eval \"$(sed -n 3p steps)\"",
+        "python3 -c 'main()'",
+        "echo a & wait",
         "export -p >vars"
       })
   void aCommandThatEndsItsOwnWorkAndUsesItsOwnSettingsIsTaken(String line) throws IOException {
@@ -316,11 +331,11 @@ class JobSourcesTest {
   }
 
   private static JobSource eachLine(LineFile file, TaskRequest template) {
-    return LineSources.eachLine(file, template, Placeholder.DEFAULT);
+    return LineSources.eachLine(file, template, Placeholder.DEFAULT, _ -> {});
   }
 
   private static JobSource jsonLines(LineFile file, TaskRequest defaults) {
-    return LineSources.jsonLines(file, defaults, Placeholder.DEFAULT);
+    return LineSources.jsonLines(file, defaults, Placeholder.DEFAULT, _ -> {});
   }
 
   private static TaskRequest command(String... command) {

@@ -42,9 +42,9 @@ class PlaceholderTest {
       for (JobSource source :
           List.of(
               new ArraySource("1", run, BRACES),
-              LineSources.eachLine(lines, run, BRACES),
-              LineSources.jsonLines(json, run, BRACES),
-              LineSources.eachLine(list, template, BRACES))) {
+              LineSources.eachLine(lines, run, BRACES, _ -> {}),
+              LineSources.jsonLines(json, run, BRACES, _ -> {}),
+              LineSources.eachLine(list, template, BRACES, _ -> {}))) {
         TaskRequest task = tasksOf(source).getFirst();
 
         assertThat(task.command()).isIn(List.of("run", "1"), List.of("bash", "-c", "run {}"));
@@ -63,7 +63,7 @@ class PlaceholderTest {
     try (LineFile lines = file("/data/a")) {
       TaskRequest template = command("make").toBuilder().cwd("{}").build();
 
-      assertThat(tasksOf(LineSources.eachLine(lines, template, BRACES)).getFirst())
+      assertThat(tasksOf(LineSources.eachLine(lines, template, BRACES, _ -> {})).getFirst())
           .extracting(TaskRequest::cwd, TaskRequest::command)
           .containsExactly("/data/a", List.of("make"));
     }
@@ -74,7 +74,7 @@ class PlaceholderTest {
     assertThat(tasksOf(new ArraySource("7", command("run  {}  @@"), ATS)).getFirst().command())
         .containsExactly("run", "{}", "7");
     try (LineFile lines = file("a")) {
-      assertThat(tasksOf(LineSources.eachLine(lines, command("run  {}"), ATS)).getFirst().command())
+      assertThat(tasksOf(LineSources.eachLine(lines, command("run  {}"), ATS, _ -> {})).getFirst().command())
           .containsExactly("run", "{}", "a");
     }
   }
@@ -189,11 +189,11 @@ class PlaceholderTest {
         LineFile json = file("{\"stdout\": \"/x\"}\n{\"cwd\": \"/\", \"stderr\": \"x\"}");
         LineFile twice =
             file("{\"key\": \"k\", \"stdout\": \"/x\", \"stderr\": \"/x\"}\n".repeat(2))) {
-      assertThatThrownBy(() -> SharedFiles.check(LineSources.eachLine(lines, task.build(), BRACES)))
+      assertThatThrownBy(() -> SharedFiles.check(LineSources.eachLine(lines, task.build(), BRACES, _ -> {})))
           .hasMessageStartingWith("input, line 3");
-      assertThatThrownBy(() -> SharedFiles.check(LineSources.jsonLines(json, command("a"), BRACES)))
+      assertThatThrownBy(() -> SharedFiles.check(LineSources.jsonLines(json, command("a"), BRACES, _ -> {})))
           .hasMessageContainingAll("line 2", "overwrite /x", "line 1");
-      SharedFiles.check(LineSources.jsonLines(twice, command("a"), BRACES));
+      SharedFiles.check(LineSources.jsonLines(twice, command("a"), BRACES, _ -> {}));
     }
   }
 

@@ -71,7 +71,8 @@ final class JobOptions {
       AllotClient client, TaskRequest template, Placeholder mark, CommandHost host, PrintWriter err)
       throws IOException {
     boolean itemsAreLines = eachLine != null && !LineSources.linesAreCommands(template);
-    new PlaceholderCheck(template, mark, new Warnings(err)).ofJob(itemsAreLines);
+    var warn = new Warnings(err);
+    new PlaceholderCheck(template, mark, warn).ofJob(itemsAreLines);
     // A line of JSON may have a folder or files of its own.
     if (jsonLines == null) {
       SharedFiles.check(template, mark);
@@ -87,8 +88,8 @@ final class JobOptions {
       }
       JobSource source =
           eachLine != null
-              ? LineSources.eachLine(file, template, mark)
-              : LineSources.jsonLines(file, template, mark);
+              ? LineSources.eachLine(file, template, mark, warn)
+              : LineSources.jsonLines(file, template, mark, warn);
       if (jsonLines != null
           || (itemsAreLines && (template.stdout() != null || template.stderr() != null))) {
         SharedFiles.check(source);

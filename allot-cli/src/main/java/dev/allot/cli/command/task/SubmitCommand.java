@@ -8,6 +8,7 @@ import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.input.MakeFlags;
+import dev.allot.cli.job.OtherSchedulers;
 import dev.allot.cli.job.Placeholder;
 import dev.allot.cli.job.PlaceholderCheck;
 import dev.allot.cli.job.SentJob;
@@ -38,16 +39,15 @@ public final class SubmitCommand extends Subcommand {
   public Integer call() throws IOException {
     checkOptions();
     AllotClient client = connection.open(host());
-    TaskRequest template = task.template(host());
+    var warn = new Warnings(err());
+    TaskRequest template = task.template(host(), warn);
     if (readersOfInput() == 0
         && task.stdinFile == null
         && task.sleep == null
         && host().stdio().inputIsFed()) {
       err().println("allot: piped input is not sent to the task; `--stdin -` sends it");
     }
-    if (template.script() != null && template.script().contains("\n#SBATCH")) {
-      err().println("allot: the script's #SBATCH lines are not read; give them as options");
-    }
+    OtherSchedulers.check(template, warn);
     return job.given() == 0 ? submitOne(client, template) : submitJob(client, template);
   }
 

@@ -13,6 +13,7 @@ import dev.allot.cli.input.MakeFlags;
 import dev.allot.cli.input.Sizes;
 import dev.allot.cli.input.SystemText;
 import dev.allot.cli.input.TimeLimits;
+import dev.allot.cli.input.VariableOption;
 import dev.allot.task.TaskRules;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 import picocli.CommandLine.Option;
@@ -179,14 +181,17 @@ final class TaskOptions {
    * The task as far as the options describe it. Its lane is empty if they name none, and its paths
    * are as they were typed.
    */
-  TaskRequest template(CommandHost host) throws IOException {
+  TaskRequest template(CommandHost host, Consumer<String> warn) throws IOException {
+    if (needs != null && needs.stream().anyMatch(label -> label.matches(".*[|&*\\[].*"))) {
+      warn.accept("--needs takes no expression; a peer must have each label just as it is written");
+    }
     byte[] stdin = stdinFile == null ? null : read("--stdin", stdinFile, host);
     String stdinText = stdin == null ? null : textOf(stdin);
     return TaskRequest.builder(requireNonNullElse(lane, ""))
         .key(key)
         .command(command.isEmpty() ? null : command)
         .sleepMs(sleep == null ? null : sleep.toMillis())
-        .env(environment(host))
+        .env(environment(host, warn))
         .cwd(cwd == null ? null : cwd.toString())
         .script(scriptFile == null ? null : readScript(scriptFile, host))
         .stdin(stdinText)
@@ -219,16 +224,11 @@ final class TaskOptions {
         .collect(toSet());
   }
 
-  private @Nullable Map<String, String> environment(CommandHost host) {
+  private @Nullable Map<String, String> environment(CommandHost host, Consumer<String> warn) {
     var environment = new TreeMap<>(MakeFlags.passedOn(host.environment()));
     for (String variable : variables) {
-      String[] parts = variable.split("=", 2);
-      String value = parts.length == 2 ? parts[1] : host.environment().get(variable);
-      if (value == null) {
-        throw new CommandException(
-            "--env " + variable + ": that variable is not set here; write NAME=VALUE");
-      }
-      environment.put(parts[0], SystemText.exact("--env " + parts[0], value));
+      var setting = VariableOption.parse(variable, host.environment(), warn);
+      environment.put(setting.getKey(), setting.getValue());
     }
     return environment.isEmpty() ? null : environment;
   }

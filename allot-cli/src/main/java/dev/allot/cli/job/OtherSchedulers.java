@@ -1,0 +1,114 @@
+package dev.allot.cli.job;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.ApiException;
+import dev.allot.api.TaskRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Names what a task says to another scheduler, or expects of it. Only {@code submit} asks, as a
+ * front end for such a scheduler gives those lines and variables their meaning.
+ */
+public final class OtherSchedulers {
+  private static final Pattern DIRECTIVE =
+      Pattern.compile(
+          "(?m)^[ \\t]*+(#(?:SBATCH|PBS|BSUB|MSUB|COBALT|OAR|PJM|HQ|SWARM|DISBATCH)\\b|#\\$(?= +-)|# ?(?i:flux):|# ?@(?= *\\w+ *=))");
+
+  private static final Pattern COMMENT_LINE = Pattern.compile("(?m)^[ \\t]*+#.*");
+
+  private static final Pattern VARIABLE =
+      Pattern.compile(
+          "\\b(?:(?:SLURM|SLURMD|PBS|SGE|LSB|COBALT|OAR|PJM|HQ|DISBATCH|FLUX_JOB|AWS_BATCH|_CONDOR)_[A-Z_]+"
+              + "|LS_SUBCWD|NSLOTS|JOB_COMPLETION_INDEX|PARALLEL_SEQ)\\b");
+
+  private static final Set<String> INDEXES =
+      Set.of(
+          "SLURM_ARRAY_TASK_ID",
+          "PBS_ARRAYID",
+          "PBS_ARRAY_INDEX",
+          "SGE_TASK_ID",
+          "LSB_JOBINDEX",
+          "OAR_ARRAY_INDEX",
+          "PJM_BULKNUM",
+          "HQ_TASK_ID",
+          "AWS_BATCH_JOB_ARRAY_INDEX",
+          "JOB_COMPLETION_INDEX",
+          "PARALLEL_SEQ");
+
+  private static final Set<String> FOLDERS =
+      Set.of(
+          "SLURM_SUBMIT_DIR",
+          "PBS_O_WORKDIR",
+          "SGE_O_WORKDIR",
+          "LS_SUBCWD",
+          "OAR_WORKDIR",
+          "OAR_O_WORKDIR",
+          "PJM_O_WORKDIR",
+          "HQ_SUBMIT_DIR");
+
+  private static final Set<String> CORES =
+      Set.of("SLURM_CPUS_PER_TASK", "SLURM_CPUS_ON_NODE", "NSLOTS", "PBS_NP", "LSB_DJOB_NUMPROC");
+
+  private static final Set<String> IDS =
+      Set.of("SLURM_JOB_ID", "SLURM_JOBID", "PBS_JOBID", "LSB_JOBID");
+
+  private OtherSchedulers() {}
+
+  /** Throws {@link ApiException} if the task would surely do other work than was meant. */
+  public static void check(TaskRequest task, Consumer<String> warn) {
+    String words = String.join("\n", requireNonNullElse(task.command(), List.<String>of()));
+    String text = requireNonNullElse(task.script(), "").replace('\r', '\n') + "\n" + words;
+    nameDirectives(text, warn);
+    String code = COMMENT_LINE.matcher(text).replaceAll("");
+    Set<String> given = requireNonNullElse(task.env(), Map.<String, String>of()).keySet();
+    VARIABLE
+        .matcher(code)
+        .results()
+        .map(MatchResult::group)
+        .distinct()
+        .filter(name -> !given.contains(name) && !has(code, "\\b" + name + "=(?!=|\"?\\$\\{?" + name + ")"))
+        .forEach(name -> nameVariable(name, code, warn));
+  }
+
+  static void nameDirectives(String text, Consumer<String> warn) {
+    for (Matcher directive = DIRECTIVE.matcher(text); directive.find(); ) {
+      warn.accept("the " + directive.group(1) + " lines are not read; give them as options");
+    }
+  }
+
+  /** A shell takes an empty index for all the items, and an empty folder for the home folder. */
+  private static void nameVariable(String name, String code, Consumer<String> warn) {
+    String message = name + " is not set in a task; " + remedyFor(name);
+    boolean picksWork = INDEXES.contains(name) || FOLDERS.contains(name);
+    boolean isRead = has(code, "(?<!\\\\)\\$\\{?" + name + "\\b");
+    boolean isGuarded =
+        has(code, "\\$\\{" + name + ":?[-=+?]")
+            || has(code, "(?:\\[|\\btest) +(?:! +)?(?:-[nzv] +)?\"?\\$?\\{?" + name + "}?\"? *(?:]|&&|\\|\\||;)");
+    if (picksWork && isRead && !isGuarded) {
+      throw ApiException.invalid(message + ". If it may be empty, give --env " + name + "=");
+    }
+    warn.accept(message);
+  }
+
+  private static String remedyFor(String name) {
+    if (INDEXES.contains(name)) {
+      return "give --array and --env '" + name + "={}', or read ALLOT_ITEM";
+    } else if (FOLDERS.contains(name)) {
+      return "give --env " + name + "=\"$PWD\", or give --cwd . and read PWD";
+    } else if (CORES.contains(name)) {
+      return "read ALLOT_SLOTS, or set it with --env";
+    }
+    return IDS.contains(name) ? "read ALLOT_TASK_ID, or set it with --env" : "set it with --env";
+  }
+
+  private static boolean has(String code, String pattern) {
+    return Pattern.compile(pattern).matcher(code).find();
+  }
+}
