@@ -16,4 +16,15 @@ It is renamed because allot cannot see whether it is `.PRECIOUS`. We thought of 
 
 **SIGQUIT (desk-9).** A model tester of the clients showed the same after Ctrl-\\, at which the JVM only prints its threads. It lets no program handle that signal, and `-Xrs` would turn off the shutdown hooks. So for a line of make, the start script leaves a small watcher that turns SIGQUIT into SIGTERM. The threads are still printed. The test is `LocalPoolTest.sigquitEndsALineOfMakeThoughJavaOutlivesIt`.
 
-**Still open.** Make tells a line only one of a rule's grouped targets, in `$@`, so the others are not set aside. A model tester of the clients saw that, and no fix was tried. `LocalPoolTest.norDoesItLeaveTheOthersOfAGroup` is the expected failure.
+**Grouped targets.** Make tells a line only one of a rule's targets, in `$@`, so the others stayed half made. A model tester of the clients saw that. These remedies were weighed, and only the last was built.
+
+| Option | Outcome |
+| --- | --- |
+| Set aside whatever has changed in the folder | It would take the finished work of other lines, and files that the user has just edited. |
+| Have the next make run the rule again | A recipe that appends would still build on the half-made file. |
+| Ask make for all groups when it starts | Every build would read its Makefile twice, and make finds a pattern rule's group only when it searches for that target. |
+| **Ask make when a line is left** | Chosen. `make -pq TARGET` prints "Also makes" for both kinds of rule, and a build that is not interrupted pays nothing. |
+
+Under `-q`, make still runs lines that begin with `+`, and remakes included files. So `pool.mk` sets `SHELL` to `true` for that reading. The first version asked again from the next make, but make 4.3 gives a `$(shell)` call none of its command line's variables. The group is now written into the note.
+
+The others' earlier times are not known, and comparing with this machine's clock would be wrong on a file server with another. So all that exist are set aside, unless the task never started. A Makefile's own `$(shell)` calls run once more, and a `+` line of a target with its own `SHELL` can too. The tests are `LocalPoolTest.norDoesItLeaveTheOthersOfAGroup`, which had been an expected failure, and the two that follow it.

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the command line takes from the machine that it runs on. */
 @Timeout(180)
@@ -203,7 +202,6 @@ class LocalPoolTest {
   }
 
   @Test
-  @ExpectedToFail("make tells a line only the first of a group of targets")
   void norDoesItLeaveTheOthersOfAGroup(@TempDir Path dir) throws IOException, InterruptedException {
     Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxrwxrwx"));
     Process process =
@@ -219,14 +217,40 @@ class LocalPoolTest {
   }
 
   @Test
+  void norThoseOfAPatternRuleAndAskingMakeForThemRunsNoRecipe(@TempDir Path dir)
+      throws IOException, InterruptedException {
+    Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxrwxrwx"));
+    Files.writeString(dir.resolve("in.src"), "source");
+    Files.writeString(dir.resolve("rules.mk"), "SUFFIX += $(MODE)\n");
+    Process process =
+        make(
+            dir,
+            """
+            include rules.mk
+            all: in.out
+            %.out %.$(SUFFIX): %.src
+            \t+@echo once >>runs; trap 'echo late >>in.x; exit 1' TERM; echo $$ALLOT_TASK_ID; sleep 600
+            """);
+    String id = process.inputReader().readLine();
+
+    process.toHandle().destroy();
+    process.waitFor();
+
+    assertThat(dir.resolve("in.x")).doesNotExist();
+    assertThat(dir.resolve("in.x.interrupted-" + id)).hasContent("late\n");
+    assertThat(dir.resolve("in.src")).exists();
+    assertThat(dir.resolve("runs")).hasContent("once\n");
+  }
+
+  @Test
   void theNextMakeTakesBackALineThatTheLastOneLostSightOf(@TempDir Path dir)
       throws IOException, InterruptedException {
     Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxrwxrwx"));
     String makefile =
         """
         .DELETE_ON_ERROR:
-        out:
-        \t@echo $$ALLOT_TASK_ID; until [ -e go ]; do sleep 0.1; done; echo first >$@
+        out its\\ log &:
+        \t@echo $$ALLOT_TASK_ID; until [ -e go ]; do sleep 0.1; done; echo first >$@; echo a >>'its log'
         \t@echo second >>$@
         """;
     String token = shell.ok("token create maker --lane batch").strip();
@@ -242,6 +266,7 @@ class LocalPoolTest {
     assertThat(make(dir, makefile).waitFor()).isZero();
     assertThat(dir.resolve("out")).hasContent("first\nsecond\n");
     assertThat(dir.resolve("out.interrupted-" + id)).hasContent("first\n");
+    assertThat(dir.resolve("its log")).hasContent("a\n");
     assertThat(make(dir, makefile).inputReader().readLine()).contains("up to date");
   }
 

@@ -1,5 +1,6 @@
 package dev.allot.cli.command.task;
 
+import com.google.common.collect.Iterables;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Submission;
@@ -13,6 +14,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -29,17 +31,24 @@ final class MakeLine {
   private final AllotClient client;
   private final PrintWriter err;
   private final String target;
+  private final Map<String, String> environment;
   private final long modifiedAtMs;
   private final Path ownNote = Path.of(NOTE_PREFIX + UUID.randomUUID());
   private boolean hasLeft;
 
-  /** Empty if no task was stored. */
-  private final CompletableFuture<Optional<Line>> sent = new CompletableFuture<>();
+  /** The task's id, or empty if none was stored. */
+  private final CompletableFuture<Optional<String>> sent = new CompletableFuture<>();
 
-  /** The id is empty if the pool never said whether it has the task. */
-  private record Line(String id, long modifiedAtMs, String target) {}
+  /**
+   * A line that was left.
+   *
+   * @param id empty if the pool never said whether it has the task
+   * @param others the targets that its recipe makes besides
+   */
+  private record Line(String id, long modifiedAtMs, String target, List<String> others) {}
 
-  MakeLine(AllotClient client, String target, PrintWriter err) {
+  MakeLine(AllotClient client, String target, Map<String, String> environment, PrintWriter err) {
+    this.environment = environment;
     this.client = client;
     this.err = err;
     this.target = target;
@@ -63,10 +72,10 @@ final class MakeLine {
     try {
       Submission submission = submit.get();
       if (submission.status() == Submission.Status.UNKNOWN) {
-        writeNote(new Line("", modifiedAtMs, target));
+        writeNote(ownLine(""));
       }
       String id = SubmitCommand.idOf(submission);
-      sent.complete(Optional.of(new Line(id, modifiedAtMs, target)));
+      sent.complete(Optional.of(id));
       return id;
     } finally {
       sent.complete(Optional.empty());
@@ -74,11 +83,12 @@ final class MakeLine {
   }
 
   private synchronized void leave() {
-    Line line = sent.join().orElse(null);
-    if (line == null || hasLeft) {
+    String id = sent.join().orElse(null);
+    if (id == null || hasLeft) {
       return;
     }
     hasLeft = true;
+    Line line = ownLine(id);
     writeNote(line);
     try {
       takeBack(line, ownNote);
@@ -88,12 +98,23 @@ final class MakeLine {
     err.flush();
   }
 
+  private Line ownLine(String id) {
+    List<String> others = List.of();
+    try {
+      others = target.isEmpty() ? others : MakeGroup.others(target, environment);
+    } catch (IOException e) {
+      err.printf("allot: %s, so check any others before the next make%n", e.getMessage());
+    }
+    return new Line(id, modifiedAtMs, target, others);
+  }
+
   private void writeNote(Line line) {
     if (target.isEmpty()) {
       return;
     }
     try {
-      Files.write(ownNote, List.of(line.id(), Long.toString(line.modifiedAtMs()), line.target()));
+      List<String> fields = List.of(line.id(), Long.toString(line.modifiedAtMs()), line.target());
+      Files.write(ownNote, Iterables.concat(fields, line.others()));
     } catch (IOException e) {
       err.printf("allot: cannot write %s, so check %s before the next make%n", ownNote, target);
     }
@@ -103,35 +124,43 @@ final class MakeLine {
     try (var notes = Files.newDirectoryStream(Path.of(""), NOTE_PREFIX + "*")) {
       for (Path note : notes) {
         List<String> fields = Files.readAllLines(note);
-        if (fields.size() != 3 || fields.getFirst().isEmpty()) {
+        if (fields.size() < 3 || fields.getFirst().isEmpty()) {
           throw new CommandException(
               "an earlier make may have left a task that writes %s. Once `allot queue` shows none, remove that and %s"
-                  .formatted(fields.size() == 3 ? fields.getLast() : "a target", note));
+                  .formatted(fields.size() < 3 ? "a target" : String.join(", ", fields.subList(2, fields.size())), note));
         }
-        takeBack(new Line(fields.get(0), Long.parseLong(fields.get(1)), fields.get(2)), note);
+        List<String> others = fields.subList(3, fields.size());
+        takeBack(new Line(fields.get(0), Long.parseLong(fields.get(1)), fields.get(2), others), note);
       }
     }
   }
 
   private void takeBack(Line line, Path note) throws IOException {
+    boolean mayHaveRun = true;
     try {
-      client.cancel(line.id());
+      mayHaveRun = client.cancel(line.id()).attempts() > 0;
     } catch (ApiException e) {
       // A task whose result has expired has ended long ago.
       if (e.error().code() != ApiError.Code.NOT_FOUND) {
         throw e;
       }
     } finally {
-      setAside(line);
+      File file = new File(line.target());
+      if (file.lastModified() != line.modifiedAtMs()) {
+        setAside(file, line.id());
+      }
+      // Nobody knew them when the line began, so nothing tells whether they have changed.
+      for (String other : mayHaveRun ? line.others() : List.<String>of()) {
+        setAside(new File(other), line.id());
+      }
     }
     Files.deleteIfExists(note);
   }
 
   /** It is not deleted, as it may be one that the Makefile calls precious. */
-  private void setAside(Line line) throws IOException {
-    File file = new File(line.target());
-    if (file.isFile() && file.lastModified() != line.modifiedAtMs()) {
-      String aside = file + ".interrupted-" + line.id();
+  private void setAside(File file, String id) throws IOException {
+    if (file.isFile()) {
+      String aside = file + ".interrupted-" + id;
       // An earlier part of the same task's work may be there already.
       while (new File(aside).exists()) {
         aside += "+";
