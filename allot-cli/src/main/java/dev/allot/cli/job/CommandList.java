@@ -92,7 +92,9 @@ final class CommandList implements LineFile.Parser {
     }
     if (ACTS_ON_LINES.matcher(line).lookingAt()) {
       throw ApiException.invalid(
-          "'" + line.strip() + "' is for disBatch; write it into each line, or order jobs with --after");
+          "'"
+              + line.strip()
+              + "' is for disBatch; write it into each line, or order jobs with --after");
     }
     OtherSchedulers.nameDirectives(line, warn);
     return true;
@@ -202,7 +204,10 @@ final class CommandList implements LineFile.Parser {
   private void checkOrder(String text) {
     List<String> commands = MAY_ORDER.matcher(text).find() ? commandsOf(text) : List.of();
     List<String> work = commands.stream().dropWhile(USES_NOTHING.asMatchPredicate()).toList();
-    boolean waits = !work.isEmpty() && WAIT.matcher(work.getFirst()).matches() && !STARTS_BEFORE_WAIT.matcher(text).find();
+    boolean waits =
+        !work.isEmpty()
+            && WAIT.matcher(work.getFirst()).matches()
+            && !STARTS_BEFORE_WAIT.matcher(text).find();
     boolean goesOn = waits && !work.stream().skip(1).allMatch(USES_NOTHING.asMatchPredicate());
     if (goesOn || (afterBarrier && !waits && !EXIT.matcher(withoutComment(text)).matches())) {
       throw ApiException.invalid(
@@ -219,7 +224,9 @@ final class CommandList implements LineFile.Parser {
 
   /** Whether it sets something that none of its own commands would use. */
   private boolean onlySetsUp(String text) {
-    if (!MAY_SET.matcher(text).find() && !ASSIGNMENT.matcher(text).find() && !FUNCTION.matcher(text).find()) {
+    if (!MAY_SET.matcher(text).find()
+        && !ASSIGNMENT.matcher(text).find()
+        && !FUNCTION.matcher(text).find()) {
       return false;
     }
     boolean sets = false;

@@ -18,7 +18,8 @@ public final class LineSources {
    * The line replaces each placeholder. Unless the command learns it so, it is the last argument.
    * With no command and no script, the line is itself a command for bash.
    */
-  public static JobSource eachLine(LineFile file, TaskRequest template, Placeholder placeholder, Consumer<String> warn) {
+  public static JobSource eachLine(
+      LineFile file, TaskRequest template, Placeholder placeholder, Consumer<String> warn) {
     if (linesAreCommands(template)) {
       return file.asTasks(new CommandList(template, placeholder, warn));
     }
@@ -38,7 +39,8 @@ public final class LineSources {
   }
 
   /** Each line is a task as in {@code POST /v1/tasks}; the options give what it leaves out. */
-  public static JobSource jsonLines(LineFile file, TaskRequest defaults, Placeholder placeholder, Consumer<String> warn) {
+  public static JobSource jsonLines(
+      LineFile file, TaskRequest defaults, Placeholder placeholder, Consumer<String> warn) {
     return file.asTasks(
         (line, number) -> {
           TaskRequest own = parse(line);

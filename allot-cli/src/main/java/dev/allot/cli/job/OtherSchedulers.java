@@ -73,7 +73,9 @@ public final class OtherSchedulers {
         .results()
         .map(MatchResult::group)
         .distinct()
-        .filter(name -> !given.contains(name) && !has(code, "\\b" + name + "=(?!=|\"?\\$\\{?" + name + ")"))
+        .filter(
+            name ->
+                !given.contains(name) && !has(code, "\\b" + name + "=(?!=|\"?\\$\\{?" + name + ")"))
         .forEach(name -> nameVariable(name, code, warn));
   }
 
@@ -90,7 +92,11 @@ public final class OtherSchedulers {
     boolean isRead = has(code, "(?<!\\\\)\\$\\{?" + name + "\\b");
     boolean isGuarded =
         has(code, "\\$\\{" + name + ":?[-=+?]")
-            || has(code, "(?:\\[|\\btest) +(?:! +)?(?:-[nzv] +)?\"?\\$?\\{?" + name + "}?\"? *(?:]|&&|\\|\\||;)");
+            || has(
+                code,
+                "(?:\\[|\\btest) +(?:! +)?(?:-[nzv] +)?\"?\\$?\\{?"
+                    + name
+                    + "}?\"? *(?:]|&&|\\|\\||;)");
     if (picksWork && isRead && !isGuarded) {
       throw ApiException.invalid(message + ". If it may be empty, give --env " + name + "=");
     }

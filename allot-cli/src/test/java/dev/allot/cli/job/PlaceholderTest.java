@@ -74,7 +74,10 @@ class PlaceholderTest {
     assertThat(tasksOf(new ArraySource("7", command("run  {}  @@"), ATS)).getFirst().command())
         .containsExactly("run", "{}", "7");
     try (LineFile lines = file("a")) {
-      assertThat(tasksOf(LineSources.eachLine(lines, command("run  {}"), ATS, _ -> {})).getFirst().command())
+      assertThat(
+              tasksOf(LineSources.eachLine(lines, command("run  {}"), ATS, _ -> {}))
+                  .getFirst()
+                  .command())
           .containsExactly("run", "{}", "a");
     }
   }
@@ -189,9 +192,11 @@ class PlaceholderTest {
         LineFile json = file("{\"stdout\": \"/x\"}\n{\"cwd\": \"/\", \"stderr\": \"x\"}");
         LineFile twice =
             file("{\"key\": \"k\", \"stdout\": \"/x\", \"stderr\": \"/x\"}\n".repeat(2))) {
-      assertThatThrownBy(() -> SharedFiles.check(LineSources.eachLine(lines, task.build(), BRACES, _ -> {})))
+      assertThatThrownBy(
+              () -> SharedFiles.check(LineSources.eachLine(lines, task.build(), BRACES, _ -> {})))
           .hasMessageStartingWith("input, line 3");
-      assertThatThrownBy(() -> SharedFiles.check(LineSources.jsonLines(json, command("a"), BRACES, _ -> {})))
+      assertThatThrownBy(
+              () -> SharedFiles.check(LineSources.jsonLines(json, command("a"), BRACES, _ -> {})))
           .hasMessageContainingAll("line 2", "overwrite /x", "line 1");
       SharedFiles.check(LineSources.jsonLines(twice, command("a"), BRACES, _ -> {}));
     }

@@ -127,10 +127,15 @@ final class MakeLine {
         if (fields.size() < 3 || fields.getFirst().isEmpty()) {
           throw new CommandException(
               "an earlier make may have left a task that writes %s. Once `allot queue` shows none, remove that and %s"
-                  .formatted(fields.size() < 3 ? "a target" : String.join(", ", fields.subList(2, fields.size())), note));
+                  .formatted(
+                      fields.size() < 3
+                          ? "a target"
+                          : String.join(", ", fields.subList(2, fields.size())),
+                      note));
         }
         List<String> others = fields.subList(3, fields.size());
-        takeBack(new Line(fields.get(0), Long.parseLong(fields.get(1)), fields.get(2), others), note);
+        takeBack(
+            new Line(fields.get(0), Long.parseLong(fields.get(1)), fields.get(2), others), note);
       }
     }
   }

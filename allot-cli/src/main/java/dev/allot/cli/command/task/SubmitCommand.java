@@ -108,7 +108,8 @@ public final class SubmitCommand extends Subcommand {
     String target = host().environment().get(MakeFlags.TARGET_VARIABLE);
     return target == null
         ? waiter.await(idOf(send(client, request)), request)
-        : new MakeLine(client, target, host().environment(), err()).run(() -> send(client, request), waiter, request);
+        : new MakeLine(client, target, host().environment(), err())
+            .run(() -> send(client, request), waiter, request);
   }
 
   private Submission send(AllotClient client, TaskRequest request) {

@@ -11,7 +11,6 @@ import dev.allot.cli.command.CommandHost;
 import dev.allot.cli.input.DeviceOption;
 import dev.allot.cli.input.MakeFlags;
 import dev.allot.cli.input.Sizes;
-import dev.allot.cli.input.SystemText;
 import dev.allot.cli.input.TimeLimits;
 import dev.allot.cli.input.VariableOption;
 import dev.allot.task.TaskRules;
