@@ -182,6 +182,10 @@ public final class LocalBench implements AutoCloseable {
     if (needsTampering(workload)) {
       arguments.addAll(List.of("--tampering", Processes.prepareTampering(dir, peer).toString()));
     }
+    group
+        .deviceNames()
+        .forEach(
+            (kind, names) -> arguments.add("--device=" + kind + "=" + String.join(",", names)));
     String zone = group.zone().isEmpty() ? null : group.zone();
     return new PeerSpec(group.slots(), group.labels(), zone, arguments);
   }

@@ -3,7 +3,7 @@ package dev.allot.lab;
 import dev.allot.cli.output.ProgressBar;
 import dev.allot.cli.output.Text;
 import dev.allot.sim.Simulation;
-import dev.allot.sim.shares.RandomWorkload;
+import dev.allot.sim.shares.Family;
 import dev.allot.sim.shares.ShareTally;
 import dev.allot.sim.shares.ShareTrial;
 import dev.allot.sim.swarm.Swarm;
@@ -48,6 +48,12 @@ final class ShareSweep {
       description = "Print the workload file that --shares draws for one seed.")
   boolean printsWorkload;
 
+  @Option(
+      names = "--family",
+      paramLabel = "NAME",
+      description = "What a seed draws: ${COMPLETION-CANDIDATES}. Default: small.")
+  Family family = Family.SMALL;
+
   @Option(names = "--shards", paramLabel = "N", description = "Give every lane this many shards.")
   @Nullable Integer shards;
 
@@ -70,7 +76,7 @@ final class ShareSweep {
           command,
           seeds.first() == seeds.last() && files.isEmpty(),
           "--workload needs a single seed, and no file");
-      command.getOut().println(RandomWorkload.json(seeds.first()));
+      command.getOut().println(family.json(seeds.first()));
       return true;
     }
     List<Case> cases = cases(seeds);
@@ -94,8 +100,7 @@ final class ShareSweep {
   private List<Case> cases(Seeds seeds) {
     if (files.isEmpty()) {
       return seeds.stream()
-          .mapToObj(
-              seed -> new Case("seed " + seed, () -> WorkloadFile.parse(RandomWorkload.json(seed))))
+          .mapToObj(seed -> new Case("seed " + seed, () -> WorkloadFile.parse(family.json(seed))))
           .toList();
     }
     List<Case> cases = new ArrayList<>();

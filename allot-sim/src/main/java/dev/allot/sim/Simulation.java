@@ -38,6 +38,7 @@ public final class Simulation {
   private List<TrafficMeter.Group> traffic = List.of();
 
   public Simulation(Workload workload) {
+    WorkloadRun.checkRunnable(workload);
     this.workload = workload;
     this.world = new World(workload.seed());
   }

@@ -46,7 +46,7 @@ class CheckerTest {
     assertThat(report.violations()).isEmpty();
     assertThat(report.results()).isEqualTo(report.accepted()).isGreaterThan(500);
     assertThat(report.cancelled()).isPositive();
-    assertThat(report.repeatRuns()).isEqualTo(new Report.RepeatRuns(16, 8, 8, 0, 0));
+    assertThat(report.repeatRuns()).isEqualTo(new Report.RepeatRuns(16, 8, 8, 0, 0, 0));
     assertThat(report.recovery().removedPeers()).isEqualTo(2);
     assertThat(report.recovery().removedWithoutFault()).isZero();
     assertThat(report.recovery().holdingsBackS()).isBetween(15.0, 15.6);

@@ -27,7 +27,7 @@ public final class SimulatedHost {
   private final Machine machine;
   private final Workload.Group group;
   private final Set<Reply<?>> openCalls = new LinkedHashSet<>();
-  private Map<String, List<String>> devices = Map.of();
+  private Map<String, List<String>> devices;
   private @Nullable Peer peer;
   private @Nullable String ownName;
   private long location;
@@ -37,6 +37,7 @@ public final class SimulatedHost {
     this.world = world;
     this.machine = machine;
     this.group = group;
+    devices = group.deviceNames();
     location = machine.index() + 1L;
     machine.commands().setMemoryMb(group.memoryMbOrDefault());
   }

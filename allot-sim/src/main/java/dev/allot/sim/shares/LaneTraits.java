@@ -38,6 +38,7 @@ final class LaneTraits {
       traits.add(stream.memoryLimitMb() / 1024 + "GiB");
     }
     traits.addAll(stream.needs());
+    stream.devices().forEach((kind, count) -> traits.add(kind + "=" + count));
     if (!stream.maySuspend()) {
       traits.add("no-suspend");
     } else if (!workload.maySlow(stream) && !stream.holdsDevices()) {

@@ -45,7 +45,7 @@ final class CrossChecks {
           fromS <= stream.fromS(), "streams[%s] starts before a reweight creates %s", i, lane);
       checkArgument(
           pool.stream().anyMatch(group -> fits(stream, group)),
-          "streams[%s]: no peer has the slots, labels and memory that its tasks need",
+          "streams[%s]: no peer has the slots, labels, devices and memory that its tasks need",
           i);
       checkArgument(
           pool.stream().noneMatch(group -> fits(stream, group) && exceedsItsPart(stream, group)),
@@ -77,6 +77,7 @@ final class CrossChecks {
   private static boolean fits(TaskStream stream, Group group) {
     return group.slots() >= stream.slotsOrDefault()
         && group.labels().containsAll(stream.needs())
+        && group.has(stream.devices())
         && group.memoryMbOrDefault() >= requireNonNullElse(stream.memoryLimitMb(), 0);
   }
 

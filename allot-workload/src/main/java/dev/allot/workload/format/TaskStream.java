@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param suspend false if its tasks ask never to be suspended
  * @param resubmit the fraction of tasks sent a second time, with the same key, to another peer
  * @param watchWait its tasks count toward the start wait
+ * @param devices how many each task needs of each kind
+ * @param preemptible its tasks may be evicted, and run again
  */
 public record TaskStream(
     String lane,
@@ -35,7 +38,9 @@ public record TaskStream(
     @Nullable Boolean suspend,
     @Nullable String near,
     double resubmit,
-    boolean watchWait) {
+    boolean watchWait,
+    Map<String, Integer> devices,
+    boolean preemptible) {
   private static final int DEFAULT_MEMORY_MB = 100;
 
   /** What a task does for its duration. */
@@ -71,6 +76,30 @@ public record TaskStream(
         mostMb);
     checkArgument(near == null || !near.isEmpty(), "near must not be empty");
     needs = List.copyOf(requireNonNullElse(needs, List.of()));
+    devices = DeviceCounts.checked(devices);
+  }
+
+  TaskStream asPreemptible() {
+    return new TaskStream(
+        lane,
+        arrival,
+        durationMs,
+        fromS,
+        toS,
+        onS,
+        offS,
+        slots,
+        needs,
+        work,
+        memoryMb,
+        growsFromMb,
+        memoryLimitMb,
+        suspend,
+        near,
+        resubmit,
+        watchWait,
+        devices,
+        true);
   }
 
   public int slotsOrDefault() {
@@ -86,8 +115,12 @@ public record TaskStream(
   }
 
   /** A task that needs the label {@code gpu} holds one device for each of its slots. */
-  public boolean holdsDevices() {
+  public boolean holdsDevicesBySlot() {
     return needs.contains("gpu");
+  }
+
+  public boolean holdsDevices() {
+    return holdsDevicesBySlot() || !devices.isEmpty();
   }
 
   public boolean maySuspend() {

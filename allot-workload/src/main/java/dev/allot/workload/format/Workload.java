@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ public record Workload(
    *
    * @param memoryMb what each simulated peer has for its tasks
    * @param cpuMsPerTask how long a task keeps the simulated peers' own threads busy
+   * @param devices how many each peer has of each kind
    */
   public record Group(
       int peers,
@@ -52,7 +54,8 @@ public record Workload(
       List<String> labels,
       String zone,
       @Nullable Long memoryMb,
-      double cpuMsPerTask) {
+      double cpuMsPerTask,
+      Map<String, Integer> devices) {
     private static final long DEFAULT_SLOT_MEMORY_MB = 4096;
 
     public Group {
@@ -60,6 +63,7 @@ public record Workload(
       checkArgument(slots >= 0, "slots must not be negative");
       labels = List.copyOf(requireNonNullElse(labels, List.of()));
       zone = requireNonNullElse(zone, "");
+      devices = DeviceCounts.checked(devices);
       checkArgument(memoryMb == null || memoryMb > 0, "memory_mb must be 1 or more");
       checkArgument(
           cpuMsPerTask >= 0 && cpuMsPerTask <= 1000, "cpu_ms_per_task must be from 0 to 1,000");
@@ -67,6 +71,29 @@ public record Workload(
 
     public Group(int peers, int slots, List<String> labels, String zone) {
       this(peers, slots, labels, zone, null, 0);
+    }
+
+    public Group(
+        int peers,
+        int slots,
+        List<String> labels,
+        String zone,
+        @Nullable Long memoryMb,
+        double cpuMsPerTask) {
+      this(peers, slots, labels, zone, memoryMb, cpuMsPerTask, Map.of());
+    }
+
+    public boolean has(Map<String, Integer> needed) {
+      return needed.isEmpty()
+          || needed.entrySet().stream()
+              .allMatch(need -> need.getValue() <= devices.getOrDefault(need.getKey(), 0));
+    }
+
+    /** A peer's devices of each kind are numbered from 0. */
+    public Map<String, List<String>> deviceNames() {
+      return new TreeMap<>(
+          Maps.transformValues(
+              devices, count -> IntStream.range(0, count).mapToObj(Integer::toString).toList()));
     }
 
     public long memoryMbOrDefault() {
@@ -171,6 +198,13 @@ public record Workload(
   public Workload withShards(int count) {
     return new Workload(
         about, seed, runS, warmupS, pool, lanes, caps, neverSuspended, count, streams, faults);
+  }
+
+  /** With every stream preemptible. */
+  public Workload allPreemptible() {
+    List<TaskStream> changed = streams.stream().map(TaskStream::asPreemptible).toList();
+    return new Workload(
+        about, seed, runS, warmupS, pool, lanes, caps, neverSuspended, shards, changed, faults);
   }
 
   /** The file's seconds in the unit of every clock and record. */

@@ -1,5 +1,6 @@
 package dev.allot.workload.judge;
 
+import dev.allot.workload.dues.Layout;
 import dev.allot.workload.format.Span;
 import dev.allot.workload.format.Workload;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package dev.allot.workload.judge;
 
+import dev.allot.workload.dues.Layout;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;

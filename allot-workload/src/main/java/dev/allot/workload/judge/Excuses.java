@@ -2,6 +2,8 @@ package dev.allot.workload.judge;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.workload.dues.Layout;
+import dev.allot.workload.dues.TaskKind;
 import dev.allot.workload.format.Span;
 import dev.allot.workload.format.Workload.Group;
 import java.util.ArrayList;

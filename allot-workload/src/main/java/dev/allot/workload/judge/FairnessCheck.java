@@ -3,6 +3,7 @@ package dev.allot.workload.judge;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.workload.dues.Layout;
 import dev.allot.workload.format.Fault;
 import dev.allot.workload.format.Span;
 import dev.allot.workload.format.Workload;

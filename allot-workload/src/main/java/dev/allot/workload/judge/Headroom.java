@@ -1,5 +1,6 @@
 package dev.allot.workload.judge;
 
+import dev.allot.workload.dues.TaskKind;
 import dev.allot.workload.format.Workload.Group;
 import java.util.function.Predicate;
 
@@ -24,6 +25,9 @@ final class Headroom {
   private double byStarting;
   private double byBoth;
 
+  /** Devices limit what all the lanes that need them can take together. */
+  private double mostSupply = Double.POSITIVE_INFINITY;
+
   private Headroom(PoolSnapshot pool, int lane, Predicate<Occupant> undone) {
     this.pool = pool;
     this.lane = lane;
@@ -38,6 +42,9 @@ final class Headroom {
     Headroom room = new Headroom(pool, pool.layout.kinds.get(kind).lane(), undone);
     TaskKind.Needs needs = pool.layout.kinds.get(kind).needs();
     pool.sites.forEach(site -> room.add(site, needs, tasks > 0));
+    if (!needs.devices().isEmpty()) {
+      room.mostSupply = room.byBoth;
+    }
     int width = pool.layout.width(kind);
     double allowed =
         Math.min(pool.permits(kind, room.returnedPermits), pool.leftOfConfinement(kind));
@@ -64,7 +71,7 @@ final class Headroom {
               Math.min(freed[other], pool.got[other] - fill * pool.due[other]),
               Math.min(pool.excess(other), freed[other] + squeezable[other]));
     }
-    return supply;
+    return Math.min(supply, mostSupply);
   }
 
   private void add(PeerState site, TaskKind.Needs needs, boolean anyWaits) {
@@ -115,6 +122,7 @@ final class Headroom {
     }
     int width = needs.widthOn(peer);
     double tasks = Math.floor(Math.max(0, freeMb) / needs.limitMbOn(peer));
+    tasks = Math.min(tasks, site.devicesFor(needs, undone));
     // A narrow task that may be slowed can use a part of a slot.
     boolean inParts = width == 1 && needs.maySlow();
     return Math.min(

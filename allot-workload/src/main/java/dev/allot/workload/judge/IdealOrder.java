@@ -1,5 +1,10 @@
 package dev.allot.workload.judge;
 
+import dev.allot.workload.dues.Dues;
+import dev.allot.workload.dues.Layout;
+import dev.allot.workload.dues.LivePool;
+import dev.allot.workload.dues.TaskKind;
+import dev.allot.workload.dues.WeightTree;
 import java.util.Arrays;
 import java.util.BitSet;
 

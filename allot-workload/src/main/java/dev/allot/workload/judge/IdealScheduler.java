@@ -1,5 +1,8 @@
 package dev.allot.workload.judge;
 
+import com.google.common.collect.Maps;
+import dev.allot.workload.dues.Layout;
+import dev.allot.workload.dues.WeightTree;
 import dev.allot.workload.format.Arrivals;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.format.Workload.Group;
@@ -12,16 +15,18 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Runs the workload's tasks on one central scheduler with no delay and no preemption. The slots of
- * each group of peers are one heap, and no peer fails. A lane that asks for no more than its share
- * takes the next free slot that it fits; otherwise {@link IdealOrder} decides.
+ * Runs the workload's tasks on one central scheduler with no delay and no preemption. The slots and
+ * devices of each group of peers are one heap, and no peer fails. A lane that asks for no more than
+ * its share takes the next free slot that it fits; otherwise {@link IdealOrder} decides.
  */
 final class IdealScheduler {
   /** Tasks of one stream that arrived together. Their lengths are drawn as they start. */
@@ -53,6 +58,7 @@ final class IdealScheduler {
       new PriorityQueue<>(Comparator.comparingLong(Event::atMicros));
   private final long[] freeSlots;
   private final double[] freePermits;
+  private final List<Map<String, Integer>> freeDevices = new ArrayList<>();
 
   /** By kind, the groups that it fits, with those that the fewest kinds want first. */
   private final int[][] groupsOf;
@@ -72,6 +78,10 @@ final class IdealScheduler {
         layout.groups.stream()
             .mapToLong(group -> (long) group.slots() * Collections.frequency(peers, group))
             .toArray();
+    for (Group group : layout.groups) {
+      int count = Collections.frequency(peers, group);
+      freeDevices.add(new HashMap<>(Maps.transformValues(group.devices(), each -> each * count)));
+    }
     List<Group> leastWantedFirst =
         layout.groups.stream()
             .sorted(
@@ -154,11 +164,12 @@ final class IdealScheduler {
     }
   }
 
-  /** Slots gather for a wide task, which small ones would otherwise starve. */
+  /** Slots and devices gather for a wide task, which small ones would otherwise starve. */
   private void fillSlots() {
     BitSet open = new BitSet();
     IntStream.range(0, freeSlots.length).forEach(group -> open.set(group, freeSlots[group] > 0));
     BitSet passedOver = new BitSet();
+    BitSet devicesGather = new BitSet();
     while (!open.isEmpty()) {
       int leaf =
           underShare.stream()
@@ -170,7 +181,12 @@ final class IdealScheduler {
       }
       int stream = queues.get(leaf).getFirst().stream;
       int slots = slotsOf(stream);
-      int[] groups = groupsOf[layout.kindOf(stream)];
+      Map<String, Integer> devices = layout.needs(layout.kindOf(stream)).devices();
+      int[] fitting = groupsOf[layout.kindOf(stream)];
+      int[] groups =
+          Arrays.stream(fitting)
+              .filter(g -> devices.isEmpty() || (!devicesGather.get(g) && hasFree(g, devices)))
+              .toArray();
       int group =
           Arrays.stream(groups)
               .filter(g -> open.get(g) && freeSlots[g] >= slots)
@@ -183,11 +199,19 @@ final class IdealScheduler {
       } else if (group == NO_GROUP) {
         passedOver.set(leaf);
         Arrays.stream(groups).forEach(open::clear);
+        if (!devices.isEmpty()) {
+          Arrays.stream(fitting).forEach(devicesGather::set);
+        }
       } else {
         start(leaf, group);
         open.set(group, freeSlots[group] > 0);
       }
     }
+  }
+
+  private boolean hasFree(int group, Map<String, Integer> devices) {
+    return devices.entrySet().stream()
+        .allMatch(need -> need.getValue() <= freeDevices.get(group).getOrDefault(need.getKey(), 0));
   }
 
   private void start(int leaf, int group) {
@@ -210,6 +234,12 @@ final class IdealScheduler {
 
   private void hold(int stream, int group, int slots) {
     freeSlots[group] -= slots;
+    layout
+        .needs(layout.kindOf(stream))
+        .devices()
+        .forEach(
+            (kind, count) ->
+                freeDevices.get(group).merge(kind, -Integer.signum(slots) * count, Integer::sum));
     for (int capped : layout.tree.cappedOver(layout.laneOf(stream))) {
       freePermits[capped] -= slots;
     }

@@ -2,6 +2,8 @@ package dev.allot.workload.judge;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.workload.dues.Layout;
+import dev.allot.workload.dues.TaskKind;
 import dev.allot.workload.format.Span;
 import dev.allot.workload.format.Workload.Group;
 import dev.allot.workload.history.Findings;
@@ -123,6 +125,7 @@ final class IdleSlots {
         if (ofKind[kind] == reason && needs.fit(site.group())) {
           int width = needs.widthOn(site.group());
           double tasks = Math.min(unplaced[kind], Math.floor(idle / width + PoolSnapshot.TRACE));
+          tasks = Math.min(tasks, site.devicesFor(needs, _ -> false));
           unplaced[kind] -= tasks;
           idle -= tasks * width;
           add(pool, site, reason, tasks * width);
@@ -137,18 +140,21 @@ final class IdleSlots {
     return 1 + Math.ceil((pool.due[lane] - pool.got[lane]) / layout.width(kind));
   }
 
-  /** Marks the peer if a task waits that is too wide for its idle slots. */
+  /** Marks the peer if a task waits that is too wide for its idle slots or its free devices. */
   private void markIfGathering(PoolSnapshot pool, PeerState site, double[] mayGather) {
     for (int kind = 0; kind < mayGather.length; kind++) {
       TaskKind.Needs needs = layout.kinds.get(kind).needs();
-      if (mayGather[kind] >= 1
-          && needs.fit(site.group())
-          && needs.widthOn(site.group()) > Math.max(1, site.idle() + PoolSnapshot.TRACE)) {
+      if (mayGather[kind] >= 1 && needs.fit(site.group()) && mustGather(needs, site)) {
         mayGather[kind]--;
         pool.gathering.add(site.address());
         return;
       }
     }
+  }
+
+  private static boolean mustGather(TaskKind.Needs needs, PeerState site) {
+    return needs.widthOn(site.group()) > Math.max(1, site.idle() + PoolSnapshot.TRACE)
+        || (needs.severalDevices() && site.devicesFor(needs, _ -> false) == 0);
   }
 
   private void add(PoolSnapshot pool, PeerState site, Reason reason, double slots) {

@@ -1,6 +1,7 @@
 package dev.allot.workload.judge;
 
 import dev.allot.api.Task;
+import dev.allot.workload.dues.Layout;
 import dev.allot.workload.format.Span;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.history.Findings;

@@ -1,5 +1,7 @@
 package dev.allot.workload.judge;
 
+import dev.allot.workload.dues.Layout;
+import dev.allot.workload.dues.TaskKind;
 import java.util.List;
 
 /** A run on its peer, as a snapshot finds it. Snapshots must come in order. */

@@ -1,5 +1,8 @@
 package dev.allot.workload.judge;
 
+import dev.allot.workload.dues.Dues;
+import dev.allot.workload.dues.Layout;
+import dev.allot.workload.dues.TaskKind;
 import dev.allot.workload.history.History;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,6 +2,7 @@ package dev.allot.workload.judge;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.workload.dues.Layout;
 import dev.allot.workload.format.Span;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.report.Figures;

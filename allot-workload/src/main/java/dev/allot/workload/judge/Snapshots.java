@@ -2,6 +2,8 @@ package dev.allot.workload.judge;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.allot.workload.dues.Layout;
+import dev.allot.workload.dues.LivePool;
 import dev.allot.workload.format.Span;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.history.History;

@@ -2,6 +2,8 @@ package dev.allot.workload.judge;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.workload.dues.Layout;
+import dev.allot.workload.dues.LivePool;
 import dev.allot.workload.history.Findings;
 import dev.allot.workload.report.Violation.Promise;
 import java.util.BitSet;

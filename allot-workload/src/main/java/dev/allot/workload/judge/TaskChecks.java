@@ -35,6 +35,7 @@ final class TaskChecks {
   private long crashed;
   private long removed;
   private long left;
+  private long evicted;
   private long noCause;
   private long unrecorded;
 
@@ -49,7 +50,7 @@ final class TaskChecks {
   void check(int task, List<Attempt> attempts, @Nullable Attempt recorded) {
     Supplier<String> evidence = () -> tasks.describe(task) + "; runs " + attempts;
     for (int i = 1; i < attempts.size(); i++) {
-      checkRepeat(attempts.get(i - 1), attempts.get(i), evidence);
+      checkRepeat(streamOf(task), attempts.get(i - 1), attempts.get(i), evidence);
     }
     if (!tasks.isFinished(task)) {
       findings.add(Promise.DURABILITY, LOST, evidence);
@@ -75,7 +76,7 @@ final class TaskChecks {
 
   Report.RepeatRuns repeatRuns() {
     return new Report.RepeatRuns(
-        crashed + removed + left + noCause, crashed, removed, left, noCause);
+        crashed + removed + left + evicted + noCause, crashed, removed, left, evicted, noCause);
   }
 
   /** Results whose run is not on record because the record was lost with its peer. */
@@ -83,7 +84,8 @@ final class TaskChecks {
     return unrecorded;
   }
 
-  private void checkRepeat(Attempt first, Attempt second, Supplier<String> evidence) {
+  private void checkRepeat(
+      TaskStream stream, Attempt first, Attempt second, Supplier<String> evidence) {
     History.Strike strike = removals.fatalStrike(first.peer());
     boolean struck = strike != null && strike.span().fromMicros() <= second.startedAt();
     if (first.number() == second.number()) {
@@ -91,6 +93,8 @@ final class TaskChecks {
       findings.add(Promise.ONE_RESULT, "one attempt was started twice", evidence);
     } else if (struck && strike != null && strike.kind().crashes()) {
       crashed++;
+    } else if (!struck && stream.preemptible() && wasStoppedBefore(first, second)) {
+      evicted++;
     } else if (!removedBy(first.peer(), second.startedAt() + STALE_VIEW_MICROS)) {
       noCause++;
       findings.add(Promise.ONE_RESULT, "a task was started again without cause", evidence);
@@ -99,6 +103,12 @@ final class TaskChecks {
     } else {
       removed++;
     }
+  }
+
+  private boolean wasStoppedBefore(Attempt first, Attempt second) {
+    return first.killed()
+        && first.endedAt() - requireNonNullElse(history.clockUncertaintyMicros(), 0L)
+            <= second.startedAt();
   }
 
   private void checkSuccess(

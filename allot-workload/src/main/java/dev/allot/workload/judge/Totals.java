@@ -2,6 +2,7 @@ package dev.allot.workload.judge;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.allot.workload.dues.Layout;
 import dev.allot.workload.format.Span;
 import java.util.List;
 import java.util.stream.Stream;

@@ -202,6 +202,7 @@ final class TaskSender {
         .near(stream.near())
         .slots(stream.slots())
         .needs(needs)
+        .devices(stream.devices().isEmpty() ? null : stream.devices())
         .build();
   }
 

@@ -133,7 +133,14 @@ final class Watcher {
         peer ->
             liveInView.put(
                 peer.address(),
-                new Group(1, peer.slots(), requireNonNullElse(peer.labels(), List.of()), "")));
+                new Group(
+                    1,
+                    peer.slots(),
+                    requireNonNullElse(peer.labels(), List.of()),
+                    "",
+                    null,
+                    0,
+                    peer.devices())));
     recordMissing(before, liveInView, now, false);
     recordMissing(liveInView, before, now, true);
   }

@@ -101,8 +101,9 @@ public record Report(
   /** Resident memory of the peers. */
   public record Memory(double median, double max) {}
 
-  /** Starts beyond a task's first, by what became of the peer of the run before. */
-  public record RepeatRuns(long total, long crashed, long removed, long left, long noCause) {}
+  /** Starts beyond a task's first, by what became of the run before, or of its peer. */
+  public record RepeatRuns(
+      long total, long crashed, long removed, long left, long evicted, long noCause) {}
 
   /**
    * The peers that membership removed, and the longest that their holdings took to come back.

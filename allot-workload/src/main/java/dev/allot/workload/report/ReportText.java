@@ -81,8 +81,13 @@ public final class ReportText {
         report.lost(), report.duplicateResults(), report.doubleCharges());
     Report.RepeatRuns repeats = report.repeatRuns();
     line(
-        "repeat runs %,d: peer crashed %,d, removed %,d, left %,d, no cause %,d",
-        repeats.total(), repeats.crashed(), repeats.removed(), repeats.left(), repeats.noCause());
+        "repeat runs %,d: peer crashed %,d, removed %,d, left %,d, evicted %,d, no cause %,d",
+        repeats.total(),
+        repeats.crashed(),
+        repeats.removed(),
+        repeats.left(),
+        repeats.evicted(),
+        repeats.noCause());
     line(
         "peers removed %,d, of them untouched by the workload's faults %,d",
         report.recovery().removedPeers(), report.recovery().removedWithoutFault());

@@ -56,7 +56,7 @@ class WorkloadFileTest {
           "lane": "a/x"   | "lane": "a/x", "slots": 3 | no peer has the slots
           "lane": "a/x"   | "lane": "a/x", "memory_mb": 4097 | over its slots' part
           "lane": "a/x"   | "lane": "a/x", "memory_limit_mb": 99 | at least the 100 MB
-          "lane": "a/x"   | "lane": "a/x", "memory_limit_mb": 8193 | no peer has the slots, labels and memory
+          "lane": "a/x"   | "lane": "a/x", "memory_limit_mb": 8193 | no peer has the slots, labels, devices and memory
           "lane": "a/x"   | "lane": "a/x", "grows_from_mb": 101 | grows_from_mb must be
           "lane": "a/x"   | "lane": "a/x", "work": "idle" | work: expected one of [sleep, compute]
           {"fixed": 5}    | {"log_uniform": [9, 1]} | log_uniform is [MIN, MAX]

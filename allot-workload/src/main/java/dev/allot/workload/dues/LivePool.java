@@ -1,4 +1,4 @@
-package dev.allot.workload.judge;
+package dev.allot.workload.dues;
 
 import dev.allot.workload.format.Workload.Group;
 import dev.allot.workload.history.History;
@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 
 /** The live peers and the weights, as they stand while the judge walks through a run. */
-final class LivePool {
+public final class LivePool {
   private final Layout layout;
   private final Deque<History.Liveness> liveness;
   private final Deque<History.Weights> reweights;
@@ -25,7 +25,7 @@ final class LivePool {
     dues = new Dues(layout, tree, List.of());
   }
 
-  void advanceTo(long micros) {
+  public void advanceTo(long micros) {
     int left = liveness.size() + reweights.size();
     while (!liveness.isEmpty() && liveness.getFirst().atMicros() <= micros) {
       History.Liveness change = liveness.removeFirst();
@@ -40,11 +40,11 @@ final class LivePool {
   }
 
   /** By address. */
-  Map<String, Group> peers() {
+  public Map<String, Group> peers() {
     return peers;
   }
 
-  Dues dues() {
+  public Dues dues() {
     return dues;
   }
 }

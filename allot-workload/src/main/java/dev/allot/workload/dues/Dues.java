@@ -1,6 +1,4 @@
-package dev.allot.workload.judge;
-
-import static java.util.Objects.requireNonNull;
+package dev.allot.workload.dues;
 
 import dev.allot.workload.format.Workload.Group;
 import java.util.ArrayList;
@@ -22,13 +20,37 @@ import java.util.stream.IntStream;
  *
  * <p>All shares rise together until some set of slots is full of the work that fits nowhere else.
  * That work stops rising, and the rest goes on. By Hall's theorem, the tasks can be placed as long
- * as no such set is overfull.
+ * as no such set is overfull. Devices run out in the same way.
  */
-final class Dues {
+public final class Dues {
   private static final int HALVINGS = 40;
 
-  /** A set of slots, and the kinds of task that fit no slot outside it. */
-  private record Bottleneck(double slots, BitSet kinds) {}
+  /** A bottleneck under the present demand. By lane: what fits elsewhere, and the rest's cost. */
+  private final class Load {
+    final double capacity;
+    final double[] elsewhere;
+    final double[] costs = new double[tree.size()];
+
+    Load(Bottleneck bottleneck, double[] kindDemand) {
+      capacity = bottleneck.capacity();
+      elsewhere = byLane(kindDemand, kind -> bottleneck.costs()[kind] == 0);
+      for (int kind = 0; kind < kindDemand.length; kind++) {
+        int lane = layout.kinds.get(kind).lane();
+        double cost = kindDemand[kind] > 0 ? bottleneck.costs()[kind] : 0;
+        if (cost > 0 && (costs[lane] == 0 || cost < costs[lane])) {
+          costs[lane] = cost;
+        }
+      }
+    }
+
+    boolean overfull(double[] due) {
+      double taken = 0;
+      for (int lane : layout.leaves) {
+        taken += costs[lane] * Math.max(0, due[lane] - elsewhere[lane]);
+      }
+      return taken > capacity + 1e-9;
+    }
+  }
 
   /**
    * The slots of each peer of a group that are numbered up to {@code last}, past the tier before.
@@ -52,9 +74,10 @@ final class Dues {
     tiersOfKind = layout.kinds.stream().map(kind -> tiersThatFit(kind.needs())).toList();
     for (BitSet set : setsThatCanFill()) {
       if (slotsOf(set) < slots) {
-        bottlenecks.add(new Bottleneck(slotsOf(set), kindsWithin(set)));
+        bottlenecks.add(new Bottleneck(slotsOf(set), costsWithin(set)));
       }
     }
+    bottlenecks.addAll(new Packing(layout, peers).ofDevices());
     sureOfPool = tree.sureShares(slots);
     sure = sureOfPool.clone();
     Map<Double, double[]> sureOfPart = new HashMap<>();
@@ -82,8 +105,9 @@ final class Dues {
         tiers.size(), t -> needs.usableOn(tiers.get(t).group()) >= tiers.get(t).last());
   }
 
-  private BitSet kindsWithin(BitSet set) {
-    return numbersBelow(tiersOfKind.size(), kind -> union(set, tiersOfKind.get(kind)).equals(set));
+  /** Only the kinds that fit no slot outside the set must take from it. */
+  private double[] costsWithin(BitSet set) {
+    return tiersOfKind.stream().mapToDouble(fit -> union(set, fit).equals(set) ? 1 : 0).toArray();
   }
 
   /** Sets that neither overlap nor share a lane fill apart, so their union need not be tried. */
@@ -109,65 +133,63 @@ final class Dues {
   }
 
   /** The slots of the live peers. */
-  double slots() {
+  public double slots() {
     return slots;
   }
 
   /** Its share when every lane is busy, and wants the same peers as its most particular tasks. */
-  double sureShare(int lane) {
+  public double sureShare(int lane) {
     return sure[lane];
   }
 
   /** The most slots that tasks sent with {@code --no-suspend} may hold. One may always run. */
-  double confinedTo(int kind) {
+  public double confinedTo(int kind) {
     int width = layout.width(kind);
     return width
         * Math.max(1, Math.floor(sureOfPool[layout.kinds.get(kind).lane()] / width + 1e-9));
   }
 
   /** Each node's due, given the slots of each kind's unfinished tasks. */
-  double[] of(double[] kindDemand) {
+  public double[] of(double[] kindDemand) {
     double[] demand = byLane(kindDemand, _ -> true);
-    Map<Bottleneck, double[]> open = new LinkedHashMap<>();
-    bottlenecks.forEach(set -> open.put(set, byLane(kindDemand, kind -> !set.kinds().get(kind))));
+    List<Load> open = new ArrayList<>();
+    bottlenecks.forEach(bottleneck -> open.add(new Load(bottleneck, kindDemand)));
     while (true) {
       double[] due = tree.dues(demand, slots);
-      if (overfull(open, due).isEmpty()) {
+      // Dues only grow with the total, so what holds them now holds them at any smaller one.
+      List<Load> overfull = overfull(open, due);
+      if (overfull.isEmpty()) {
         return due;
       }
       double fits = 0;
       double overflows = slots;
       for (int i = 0; i < HALVINGS; i++) {
         double total = (fits + overflows) / 2;
-        if (overfull(open, tree.dues(demand, total)).isEmpty()) {
+        List<Load> still = overfull(overfull, tree.dues(demand, total));
+        if (still.isEmpty()) {
           fits = total;
         } else {
           overflows = total;
+          overfull = still;
         }
       }
       double[] reached = tree.dues(demand, fits);
-      for (Bottleneck full : overfull(open, tree.dues(demand, overflows))) {
-        double[] elsewhere = requireNonNull(open.remove(full));
+      for (Load full : overfull) {
+        open.remove(full);
         for (int lane : layout.leaves) {
-          demand[lane] = Math.min(demand[lane], Math.max(reached[lane], elsewhere[lane]));
+          demand[lane] = Math.min(demand[lane], Math.max(reached[lane], full.elsewhere[lane]));
         }
       }
     }
   }
 
-  /** Each set comes with what each lane asks for that also fits elsewhere. */
-  private List<Bottleneck> overfull(Map<Bottleneck, double[]> sets, double[] due) {
-    List<Bottleneck> overfull = new ArrayList<>(0);
-    sets.forEach(
-        (set, elsewhere) -> {
-          double inside = 0;
-          for (int lane : layout.leaves) {
-            inside += Math.max(0, due[lane] - elsewhere[lane]);
-          }
-          if (inside > set.slots() + 1e-9) {
-            overfull.add(set);
-          }
-        });
+  private static List<Load> overfull(List<Load> loads, double[] due) {
+    List<Load> overfull = new ArrayList<>(0);
+    for (Load load : loads) {
+      if (load.overfull(due)) {
+        overfull.add(load);
+      }
+    }
     return overfull;
   }
 

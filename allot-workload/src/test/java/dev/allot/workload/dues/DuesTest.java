@@ -1,4 +1,4 @@
-package dev.allot.workload.judge;
+package dev.allot.workload.dues;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -169,5 +169,21 @@ class DuesTest {
       }
       return false;
     }
+  }
+
+  @Test
+  void lanesThatShareDevicesAreDueEqualSlotsUntilTheDevicesRunOut() {
+    String json =
+        """
+        {"run_s": 1, "pool": [{"peers": 3, "slots": 16, "devices": {"gpu": 5}}], "lanes": {"a": 1, "b": 1, "c": 1},
+         "streams": [
+           {"lane": "a", "arrival": {"per_s": 1}, "duration_ms": {"fixed": 1}, "devices": {"gpu": 1}},
+           {"lane": "b", "arrival": {"per_s": 1}, "duration_ms": {"fixed": 1}, "devices": {"gpu": 1}, "slots": 2},
+           {"lane": "c", "arrival": {"per_s": 1}, "duration_ms": {"fixed": 1}}]}
+        """;
+    Layout layout = Layout.withoutFaults(WorkloadFile.parse(json), List.of());
+
+    assertThat(duesOf(layout).of(new double[] {99, 99, 99}))
+        .containsExactly(new double[] {48, 10, 10, 28}, within(1e-6));
   }
 }

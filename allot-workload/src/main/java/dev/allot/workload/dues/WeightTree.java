@@ -1,4 +1,4 @@
-package dev.allot.workload.judge;
+package dev.allot.workload.dues;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /** A workload's lanes as numbered nodes. The root is 0, and a parent comes before its children. */
-final class WeightTree {
-  static final int ROOT = 0;
+public final class WeightTree {
+  public static final int ROOT = 0;
 
   private final List<String> paths = new ArrayList<>();
   private final Map<String, Integer> numbers = new HashMap<>();
@@ -51,24 +51,24 @@ final class WeightTree {
     weights.forEach((path, newWeight) -> weight[numberOf(path)] = newWeight);
   }
 
-  int size() {
+  public int size() {
     return paths.size();
   }
 
-  int numberOf(String path) {
+  public int numberOf(String path) {
     return requireNonNull(numbers.get(path));
   }
 
-  String path(int node) {
+  public String path(int node) {
     return paths.get(node);
   }
 
-  double cap(int node) {
+  public double cap(int node) {
     return cap[node];
   }
 
   /** The node and those above it that have a cap. */
-  int[] cappedOver(int node) {
+  public int[] cappedOver(int node) {
     return capped[node];
   }
 

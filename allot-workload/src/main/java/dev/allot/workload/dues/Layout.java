@@ -1,4 +1,4 @@
-package dev.allot.workload.judge;
+package dev.allot.workload.dues;
 
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.format.Workload.Group;
@@ -9,19 +9,19 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** What never changes in a run, by number: its kinds of task, its leaves and its sorts of peer. */
-final class Layout {
-  final Workload workload;
-  final List<TaskKind> kinds;
-  final List<Group> groups;
+public final class Layout {
+  public final Workload workload;
+  public final List<TaskKind> kinds;
+  public final List<Group> groups;
 
   /** The nodes that have a stream, in order of path. */
-  final int[] leaves;
+  public final int[] leaves;
 
   /** With the first weights. */
-  final WeightTree tree;
+  public final WeightTree tree;
 
   /** The seconds for which the load lasts, rounded up. */
-  final int seconds;
+  public final int seconds;
 
   private final List<History.Liveness> liveness;
   private final List<History.Weights> reweights;
@@ -29,7 +29,8 @@ final class Layout {
   private final int[] width;
   private final int[][] kindsOfLane;
 
-  Layout(Workload workload, List<History.Liveness> liveness, List<History.Weights> reweights) {
+  public Layout(
+      Workload workload, List<History.Liveness> liveness, List<History.Weights> reweights) {
     this.workload = workload;
     this.liveness = liveness;
     this.reweights = reweights;
@@ -52,7 +53,7 @@ final class Layout {
   }
 
   /** The workload's pool, on which no peer fails. */
-  static Layout withoutFaults(Workload workload, List<History.Weights> reweights) {
+  public static Layout withoutFaults(Workload workload, List<History.Weights> reweights) {
     List<History.Liveness> liveness = new ArrayList<>();
     for (Group group : workload.initialPeers()) {
       liveness.add(new History.Liveness(0, Integer.toString(liveness.size()), group, true));
@@ -64,25 +65,29 @@ final class Layout {
     return groups.stream().filter(needs::fit).mapToInt(needs::widthOn).min().orElse(needs.slots());
   }
 
-  int kindOf(int stream) {
+  public int kindOf(int stream) {
     return kindOfStream[stream];
   }
 
-  int laneOf(int stream) {
+  public int laneOf(int stream) {
     return kinds.get(kindOf(stream)).lane();
   }
 
-  int[] kindsOf(int lane) {
+  public int[] kindsOf(int lane) {
     return kindsOfLane[lane];
   }
 
+  public TaskKind.Needs needs(int kind) {
+    return kinds.get(kind).needs();
+  }
+
   /** The slots that a task of the kind asks for while it waits. */
-  int width(int kind) {
+  public int width(int kind) {
     return width[kind];
   }
 
   /** The pool as it was before the run, to be moved through its changes. */
-  LivePool livePool() {
+  public LivePool livePool() {
     return new LivePool(this, liveness, reweights);
   }
 }

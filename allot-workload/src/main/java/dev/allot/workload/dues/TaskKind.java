@@ -1,4 +1,4 @@
-package dev.allot.workload.judge;
+package dev.allot.workload.dues;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -6,6 +6,7 @@ import dev.allot.workload.format.TaskStream;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.format.Workload.Group;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The tasks of one lane that ask the same of a peer.
@@ -13,30 +14,37 @@ import java.util.List;
  * @param lane its node in the {@link WeightTree}
  * @param confined it is sent with {@code --no-suspend}, and so runs only within the sure share
  */
-record TaskKind(int lane, Needs needs, int firstMb, int lastMb, boolean confined) {
+public record TaskKind(
+    int lane, Needs needs, int firstMb, int lastMb, boolean confined, boolean preemptible) {
   /** The manual gives a task that declares no limit this part of its slots' memory. */
   private static final double DEFAULT_LIMIT = 0.75;
 
   /** What decides where a task can start. A limit of 0 stands for the default. */
-  record Needs(int slots, List<String> labels, int limitMb, boolean maySlow) {
-    boolean fit(Group peer) {
+  public record Needs(
+      int slots, List<String> labels, Map<String, Integer> devices, int limitMb, boolean maySlow) {
+    public boolean fit(Group peer) {
       return peer.slots() >= slots
           && peer.labels().containsAll(labels)
+          && peer.has(devices)
           && peer.memoryMbOrDefault() >= limitMb;
     }
 
+    public boolean severalDevices() {
+      return devices.values().stream().anyMatch(count -> count > 1);
+    }
+
     /** A task takes the slots whose memory it declares. */
-    int widthOn(Group peer) {
+    public int widthOn(Group peer) {
       long eachMb = Math.max(1, peer.memoryMbOrDefault() / peer.slots());
       return Math.clamp(Math.ceilDiv(limitMb, eachMb), slots, Math.max(slots, peer.slots()));
     }
 
     /** The slots that such tasks alone can fill. */
-    int usableOn(Group peer) {
+    public int usableOn(Group peer) {
       return fit(peer) ? peer.slots() - peer.slots() % widthOn(peer) : 0;
     }
 
-    double limitMbOn(Group peer) {
+    public double limitMbOn(Group peer) {
       return limitMb > 0
           ? limitMb
           : DEFAULT_LIMIT * (double) peer.memoryMbOrDefault() * slots / peer.slots();
@@ -47,9 +55,15 @@ record TaskKind(int lane, Needs needs, int firstMb, int lastMb, boolean confined
     int limitMb = requireNonNullElse(workload.memoryLimitMb(stream), 0);
     return new TaskKind(
         lane,
-        new Needs(stream.slotsOrDefault(), stream.needs(), limitMb, workload.maySlow(stream)),
+        new Needs(
+            stream.slotsOrDefault(),
+            stream.needs(),
+            stream.devices(),
+            limitMb,
+            workload.maySlow(stream)),
         requireNonNullElse(stream.growsFromMb(), stream.memoryMbOrDefault()),
         stream.memoryMbOrDefault(),
-        !stream.maySuspend());
+        !stream.maySuspend(),
+        stream.preemptible());
   }
 }

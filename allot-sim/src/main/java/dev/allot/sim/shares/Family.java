@@ -1,0 +1,26 @@
+package dev.allot.sim.shares;
+
+import java.util.Locale;
+
+/** The sorts of workload that a seed can draw. */
+public enum Family {
+  /** A few peers, with a few hard things at a time. */
+  SMALL,
+  /** 200 peers of 8 slots. */
+  LARGE_POOL,
+  /** Some dozens of machines of up to 128 slots, whose GPUs are counted. */
+  LARGE_MACHINES;
+
+  public String json(long seed) {
+    return switch (this) {
+      case SMALL -> RandomWorkload.json(seed);
+      case LARGE_POOL -> RandomMix.onLargePool(seed);
+      case LARGE_MACHINES -> RandomMix.onLargeMachines(seed);
+    };
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}
