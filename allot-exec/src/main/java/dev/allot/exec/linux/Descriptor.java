@@ -27,6 +27,7 @@ public final class Descriptor implements AutoCloseable {
   private static final int F_ADD_SEALS = 1033;
   private static final int NO_CHANGE_EVER = 0xF;
   private static final int MFD_CLOEXEC_AND_SEALING = 3;
+  private static final int MFD_EXEC = 0x10;
   private static final short POLLIN = 1;
   private static final short POLLPRI = 2;
   private static final int POLL_ENTRY_BYTES = 8;
@@ -73,10 +74,23 @@ public final class Descriptor implements AutoCloseable {
 
   /** A file in memory that nobody can change. */
   public static Descriptor sealed(String name, byte[] content) throws IOException {
+    return seal(createInMemory(name, 0), content);
+  }
+
+  /** The same, and executable also where such files are not by default. */
+  static Descriptor sealedProgram(String name, byte[] content) throws IOException {
+    long created = createInMemory(name, MFD_EXEC);
+    // Before Linux 6.3 there is no such flag, and all are executable.
+    return seal(created == -Linux.EINVAL ? createInMemory(name, 0) : created, content);
+  }
+
+  private static long createInMemory(String name, int flags) {
     long text = Libc.inBuffer(name.getBytes(UTF_8));
-    Descriptor file =
-        new Descriptor(
-            check("memfd_create", syscall(Syscall.MEMFD_CREATE, text, MFD_CLOEXEC_AND_SEALING)));
+    return syscall(Syscall.MEMFD_CREATE, text, MFD_CLOEXEC_AND_SEALING | flags);
+  }
+
+  private static Descriptor seal(long created, byte[] content) throws IOException {
+    Descriptor file = new Descriptor(check("memfd_create", created));
     try {
       file.write(Syscall.PWRITE64, ByteBuffer.wrap(content));
       check("seal", syscall(Syscall.FCNTL, file.number, F_ADD_SEALS, NO_CHANGE_EVER));

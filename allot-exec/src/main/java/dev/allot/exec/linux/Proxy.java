@@ -31,7 +31,7 @@ public final class Proxy implements AutoCloseable {
   public static Proxy start(String name) throws IOException {
     Descriptor.Pair ends = Descriptor.connection();
     try (Descriptor far = ends.far();
-        Descriptor program = Descriptor.sealed(name, ProxyImage.build());
+        Descriptor program = Descriptor.sealedProgram(name, ProxyImage.build());
         Arena arena = Arena.ofConfined()) {
       String path = "/proc/" + ProcessHandle.current().pid() + "/fd/" + program.number();
       MemorySegment pid = arena.allocate(JAVA_INT);
