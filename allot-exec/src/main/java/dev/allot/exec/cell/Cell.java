@@ -1,5 +1,6 @@
 package dev.allot.exec.cell;
 
+import dev.allot.exec.limit.WeightScale;
 import dev.allot.exec.Folders;
 import dev.allot.exec.Janitor;
 import dev.allot.exec.account.TaskUser;
@@ -56,13 +57,14 @@ public final class Cell {
       FilePlan plan,
       CellFiles files,
       Cgroups cgroups,
+      WeightScale weights,
       Confinement confinement)
       throws IOException {
     this.zygote = zygote;
     this.plan = plan;
     this.files = files;
     this.confinement = confinement;
-    groups = new CellGroups(cgroups);
+    groups = new CellGroups(cgroups, weights);
     Cgroup freezer = cgroups.freezer();
     deadMansSwitch =
         freezer == null || groups.hasBrake() ? null : new DeadMansSwitch(zygote, freezer);
@@ -130,6 +132,7 @@ public final class Cell {
 
   /** Comes after a task that left the cell empty. Returns false if it must not serve another. */
   boolean vacate() {
+    groups.vacate();
     return confinement.vacate(first);
   }
 

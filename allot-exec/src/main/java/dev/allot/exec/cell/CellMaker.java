@@ -1,5 +1,6 @@
 package dev.allot.exec.cell;
 
+import dev.allot.exec.limit.WeightScale;
 import dev.allot.exec.ExecConfig;
 import dev.allot.exec.Folders;
 import dev.allot.exec.Janitor;
@@ -52,6 +53,7 @@ public final class CellMaker implements AutoCloseable {
   private final Cgroups groups;
   private final CpuPriority priority;
   private final Leftovers leftovers;
+  private final WeightScale weights = new WeightScale();
   private final long marginBytes;
   private final int slots;
   private final Janitor janitor;
@@ -222,7 +224,7 @@ public final class CellMaker implements AutoCloseable {
               new Landlock(plan, List.of(HiddenPaths.REGISTRY, LANDLOCK_CELLS), onHost);
           case NONE -> Confinement.NONE;
         };
-    Cell cell = new Cell(zygote, isolation, plan, files, groups.cell(name), confinement);
+    Cell cell = new Cell(zygote, isolation, plan, files, groups.cell(name), weights, confinement);
     try {
       cell.setUp();
       return cell;

@@ -26,6 +26,9 @@ public final class CellGroups {
   private static final String IDLE = "cpu.idle";
   private static final String INNER = "task";
 
+  /** Version 2 has it since Linux 6.11, and since then counts a refusal only at the limit met. */
+  private static final String OWN_PROCESS_EVENTS = "pids.events.local";
+
   /** Files in a tmpfs pin the kernel's memory, and nothing tells those from its caches. */
   private static final long MOST_KERNEL_BYTES_KEPT = 8 << 20;
 
@@ -40,12 +43,14 @@ public final class CellGroups {
   /** Where the processes are, and so where programs look for their limits. */
   private final Cgroups groups;
 
+  private final WeightScale scale;
   private final List<Cgroup> distinct;
   private final List<Descriptor> opened = new ArrayList<>();
   private @Nullable Descriptor memoryEvents;
   private @Nullable Descriptor memoryStatistics;
   private @Nullable Descriptor kernelMemory;
   private @Nullable Descriptor processEvents;
+  private @Nullable Descriptor widerProcessEvents;
   private @Nullable Descriptor processCount;
   private @Nullable Descriptor cpuStatistics;
   private @Nullable Descriptor ownShortages;
@@ -60,8 +65,9 @@ public final class CellGroups {
   private long memoryLimitBytes = Long.MAX_VALUE;
   private long processLimit;
 
-  public CellGroups(Cgroups outer) {
+  public CellGroups(Cgroups outer, WeightScale scale) {
     this.outer = outer;
+    this.scale = scale;
     Cgroup cpu = outer.cpu();
     groups = cpu != null && cpu.parent().has(IDLE) ? outer.childOfCpu(INNER) : outer;
     distinct = groups.distinct();
@@ -99,6 +105,10 @@ public final class CellGroups {
     Cgroup pids = groups.pids();
     processEvents = pids == null ? null : open(pids, "pids.events");
     processCount = pids == null ? null : open(pids, "pids.current");
+    Cgroup allTasks = pids == null ? null : requireNonNull(outer.pids()).parent();
+    if (allTasks != null && allTasks.has(OWN_PROCESS_EVENTS)) {
+      widerProcessEvents = open(allTasks, OWN_PROCESS_EVENTS);
+    }
     Cgroup unified = groups.freezer();
     cpuStatistics = unified == null ? null : open(unified, "cpu.stat");
   }
@@ -199,12 +209,21 @@ public final class CellGroups {
     return groups.cpu() != null;
   }
 
-  void setWeight(double shares) throws IOException {
+  void setWeight(double wantedShares) throws IOException {
     Cgroup cpu = outer.cpu();
-    if (cpu != null && Math.abs(shares - weight) > LEAST_WEIGHT_CHANGE * weight) {
+    if (cpu == null) {
+      return;
+    }
+    double shares = scale.fit(this, wantedShares, cpu.mostShares());
+    if (Math.abs(shares - weight) > LEAST_WEIGHT_CHANGE * weight) {
       cpu.setWeight(shares);
       weight = shares;
     }
+  }
+
+  /** Comes after a task, whose weight no longer bears on others'. */
+  public void vacate() {
+    scale.release(this);
   }
 
   /**
@@ -293,7 +312,12 @@ public final class CellGroups {
     return read(processEvents).sum("max") > 0;
   }
 
-  /** A refused fork counts here even if the limit was that of all tasks. */
+  /** The forks that the limit of all tasks has refused, where the kernel does not say whose. */
+  long refusedToSomeTask() throws IOException {
+    return read(widerProcessEvents).sum("max");
+  }
+
+  /** Elsewhere, a refused fork counts here even if the limit was that of all tasks. */
   public boolean reachedOwnProcessLimit() throws IOException {
     Cgroup pids = groups.pids();
     return pids != null
@@ -345,6 +369,7 @@ public final class CellGroups {
 
   /** Returns false while a group still has processes. */
   public boolean remove() {
+    vacate();
     opened.forEach(Descriptor::close);
     return Janitor.removeGroups(
         outer.distinct().stream()

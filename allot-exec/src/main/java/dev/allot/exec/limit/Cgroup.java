@@ -19,6 +19,7 @@ public record Cgroup(Path folder, boolean unified) {
 
   public static final String OLD_FREEZER_STATE = "freezer.state";
 
+  private static final double SHARES_PER_WEIGHT = 10.24;
   private static final Path MOUNTS = Path.of("/sys/fs/cgroup");
 
   public static Cgroup ofPeer(String controller) throws IOException {
@@ -57,11 +58,16 @@ public record Cgroup(Path folder, boolean unified) {
 
   /** In the shares of version 1, where a plain thread has 1,024. */
   void setWeight(double shares) throws IOException {
+    double allowed = Math.min(shares, mostShares());
     if (unified) {
-      write("cpu.weight", Integer.toString(Math.clamp(Math.round(shares / 10.24), 1, 10_000)));
+      write("cpu.weight", Long.toString(Math.max(1, Math.round(allowed / SHARES_PER_WEIGHT))));
     } else {
-      write("cpu.shares", Integer.toString(Math.clamp(Math.round(shares), 2, 1 << 18)));
+      write("cpu.shares", Long.toString(Math.max(2, Math.round(allowed))));
     }
+  }
+
+  double mostShares() {
+    return unified ? 10_000 * SHARES_PER_WEIGHT : 1 << 18;
   }
 
   /** With the freezer of version 1, which also holds back SIGKILL. */

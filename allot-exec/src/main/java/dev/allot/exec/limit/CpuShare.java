@@ -9,7 +9,7 @@ package dev.allot.exec.limit;
  * journal/cpu-weights.md.
  */
 public final class CpuShare {
-  /** In shares of cgroup v1. Version 2 then has room for a hundredth of it, and for 250 times. */
+  /** In shares of cgroup v1. Version 2 can tell a fortieth of it. See {@link WeightScale}. */
   private static final double SLOT_WEIGHT = 400;
 
   private static final double PREFERENCE = 32;

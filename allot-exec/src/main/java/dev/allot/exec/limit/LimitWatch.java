@@ -1,5 +1,6 @@
 package dev.allot.exec.limit;
 
+import org.jspecify.annotations.Nullable;
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.cell.CellProcesses;
 import dev.allot.exec.run.CommandRun;
@@ -32,6 +33,9 @@ public final class LimitWatch {
   /** Leaves the page cache some room, so that a task under its ceiling never meets the brake. */
   private static final long CACHE_BYTES = 16 << 20;
 
+  /** A program that fails for a refused fork does so within this time. */
+  private static final long LATELY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final Cell cell;
   private final Wishes wishes;
   private final long processLimit;
@@ -41,6 +45,8 @@ public final class LimitWatch {
   private long dueAtNanos = System.nanoTime() + USUAL_PERIOD_NANOS;
   private long peakBytes;
   private long memoryWaitMicros;
+  private long refusedForks;
+  private @Nullable Long forkRefusedAtNanos;
   private boolean tripped;
   private long trippedAtNanos;
   private volatile long heldBytes;
@@ -49,7 +55,9 @@ public final class LimitWatch {
   /**
    * @param marginBytes how far tasks can pass their ceilings before the kernel kills one
    */
-  public LimitWatch(Cell cell, Wishes wishes, long processLimit, long marginBytes) {
+  public LimitWatch(Cell cell, Wishes wishes, long processLimit, long marginBytes)
+      throws IOException {
+    refusedForks = cell.groups().refusedToSomeTask();
     patienceNanos = Math.max(USUAL_PERIOD_NANOS, marginBytes / BYTES_PER_NANO);
     this.cell = cell;
     this.wishes = wishes;
@@ -129,7 +137,22 @@ public final class LimitWatch {
     return trippedAtNanos;
   }
 
+  /** Whether the peer ran out of processes lately. The refused fork may have been another's. */
+  public boolean mayHaveBeenRefusedAFork() throws IOException {
+    noteRefusedForks();
+    return forkRefusedAtNanos != null && System.nanoTime() - forkRefusedAtNanos < LATELY_NANOS;
+  }
+
+  private void noteRefusedForks() throws IOException {
+    long before = refusedForks;
+    refusedForks = cell.groups().refusedToSomeTask();
+    if (refusedForks != before) {
+      forkRefusedAtNanos = System.nanoTime();
+    }
+  }
+
   private void look() throws IOException {
+    noteRefusedForks();
     CellProcesses.Sample sample = cell.processes().sample();
     heldBytes = sample.memoryBytes();
     peakBytes = Math.max(peakBytes, sample.memoryBytes());

@@ -142,14 +142,18 @@ public class LimitsTest extends RunnerCase {
     await(() -> sleepers(seconds).size() == 1);
     Path memberships = Path.of("/proc/" + sleepers(seconds).getFirst().pid(), "cgroup");
     Cgroup group = Cgroup.of("pids", Files.readAllLines(memberships), Path.of("/sys/fs/cgroup"));
-    assumeTrue(!group.unified() && group.has("pids.peak"));
-    group.parent().write("pids.max", "10");
+    assumeTrue(group.has("pids.peak"));
+    while (!group.folder().getFileName().toString().startsWith("allot-")) {
+      group = group.parent();
+    }
+    group.write("pids.max", "10");
 
     TestRunner.Started task = peer.start(shell("b", "for i in $(seq 20); do sleep 9 & done; wait"));
 
     assertThat(task.exit().join().peerFault())
-        .startsWith("killed because its peer ran out of proc");
+        .contains("ed because its peer ran out of processes");
     assertThat(task.run().evicted()).isTrue();
+    assertEnded(peer.sh("exit 3"), 3, "");
   }
 
   @Test
