@@ -52,16 +52,6 @@ class KnownGapsTest extends RunnerCase {
     assertThat(shared).isEmptyDirectory();
   }
 
-  @Test
-  @ExpectedToFail("the count of scratch space skips paths that are longer than PATH_MAX")
-  void filesInAVeryDeepFolderCountAsScratch() throws IOException {
-    String descend = "perl -e 'mkdir($_) && chdir($_) || die for (q(d) x 200) x shift; exec @ARGV'";
-    try (TestRunner tight = open(new TaskLimits(null, 4, null))) {
-      assertThat(tight.sh(descend + " 25 sh -c 'head -c 8M /dev/zero >a; sleep 5'").reason())
-          .isEqualTo("over its scratch space limit of 4 MiB");
-    }
-  }
-
   private TestRunner open(TaskLimits limits) throws IOException {
     return new TestRunner(folder.resolve("limited"), means(), TaskUsers.DEFAULT, limits);
   }

@@ -1,5 +1,6 @@
 package dev.allot.exec.limit;
 
+import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.cell.CellFiles;
 import dev.allot.exec.cell.ProcessTree;
 import dev.allot.exec.linux.FileStatus;
@@ -18,8 +19,16 @@ import org.jspecify.annotations.Nullable;
 public final class DiskUse extends SimpleFileVisitor<Path> {
   private static final long BLOCK_BYTES = 4096;
 
+  /** A character takes up to three bytes, and the kernel takes no path of 4,096. */
+  private static final int LONGEST_PATH = 1024;
+
+  /** Each holds up to 512 folders open, and a task must not use up the peer's descriptors. */
+  private static final int MOST_DETOURS = 16;
+
   private long bytes;
   private long files;
+  private int detours;
+  private boolean tooDeep;
 
   private DiskUse() {}
 
@@ -35,7 +44,7 @@ public final class DiskUse extends SimpleFileVisitor<Path> {
       ProcessTree.entries(pid, "fd")
           .forEach(open -> use.addIfDeleted(open, files.inside(), counted));
     }
-    return new ScratchWatch.Footprint(use.bytes, use.files);
+    return new ScratchWatch.Footprint(use.bytes, use.files, use.tooDeep);
   }
 
   /** Programs often delete a temporary file as soon as they have opened it. */
@@ -56,6 +65,27 @@ public final class DiskUse extends SimpleFileVisitor<Path> {
   private static long allocatedBytes(Path file) throws IOException {
     FileStatus status = FileStatus.of(file);
     return status == null ? 0 : status.allocatedBytes();
+  }
+
+  /** Where paths grow too long, it goes on from an open folder, whose path is short. */
+  @Override
+  public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes attributes) {
+    if (folder.toString().length() <= LONGEST_PATH) {
+      return FileVisitResult.CONTINUE;
+    }
+    if (detours == MOST_DETOURS) {
+      tooDeep = true;
+      return FileVisitResult.SKIP_SUBTREE;
+    }
+    detours++;
+    try (Descriptor open = Descriptor.open(folder.resolve("."))) {
+      Files.walkFileTree(Path.of("/proc/self/fd/" + open.number(), "."), this);
+    } catch (IOException _) {
+      // It is gone.
+    } finally {
+      detours--;
+    }
+    return FileVisitResult.SKIP_SUBTREE;
   }
 
   @Override

@@ -58,8 +58,12 @@ public final class ScratchWatch {
     void crowdedOut();
   }
 
-  /** What a task holds of the disk. */
-  public record Footprint(long bytes, long files) {
+  /**
+   * What a task holds of the disk.
+   *
+   * @param tooDeep some of its folders could not be measured
+   */
+  public record Footprint(long bytes, long files, boolean tooDeep) {
     /** In the unit in which the disk is running out. */
     long partOf(FreeSpace free) {
       return free.byInodes() ? files * FreeSpace.BYTES_PER_INODE : bytes;
@@ -228,8 +232,11 @@ public final class ScratchWatch {
       long bytes = size.getValue().partOf(free);
       Arrival arrival = users.get(user);
       long limitMb = slotLimitMb == null ? Long.MAX_VALUE : (long) slotLimitMb * user.slots();
-      if (size.getValue().bytes() >> 20 > limitMb) {
-        user.exceeded("over its scratch space limit of " + limitMb + " MiB");
+      if (size.getValue().bytes() >> 20 > limitMb || size.getValue().tooDeep()) {
+        user.exceeded(
+            size.getValue().tooDeep()
+                ? "its scratch space cannot be measured, as a path there is over 16,000 bytes long"
+                : "over its scratch space limit of " + limitMb + " MiB");
         stoppedBytes += bytes;
         usedBytes -= bytes;
       } else if (usedBytes > allowedBytes

@@ -286,6 +286,17 @@ public class LimitsTest extends RunnerCase {
   }
 
   @Test
+  void filesInAVeryDeepFolderCountAsScratch() throws IOException {
+    String descend = "perl -e 'mkdir($_) && chdir($_) || die for (q(d) x 200) x shift; exec @ARGV'";
+    try (TestRunner tight = open(folder, new TaskLimits(null, 4, null))) {
+      assertThat(tight.sh(descend + " 25 sh -c 'head -c 8M /dev/zero >a; sleep 5'").reason())
+          .isEqualTo("over its scratch space limit of 4 MiB");
+      assertThat(tight.sh(descend + " 200 sleep 5").reason())
+          .startsWith("its scratch space cannot be measured");
+    }
+  }
+
+  @Test
   void aDeletedFileThatIsStillOpenCountsAsScratch() throws IOException, InterruptedException {
     peer.start(shell("a", "sleep $1", seconds));
     await(() -> sleepers(seconds).size() == 1);
