@@ -1,6 +1,5 @@
 package dev.allot.exec.cell;
 
-import dev.allot.exec.limit.WeightScale;
 import dev.allot.exec.ExecConfig;
 import dev.allot.exec.Folders;
 import dev.allot.exec.Janitor;
@@ -18,6 +17,7 @@ import dev.allot.exec.limit.Capacity;
 import dev.allot.exec.limit.Cgroups;
 import dev.allot.exec.limit.CpuPriority;
 import dev.allot.exec.limit.Leftovers;
+import dev.allot.exec.limit.WeightScale;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Kernel;

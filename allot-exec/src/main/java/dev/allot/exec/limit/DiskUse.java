@@ -1,8 +1,8 @@
 package dev.allot.exec.limit;
 
-import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.cell.CellFiles;
 import dev.allot.exec.cell.ProcessTree;
+import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.FileStatus;
 import java.io.IOException;
 import java.nio.file.FileVisitResult;

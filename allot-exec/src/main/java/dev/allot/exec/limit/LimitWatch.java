@@ -1,6 +1,5 @@
 package dev.allot.exec.limit;
 
-import org.jspecify.annotations.Nullable;
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.cell.CellProcesses;
 import dev.allot.exec.run.CommandRun;
@@ -8,6 +7,7 @@ import dev.allot.exec.run.DeadMansSwitch;
 import dev.allot.exec.run.Wishes;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks at a task's memory and processes now and then, and more often near its memory ceiling.

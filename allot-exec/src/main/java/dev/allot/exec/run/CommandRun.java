@@ -1,6 +1,5 @@
 package dev.allot.exec.run;
 
-import java.util.regex.Pattern;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -23,6 +22,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a command: it finds a cell, runs there, and says truly how that ended. */
@@ -256,7 +256,8 @@ public final class CommandRun implements Runner.Run {
   }
 
   /** What all tasks together ran out of, if that struck this one. */
-  private @Nullable String shortage(CellGroups groups, Spawn spawn, LimitWatch limits) throws IOException {
+  private @Nullable String shortage(CellGroups groups, Spawn spawn, LimitWatch limits)
+      throws IOException {
     if (groups.ranOutOfMemory()) {
       return "killed because its peer ran out of memory, though it was within its limit of %d MiB"
           .formatted(launch.memoryMb());

@@ -34,7 +34,7 @@ class FullDiskTest {
     }
 
     Task(long megabytes, long files) {
-      this(new ScratchWatch.Footprint(megabytes << 20, files), new CountDownLatch(1), false);
+      this(new ScratchWatch.Footprint(megabytes << 20, files, false), new CountDownLatch(1));
     }
 
     @Override

@@ -150,8 +150,7 @@ public class LimitsTest extends RunnerCase {
 
     TestRunner.Started task = peer.start(shell("b", "for i in $(seq 20); do sleep 9 & done; wait"));
 
-    assertThat(task.exit().join().peerFault())
-        .contains("ed because its peer ran out of processes");
+    assertThat(task.exit().join().peerFault()).contains("ed because its peer ran out of processes");
     assertThat(task.run().evicted()).isTrue();
     assertEnded(peer.sh("exit 3"), 3, "");
   }
