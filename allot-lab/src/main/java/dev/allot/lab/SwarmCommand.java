@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -21,6 +22,8 @@ import picocli.CommandLine.Option;
 public final class SwarmCommand extends Subcommand {
 
   private static final Pattern SEEDS = Pattern.compile("(\\d{1,18})(?:\\.\\.(\\d{1,18}))?");
+
+  @Mixin final SchedulerOption scheduler = new SchedulerOption();
 
   @Option(
       names = "--seeds",

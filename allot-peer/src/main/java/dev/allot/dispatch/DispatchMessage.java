@@ -4,8 +4,8 @@ import dev.allot.env.Message;
 import dev.allot.env.PeerId;
 import dev.allot.ledger.Counter;
 import dev.allot.ledger.Currency;
-import dev.allot.scheduler.LanePartLoad;
 import dev.allot.scheduler.Vacancy;
+import dev.allot.scheduler.classic.LanePartLoad;
 import dev.allot.task.Offer;
 import java.util.List;
 

@@ -6,14 +6,13 @@ import dev.allot.api.Explanation;
 import dev.allot.api.Task;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
+import dev.allot.env.SchedulerKind;
 import dev.allot.replication.ShardLog;
 import dev.allot.routing.Router;
-import dev.allot.scheduler.PoolLoad;
-import dev.allot.scheduler.Scheduler;
+import dev.allot.scheduler.LaneReadings;
 import dev.allot.shard.LanePart;
 import dev.allot.shard.Shard;
 import dev.allot.shard.cleanup.Pace;
-import dev.allot.task.Offer;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.TaskRef;
 import dev.allot.view.Amendment;
@@ -23,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Drives this peer's shards: each turn it runs the scheduler, and then appends their batches. */
@@ -36,46 +34,40 @@ public final class Dispatcher {
   private final Router router;
   private final Map<Integer, OwnedShard> shards = new TreeMap<>();
   private final LoadTable loadTable;
-  private final Scheduler scheduler;
+  private final Scheduling scheduler;
   private final Transfers transfers;
   private final Treasury treasury;
-  private final Permits permits;
+  private final Limits limits;
   private final Gossip gossip;
   private final Homed homed;
-  private final OfferMail mail;
   private final Pace pace;
-  private List<Offer> offers = new ArrayList<>();
   private boolean roundPending;
   private boolean ticking;
   private long ticks;
 
-  public Dispatcher(Context context, Router router, Consumer<Amendment> propose) {
+  public Dispatcher(
+      Context context, Router router, Consumer<Amendment> propose, SchedulerKind kind) {
     this.context = context;
     this.router = router;
-    View view = router.view();
     loadTable = new LoadTable(context, router);
-    scheduler =
-        new Scheduler(context.loop(), context.random(), view.charter().lanes(), this::guarded);
     transfers = new Transfers(router, this::shard);
     treasury = new Treasury(context.loop(), router, loadTable, transfers, propose);
-    permits =
-        new Permits(
-            context.loop(),
-            router,
-            loadTable,
-            transfers,
-            scheduler,
-            this::shard,
-            this::scheduleRound);
     gossip = new Gossip(context, router, loadTable);
     homed = new Homed(context.loop());
-    mail = new OfferMail(router);
+    limits = new Limits(router, loadTable, this::shard);
+    Scheduling.Parts parts =
+        new Scheduling.Parts(
+            context, router, shards, loadTable, transfers, limits, this::scheduleRound);
+    scheduler =
+        switch (kind) {
+          case CLASSIC, DECIDER -> new ClassicScheduling(parts);
+        };
     pace = new Pace(context.loop(), context.store());
   }
 
   public void open(int id, ShardLog log) {
     Shard shard = new Shard(id, log, context, router, pace, this::scheduleRound);
-    OwnedShard owned = new OwnedShard(shard, scheduler, permits);
+    OwnedShard owned = new OwnedShard(shard, limits);
     shards.put(id, owned);
     followView(router.view());
     transfers.resume(shard);
@@ -86,7 +78,7 @@ public final class Dispatcher {
     OwnedShard owned = shards.remove(id);
     if (owned != null) {
       owned.shard.close();
-      scheduler.remove(scheduledPart -> scheduledPart.shard() == id);
+      scheduler.closed(id);
     }
   }
 
@@ -95,16 +87,8 @@ public final class Dispatcher {
     return owned == null ? null : owned.shard;
   }
 
-  private <T> @Nullable T guarded(int id, Supplier<@Nullable T> work) {
-    return requireNonNull(shard(id)).unlessStopped(work);
-  }
-
-  private void forEachShard(Consumer<OwnedShard> work) {
-    shards.values().forEach(owned -> owned.shard.guarded(() -> work.accept(owned)));
-  }
-
-  public PoolLoad load() {
-    return scheduler.load();
+  public LaneReadings load() {
+    return scheduler.readings();
   }
 
   /** Whether some owner has lately reported that it serves the shard. */
@@ -127,12 +111,11 @@ public final class Dispatcher {
       return null;
     }
     OwnedShard owned = requireNonNull(shards.get(shard.id()));
-    owned.followLaneParts();
-    return new Explainer(owned, scheduler, permits, router.view(), troubles()).explain(task, ref);
+    return new Explainer(owned, scheduler, limits, router.view(), troubles()).explain(task, ref);
   }
 
   public void viewChanged(View view) {
-    permits.follow(view.charter().lanes());
+    limits.follow(view.charter().lanes());
     loadTable.viewChanged();
     shards.values().forEach(owned -> owned.shard.viewChanged(view));
     // An owner whose shard cannot open is still a home, and must pass on the offers that it gets.
@@ -150,7 +133,7 @@ public final class Dispatcher {
           shard.receive(from, report);
         }
         if (report.offer() != null) {
-          offers.add(report.offer());
+          scheduler.offered(List.of(report.offer()));
         }
       }
       case OwnerMessage.Noticed noticed -> {
@@ -161,9 +144,9 @@ public final class Dispatcher {
       }
       case OwnerMessage.Spare spare -> {
         homed.hear(from, spare);
-        offers.addAll(spare.offers());
+        scheduler.offered(spare.offers());
       }
-      case OwnerMessage.Offers passed -> offers.addAll(passed.offers());
+      case OwnerMessage.Offers passed -> scheduler.offered(passed.offers());
     }
     scheduleRound();
   }
@@ -179,28 +162,17 @@ public final class Dispatcher {
       case DispatchMessage.AskForFunds request -> {
         OwnedShard donor = shards.get(request.donor());
         if (donor != null) {
-          donor.shard.guarded(() -> treasury.give(donor.shard, donor.need(), request));
+          donor.shard.guarded(() -> treasury.give(donor.shard, scheduler.need(donor), request));
         }
       }
-      case DispatchMessage.AskForOffers request -> scheduler.hear(request.shard(), request.want());
-      case DispatchMessage.AskForPermits request -> {
-        permits.receive(request);
-        scheduleRound();
-      }
       case DispatchMessage.Transfer transfer -> transfers.receive(from, transfer);
-      case DispatchMessage.Handover handover -> {
-        handover.permits().forEach(transfer -> transfers.receive(from, transfer));
-        offers.addAll(handover.offers());
-        scheduleRound();
-      }
       case DispatchMessage.TransferMerged merged -> transfers.receive(merged);
+      default -> scheduler.receive(from, message);
     }
   }
 
   private void followView(View view) {
-    forEachShard(OwnedShard::followLaneParts);
-    scheduler.viewChanged(view.charter().lanes(), view.members(), view.shards().sidelined());
-    forEachShard(owned -> owned.followLanes(view.charter().lanes()));
+    scheduler.follow(view);
     if (!ticking) {
       ticking = true;
       context.loop().afterMs(0, this::tick);
@@ -210,8 +182,7 @@ public final class Dispatcher {
   /** All owners digest the same gossip. If that fails they go on by what they heard before. */
   private void hear() {
     try {
-      scheduler.hear(loadTable.scheduledPartsAsHeard(), loadTable.vacancies());
-      permits.hear();
+      scheduler.hear();
     } catch (RuntimeException e) {
       context.trace().bug("the latest load reports are left out", e);
     }
@@ -227,43 +198,10 @@ public final class Dispatcher {
 
   /** A task and its claim go in the same write whenever it can start at once. */
   private void round() {
-    forEachShard(OwnedShard::followLaneParts);
-    long againInMs = scheduler.round(this::takeOffers, mail);
-    if (againInMs > 0) {
-      context.loop().afterMs(againInMs, this::scheduleRound);
-    }
-    forEachShard(permits::askIfPressed);
-    forEachShard(permits::passOn);
+    scheduler.round();
     shards.values().forEach(owned -> owned.shard.flushIfDue());
     roundPending = false;
-    mail.send();
-  }
-
-  private List<Offer> takeOffers() {
-    if (!offers.isEmpty()) {
-      forEachShard(owned -> permits.passOnWithSlots(owned, this::setAside));
-    }
-    List<Offer> offered = offers;
-    offers = new ArrayList<>();
-    return offered;
-  }
-
-  /** If the permits are never sent, the offers lapse. */
-  private Consumer<DispatchMessage.Transfer> setAside(int shard, long slots) {
-    List<Offer> along = new ArrayList<>();
-    for (long left = slots; left > 0 && !offers.isEmpty(); ) {
-      Offer offer = offers.removeFirst();
-      int count = (int) Math.min(left, offer.slots());
-      left -= count;
-      along.add(offer.passedOn(count));
-      if (count < offer.slots()) {
-        offers.addFirst(offer.withSlots(offer.slots() - count));
-      }
-    }
-    return transfer -> {
-      mail.handOver(shard, transfer, along);
-      scheduleRound();
-    };
+    scheduler.send();
   }
 
   private void tick() {
@@ -279,7 +217,8 @@ public final class Dispatcher {
       owned.shard.tick();
       owned.shard.guarded(
           () -> {
-            ShardLoad load = owned.tick(router.view().charter(), chores);
+            limits.noteEra(owned);
+            ShardLoad load = scheduler.tick(owned, chores);
             if (owned.shard.writable()) {
               loads.add(load);
             }
@@ -287,7 +226,7 @@ public final class Dispatcher {
     }
     DispatchMessage.LoadReport report =
         new DispatchMessage.LoadReport(ticks, loads, homed.vacancies(), ownTroubles());
-    if (!gossip.publish(report, scheduler.load().idle())) {
+    if (!gossip.publish(report, scheduler.readings().idle())) {
       hear();
     }
     treasury.ration();

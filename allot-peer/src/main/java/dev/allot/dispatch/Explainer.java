@@ -9,11 +9,8 @@ import dev.allot.api.Explanation;
 import dev.allot.api.Explanation.Cause;
 import dev.allot.api.Task;
 import dev.allot.lane.Lane;
-import dev.allot.scheduler.Deadlines;
-import dev.allot.scheduler.PoolLoad;
+import dev.allot.scheduler.LaneReadings;
 import dev.allot.scheduler.Ring;
-import dev.allot.scheduler.ScheduledPart;
-import dev.allot.scheduler.Scheduler;
 import dev.allot.shard.LanePart;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.task.Obstacle;
@@ -32,20 +29,20 @@ final class Explainer {
   private static final int LANES_NAMED = 3;
 
   private final OwnedShard owned;
-  private final Scheduler scheduler;
-  private final PoolLoad load;
-  private final Permits permits;
+  private final Scheduling scheduler;
+  private final LaneReadings load;
+  private final Limits limits;
   private final View view;
   private final List<Trouble> troubles;
 
   Explainer(
-      OwnedShard owned, Scheduler scheduler, Permits permits, View view, List<Trouble> troubles) {
+      OwnedShard owned, Scheduling scheduler, Limits limits, View view, List<Trouble> troubles) {
     this.troubles = troubles;
     this.owned = owned;
     this.scheduler = scheduler;
-    this.permits = permits;
+    this.limits = limits;
     this.view = view;
-    load = scheduler.load();
+    load = scheduler.readings();
   }
 
   Explanation explain(Task task, TaskRef ref) {
@@ -92,7 +89,7 @@ final class Explainer {
   }
 
   private String heldOutOfReach(Limit limit) {
-    List<String> shards = permits.silentUnder(limit.lane()).stream().map(String::valueOf).toList();
+    List<String> shards = limits.silentUnder(limit.lane()).stream().map(String::valueOf).toList();
     return shards.isEmpty()
         ? ""
         : " Part of the %s may be held by %s %s, which cannot be reached."
@@ -113,7 +110,7 @@ final class Explainer {
     if (fit.peers() == 0) {
       return explainNoPeer(shape);
     }
-    for (Limit cap : permits.capsOn(lane.id())) {
+    for (Limit cap : limits.capsOn(lane.id())) {
       if (cap.lane().cap() < fit.width()) {
         return say(
             Cause.CAPPED,
@@ -124,14 +121,14 @@ final class Explainer {
             fit.width());
       }
     }
-    Limit limit = permits.blocking(owned, lane.id(), shape, fit.width());
+    Limit limit = scheduler.blocking(owned, lane.id(), shape, fit.width());
     if (limit != null && limit.currency().pinned()) {
       return say(
           Cause.OVER_SHARE,
           "It may not be slowed, and such tasks may fill only the sure share of lane %s, which is"
               + " %s. It starts when one of them ends.%s%s",
           lane.path(),
-          count(scheduler.sureShares().pinnedSlots(lane.id()), "slot"),
+          count(limits.sureShares().pinnedSlots(lane.id()), "slot"),
           heldOutOfReach(limit),
           behind(ahead));
     }
@@ -156,8 +153,7 @@ final class Explainer {
     Explanation obstacle = explainObstacle(lane, ahead);
     return obstacle != null
         ? obstacle
-        : explainPlaceInLine(
-            requireNonNull(owned.scheduledParts.get(lanePart)), lane, ahead, shape);
+        : explainPlaceInLine(scheduler.turnOf(owned, lanePart), lane, ahead, shape);
   }
 
   private Explanation explainNoPeer(Shape shape) {
@@ -216,8 +212,7 @@ final class Explainer {
         : "";
   }
 
-  private Explanation explainPlaceInLine(
-      ScheduledPart scheduledPart, Lane lane, long ahead, Shape shape) {
+  private Explanation explainPlaceInLine(Scheduling.Turn turn, Lane lane, long ahead, Shape shape) {
     if (load.barred(lane.id())) {
       return say(
           Cause.OVER_SHARE,
@@ -236,7 +231,7 @@ final class Explainer {
           behind(ahead),
           borrowers(lane));
     }
-    if (!Deadlines.pays(scheduledPart.deadlineMs()) && excess(lane) > 0) {
+    if (turn == Scheduling.Turn.BORROWS && excess(lane) > 0) {
       return say(
           Cause.OVER_SHARE,
           "Lane %s %s its share: it %s.%s",
@@ -245,7 +240,7 @@ final class Explainer {
           use(lane),
           behind(ahead));
     }
-    String others = Deadlines.calls(scheduledPart.deadlineMs()) ? borrowers(lane) : "";
+    String others = turn == Scheduling.Turn.OVERDUE ? borrowers(lane) : "";
     if (ahead > 0) {
       return say(
           Cause.BEHIND_OTHERS,

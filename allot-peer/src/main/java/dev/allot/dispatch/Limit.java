@@ -2,7 +2,6 @@ package dev.allot.dispatch;
 
 import dev.allot.lane.Lane;
 import dev.allot.ledger.Currency;
-import dev.allot.scheduler.ScheduledPart;
 import dev.allot.task.Shape;
 
 /**
@@ -28,16 +27,16 @@ record Limit(Lane lane, Currency currency, long permits, long permitsForSlot) {
   }
 
   /** A leaf's cap can bind other lanes, but its sure share never does. */
-  boolean binds(ScheduledPart part) {
-    return !currency.pinned() || part.lane() == lane.id();
+  boolean binds(int leaf) {
+    return !currency.pinned() || leaf == lane.id();
   }
 
   boolean covers(Shape shape) {
     return !currency.pinned() || shape.pinned();
   }
 
-  long usedBy(LimitedParts parts) {
-    return currency.pinned() ? price(parts.pinnedSlots) : parts.claimedSlots * permitsForSlot;
+  long usedBy(long claimedSlots, long pinnedSlots) {
+    return currency.pinned() ? price(pinnedSlots) : claimedSlots * permitsForSlot;
   }
 
   /** A task that is wider than the whole sure share runs alone, or it never would. */

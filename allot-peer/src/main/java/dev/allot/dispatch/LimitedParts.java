@@ -1,12 +1,12 @@
 package dev.allot.dispatch;
 
-import dev.allot.scheduler.ScheduledPart;
+import dev.allot.scheduler.classic.ScheduledPart;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** One shard's lane parts under one limit. Its sums are kept running, as every round reads them. */
+/** One shard's lane parts under one limit. */
 final class LimitedParts {
   static final LimitedParts NONE = new LimitedParts();
 
@@ -14,7 +14,4 @@ final class LimitedParts {
 
   /** Those that had a line which was being passed, at their last tick. */
   final Set<ScheduledPart> passed = new LinkedHashSet<>();
-
-  long claimedSlots;
-  long pinnedSlots;
 }

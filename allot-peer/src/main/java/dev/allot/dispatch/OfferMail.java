@@ -2,8 +2,8 @@ package dev.allot.dispatch;
 
 import dev.allot.env.PeerId;
 import dev.allot.routing.Router;
-import dev.allot.scheduler.LanePartLoad;
-import dev.allot.scheduler.Scheduler;
+import dev.allot.scheduler.classic.LanePartLoad;
+import dev.allot.scheduler.classic.Scheduler;
 import dev.allot.task.Offer;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.WorkerMessage;

@@ -1,7 +1,7 @@
 package dev.allot.dispatch;
 
 import dev.allot.ledger.Currency;
-import dev.allot.scheduler.LanePartLoad;
+import dev.allot.scheduler.classic.LanePartLoad;
 import java.util.List;
 
 /**

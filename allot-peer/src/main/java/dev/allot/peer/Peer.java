@@ -6,6 +6,7 @@ import dev.allot.env.Environment;
 import dev.allot.env.Network;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
+import dev.allot.env.SchedulerKind;
 import dev.allot.gateway.PoolApi;
 import dev.allot.view.View;
 import java.util.function.Consumer;
@@ -21,6 +22,7 @@ public final class Peer implements Network.Listener {
 
   private final PeerConfig config;
   private final Environment world;
+  private final SchedulerKind scheduler;
   private final PoolApi api;
   private Incarnation present;
   private long readersUntilMs = Long.MAX_VALUE;
@@ -40,9 +42,14 @@ public final class Peer implements Network.Listener {
   }
 
   public Peer(PeerConfig config, Environment world) {
+    this(config, world, SchedulerKind.chosen());
+  }
+
+  public Peer(PeerConfig config, Environment world, SchedulerKind scheduler) {
+    this.scheduler = scheduler;
     this.config = config;
     this.world = world;
-    present = new Incarnation(config, world, this::ended);
+    present = new Incarnation(config, world, scheduler, this::ended);
     api = new PeerApi(() -> present);
   }
 
@@ -191,7 +198,7 @@ public final class Peer implements Network.Listener {
     }
     Address member = present.membership.dismissedBy();
     boolean steppedDown = present.membership.steppingDown();
-    present = new Incarnation(config, world, this::ended);
+    present = new Incarnation(config, world, scheduler, this::ended);
     present.membership.start(member, steppedDown);
     if (draining) {
       prepareToLeave(present);

@@ -8,7 +8,7 @@ import dev.allot.dispatch.Trouble;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.routing.Router;
-import dev.allot.scheduler.PoolLoad;
+import dev.allot.scheduler.LaneReadings;
 import dev.allot.task.Obstacle;
 import dev.allot.view.Member;
 import dev.allot.view.View;
@@ -72,7 +72,7 @@ public final class LoadReader {
 
   private List<PoolStatus.Lane> lanes() {
     View view = router.view();
-    PoolLoad load = dispatcher.load();
+    LaneReadings load = dispatcher.load();
     List<Lane> leaves = view.charter().lanes().leavesWithin("");
     long[] running =
         apportion(

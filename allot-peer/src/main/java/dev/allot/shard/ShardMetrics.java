@@ -6,7 +6,7 @@ import dev.allot.ledger.Account;
 import dev.allot.ledger.Counter;
 import dev.allot.ledger.Currency;
 import dev.allot.ledger.Ledger;
-import dev.allot.scheduler.Meter;
+import dev.allot.meter.Meter;
 import dev.allot.shard.claim.Claim;
 import dev.allot.shard.queue.QueueWork;
 import dev.allot.shard.queue.TaskQueue;

@@ -9,7 +9,7 @@ import dev.allot.env.SharedSpace;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Currency;
 import dev.allot.ledger.Purse;
-import dev.allot.scheduler.Meter;
+import dev.allot.meter.Meter;
 import dev.allot.shard.claim.Claim;
 import dev.allot.shard.job.Gate;
 import dev.allot.shard.job.JobLimits;

@@ -57,11 +57,12 @@ class ArchitectureTest {
   void theSchedulerKnowsNoShardLogOrLink() {
     classes()
         .that()
-        .resideInAPackage("dev.allot.scheduler")
+        .resideInAnyPackage("dev.allot.scheduler..", "dev.allot.meter")
         .should()
         .onlyDependOnClassesThat()
         .resideInAnyPackage(
-            "dev.allot.(scheduler|ledger|lane|task|view|env)",
+            "dev.allot.scheduler..",
+            "dev.allot.(meter|ledger|lane|task|view|env)",
             "java..",
             "com.google..",
             "org.jspecify..")

@@ -1,6 +1,7 @@
 package dev.allot.scheduler;
 
 import dev.allot.env.PeerId;
+import dev.allot.meter.Run;
 import dev.allot.task.Obstacle;
 import dev.allot.task.Shape;
 import dev.allot.task.Standing;

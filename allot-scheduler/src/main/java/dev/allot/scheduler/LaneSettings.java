@@ -6,10 +6,10 @@ import dev.allot.task.Shape;
 import java.util.List;
 
 /** What the lane tree says of one lane, with what it inherits from the nodes above. */
-record LaneSettings(List<Integer> shards, boolean paused, int cap, boolean maySlow) {
-  static final LaneSettings UNKNOWN = new LaneSettings(List.of(), false, Lane.NO_CAP, false);
+public record LaneSettings(List<Integer> shards, boolean paused, int cap, boolean maySlow) {
+  public static final LaneSettings UNKNOWN = new LaneSettings(List.of(), false, Lane.NO_CAP, false);
 
-  static LaneSettings of(LaneTree tree, int lane) {
+  public static LaneSettings of(LaneTree tree, int lane) {
     return new LaneSettings(
         tree.get(lane).shards(),
         tree.pauseOn(lane) != null,
@@ -17,11 +17,11 @@ record LaneSettings(List<Integer> shards, boolean paused, int cap, boolean maySl
         tree.maySlow(lane));
   }
 
-  boolean capped() {
+  public boolean capped() {
     return cap != Lane.NO_CAP;
   }
 
-  boolean slowable(Shape shape) {
+  public boolean slowable(Shape shape) {
     return maySlow && shape.slowable();
   }
 }

@@ -2,13 +2,15 @@ package dev.allot.scheduler;
 
 import dev.allot.env.PeerId;
 import dev.allot.ledger.Purse;
+import dev.allot.meter.Meter;
+import dev.allot.meter.Run;
 import dev.allot.task.Standing;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Function;
 
 /** Keeps a lane part's workers in allowance, and tells them how each run stands. */
-final class Renewals {
+public final class Renewals {
   /** A run is topped up when it has less than this left for each slot. */
   private static final long TOP_UP_BELOW_MS = 6_500;
 
@@ -30,31 +32,31 @@ final class Renewals {
   private final Backlog backlog;
   private long restUntilMs = Long.MIN_VALUE;
 
-  Renewals(Meter meter, Backlog backlog) {
+  public Renewals(Meter meter, Backlog backlog) {
     this.meter = meter;
     this.backlog = backlog;
   }
 
-  void renew(Function<Run, Standing> standingOf, boolean topUps, long nowMs) {
+  public void renew(Function<Run, Standing> standingOf, boolean topUps, long nowMs) {
     boolean resting = nowMs < restUntilMs;
     Set<PeerId> regraded = new HashSet<>();
     for (Run run : meter.runs()) {
       // One that has no allowance has not started, and gets none until its worker asks.
-      if (run.state == Run.State.SILENT || (run.allowanceMs == 0 && !run.missedTopUp)) {
+      if (run.silent() || (run.allowanceMs() == 0 && !run.missedTopUp())) {
         continue;
       }
       Standing standing = standingOf.apply(run);
       long usedMs = Math.round(run.usedMs(nowMs));
-      long leftMs = run.allowanceMs - usedMs;
-      boolean low = topUps && leftMs < run.slots * TOP_UP_BELOW_MS;
+      long leftMs = run.allowanceMs() - usedMs;
+      boolean low = topUps && leftMs < run.slots() * TOP_UP_BELOW_MS;
       boolean regrade = matters(run, standing, resting) && oldEnough(run, nowMs);
       if (regrade) {
-        regraded.add(run.worker);
+        regraded.add(run.worker());
       }
-      if (low || run.missedTopUp || regrade) {
-        run.told = standing;
+      if (low || run.missedTopUp() || regrade) {
+        meter.told(run.claim(), standing);
         backlog.renew(run, standing, low ? aheadMs(run, usedMs) - leftMs : 0);
-        run.missedTopUp = false;
+        run.renewed();
       }
     }
     restUntilMs = Math.max(restUntilMs, nowMs + REST_PER_WORKER_MS * regraded.size());
@@ -62,13 +64,13 @@ final class Renewals {
 
   /** A run that has been long will probably go on, and larger top-ups take fewer messages. */
   private static long aheadMs(Run run, long usedMs) {
-    return Math.clamp(usedMs, run.slots * Purse.FIRST_ALLOWANCE_MS, run.slots * MAX_AHEAD_MS);
+    return Math.clamp(usedMs, run.slots() * Purse.FIRST_ALLOWANCE_MS, run.slots() * MAX_AHEAD_MS);
   }
 
   /** Weights over 1 differ in nothing until a run is slowed. */
   private static boolean matters(Run run, Standing now, boolean resting) {
-    Standing told = run.told;
-    if (!run.shape.slowable()) {
+    Standing told = run.told();
+    if (!run.shape().slowable()) {
       return false;
     }
     if (told == null || told.firm() != now.firm() || told.perhapsSure() != now.perhapsSure()) {
@@ -80,6 +82,6 @@ final class Renewals {
   }
 
   private boolean oldEnough(Run run, long nowMs) {
-    return (nowMs - run.openedAtMs) * meter.efficiency() >= REGRADE_AFTER_MS;
+    return (nowMs - run.openedAtMs()) * meter.efficiency() >= REGRADE_AFTER_MS;
   }
 }

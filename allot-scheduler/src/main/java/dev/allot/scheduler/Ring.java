@@ -52,7 +52,7 @@ public final class Ring {
 
   private record Placed(long point, Member peer) {}
 
-  Ring(Collection<Member> members, Collection<PeerId> sidelined) {
+  public Ring(Collection<Member> members, Collection<PeerId> sidelined) {
     List<Placed> sorted =
         members.stream()
             .filter(member -> member.takesTasks() && member.slots() > 0)
@@ -73,7 +73,7 @@ public final class Ring {
   }
 
   /** Those of the members that start nothing new. */
-  long closedSlots() {
+  public long closedSlots() {
     return closedSlots;
   }
 
@@ -81,20 +81,20 @@ public final class Ring {
     return Hashing.murmur3_128().hashUnencodedChars(text).asLong();
   }
 
-  long slots() {
+  public long slots() {
     return slots;
   }
 
-  int size() {
+  public int size() {
     return peers.length;
   }
 
-  Member at(int place) {
+  public Member at(int place) {
     return peers[place];
   }
 
   /** Negative if the peer takes no tasks. */
-  int placeOf(PeerId peer) {
+  public int placeOf(PeerId peer) {
     return places.getOrDefault(peer, -1);
   }
 
@@ -103,7 +103,7 @@ public final class Ring {
    * so a key is hashed several times, and the probe that lands closest before a peer wins (Appleton
    * and O'Reilly). The ring must not be empty.
    */
-  int after(long key) {
+  public int after(long key) {
     int best = 0;
     long closest = -1;
     for (int probe = 0; probe < PROBES; probe++) {
@@ -119,7 +119,7 @@ public final class Ring {
   }
 
   /** A slow peer is the last to be sent a task unasked, unless few others fit it. */
-  boolean passesOver(Member peer, Shape shape) {
+  public boolean passesOver(Member peer, Shape shape) {
     return slow.contains(peer.id()) && fit(shape).peers() > 2 * slow.size();
   }
 

@@ -25,12 +25,12 @@ import org.jspecify.annotations.Nullable;
  * kind, and the slots that whole tasks of one width can fill. All shares grow by weight until a
  * limit is reached. The lanes that it binds stop there, and the others grow on.
  */
-final class Scarcity {
+public final class Scarcity {
   /** More limits are left out, and the lanes that they would bind then seem to be behind. */
   private static final int MAX_LIMITS = 16;
 
   /** A share that a limit binds may be this much under its exact value. */
-  static final double PRECISION = 1e-3;
+  public static final double PRECISION = 1e-3;
 
   private static final int HALVINGS = 24;
 
@@ -52,8 +52,8 @@ final class Scarcity {
   private record Limit(Resource resource, double capacity, Map<Integer, Confined> lanes) {}
 
   /** Shares, and the limits that they reach. */
-  final class Division {
-    final Shares shares;
+  public final class Division {
+    public final Shares shares;
     private final List<Limit> reached;
 
     private final Map<Resource, Double> spares = new HashMap<>();
@@ -66,12 +66,12 @@ final class Scarcity {
     /**
      * The further slots for such tasks that a lane with other tasks too is due of scarce things.
      */
-    double roomFor(int lane, Shape shape) {
+    public double roomFor(int lane, Shape shape) {
       return least(lane, shape, (due, held) -> due - held);
     }
 
     /** The part of what such a lane holds of scarce things that it is due. */
-    double paidPart(int lane, Shape shape) {
+    public double paidPart(int lane, Shape shape) {
       return least(lane, shape, (due, held) -> (due + 1) / Math.max(1, held));
     }
 
@@ -100,7 +100,7 @@ final class Scarcity {
     }
 
     /** Whether only a scarce thing holds the lane back, and such a task can do without it. */
-    boolean spares(int lane, Shape shape) {
+    public boolean spares(int lane, Shape shape) {
       boolean confined = false;
       for (Limit limit : reached) {
         Confined own = limit.lanes.get(lane);
@@ -113,7 +113,7 @@ final class Scarcity {
     }
 
     /** The peers that such a task can do without, and that are mostly due to tasks that cannot. */
-    BitSet neededByOthers(Shape shape) {
+    public BitSet neededByOthers(Shape shape) {
       SlotSet fitting = SlotSet.allAt(ring.fit(shape).places());
       BitSet needed = new BitSet();
       for (Limit limit : limits) {
@@ -128,7 +128,7 @@ final class Scarcity {
     }
 
     /** For each limit that leaves slots over, the lanes that it was the first to stop. */
-    List<List<Integer>> boundByWidth() {
+    public List<List<Integer>> boundByWidth() {
       Set<Integer> stopped = new HashSet<>();
       List<List<Integer>> bound = new ArrayList<>();
       for (Limit limit : reached) {
@@ -143,13 +143,13 @@ final class Scarcity {
     }
 
     /** Whether this peer has something that is scarce. */
-    boolean contested(int place) {
+    public boolean contested(int place) {
       return !reached.isEmpty()
           && reached.stream().anyMatch(limit -> limit.resource.places().get(place));
     }
 
     /** Whether such a task is one of those that a scarce thing on this peer is for. */
-    boolean prefers(Shape shape, int place) {
+    public boolean prefers(Shape shape, int place) {
       for (Limit limit : reached) {
         if (limit.resource.places().get(place) && cost(shape, limit.resource) > 0) {
           return true;
@@ -159,7 +159,7 @@ final class Scarcity {
     }
 
     /** Whether all of this peer's slots are due to tasks that have fewer peers to choose from. */
-    boolean excludes(Shape shape, int place) {
+    public boolean excludes(Shape shape, int place) {
       for (Limit limit : reached) {
         Resource resource = limit.resource;
         if (place >= 0
@@ -174,17 +174,17 @@ final class Scarcity {
   }
 
   /** Takes, by lane, the demand of each shape that may be confined, and that of all shapes. */
-  Scarcity(
+  public Scarcity(
       Ring ring,
-      Map<Integer, Collection<LanePartLoad.Demand>> demand,
+      Map<Integer, Collection<ShapeDemand>> demand,
       IntToLongFunction allDemand,
       SureShares sure) {
     this.ring = ring;
     this.allDemand = allDemand;
     this.sure = sure;
     Set<Resource> resources = new LinkedHashSet<>();
-    for (Collection<LanePartLoad.Demand> parts : demand.values()) {
-      for (LanePartLoad.Demand part : parts) {
+    for (Collection<ShapeDemand> parts : demand.values()) {
+      for (ShapeDemand part : parts) {
         Shape shape = part.shape();
         SlotSet peers = SlotSet.allAt(ring.fit(shape).places());
         resources.add(new Resource(ring.fit(shape).usable(), null));
@@ -201,7 +201,7 @@ final class Scarcity {
       }
     }
     // So can the sets of one lane, each of which seems to leave it the others.
-    for (Collection<LanePartLoad.Demand> parts : demand.values()) {
+    for (Collection<ShapeDemand> parts : demand.values()) {
       parts.stream()
           .map(part -> ring.fit(part.shape()))
           .filter(Ring.Fit::scarce)
@@ -213,12 +213,12 @@ final class Scarcity {
   }
 
   /** Takes the slots that each leaf could use in all, by lane id. */
-  Division divide(LaneTree tree, double[] demand, double capacity) {
+  public Division divide(LaneTree tree, double[] demand, double capacity) {
     return divide(tree, demand, capacity, new double[demand.length]);
   }
 
   /** The same, with each limit lowered by what is {@code withheld} for the lanes that it binds. */
-  Division divide(LaneTree tree, double[] demand, double capacity, double[] withheld) {
+  public Division divide(LaneTree tree, double[] demand, double capacity, double[] withheld) {
     double[] asked = limits.isEmpty() ? demand : demand.clone();
     List<Limit> open = new ArrayList<>();
     for (Limit limit : limits) {
@@ -254,7 +254,7 @@ final class Scarcity {
     }
   }
 
-  static double lowered(double capacity, double less) {
+  public static double lowered(double capacity, double less) {
     return Math.clamp(capacity - less, capacity / 2, 2 * capacity);
   }
 
@@ -289,7 +289,7 @@ final class Scarcity {
     return resource.device == null && resource.places().cardinality() == ring.size();
   }
 
-  private Limit limitOf(Resource resource, Map<Integer, Collection<LanePartLoad.Demand>> demand) {
+  private Limit limitOf(Resource resource, Map<Integer, Collection<ShapeDemand>> demand) {
     Map<Integer, Confined> lanes = new LinkedHashMap<>();
     demand.forEach(
         (lane, parts) -> {
@@ -297,7 +297,7 @@ final class Scarcity {
           double held = 0;
           double use = 0;
           long pinnedElsewhere = 0;
-          for (LanePartLoad.Demand part : parts) {
+          for (ShapeDemand part : parts) {
             double cost = cost(part.shape(), resource);
             slots += cost > 0 ? (double) part.slots() : 0;
             held += cost > 0 ? (double) part.held() : 0;

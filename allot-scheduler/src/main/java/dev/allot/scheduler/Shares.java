@@ -9,7 +9,7 @@ import java.util.List;
  */
 public final class Shares {
   private static final int NOBODY = -1;
-  static final double ROUNDING = 1e-6;
+  public static final double ROUNDING = 1e-6;
 
   private final LaneTree tree;
   private final double capacity;

@@ -33,20 +33,20 @@ public record SlotSet(BitSet places, Map<Packing, BitSet> uneven) {
     }
   }
 
-  static SlotSet allAt(BitSet places) {
+  public static SlotSet allAt(BitSet places) {
     return new SlotSet(places, Map.of());
   }
 
   /** Whether it has all the slots of its peers. */
-  boolean even() {
+  public boolean even() {
     return uneven.isEmpty();
   }
 
-  boolean hasAllAt(int place) {
+  public boolean hasAllAt(int place) {
     return places.get(place) && uneven.values().stream().noneMatch(at -> at.get(place));
   }
 
-  long count(Ring ring) {
+  public long count(Ring ring) {
     long count = places.stream().mapToLong(place -> ring.at(place).slots()).sum();
     for (Map.Entry<Packing, BitSet> each : uneven.entrySet()) {
       count -= (long) each.getKey().leftOver() * each.getValue().cardinality();
@@ -55,11 +55,11 @@ public record SlotSet(BitSet places, Map<Packing, BitSet> uneven) {
   }
 
   /** Whether its tasks, mixed with the other's, fill no slot that those alone could not. */
-  boolean within(SlotSet other) {
+  public boolean within(SlotSet other) {
     return without(places, other.places).isEmpty() && (other.even() || union(other).equals(other));
   }
 
-  SlotSet union(SlotSet other) {
+  public SlotSet union(SlotSet other) {
     BitSet both = (BitSet) places.clone();
     both.or(other.places);
     Map<Packing, BitSet> mixed = new LinkedHashMap<>();

@@ -8,7 +8,7 @@ public final class SureShares {
   private final int lanes;
   private final Shares shares;
 
-  SureShares(LaneTree tree, long slots) {
+  public SureShares(LaneTree tree, long slots) {
     lanes = tree.size();
     double[] demand = new double[lanes];
     for (Lane each : tree.all()) {

@@ -1,6 +1,6 @@
 /**
- * The control law: what each lane is due, which task starts on which peer, and how it stands there.
- * It knows no shard, log or link. {@code docs/scheduling.md} explains it.
+ * What both schedulers rest on: the dues, the ring, and their view of a shard's tasks. It knows no
+ * shard, log or link.
  */
 @NullMarked
 package dev.allot.scheduler;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
+import dev.allot.env.SchedulerKind;
 import dev.allot.peer.Wire;
 import dev.allot.sim.pool.CpuCost;
 import dev.allot.sim.pool.MemoryUse;
@@ -34,10 +35,16 @@ public final class Simulation {
   private static final long SECOND_MS = 1000;
 
   private final Workload workload;
+  private final SchedulerKind scheduler;
   private final World world;
   private List<TrafficMeter.Group> traffic = List.of();
 
   public Simulation(Workload workload) {
+    this(workload, SchedulerKind.chosen());
+  }
+
+  public Simulation(Workload workload, SchedulerKind scheduler) {
+    this.scheduler = scheduler;
     WorkloadRun.checkRunnable(workload);
     this.workload = workload;
     this.world = new World(workload.seed());
@@ -78,7 +85,7 @@ public final class Simulation {
   public Evidence play(LongConsumer progress) {
     RunLog runs = new RunLog();
     world.watch(new RunRecorder(world, runs));
-    SimulatedPool pool = new SimulatedPool(world);
+    SimulatedPool pool = new SimulatedPool(world, scheduler);
     workload.initialPeers().forEach(pool::add);
 
     pool.form(workload.initialLanes(), ShardTable.USUAL_COUNT);

@@ -7,6 +7,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.PeerConfig;
+import dev.allot.env.SchedulerKind;
 import dev.allot.gateway.PoolApi;
 import dev.allot.peer.Peer;
 import dev.allot.testkit.Machine;
@@ -26,6 +27,7 @@ public final class SimulatedHost {
   private final World world;
   private final Machine machine;
   private final Workload.Group group;
+  private final SchedulerKind scheduler;
   private final Set<Reply<?>> openCalls = new LinkedHashSet<>();
   private Map<String, List<String>> devices;
   private @Nullable Peer peer;
@@ -33,7 +35,8 @@ public final class SimulatedHost {
   private long location;
   private boolean hibernating;
 
-  SimulatedHost(World world, Machine machine, Workload.Group group) {
+  SimulatedHost(World world, Machine machine, Workload.Group group, SchedulerKind scheduler) {
+    this.scheduler = scheduler;
     this.world = world;
     this.machine = machine;
     this.group = group;
@@ -90,7 +93,7 @@ public final class SimulatedHost {
             "",
             devices,
             location);
-    Peer started = machine.start(environment -> new Peer(config, environment));
+    Peer started = machine.start(environment -> new Peer(config, environment, scheduler));
     peer = started;
     machine.run(started::start);
   }

@@ -10,7 +10,7 @@ import dev.allot.dispatch.DispatchMessage;
 import dev.allot.dispatch.ShardLoad;
 import dev.allot.env.Envelope;
 import dev.allot.env.PeerId;
-import dev.allot.scheduler.LanePartLoad;
+import dev.allot.scheduler.classic.LanePartLoad;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Observer;
 import java.util.ArrayList;

@@ -33,12 +33,12 @@ class MeansTest {
   enum Removal {
     ORDER_IGNORES_THE_BALANCE(
         Means.DELEGATED_ALLOWANCE,
-        "scheduler/Allowance",
+        "scheduler/classic/Allowance",
         "return purse.balanceMs() + meter.unspentMs() - purse.floatMs();",
         "return 0;"),
     DELEGATION_IGNORES_WEIGHTS(
         Means.DELEGATED_ALLOWANCE,
-        "scheduler/Allowance",
+        "scheduler/classic/Allowance",
         ": part * laneShare * elapsedMs;",
         ": 2 * elapsedMs;"),
     DEMAND_IS_MINTED_FOR(
@@ -53,7 +53,7 @@ class MeansTest {
         Means.LOCAL_SHARE, "worker/Speeds", "multiple * weights[i]", "multiple"),
     OFFERS_IGNORE_DEADLINES(
         Means.DEADLINE_ORDER,
-        "scheduler/Scheduler",
+        "scheduler/classic/Scheduler",
         "if (best == null || each.deadlineMs() < best.deadlineMs) {",
         "if (best == null) {"),
     NOTHING_IS_ASKED_FOR_AHEAD(

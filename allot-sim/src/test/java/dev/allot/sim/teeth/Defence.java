@@ -9,7 +9,7 @@ enum Defence {
       Ordeal.STALE_DEMAND,
       Ordeal.SHARES,
       new Patch(
-          "scheduler/Allowance",
+          "scheduler/classic/Allowance",
           "return purse.balanceMs() + meter.unspentMs() - purse.floatMs();",
           "return 0;")),
   RECLAIM(

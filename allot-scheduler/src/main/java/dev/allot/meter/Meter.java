@@ -1,0 +1,399 @@
+package dev.allot.meter;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
+import dev.allot.ledger.Purse;
+import dev.allot.task.Outcome;
+import dev.allot.task.OwnerMessage;
+import dev.allot.task.Shape;
+import dev.allot.task.Standing;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane part's runs, and how much of their allowance they have used. The owner's clock and their
+ * last known paces give an estimate, which each word from a worker corrects.
+ */
+public final class Meter {
+  /** A run that lasts longer than this outlasts what its lane can have saved up for it. */
+  private static final long LONG_MS = 2 * Purse.DEPOSIT_MS;
+
+  private static final long LONG_REMEMBERED_MS = 600_000;
+
+  private static final double STRANDED = 0.25;
+
+  /** A gain that is learnt all at once is counted over about this time. */
+  private static final double GAIN_SPREAD_MS = 5_000;
+
+  /** A charge may exceed what was given by this much, as both are whole milliseconds. */
+  private static final double ROUNDED_MS = 2;
+
+  private static final double ROUNDING = 1e-6;
+
+  private final Loop loop;
+  private final Map<Long, Run> runs = new LinkedHashMap<>();
+  private final Multiset<PeerId> slotsByWorker = HashMultiset.create();
+  private final Multiset<Shape> activeByShape = LinkedHashMultiset.create();
+  private final Transit transit = new Transit();
+
+  /** The slots at full speed at each worker, of all the lane parts that share the count. */
+  private Multiset<PeerId> ownersSlots = HashMultiset.create();
+
+  private ObjLongConsumer<Shape> onClaimed = (_, _) -> {};
+  private long runningSlots;
+  private long suspendedSlots;
+  private long pinnedSlots;
+  private long runsInTheWay;
+  private int lender = -1;
+  private double givenSlots;
+  private double gainedSlots;
+
+  /** What runs gained that ended before their workers had told of it. */
+  private double untoldGainMs;
+
+  private double strandedSlots;
+  private long allowanceMs;
+  private double usedMs;
+  private long meteredAtMs;
+  private long lastLongAtMs = Long.MIN_VALUE;
+  private long endedAtWallMs;
+  private double servedInTickMs;
+  private double meanServingSlots;
+
+  public Meter(Loop loop) {
+    this.loop = loop;
+    meteredAtMs = loop.nowMs();
+  }
+
+  /** A new owner inherits runs that are older than its meter, and guesses until it hears. */
+  public void open(Run run, long givenMs, long ageMs) {
+    run.allowanceMs = givenMs;
+    run.usedMs =
+        (double)
+            Math.clamp(ageMs * run.slots, 0, Math.max(0, givenMs - run.slots * Purse.DEPOSIT_MS));
+    runs.put(run.claim, run);
+    slotsByWorker.add(run.worker, run.slots);
+    onClaimed.accept(run.shape, run.slots);
+    count(run, 1);
+  }
+
+  public void close(long claim) {
+    Run run = requireNonNull(runs.remove(claim));
+    slotsByWorker.remove(run.worker, run.slots);
+    onClaimed.accept(run.shape, -run.slots);
+    count(run, -1);
+    // Rounding must not add up over the years.
+    givenSlots = runningSlots == 0 ? 0 : givenSlots;
+    gainedSlots = runningSlots == 0 ? 0 : gainedSlots;
+    usedMs = runs.isEmpty() ? 0 : usedMs;
+  }
+
+  /** Tells of the slots of each claim so far, and from now on of each change. */
+  public void tellClaims(ObjLongConsumer<Shape> listener) {
+    onClaimed = listener;
+    runs.values().forEach(run -> listener.accept(run.shape, run.slots));
+  }
+
+  public void told(long claim, Standing standing) {
+    run(claim).told = standing;
+  }
+
+  public void toppedUp(long claim, long givenMs) {
+    Run run = run(claim);
+    allowanceMs += givenMs - run.allowanceMs;
+    run.allowanceMs = givenMs;
+  }
+
+  /** Takes a worker's own count, and answers the run. */
+  public Run progress(OwnerMessage.Progress news) {
+    Run run = run(news.claim());
+    run.missedTopUp = news.spent();
+    if (run.state != Run.State.SILENT) {
+      count(run, -1);
+      run.speed = news.speed();
+      run.pace = news.pace();
+      run.toldOfGain |= run.pace > run.speed;
+      lender = news.lender() < 0 ? lender : news.lender();
+      run.inTheWay = news.inTheWay();
+      enter(
+          run, news.suspended() ? Run.State.SUSPENDED : Run.State.RUNNING, (double) news.usedMs());
+    }
+    return run;
+  }
+
+  public void silence(long claim, boolean silent) {
+    Run run = run(claim);
+    if (silent != (run.state == Run.State.SILENT)) {
+      double ranMs = run.presumedMs(loop.nowMs());
+      count(run, -1);
+      run.silentSlots = run.givenSlots() + run.gainedSlots();
+      run.told = null;
+      enter(run, silent ? Run.State.SILENT : Run.State.RUNNING, ranMs);
+    }
+  }
+
+  /**
+   * Counts a run no longer, as it will be charged nothing. Answers what it had used that long ago.
+   */
+  public long writeOff(long claim, long agoMs) {
+    Run run = run(claim);
+    double thenMs = run.presumedMs(Math.max(run.openedAtMs, loop.nowMs() - agoMs));
+    silence(claim, true);
+    run.writtenOff = true;
+    return Math.round(Math.max(0, thenMs));
+  }
+
+  /** Call it before the run is closed. */
+  public void ended(Outcome outcome) {
+    Run run = run(outcome.claim());
+    Outcome.Slowing slowing = outcome.slowing();
+    long atWorkMs =
+        outcome.meteredMs()
+            + (slowing == null ? 0 : slowing.lostMs())
+            + outcome.suspendedMs() * run.slots;
+    long claimedMs = (loop.nowMs() - run.openedAtMs) * run.slots;
+    lastLongAtMs = claimedMs > run.slots * LONG_MS ? loop.nowMs() : lastLongAtMs;
+    endedAtWallMs = loop.wallMs();
+    transit.ended(run.slots, (double) Math.max(0, claimedMs - atWorkMs));
+    if (slowing != null && !run.toldOfGain) {
+      double givenMs = slowing.meanSpeed() * (double) (outcome.meteredMs() + slowing.lostMs());
+      double gainMs = (double) outcome.meteredMs() - givenMs;
+      if (gainMs > ROUNDED_MS) {
+        untoldGainMs += gainMs;
+        servedInTickMs -= gainMs;
+      }
+    }
+    servedInTickMs += Math.min(0, outcome.meteredMs() - run.usedMs(loop.nowMs()));
+  }
+
+  public boolean suspended(long claim) {
+    return run(claim).state == Run.State.SUSPENDED;
+  }
+
+  /** The part of its slots that a run is given, as last heard. */
+  public double speed(long claim) {
+    return run(claim).speed;
+  }
+
+  /** How long a run would have taken so far at full speed. */
+  public long doneMs(long claim) {
+    Run run = run(claim);
+    return Math.round(run.usedMs(loop.nowMs()) / run.slots);
+  }
+
+  /** What a run's worker was last told; null if that is not known. */
+  public @Nullable Standing standing(long claim) {
+    return run(claim).told;
+  }
+
+  /** The slots of all claims that are with workers. */
+  public long claimedSlots() {
+    return slotsByWorker.size();
+  }
+
+  public long suspendedSlots() {
+    return suspendedSlots;
+  }
+
+  public long pinnedSlots() {
+    return pinnedSlots;
+  }
+
+  /** The slots that its tasks would take at full speed, less the stranded and those in transit. */
+  public double heldSlots() {
+    return Math.max(0, runningSlots - strandedSlots) * transit.efficiency() + suspendedSlots;
+  }
+
+  /**
+   * Tasks do not move, so some are left behind firm ones with far less than their lane pays for.
+   * The lane must be free to make that up on other peers.
+   */
+  public void countStranded(double paidPart) {
+    strandedSlots = 0;
+    if (slowedSlots() > ROUNDING) {
+      for (Run run : runs.values()) {
+        boolean stranded = run.state == Run.State.RUNNING && run.speed < STRANDED * paidPart;
+        strandedSlots += stranded ? run.slots - run.givenSlots() - run.gainedSlots() : 0;
+      }
+    }
+  }
+
+  /** What open runs have used, and will be charged if they end in a result. */
+  public long usedMs() {
+    advance();
+    return Math.round(usedMs);
+  }
+
+  /** What silent runs are presumed to have used, which {@link #usedMs} leaves out. */
+  public long silentMs() {
+    return Math.round(
+        runs.values().stream()
+            .filter(run -> run.state == Run.State.SILENT)
+            .mapToDouble(run -> run.presumedMs(loop.nowMs()))
+            .sum());
+  }
+
+  /** What workers still hold. */
+  public long unspentMs() {
+    return allowanceMs - usedMs();
+  }
+
+  /** The oldest first. */
+  public Collection<Run> runs() {
+    return runs.values();
+  }
+
+  /** Moves its runs into another count of the slots at each worker. */
+  public void countIn(Multiset<PeerId> slots) {
+    for (Run run : runs.values()) {
+      if (run.atFullSpeed()) {
+        ownersSlots.remove(run.worker, run.slots);
+        slots.add(run.worker, run.slots);
+      }
+    }
+    ownersSlots = slots;
+  }
+
+  public int ownersSlotsAt(PeerId worker) {
+    return ownersSlots.count(worker);
+  }
+
+  public int slotsAt(PeerId worker) {
+    return slotsByWorker.count(worker);
+  }
+
+  /** The slots that its tasks are given now, less those in transit. */
+  public double servingSlots() {
+    return Math.max(0, givenSlots) * transit.efficiency();
+  }
+
+  /** The slots that its slowed commands use beyond those, and are charged for. */
+  public double gainedSlots() {
+    double slots = gainedSlots + untoldGainMs / GAIN_SPREAD_MS;
+    return slots > ROUNDING ? slots : 0;
+  }
+
+  /** The part of that which its running commands gain now. */
+  public double gainingSlots() {
+    return Math.max(0, gainedSlots);
+  }
+
+  /** The mean slots of its claims; 0 if it has none. */
+  public double width() {
+    return (double) claimedSlots() / Math.max(1, runs.size());
+  }
+
+  /** The part of its running tasks' slots that they are not given. */
+  public double slowedSlots() {
+    return Math.max(0, runningSlots - givenSlots);
+  }
+
+  /** The lane for which one of its tasks was last slowed, or a negative number. */
+  public int lender() {
+    return lender;
+  }
+
+  /** When a run last ended; 0 if none has. */
+  public long endedAtWallMs() {
+    return endedAtWallMs;
+  }
+
+  /** Whether its next task may well be long, by those that it has run. */
+  public boolean runsLong() {
+    long nowMs = loop.nowMs();
+    return endedAtWallMs == 0
+        || lastLongAtMs > nowMs - LONG_REMEMBERED_MS
+        || (!runs.isEmpty() && runs.values().iterator().next().openedAtMs < nowMs - LONG_MS);
+  }
+
+  public boolean inTheWay() {
+    return runsInTheWay > 0;
+  }
+
+  /** The slots that were really given, as a mean over the last tick. */
+  public double meanServingSlots() {
+    return meanServingSlots;
+  }
+
+  public double efficiency() {
+    return transit.efficiency();
+  }
+
+  public boolean congested() {
+    return transit.congested();
+  }
+
+  public boolean windowFull() {
+    return transit.windowFull(runningSlots);
+  }
+
+  /** The slots of the claims that are not silent. */
+  public Multiset<Shape> activeSlots() {
+    return activeByShape;
+  }
+
+  public void tick(long elapsedMs) {
+    advance();
+    transit.tick(elapsedMs, runningSlots > 0);
+    untoldGainMs =
+        untoldGainMs > ROUNDED_MS ? untoldGainMs * Math.max(0, 1 - elapsedMs / GAIN_SPREAD_MS) : 0;
+    if (elapsedMs > 0) {
+      // More transit may come to light in a tick than was metered in it, and is carried over.
+      meanServingSlots = Math.max(0, servedInTickMs) / elapsedMs;
+      servedInTickMs = runningSlots > 0 ? Math.min(0, servedInTickMs) : 0;
+    } else {
+      meanServingSlots = Math.max(0, givenSlots);
+    }
+  }
+
+  private Run run(long claim) {
+    return requireNonNull(runs.get(claim));
+  }
+
+  private void enter(Run run, Run.State state, double ranMs) {
+    run.usedMs = ranMs;
+    run.sinceMs = meteredAtMs;
+    run.state = state;
+    count(run, 1);
+  }
+
+  private void count(Run run, int sign) {
+    advance();
+    int slots = sign * run.slots;
+    allowanceMs += sign * run.allowanceMs;
+    pinnedSlots += run.shape.pinned() ? slots : 0;
+    if (run.state == Run.State.SILENT) {
+      return;
+    }
+    activeByShape.setCount(run.shape, activeByShape.count(run.shape) + slots);
+    usedMs += sign * run.usedMs(meteredAtMs);
+    givenSlots += sign * run.givenSlots();
+    gainedSlots += sign * run.gainedSlots();
+    runsInTheWay += run.inTheWay ? sign : 0;
+    if (run.state == Run.State.SUSPENDED) {
+      suspendedSlots += slots;
+      return;
+    }
+    runningSlots += slots;
+    if (run.atFullSpeed()) {
+      ownersSlots.setCount(run.worker, ownersSlots.count(run.worker) + slots);
+    }
+  }
+
+  private void advance() {
+    long nowMs = loop.nowMs();
+    long passedMs = nowMs - meteredAtMs;
+    usedMs += (givenSlots + gainedSlots) * passedMs;
+    servedInTickMs += givenSlots * passedMs;
+    transit.claimed((double) (runningSlots * passedMs));
+    meteredAtMs = nowMs;
+  }
+}

@@ -1,0 +1,37 @@
+package dev.allot.scheduler;
+
+import dev.allot.lane.Lane;
+import dev.allot.task.Obstacle;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What an owner has heard of every lane, for the status and for explanations. */
+public interface LaneReadings {
+  /** The slots that the lane's tasks are given. */
+  double running(int lane);
+
+  /** Its weighted max-min part of the live slots, among the peers that it fits, within its caps. */
+  double due(int lane);
+
+  /** The slots that its running tasks have given up to others. */
+  long slowed(int lane);
+
+  /** The wall time since which some of its tasks have been slowed. */
+  long slowedSinceMs(int lane);
+
+  /** Some of the lanes for which its tasks are slowed. */
+  List<Lane> lenders(int lane);
+
+  long suspended(int lane);
+
+  long waitingTasks(int lane);
+
+  /** What keeps the lane under its due, if that is known. */
+  @Nullable Obstacle obstacle(int lane);
+
+  /** Whether it may not borrow now, as it has yet to repay. */
+  boolean barred(int lane);
+
+  /** Whether no lane asks for anything. */
+  boolean idle();
+}
