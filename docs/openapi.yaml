@@ -960,6 +960,11 @@ components:
           description: >-
             What keeps it under its due. With `slots`, they are with tasks that cannot be slowed.
             With `starts`, the peers have no CPU to start its tasks any faster.
+        stalled_for_ms:
+          type: integer
+          description: >-
+            For how long none of its tasks has ended, while they fill its share and others wait.
+            Left out below 30 s.
     PoolStatus.Shard:
       type: object
       required: [shard, replicas, serving]

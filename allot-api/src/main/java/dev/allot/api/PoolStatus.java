@@ -96,6 +96,8 @@ public record PoolStatus(
    * @param slowedFor a few of the lanes for which they are
    * @param heldBy what keeps it under its due: {@code memory}, {@code device}, {@code cap}, {@code
    *     slots} with tasks that cannot be slowed, or {@code starts} if the peers are short of CPU
+   * @param stalledForMs for how long none of its tasks has ended, if they fill its share, others
+   *     wait, and that is at least 30 s
    */
   public record Lane(
       String lane,
@@ -106,7 +108,8 @@ public record PoolStatus(
       @Nullable Long slowed,
       @Nullable Long slowedSinceMs,
       @Nullable List<String> slowedFor,
-      @Nullable String heldBy) {
+      @Nullable String heldBy,
+      @Nullable Long stalledForMs) {
 
     /** A lane that is neither slowed nor held. */
     public Lane(
@@ -115,7 +118,7 @@ public record PoolStatus(
         @Nullable Long waiting,
         @Nullable Double due,
         @Nullable Long suspended) {
-      this(lane, running, waiting, due, suspended, null, null, null, null);
+      this(lane, running, waiting, due, suspended, null, null, null, null, null);
     }
 
     public static Lane unknown(String lane) {
@@ -143,7 +146,16 @@ public record PoolStatus(
         slowed += leaf.slowed == null ? 0 : leaf.slowed;
       }
       return new Lane(
-          group, running, waiting, due, suspended, slowed == 0 ? null : slowed, null, null, null);
+          group,
+          running,
+          waiting,
+          due,
+          suspended,
+          slowed == 0 ? null : slowed,
+          null,
+          null,
+          null,
+          null);
     }
 
     public boolean surelyIdle() {

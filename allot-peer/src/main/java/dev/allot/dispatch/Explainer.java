@@ -8,6 +8,7 @@ import dev.allot.api.Decimals;
 import dev.allot.api.Explanation;
 import dev.allot.api.Explanation.Cause;
 import dev.allot.api.Task;
+import dev.allot.api.Times;
 import dev.allot.lane.Lane;
 import dev.allot.scheduler.LaneReadings;
 import dev.allot.scheduler.Ring;
@@ -22,11 +23,15 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Says why a task is in its state. */
 final class Explainer {
   private static final int LANES_NAMED = 3;
+  private static final Set<Cause> BEHIND_ITS_LANE =
+      Set.of(
+          Cause.CAPPED, Cause.OVER_SHARE, Cause.NO_ROOM, Cause.BEHIND_OTHERS, Cause.NEXT_IN_LINE);
 
   private final OwnedShard owned;
   private final Scheduling scheduler;
@@ -62,7 +67,9 @@ final class Explainer {
               Cause.RETRY_PAUSE,
               "Attempt %d failed, and it pauses before its retry.",
               task.attempts())
-          : explainWait(queue, lane, owned.shard.tasks().tasksAhead(ref) * lane.shards().size());
+          : withStall(
+              lane,
+              explainWait(queue, lane, owned.shard.tasks().tasksAhead(ref) * lane.shards().size()));
     }
     String peer = requireNonNullElse(task.host(), requireNonNull(task.peers()).getLast());
     if (Boolean.TRUE.equals(task.suspended())) {
@@ -86,6 +93,20 @@ final class Explainer {
           use(lane));
     }
     return say(Cause.RUNNING, "It is running on %s, on attempt %d.", peer, task.attempts());
+  }
+
+  /** No scheduler can tell that a task waits for another, so the user is told to consider it. */
+  private Explanation withStall(Lane lane, Explanation plain) {
+    long stalledForMs = load.stalledForMs(lane.id());
+    if (stalledForMs == 0 || !BEHIND_ITS_LANE.contains(plain.cause())) {
+      return plain;
+    }
+    return say(
+        plain.cause(),
+        "%s The lane is stalled: its own tasks fill its share, and none has ended for %s. If they"
+            + " wait for this task, they will wait for ever, so send it to another lane.",
+        plain.message(),
+        Times.roughly(stalledForMs));
   }
 
   private String heldOutOfReach(Limit limit) {

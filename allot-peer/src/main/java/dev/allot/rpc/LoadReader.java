@@ -94,7 +94,8 @@ public final class LoadReader {
                 slowed ? load.slowed(id) : null,
                 slowed ? load.slowedSinceMs(id) : null,
                 slowed ? load.lenders(id).stream().map(Lane::path).toList() : null,
-                obstacle == null ? null : obstacle.name().toLowerCase(Locale.ROOT)));
+                obstacle == null ? null : obstacle.name().toLowerCase(Locale.ROOT),
+                load.stalledForMs(id) > 0 ? load.stalledForMs(id) : null));
       }
     }
     return lanes;

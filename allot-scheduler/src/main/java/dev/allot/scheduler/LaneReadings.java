@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What an owner has heard of every lane, for the status and for explanations. */
 public interface LaneReadings {
+  /** A lane whose tasks end less often than this counts as stalled in between. */
+  long STALLED_AFTER_MS = 30_000;
+
   /** The slots that the lane's tasks are given. */
   double running(int lane);
 
@@ -28,6 +31,9 @@ public interface LaneReadings {
 
   /** What keeps the lane under its due, if that is known. */
   @Nullable Obstacle obstacle(int lane);
+
+  /** For how long its tasks have filled its due, with others waiting, and none has ended; or 0. */
+  long stalledForMs(int lane);
 
   /** Whether it may not borrow now, as it has yet to repay. */
   boolean barred(int lane);

@@ -106,7 +106,8 @@ final class LaneCounter {
                   lane.slowed(),
                   lane.slowedSinceMs(),
                   lane.slowedFor(),
-                  lane.heldBy()));
+                  lane.heldBy(),
+                  lane.stalledForMs()));
     }
     return lanes;
   }

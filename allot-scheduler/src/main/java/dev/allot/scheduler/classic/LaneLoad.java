@@ -46,7 +46,14 @@ final class LaneLoad {
   /** The wall time since which some of its tasks have been slowed. */
   long slowedSinceMs;
 
+  /** The wall time at which it last woke on a shard, or one of its tasks ended. */
+  long movedAtMs;
+
+  /** The wall time since which it has had an obstacle, and been given less than its due. */
+  long heldUpSinceMs = Long.MAX_VALUE;
+
   void add(LanePartLoad load) {
+    movedAtMs = Math.max(movedAtMs, load.held() > 0 ? load.waitsSinceMs() : 0);
     serving += load.serving();
     steadyServing = serving;
     gained += load.gained();

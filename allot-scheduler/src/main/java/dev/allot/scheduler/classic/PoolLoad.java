@@ -36,6 +36,9 @@ public final class PoolLoad implements LaneReadings {
 
   private static final double STEADIED = 0.7;
 
+  /** A lane's shards report at different moments, so for less than this it may only seem short. */
+  private static final long HELD_UP_AFTER_MS = 400;
+
   private final LaneTree tree;
   private final Map<Integer, List<LanePartLoad>> shards;
   private final LaneLoad[] lanes;
@@ -58,6 +61,7 @@ public final class PoolLoad implements LaneReadings {
   private final double commonLagMs;
   private final Shares duesOfAll;
   private double steadyPart;
+  private long heardAtWallMs;
 
   /** {@code vacant} counts the slots that are known to be free. */
   PoolLoad(
@@ -296,6 +300,7 @@ public final class PoolLoad implements LaneReadings {
    * off either way. Users read a mean over a few.
    */
   void steadyWith(PoolLoad previous, long slots, long wallMs) {
+    heardAtWallMs = wallMs;
     double sum = 0;
     for (int lane = 0; lane < lanes.length; lane++) {
       LaneLoad load = lanes[lane];
@@ -304,6 +309,9 @@ public final class PoolLoad implements LaneReadings {
       }
       if (slowed(lane) > 0) {
         load.slowedSinceMs = previous.slowed(lane) > 0 ? previous.slowedSinceMs(lane) : wallMs;
+      }
+      if (load.obstacle != null && load.serving < due(lane) * (1 - OFF)) {
+        load.heldUpSinceMs = Math.min(previous.of(lane).heldUpSinceMs, wallMs);
       }
       sum += load.steadyServing;
     }
@@ -357,7 +365,16 @@ public final class PoolLoad implements LaneReadings {
 
   @Override
   public @Nullable Obstacle obstacle(int lane) {
-    return running(lane) < due(lane) * (1 - OFF) ? of(lane).obstacle : null;
+    return of(lane).heldUpSinceMs <= heardAtWallMs - HELD_UP_AFTER_MS ? of(lane).obstacle : null;
+  }
+
+  @Override
+  public long stalledForMs(int lane) {
+    LaneLoad load = of(lane);
+    long stillMs = heardAtWallMs - load.movedAtMs;
+    boolean full = load.held > 0 && load.held >= due(lane) * (1 - OFF);
+    boolean waits = load.waitingTasks > 0 && load.demand > Math.ceil(load.held);
+    return full && waits && stillMs >= STALLED_AFTER_MS ? stillMs : 0;
   }
 
   /** Whether it is over its due with tasks that cannot be squeezed, while another lane waits. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Multimaps;
 import dev.allot.api.Outage;
 import dev.allot.api.PoolStatus;
+import dev.allot.api.Times;
 import dev.allot.cli.command.OperatorKey;
 import dev.allot.cli.command.ReportCommand;
 import dev.allot.cli.output.PeerText;
@@ -82,7 +83,13 @@ public final class StatusCommand extends ReportCommand<PoolStatus> {
       };
     }
     List<String> lenders = requireNonNullElse(lane.slowedFor(), List.of());
-    return lenders.isEmpty() ? "" : "slowed for " + String.join(", ", lenders);
+    if (!lenders.isEmpty()) {
+      return "slowed for " + String.join(", ", lenders);
+    }
+    return lane.stalledForMs() == null
+        ? ""
+        : "stalled: its own tasks fill its share, and none has ended for "
+            + Times.roughly(lane.stalledForMs());
   }
 
   private static String describe(List<PoolStatus.Borrower> borrowers) {

@@ -1,0 +1,64 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static dev.allot.sim.stories.Stage.sleep;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.Explanation;
+import dev.allot.api.PoolStatus;
+import dev.allot.api.Task;
+import dev.allot.gateway.PoolApi;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What users are told of a task that waits behind its own lane. */
+class TrueCauseStoriesTest {
+  private final Stage stage = new Stage(8, Map.of("a", lane(1), "b", lane(1)), peers(3, 2));
+
+  @Test
+  void aLaneThatHasJustFilledThePoolIsNotSaidToBeHeldBack() {
+    stage.submit(12, sleep("a", 600_000));
+    String late = stage.submit(1, sleep("a", 1_000, -1, 1)).getFirst();
+
+    for (int look = 0; look < 60; look++) {
+      assertThat(why(late)).doesNotContain("memory", "cannot be slowed");
+      stage.world.runForMs(50);
+    }
+  }
+
+  @Test
+  void aLaneWhoseTasksNeverEndIsSaidToBeStalled() {
+    stage.submit(6, sleep("a", 600_000));
+    stage.world.runForMs(2_000);
+    String child = stage.submit(1, sleep("a", 1_000, 9, 1)).getFirst();
+    stage.world.runForMs(10_000);
+    assertThat(why(child)).doesNotContain("stalled");
+    assertThat(statusOfA().stalledForMs()).isNull();
+
+    stage.world.runForMs(25_000);
+    assertThat(why(child)).contains("stalled", "another lane");
+    assertThat(statusOfA().stalledForMs()).isBetween(30_000L, 40_000L);
+
+    String elsewhere = stage.submit(1, sleep("b", 1_000)).getFirst();
+    stage.world.runForMs(2_000);
+    assertThat(stage.task(elsewhere).state()).isEqualTo(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void aBacklogThatMovesIsNotStalled() {
+    String last = stage.submit(100, sleep("a", 20_000)).getLast();
+    stage.world.runForMs(55_000);
+
+    assertThat(why(last)).doesNotContain("stalled");
+    assertThat(statusOfA().stalledForMs()).isNull();
+  }
+
+  private PoolStatus.Lane statusOfA() {
+    return stage.<PoolStatus>call(PoolApi::status).lanes().getFirst();
+  }
+
+  private String why(String id) {
+    return stage.<Explanation>call((api, reply) -> api.why(id, reply)).message();
+  }
+}
