@@ -3,12 +3,14 @@ package dev.allot.membership.consensus;
 import dev.allot.env.PeerId;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Member;
+import dev.allot.view.Member.State;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Who votes, and how many votes are enough. */
@@ -34,7 +36,7 @@ public final class Quorums {
   public static boolean strainedBySuspects(AgreedView view) {
     List<Member> seated =
         view.voters().subList(0, view.voters().size() - view.stoppedVoters().size());
-    long running = seated.stream().filter(voter -> voter.state() != Member.State.SUSPECT).count();
+    long running = seated.stream().filter(voter -> voter.state() != State.SUSPECT).count();
     return running > majority((int) running) && running <= majority(seated.size());
   }
 
@@ -91,8 +93,11 @@ public final class Quorums {
   }
 
   /**
-   * Draws the voters. The lot is the disk's random id, so a restart keeps its seat. A suspect gets
-   * no new seat, and keeps its own only if nobody else is left to take it.
+   * Draws the voters. The lot is the disk's random id, so a restart keeps its seat. A suspect or a
+   * stopping peer gets no new seat, and keeps its own only if nobody else is left to take it.
+   *
+   * <p>A draining peer may vanish before its tasks end, so it gives up its seat as soon as the
+   * others are a majority with one to spare. It takes one again only if that would be vacant.
    */
   static List<PeerId> draw(List<Member> members, List<PeerId> previous) {
     Map<PeerId, Integer> seniority = new HashMap<>();
@@ -100,18 +105,27 @@ public final class Quorums {
     // The longest-serving come first, and so propose: they are warm and know the suspects' ages.
     Comparator<PeerId> bySeniority = Comparator.comparing(id -> seniority.getOrDefault(id, MAX));
 
+    Predicate<Member> sitting = member -> seniority.containsKey(member.id());
+    List<Member> up = select(members, State.UP, _ -> true);
+    List<Member> suspects = select(members, State.SUSPECT, sitting);
+    List<Member> stopping = select(members, State.DRAINING, sitting.and(Member::stopping));
+    int others = Math.min(up.size() + stopping.size() + suspects.size(), MAX);
+    List<Member> leaving =
+        up.size() > majority(others) ? stopping : select(members, State.DRAINING, sitting);
+    int vacant = Math.max(0, MIN - up.size() - leaving.size() - suspects.size());
+    List<Member> recalled =
+        select(members, State.DRAINING, sitting.negate()).stream().limit(vacant).toList();
+
     List<PeerId> voters = new ArrayList<>();
-    for (Member.State state :
-        List.of(Member.State.UP, Member.State.DRAINING, Member.State.SUSPECT)) {
-      List<Member> eligible =
-          members.stream()
-              .filter(member -> member.state() == state)
-              .filter(member -> state != Member.State.SUSPECT || seniority.containsKey(member.id()))
-              .toList();
+    for (List<Member> eligible : List.of(up, leaving, recalled, suspects)) {
       voters.addAll(
           acrossZones(eligible, MAX - voters.size()).stream().sorted(bySeniority).toList());
     }
     return List.copyOf(voters);
+  }
+
+  private static List<Member> select(List<Member> members, State state, Predicate<Member> test) {
+    return members.stream().filter(member -> member.state() == state).filter(test).toList();
   }
 
   /** Takes one from each zone in turn, the larger zones first. */

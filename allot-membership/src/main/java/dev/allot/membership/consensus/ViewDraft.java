@@ -111,8 +111,8 @@ public final class ViewDraft {
   }
 
   /**
-   * Lets a member go, if the view allows it and most of the others answer. One that drains first
-   * loses its vote. The voters that stay then decide its removal, so they have stored a view that
+   * Lets a member go, if the view allows it and most of the others answer. One that drains must
+   * have lost its vote. The voters that stay then decide its removal, so they have stored a view that
    * does without its disk.
    */
   void resign(PeerId id) {
