@@ -27,10 +27,17 @@ import org.jspecify.annotations.Nullable;
  * Chooses replicas by rendezvous hashing with bounded load: of the peers that share the fewest
  * machines and zones with the rest of the set, and among those carry the least, and least nearby,
  * the one whose disk hashes highest with the shard.
+ *
+ * <p>A peer that has no zone, or is alone in one, is a <em>stray</em>. It shares a zone with nobody,
+ * but that earns it no more than an even share of the seats, or a few strays would hold every shard.
  */
 public final class ReplicaPlacement {
   private static final int SAME_MACHINE = ReplicaSet.MOST_SEATS;
   private static final int SAME_ZONE = 1;
+  private static final int BUSY_STRAY = SAME_ZONE * (ReplicaSet.MOST_SEATS - 1);
+
+  /** Up to this size, a seat in every shard is at most twice an even share. */
+  private static final int SMALL_POOL = 2 * ReplicaSet.MOST_SEATS;
 
   private final Map<PeerId, Node> nodes = new HashMap<>();
   private final List<Node> fit = new ArrayList<>();
@@ -44,6 +51,7 @@ public final class ReplicaPlacement {
   private final int machineCount;
   private final int zoneCount;
   private final int leastMachineLoad;
+  private final int evenShare;
 
   /** The replicas on one machine. */
   private static final class Machine {
@@ -55,6 +63,7 @@ public final class ReplicaPlacement {
     final Member member;
     final Machine machine;
     final int zone;
+    final boolean stray;
     final boolean fit;
     int load;
 
@@ -63,10 +72,11 @@ public final class ReplicaPlacement {
 
     final BitSet shards = new BitSet();
 
-    Node(Member member, Machine machine, int zone, boolean fit) {
+    Node(Member member, Machine machine, int zone, boolean stray, boolean fit) {
       this.member = member;
       this.machine = machine;
       this.zone = zone;
+      this.stray = stray;
       this.fit = fit;
     }
   }
@@ -77,15 +87,19 @@ public final class ReplicaPlacement {
       Map<PeerId, Room> rooms,
       List<SetDraft> drafts) {
     Map<String, Machine> machines = new HashMap<>();
-    Map<String, Integer> zones = new HashMap<>();
+    Map<Object, Integer> zones = new HashMap<>();
+    Multiset<String> zoneSizes = HashMultiset.create(members.stream().map(Member::zone).toList());
     for (Member member : members) {
       if (member.state() == Member.State.SUSPECT) {
         continue;
       }
       Machine machine = machines.computeIfAbsent(member.address().host(), _ -> new Machine());
-      zones.putIfAbsent(member.zone(), zones.size());
+      boolean stray =
+          member.zone().isEmpty()
+              || (zoneSizes.count(member.zone()) == 1 && members.size() > SMALL_POOL);
+      int zone = zones.computeIfAbsent(stray ? member.id() : member.zone(), _ -> zones.size());
       boolean isFit = member.state() == Member.State.UP && !sidelined.contains(member.id());
-      Node node = new Node(member, machine, zones.getOrDefault(member.zone(), 0), isFit);
+      Node node = new Node(member, machine, zone, stray, isFit);
       nodes.put(member.id(), node);
       reachable.add(node);
       if (isFit) {
@@ -107,6 +121,7 @@ public final class ReplicaPlacement {
         threeMachines || fit.size() < ReplicaSet.MOST_SEATS
             ? ReplicaSet.COPIES
             : ReplicaSet.MOST_SEATS;
+    evenShare = Math.ceilDiv(shardCount * width, Math.max(1, fit.size()));
   }
 
   public static boolean mayInherit(Member member, Room room) {
@@ -299,7 +314,7 @@ public final class ReplicaPlacement {
     return new SplittableRandom(node.member.disk() * 8191 + shard).nextLong();
   }
 
-  private static int compare(Node one, Node other, List<Node> rest) {
+  private int compare(Node one, Node other, List<Node> rest) {
     int order = Integer.compare(crowding(one, rest), crowding(other, rest));
     if (order == 0) {
       order = Integer.compare(one.load, other.load);
@@ -307,8 +322,8 @@ public final class ReplicaPlacement {
     return order != 0 ? order : Integer.compare(one.machine.load, other.machine.load);
   }
 
-  private static int crowding(Node node, List<Node> rest) {
-    int crowding = 0;
+  private int crowding(Node node, List<Node> rest) {
+    int crowding = node.stray && node.load >= evenShare ? BUSY_STRAY : 0;
     for (int i = 0; i < rest.size(); i++) {
       crowding += rest.get(i).machine == node.machine ? SAME_MACHINE : 0;
       crowding += rest.get(i).zone == node.zone ? SAME_ZONE : 0;
