@@ -112,8 +112,8 @@ public final class ViewDraft {
 
   /**
    * Lets a member go, if the view allows it and most of the others answer. One that drains must
-   * have lost its vote. The voters that stay then decide its removal, so they have stored a view that
-   * does without its disk.
+   * have lost its vote. The voters that stay then decide its removal, so they have stored a view
+   * that does without its disk.
    */
   void resign(PeerId id) {
     Member member = member(id);

@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * machines and zones with the rest of the set, and among those carry the least, and least nearby,
  * the one whose disk hashes highest with the shard.
  *
- * <p>A peer that has no zone, or is alone in one, is a <em>stray</em>. It shares a zone with nobody,
- * but that earns it no more than an even share of the seats, or a few strays would hold every shard.
+ * <p>A peer that has no zone, or is alone in one, is a <em>stray</em>. It shares a zone with
+ * nobody, but that earns it no more than an even share of the seats, or a few strays would hold
+ * every shard.
  */
 public final class ReplicaPlacement {
   private static final int SAME_MACHINE = ReplicaSet.MOST_SEATS;
