@@ -218,11 +218,11 @@ public final class Self {
   }
 
   public void keepLinksTo(List<Member> members) {
-    links.keep(members.stream().map(Member::address).filter(to -> !to.equals(address())).toList());
+    links.keep(members.stream().filter(to -> !to.id().equals(id())).map(Member::contact).toList());
   }
 
-  public void probe(Address address, Consumer<Boolean> running) {
-    context.network().probe(address, running);
+  public void probe(Member member, Consumer<Boolean> running) {
+    context.network().probe(member.contact(), running);
   }
 
   public long nowMs() {

@@ -49,6 +49,7 @@ public final class ViewKeeper implements Membership {
     self =
         new Self(
             context, config, memoryMb, new VoterDisk(context), own -> receive(context.self(), own));
+    context.network().identify(context.self());
     parts = new Parts(self, context.loop(), this::install);
     installer = new ViewInstaller(self, parts, listener);
     inbox = new Inbox(self, parts, installer);

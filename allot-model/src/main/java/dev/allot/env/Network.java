@@ -2,7 +2,10 @@ package dev.allot.env;
 
 import java.util.function.Consumer;
 
-/** Best-effort delivery. A link opens on first use and closes when it has long been idle. */
+/**
+ * Best-effort delivery. A link opens on first use and closes when it has long been idle. It leads
+ * to the incarnation that its handshake names, so an address only says where to dial.
+ */
 public interface Network {
   /** How long a process has to answer a {@link #probe}. */
   long PROBE_TIMEOUT_MS = 8000;
@@ -13,17 +16,20 @@ public interface Network {
    */
   int MAX_MESSAGE_BYTES = 1 << 30;
 
+  /** Names this process's present incarnation in handshakes from now on. */
+  void identify(PeerId self);
+
   /** Never blocks: past a bounded queue, messages are dropped. */
   void send(Address to, Envelope envelope);
 
   /** Opens the link ahead of need, and keeps it open as a send would. */
-  void warm(Address to);
+  void warm(Contact to);
 
   /**
-   * Finds out whether a peer's process runs at the address, and answers once. A process shows that
-   * even while its protocol is busy, but not while it is stopped.
+   * Finds out whether that incarnation runs at its address, and answers once. It shows that even
+   * while its protocol is busy, but not while its process is stopped.
    */
-  void probe(Address to, Consumer<Boolean> running);
+  void probe(Contact to, Consumer<Boolean> running);
 
   /** The protocol's side of the network. */
   interface Listener {

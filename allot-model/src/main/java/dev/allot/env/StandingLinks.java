@@ -12,7 +12,7 @@ public final class StandingLinks {
   private static final long WARM_EVERY_MS = 5000;
 
   private final Context context;
-  private List<Address> kept = List.of();
+  private List<Contact> kept = List.of();
 
   public StandingLinks(Context context) {
     this.context = context;
@@ -20,8 +20,8 @@ public final class StandingLinks {
   }
 
   /** Opens these links now, and lets those that were kept before fall idle. */
-  public void keep(Collection<Address> addresses) {
-    kept = List.copyOf(addresses);
+  public void keep(Collection<Contact> contacts) {
+    kept = List.copyOf(contacts);
     warm();
   }
 

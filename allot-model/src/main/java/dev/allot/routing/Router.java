@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
-import dev.allot.env.Address;
+import dev.allot.env.Contact;
 import dev.allot.env.Context;
 import dev.allot.env.Message;
 import dev.allot.env.PeerId;
@@ -210,16 +210,16 @@ public final class Router {
   private void openLink(PeerId to) {
     Member member = view.member(to);
     if (member != null) {
-      context.network().warm(member.address());
+      context.network().warm(member.contact());
     }
   }
 
-  private List<Address> nextHopsToOwners() {
+  private List<Contact> nextHopsToOwners() {
     return owners.stream()
         .map(this::nextHop)
         .distinct()
         .filter(peer -> !peer.equals(context.self()) && answers(peer))
-        .map(peer -> requireNonNull(view.member(peer)).address())
+        .map(peer -> requireNonNull(view.member(peer)).contact())
         .toList();
   }
 

@@ -3,6 +3,7 @@ package dev.allot.view;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.env.Address;
+import dev.allot.env.Contact;
 import dev.allot.env.PeerId;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,10 @@ public record Member(
         false,
         false,
         0);
+  }
+
+  public Contact contact() {
+    return new Contact(id, address);
   }
 
   /** For people: its host, and its address too, as a host may run several peers. */

@@ -3,7 +3,7 @@ package dev.allot.replication;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Outage;
-import dev.allot.env.Address;
+import dev.allot.env.Contact;
 import dev.allot.env.PeerId;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
@@ -68,12 +68,12 @@ public record ShardOverview(View view) {
     return "disk of " + requireNonNull(view.member(disk.member())).name() + " " + state;
   }
 
-  List<Address> setMates(PeerId peer) {
+  List<Contact> setMates(PeerId peer) {
     return sets()
         .filter(set -> set.seated(peer))
         .flatMap(set -> set.seats().stream())
         .filter(seat -> !seat.id().equals(peer) && view.member(seat.id()) != null)
-        .map(Seat::address)
+        .map(seat -> new Contact(seat.id(), seat.address()))
         .distinct()
         .toList();
   }

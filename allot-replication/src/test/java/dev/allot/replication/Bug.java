@@ -2,9 +2,11 @@ package dev.allot.replication;
 
 import com.google.common.reflect.Reflection;
 import dev.allot.env.Address;
+import dev.allot.env.Contact;
 import dev.allot.env.Envelope;
 import dev.allot.env.Environment;
 import dev.allot.env.Network;
+import dev.allot.env.PeerId;
 import dev.allot.env.Store;
 import dev.allot.replication.ReplicationMessage.Parcel;
 import dev.allot.view.ReplicaSet;
@@ -65,12 +67,17 @@ enum Bug {
       }
 
       @Override
-      public void warm(Address to) {
+      public void identify(PeerId self) {
+        real.identify(self);
+      }
+
+      @Override
+      public void warm(Contact to) {
         real.warm(to);
       }
 
       @Override
-      public void probe(Address to, Consumer<Boolean> running) {
+      public void probe(Contact to, Consumer<Boolean> running) {
         real.probe(to, running);
       }
     };

@@ -3,8 +3,10 @@ package dev.allot.testkit;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Address;
+import dev.allot.env.Contact;
 import dev.allot.env.Envelope;
 import dev.allot.env.Network;
+import dev.allot.env.PeerId;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -24,6 +26,7 @@ final class Endpoint implements Network {
   private final Map<Address, Link> links = new LinkedHashMap<>();
   private final Set<Address> refusalsOnTheWay = new HashSet<>();
   private @Nullable Listener listener;
+  private PeerId self = PeerId.ANY;
 
   Endpoint(World world, Machine machine, ProcessLoop loop) {
     this.world = world;
@@ -41,6 +44,11 @@ final class Endpoint implements Network {
   }
 
   @Override
+  public void identify(PeerId incarnation) {
+    self = incarnation;
+  }
+
+  @Override
   public void send(Address to, Envelope envelope) {
     if (!loop.alive()) {
       return;
@@ -49,7 +57,7 @@ final class Endpoint implements Network {
     for (Observer observer : world.observers()) {
       observer.sent(machine, to, envelope);
     }
-    Link link = loop.alive() ? use(to) : null;
+    Link link = loop.alive() ? use(to, envelope.to()) : null;
     if (link == null || !fabric.reaches(machine, link.far.machine) || fabric.loses(envelope)) {
       return;
     }
@@ -70,21 +78,22 @@ final class Endpoint implements Network {
   }
 
   @Override
-  public void warm(Address to) {
-    use(to);
+  public void warm(Contact to) {
+    use(to.address(), to.id());
   }
 
   @Override
-  public void probe(Address to, Consumer<Boolean> running) {
+  public void probe(Contact to, Consumer<Boolean> running) {
     awaitHandshake(to, world.nowMs() + PROBE_TIMEOUT_MS, running);
   }
 
   /** A busy process shakes hands on another thread. A paused one does so once it wakes. */
-  private void awaitHandshake(Address to, long deadlineMs, Consumer<Boolean> running) {
-    Machine target = answering(to);
+  private void awaitHandshake(Contact to, long deadlineMs, Consumer<Boolean> running) {
+    Machine target = answering(to.address());
     boolean settled = target != null && !target.paused();
     if (settled || world.nowMs() >= deadlineMs) {
-      boolean runs = settled && requireNonNull(target).running();
+      Endpoint far = settled ? requireNonNull(target).endpoint() : null;
+      boolean runs = far != null && far.self.equals(to.id());
       loop.afterMicros(PROBE_STEP_MICROS, () -> running.accept(runs));
     } else {
       loop.inBackground(PROBE_STEP_MICROS, () -> awaitHandshake(to, deadlineMs, running));
@@ -102,9 +111,12 @@ final class Endpoint implements Network {
     return answers ? target : null;
   }
 
-  /** The open link to the address, dialled if need be, or null if nobody answers there. */
-  private @Nullable Link use(Address to) {
+  /** The open link to the incarnation, or else to the address, or null if nobody answers there. */
+  private @Nullable Link use(Address to, PeerId id) {
     Link link = links.get(to);
+    if (!id.equals(PeerId.ANY) && (link == null || !link.far.self.equals(id))) {
+      link = openedFromElsewhere(id, link);
+    }
     if (link == null || !link.open(world.nowMicros())) {
       link = dial(to);
     }
@@ -112,6 +124,16 @@ final class Endpoint implements Network {
       link.lastUsedMicros = world.nowMicros();
     }
     return link;
+  }
+
+  /** A peer may give an address that leads to another machine. */
+  private @Nullable Link openedFromElsewhere(PeerId id, @Nullable Link otherwise) {
+    for (Link link : links.values()) {
+      if (link.far.self.equals(id) && link.open(world.nowMicros())) {
+        return link;
+      }
+    }
+    return otherwise;
   }
 
   private @Nullable Link dial(Address to) {
@@ -159,7 +181,7 @@ final class Endpoint implements Network {
     for (Link link : links.values()) {
       Endpoint far = link.far;
       if (link.open(world.nowMicros()) && !machine.poweredOff()) {
-        far.loop.afterMicros(fabric.oneWayMicros(), () -> far.warm(machine.address()));
+        far.loop.afterMicros(fabric.oneWayMicros(), () -> far.use(machine.address(), PeerId.ANY));
       }
     }
     links.clear();

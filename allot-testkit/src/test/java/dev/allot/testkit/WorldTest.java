@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.env.Address;
+import dev.allot.env.Contact;
 import dev.allot.env.DiskException;
 import dev.allot.env.Envelope;
 import dev.allot.env.Environment;
@@ -116,7 +117,7 @@ class WorldTest {
 
   @Test
   void aOneWaySplitLosesOnlyWhatTheSideSends() {
-    sender.environment.network().warm(second.address());
+    sender.environment.network().warm(new Contact(PeerId.ANY, second.address()));
     Fabric.Split split = world.network().splitOneWay(List.of(first));
     sender.send(second, new Numbered(1));
     receiver.send(first, new Numbered(2));

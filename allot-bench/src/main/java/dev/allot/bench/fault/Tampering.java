@@ -3,11 +3,13 @@ package dev.allot.bench.fault;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.allot.api.Json;
 import dev.allot.env.Address;
+import dev.allot.env.Contact;
 import dev.allot.env.Envelope;
 import dev.allot.env.Environment;
 import dev.allot.env.Loop;
 import dev.allot.env.Message;
 import dev.allot.env.Network;
+import dev.allot.env.PeerId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -118,12 +120,17 @@ final class Tampering {
     }
 
     @Override
-    public void warm(Address to) {
+    public void identify(PeerId self) {
+      real.network().identify(self);
+    }
+
+    @Override
+    public void warm(Contact to) {
       real.network().warm(to);
     }
 
     @Override
-    public void probe(Address to, Consumer<Boolean> running) {
+    public void probe(Contact to, Consumer<Boolean> running) {
       real.network().probe(to, running);
     }
   }

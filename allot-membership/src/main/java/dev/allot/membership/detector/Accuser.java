@@ -86,7 +86,7 @@ final class Accuser {
     boolean needed = link.neededSince(nowMs - NEED_LIFE_MS) && link.owesAnswer();
     if (needed && link.probeDue(nowMs - PROBE_AFTER_MS)) {
       link.probeBegan(nowMs);
-      self.probe(link.member().address(), _ -> link.probeEnded());
+      self.probe(link.member(), _ -> link.probeEnded());
     }
     if (link.refused() && nowMs - link.refusedAtMs() >= BYSTANDER_WAIT_MS) {
       accuse(link, Evidence.REFUSED);

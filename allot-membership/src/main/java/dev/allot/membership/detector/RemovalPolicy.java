@@ -132,10 +132,6 @@ public final class RemovalPolicy {
     if (holder == null || !holder.mayRunBeside(applicant)) {
       return false;
     }
-    Suspicion suspicion = suspicions.get(holder.id());
-    if (suspicion != null) {
-      suspicion.noteAddressTaken();
-    }
     return true;
   }
 
@@ -201,7 +197,7 @@ public final class RemovalPolicy {
       if (suspicion != null && suspicion.probeDue(clockMs)) {
         suspicion.probeBegan(clockMs);
         self.probe(
-            suspect.address(),
+            suspect,
             running -> {
               suspicion.probeEnded(running, clockMs);
               crowding.hear(suspect.id(), running);

@@ -35,8 +35,6 @@ final class Suspicion {
   /** Whether anything has shown, since it was last excused, that slowness is not the cause. */
   private boolean notJustSlow;
 
-  private boolean addressTaken;
-
   Suspicion(long epoch, long nowMs) {
     this.epoch = epoch;
     sinceMs = nowMs;
@@ -74,14 +72,8 @@ final class Suspicion {
     excusedForMs = 0;
   }
 
-  /** Probes would reach another peer, and excuse this one. */
-  void noteAddressTaken() {
-    addressTaken = true;
-    notJustSlow = true;
-  }
-
   boolean probeDue(long nowMs) {
-    return !probing && !addressTaken && nowMs >= nextProbeAtMs;
+    return !probing && nowMs >= nextProbeAtMs;
   }
 
   void probeBegan(long nowMs) {

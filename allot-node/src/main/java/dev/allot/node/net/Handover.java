@@ -1,5 +1,6 @@
 package dev.allot.node.net;
 
+import dev.allot.env.PeerId;
 import dev.allot.node.loop.NettyLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -18,6 +19,7 @@ import java.util.function.Function;
  */
 final class Handover extends ChannelInboundHandlerAdapter {
   private final NettyLoop destination;
+  private final PeerId self;
   private final Function<Channel, PeerConnection> newConnection;
   private final Consumer<Throwable> onFailure;
   private final List<Object> early = new ArrayList<>();
@@ -26,9 +28,11 @@ final class Handover extends ChannelInboundHandlerAdapter {
   /** Exactly one of the two functions is called, on the destination. */
   Handover(
       NettyLoop destination,
+      PeerId self,
       Function<Channel, PeerConnection> newConnection,
       Consumer<Throwable> onFailure) {
     this.destination = destination;
+    this.self = self;
     this.newConnection = newConnection;
     this.onFailure = onFailure;
   }
@@ -44,7 +48,9 @@ final class Handover extends ChannelInboundHandlerAdapter {
     if (event instanceof SslHandshakeCompletionEvent handshake && !settled) {
       settled = true;
       if (handshake.isSuccess()) {
-        context.deregister().addListener(_ -> move(context));
+        context
+            .writeAndFlush(Hello.from(self))
+            .addListener(_ -> context.deregister().addListener(_ -> move(context)));
       } else {
         fail(context, handshake.cause());
       }

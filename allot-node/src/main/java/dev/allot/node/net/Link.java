@@ -1,15 +1,22 @@
 package dev.allot.node.net;
 
-import dev.allot.env.Address;
+import dev.allot.env.Contact;
 import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import org.jspecify.annotations.Nullable;
 
-/** The way to one address: the frames that wait for it, and the connection that carries them. */
+/**
+ * The way to one incarnation: the frames that wait for it, and the connection that carries them. A
+ * link to {@link PeerId#ANY} only dials, and hands its frames to the link of whoever answers.
+ */
 final class Link {
   private static final long MIN_RETRY_MS = 20;
   private static final long MAX_RETRY_MS = 1000;
+
+  /** An incarnation whose address another answers at is seldom there again. */
+  private static final long DISPLACED_RETRY_MS = 5000;
 
   /** Two connections this close in age were dialled at once from both ends. */
   static final int CROSSING_TICKS = 5;
@@ -17,8 +24,7 @@ final class Link {
   private final TlsNetwork network;
   private final Loop loop;
   private final LinkLimits limits;
-  private final Address address;
-  private final boolean ownDialWins;
+  private final Contact far;
   private @Nullable PeerConnection connection;
   private @Nullable ByteBuf unsent;
   private long queuedBytes;
@@ -28,12 +34,19 @@ final class Link {
   private int ticksUnused;
   private int ticksSinceWrite;
 
-  Link(TlsNetwork network, Loop loop, LinkLimits limits, Address self, Address address) {
+  Link(TlsNetwork network, Loop loop, LinkLimits limits, Contact far) {
     this.network = network;
     this.loop = loop;
     this.limits = limits;
-    this.address = address;
-    this.ownDialWins = self.toString().compareTo(address.toString()) < 0;
+    this.far = far;
+  }
+
+  Contact far() {
+    return far;
+  }
+
+  @Nullable PeerConnection connection() {
+    return connection;
   }
 
   long queuedBytes() {
@@ -92,33 +105,45 @@ final class Link {
   private void dial() {
     if (connection == null && !dialling) {
       dialling = true;
-      loop.afterMs(Math.max(0, nextDialMs - loop.nowMs()), () -> network.dial(address));
+      loop.afterMs(Math.max(0, nextDialMs - loop.nowMs()), () -> network.dial(far));
     }
   }
 
   /**
    * Takes a greeted connection. The newer one wins, as the other end would not dial if its old one
-   * worked. If both dialled at once, both ends keep the lower address's. The loser is still read
-   * until it falls idle, so the change loses nothing. But a peer that bears the address always wins
-   * over one that the name merely led to.
+   * worked. If both dialled at once, both ends keep the lower id's. The loser is still read until
+   * it falls idle, so the change loses nothing.
    */
-  void adopt(PeerConnection fresh) {
+  void adopt(PeerConnection fresh, PeerId self) {
     boolean ours = fresh.dialled() != null;
-    if (ours) {
-      dialling = false;
-    }
+
     boolean crossed =
         connection != null
             && connection.ageTicks() < CROSSING_TICKS
             && ours != (connection.dialled() != null);
-    boolean oneIsAlias =
-        connection != null && connection.answeredByAlias() != fresh.answeredByAlias();
-    if (oneIsAlias ? !fresh.answeredByAlias() : !crossed || ours == ownDialWins) {
+    if (!crossed || ours == (self.compareTo(far.id()) < 0)) {
       connection = fresh;
     }
     retryMs = 0;
     nextDialMs = 0;
     network.flushAtEndOfTurn(this);
+  }
+
+  /** Its dial was answered. If it has no connection now, that was by another incarnation. */
+  void dialAnswered() {
+    dialling = false;
+    if (connection == null && !far.id().equals(PeerId.ANY)) {
+      dropUnsent();
+      nextDialMs = loop.nowMs() + DISPLACED_RETRY_MS;
+    }
+  }
+
+  void handOver(Link other) {
+    if (unsent != null) {
+      other.append(unsent.readableBytes()).writeBytes(unsent.slice());
+      other.ticksUnused = 0;
+      dropUnsent();
+    }
   }
 
   /** A link in use is dialled again at once, to learn whether the process is gone. */
@@ -129,12 +154,10 @@ final class Link {
     }
   }
 
-  /** Sends no more on its connection, and dials again only when there is something to send. */
+  /** The process at its far end has begun another incarnation. */
   void leave() {
     connection = null;
-    if (unsent != null) {
-      dial();
-    }
+    dropUnsent();
   }
 
   /** What waited is dropped, as it is stale by the next try. */

@@ -8,8 +8,26 @@ package dev.allot.node.net;
  * @param idleTicks how long a link stays open unused
  * @param linkQueueBytes a link with this much unsent drops further messages
  * @param totalQueueBytes shared by all links, so that those that are stuck leave room for the rest
+ * @param arrivingBytes for the frames that are on their way in, each of which is decoded into as
+ *     much again
  */
 record LinkLimits(
-    long tickMs, int silentTicks, int idleTicks, long linkQueueBytes, long totalQueueBytes) {
+    long tickMs,
+    int silentTicks,
+    int idleTicks,
+    long linkQueueBytes,
+    long totalQueueBytes,
+    long arrivingBytes) {
   static final LinkLimits DEFAULT = new LinkLimits(1000, 6, 120, 64L << 20, 256L << 20);
+
+  LinkLimits(
+      long tickMs, int silentTicks, int idleTicks, long linkQueueBytes, long totalQueueBytes) {
+    this(
+        tickMs,
+        silentTicks,
+        idleTicks,
+        linkQueueBytes,
+        totalQueueBytes,
+        Runtime.getRuntime().maxMemory() / 3);
+  }
 }

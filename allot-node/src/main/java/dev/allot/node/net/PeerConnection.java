@@ -1,9 +1,12 @@
 package dev.allot.node.net;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.codec.Codec;
 import dev.allot.env.Address;
+import dev.allot.env.Contact;
 import dev.allot.env.Network;
-import dev.allot.peer.Wire;
+import dev.allot.env.PeerId;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -14,9 +17,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One socket to a peer, above TLS. Each side opens with its format version and a {@link Hello}.
- * After that a frame is a 32-bit length and an envelope, or one of two bare markers in the length's
- * place.
+ * One socket to a peer, above TLS. Each side opens with its {@link Hello}, and a frame with the
+ * address at which it listens. After that a frame is a 32-bit length and an envelope, or one of two
+ * bare markers in the length's place.
  */
 final class PeerConnection extends ByteToMessageDecoder {
   /** Says "I hear you" when there is nothing else to say. */
@@ -29,9 +32,15 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   /** What a connection tells its owner. */
   interface Events {
-    void greeted(PeerConnection connection, Hello hello);
+    void greeted(PeerConnection connection, Contact far);
 
-    void received(byte[] frame);
+    /** Whether there is memory for a frame of this size. If not, it is passed over. */
+    boolean hasRoomFor(PeerConnection connection, int bytes);
+
+    /** The bytes that frames hold while they arrive have changed by so many. */
+    void countArriving(int bytes);
+
+    void received(PeerConnection connection, byte[] frame);
 
     /** The cause is null after an orderly close. */
     void closed(PeerConnection connection, @Nullable Throwable cause);
@@ -39,12 +48,14 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   private final Channel channel;
   private final Events events;
-  private final @Nullable Hello dialledWith;
+  private final Address self;
+  private final @Nullable Contact dialled;
   private byte @Nullable [] frame;
   private int filled;
-  private boolean versionRead;
+  private int bytesToSkip;
+  private @Nullable PeerId farId;
   private boolean greeted;
-  private boolean answeredByAlias;
+
   private boolean closed;
   private boolean owesAck;
   private boolean awaitsAnswer;
@@ -54,33 +65,24 @@ final class PeerConnection extends ByteToMessageDecoder {
   private int ageTicks;
   private int ticksOutdated;
 
-  /** The side that dials speaks first; the other passes null. */
-  PeerConnection(Channel channel, Events events, @Nullable Hello dialledWith) {
+  PeerConnection(Channel channel, Events events, Address self, @Nullable Contact dialled) {
     this.channel = channel;
     this.events = events;
-    this.dialledWith = dialledWith;
+    this.self = self;
+    this.dialled = dialled;
   }
 
-  /** The address that this peer dialled, or null if the other did. */
-  @Nullable Address dialled() {
-    return dialledWith == null ? null : dialledWith.to();
+  /** Whom this peer dialled, or null if the other did. */
+  @Nullable Contact dialled() {
+    return dialled;
   }
 
   String remote() {
-    return dialledWith == null ? Sockets.caller(channel) : dialledWith.to().toString();
+    return dialled == null ? Sockets.caller(channel) : dialled.address().toString();
   }
 
   Channel channel() {
     return channel;
-  }
-
-  boolean greeted() {
-    return greeted;
-  }
-
-  /** Whether the peer that answered goes by another address than the one dialled. */
-  boolean answeredByAlias() {
-    return answeredByAlias;
   }
 
   int ageTicks() {
@@ -98,11 +100,6 @@ final class PeerConnection extends ByteToMessageDecoder {
   /** Counts one more tick since it was retired, and returns them all. */
   int tickOutdated() {
     return ++ticksOutdated;
-  }
-
-  void greet(Hello hello) {
-    byte[] body = Codec.PLAIN.encode(hello);
-    write(channel.alloc().buffer().writeInt(body.length).writeBytes(body));
   }
 
   /** Sends whole frames. The future ends when the kernel has them, or never will. */
@@ -130,6 +127,7 @@ final class PeerConnection extends ByteToMessageDecoder {
   void close(@Nullable Throwable cause) {
     if (!closed) {
       closed = true;
+      endFrame();
       events.closed(this, cause);
       channel.close();
     }
@@ -142,10 +140,8 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    write(channel.alloc().buffer().writeInt(Wire.VERSION));
-    if (dialledWith != null) {
-      greet(dialledWith);
-    }
+    byte[] body = Codec.PLAIN.encode(self);
+    write(channel.alloc().buffer().writeInt(body.length).writeBytes(body));
   }
 
   @Override
@@ -157,24 +153,13 @@ final class PeerConnection extends ByteToMessageDecoder {
       in.skipBytes(in.readableBytes());
     } else if (frame != null) {
       fill(frame, in);
+    } else if (bytesToSkip > 0) {
+      skip(in);
+    } else if (farId == null) {
+      farId = Hello.read(in);
     } else if (in.readableBytes() >= Integer.BYTES) {
-      if (versionRead) {
-        readLength(in);
-      } else {
-        readVersion(in);
-      }
+      readLength(in);
     }
-  }
-
-  private void readVersion(ByteBuf in) throws ProtocolException {
-    int version = in.getInt(in.readerIndex());
-    if (version != Wire.VERSION) {
-      throw new ProtocolException(
-          "it speaks format version %d, and this peer speaks %d; run one release on both"
-              .formatted(version, Wire.VERSION));
-    }
-    in.skipBytes(Integer.BYTES);
-    versionRead = true;
   }
 
   private void readLength(ByteBuf in) throws ProtocolException {
@@ -182,10 +167,33 @@ final class PeerConnection extends ByteToMessageDecoder {
     if (length < KEEP || length > Network.MAX_MESSAGE_BYTES) {
       throw new ProtocolException("it sent a frame of " + length + " bytes");
     }
-    if (length != ACK) {
-      heardData();
-      frame = length == KEEP ? null : new byte[length];
+    if (length == ACK) {
+      return;
+    }
+    heardData();
+    if (length == KEEP) {
+      return;
+    }
+    if (events.hasRoomFor(this, length)) {
+      events.countArriving(length);
+      frame = new byte[length];
       filled = 0;
+    } else {
+      bytesToSkip = length;
+    }
+  }
+
+  private void skip(ByteBuf in) {
+    heardData();
+    int bytes = Math.min(in.readableBytes(), bytesToSkip);
+    in.skipBytes(bytes);
+    bytesToSkip -= bytes;
+  }
+
+  private void endFrame() {
+    if (frame != null) {
+      events.countArriving(-frame.length);
+      frame = null;
     }
   }
 
@@ -198,14 +206,13 @@ final class PeerConnection extends ByteToMessageDecoder {
     if (filled < begun.length) {
       return;
     }
-    frame = null;
+    endFrame();
     if (greeted) {
-      events.received(begun);
+      events.received(this, begun);
     } else {
       greeted = true;
-      Hello hello = Codec.PLAIN.decode(begun, Hello.class);
-      answeredByAlias = dialledWith != null && !dialledWith.to().equals(hello.from());
-      events.greeted(this, hello);
+      events.greeted(
+          this, new Contact(requireNonNull(farId), Codec.PLAIN.decode(begun, Address.class)));
     }
   }
 

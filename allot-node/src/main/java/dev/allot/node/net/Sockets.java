@@ -3,7 +3,9 @@ package dev.allot.node.net;
 import com.google.common.base.Throwables;
 import com.google.common.net.InetAddresses;
 import dev.allot.env.Address;
+import dev.allot.env.Contact;
 import dev.allot.env.Network;
+import dev.allot.env.PeerId;
 import dev.allot.node.log.Failures;
 import dev.allot.node.loop.NettyLoop;
 import dev.allot.node.loop.Threads;
@@ -16,13 +18,14 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.unix.Errors;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
@@ -30,10 +33,13 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /** Listens and dials, and wraps each socket in TLS. */
 public final class Sockets {
@@ -42,11 +48,13 @@ public final class Sockets {
   private final NettyLoop loop;
   private final PeerTls tls;
   private final Address listen;
+  private final Supplier<PeerId> self;
   private final InetSocketAddress local;
   private final EventLoopGroup handshakes;
   private final Executor resolvers = Threads.onDemand("resolve", 4);
 
-  Sockets(NettyLoop loop, PeerTls tls, Address listen) throws IOException {
+  Sockets(NettyLoop loop, PeerTls tls, Address listen, Supplier<PeerId> self) throws IOException {
+    this.self = self;
     this.loop = loop;
     this.tls = tls;
     this.listen = listen;
@@ -88,7 +96,8 @@ public final class Sockets {
         channel -> {
           String caller = caller(channel);
           var handover =
-              new Handover(loop, newConnection, cause -> onFailure.accept(caller, cause));
+              new Handover(
+                  loop, self.get(), newConnection, cause -> onFailure.accept(caller, cause));
           SslHandler handler = tls.asServer(channel);
           callers.add(channel, handler.handshakeFuture());
           secure(channel, handler, handover);
@@ -101,7 +110,10 @@ public final class Sockets {
     connect(
         to,
         channel ->
-            secure(channel, tls.asClient(channel), new Handover(loop, newConnection, onFailure)),
+            secure(
+                channel,
+                tls.asClient(channel),
+                new Handover(loop, self.get(), newConnection, onFailure)),
         onFailure);
   }
 
@@ -109,21 +121,24 @@ public final class Sockets {
    * Shakes hands and hangs up. The kernel of a stopped process still accepts the connection, but
    * only a running one can sign, and it does that apart from its protocol's thread.
    */
-  void probe(Address to, Consumer<Boolean> running) {
-    connect(to, channel -> shakeHands(channel, running), _ -> running.accept(false));
+  void probe(Contact to, Consumer<Boolean> running) {
+    connect(
+        to.address(),
+        channel -> askWho(channel, who -> running.accept(to.id().equals(who))),
+        _ -> running.accept(false));
   }
 
-  private void shakeHands(Channel channel, Consumer<Boolean> succeeded) {
+  private void askWho(Channel channel, Consumer<@Nullable PeerId> answer) {
     SslHandler handler = tls.asClient(channel);
     handler.setHandshakeTimeoutMillis(Network.PROBE_TIMEOUT_MS);
-    handler
-        .handshakeFuture()
-        .addListener(
-            handshake -> {
-              var _ = channel.close();
-              loop.execute(() -> succeeded.accept(handshake.isSuccess()));
-            });
-    channel.pipeline().addLast(handler, new CloseOnFailure());
+    var probe = new Probe();
+    channel
+        .pipeline()
+        .addLast(
+            handler,
+            new ReadTimeoutHandler(Network.PROBE_TIMEOUT_MS, TimeUnit.MILLISECONDS),
+            probe);
+    channel.closeFuture().addListener(_ -> loop.execute(() -> answer.accept(probe.answeredBy())));
   }
 
   /** Calls {@code onConnected} on the handshake thread, or {@code onFailure} on the loop. */
@@ -151,11 +166,13 @@ public final class Sockets {
     Threads.stop(handshakes);
   }
 
-  /** Netty gives the error number only in the message, whose words depend on the locale. */
-  static boolean isRefusal(Throwable failure) {
-    return failure instanceof ConnectException
-        && String.valueOf(failure.getMessage())
-            .contains("(" + Errors.ERROR_ECONNREFUSED_NEGATIVE + ")");
+  /** The far end has turned a connection down, so no process listens there. */
+  static final class RefusedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    RefusedException(Throwable cause) {
+      super(cause);
+    }
   }
 
   /** True if the other end speaks TLS but one side did not accept the other's certificate. */
@@ -170,22 +187,47 @@ public final class Sockets {
 
   private void connect(
       InetSocketAddress remote, Consumer<Channel> onConnected, Consumer<Throwable> onFailure) {
-    // Dialling from the listening host lets a firewall tell peers on one machine apart.
-    ChannelFuture dial =
+    ChannelFuture opened =
         new Bootstrap()
             .group(handshakes)
             .channel(EpollSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
             .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true)
             .handler(initializer(_ -> {}))
-            .connect(remote, new InetSocketAddress(local.getAddress(), 0));
+            .register();
+    opened.addListener(
+        _ -> {
+          if (opened.isSuccess()) {
+            connect(opened.channel(), remote, onConnected, onFailure);
+          } else {
+            loop.execute(() -> onFailure.accept(opened.cause()));
+          }
+        });
+  }
+
+  private void connect(
+      Channel channel,
+      InetSocketAddress remote,
+      Consumer<Channel> onConnected,
+      Consumer<Throwable> onFailure) {
+    // Dialling from the listening host lets a firewall tell peers on one machine apart.
+    ChannelFuture dial = channel.connect(remote, new InetSocketAddress(local.getAddress(), 0));
+    // Netty gives no error number. But this host's own errors come at once, and the far end's
+    // later.
+    boolean wentOut = !dial.isDone();
     dial.addListener(
         _ -> {
           if (dial.isSuccess()) {
-            onConnected.accept(dial.channel());
-          } else {
-            loop.execute(() -> onFailure.accept(dial.cause()));
+            onConnected.accept(channel);
+            return;
           }
+          var _ = channel.close();
+          Throwable cause = dial.cause();
+          boolean refused =
+              wentOut
+                  && cause instanceof ConnectException
+                  && !(cause instanceof ConnectTimeoutException);
+          loop.execute(() -> onFailure.accept(refused ? new RefusedException(cause) : cause));
         });
   }
 
@@ -206,13 +248,5 @@ public final class Sockets {
   private static final class KeepListening extends ChannelInboundHandlerAdapter {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {}
-  }
-
-  /** Without it, Netty would log a failure that no handler takes. */
-  private static final class CloseOnFailure extends ChannelInboundHandlerAdapter {
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      var _ = context.close();
-    }
   }
 }

@@ -1,14 +1,15 @@
 package dev.allot.node.net;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.google.common.base.Throwables;
 import dev.allot.codec.Codec;
 import dev.allot.env.Address;
+import dev.allot.env.Contact;
 import dev.allot.env.Envelope;
 import dev.allot.env.Network;
+import dev.allot.env.PeerId;
 import dev.allot.env.SharedSpace;
 import dev.allot.log.Log;
 import dev.allot.node.log.Failures;
@@ -34,6 +35,9 @@ public final class TlsNetwork implements Network, AutoCloseable {
 
   private static final int OUTDATED_TICKS = 2;
 
+  /** Heartbeats and votes are taken however many large frames are on their way. */
+  private static final int SMALL_FRAME_BYTES = 64 << 10;
+
   private final NettyLoop loop;
   private final Codec codec;
   private final Address self;
@@ -44,13 +48,19 @@ public final class TlsNetwork implements Network, AutoCloseable {
   private final Sockets sockets;
   private final Pacer pacer = new Pacer();
   private final Events events = new Events();
-  private final Map<Address, Link> links = new HashMap<>();
+  private final Map<Contact, Link> links = new HashMap<>();
+
+  /** Who was last found at each address, for messages to whoever listens there. */
+  private final Map<Address, Link> foundAt = new HashMap<>();
+
   private final Deque<Link> toFlush = new ArrayDeque<>();
 
   /** Every open connection, with its link once it has one. */
   private final Map<PeerConnection, @Nullable Link> connections = new HashMap<>();
 
   private @Nullable Listener listener;
+  private volatile PeerId incarnation = PeerId.ANY;
+  private long arrivingBytes;
 
   private volatile int connectionCount;
   private final AtomicLong sentBytes = new AtomicLong();
@@ -78,12 +88,13 @@ public final class TlsNetwork implements Network, AutoCloseable {
     this.limits = limits;
     this.queued = new SharedSpace(limits.totalQueueBytes());
     this.tls = tls;
-    this.sockets = new Sockets(loop, tls, listen);
+    this.sockets = new Sockets(loop, tls, listen, () -> incarnation);
   }
 
   /** Opens the port. Messages that come before {@link #start} are dropped. */
   public void listen() throws IOException {
-    sockets.accept(channel -> track(new PeerConnection(channel, events, null)), this::explain);
+    sockets.accept(
+        channel -> track(new PeerConnection(channel, events, self, null)), this::explain);
   }
 
   public void start(Listener newListener) {
@@ -93,12 +104,18 @@ public final class TlsNetwork implements Network, AutoCloseable {
   }
 
   @Override
+  public void identify(PeerId id) {
+    incarnation = id;
+  }
+
+  @Override
   public void send(Address to, Envelope envelope) {
-    if (to.equals(self)) {
+    if (envelope.to().equals(incarnation)) {
       loop.execute(() -> requireNonNull(listener).receive(envelope));
       return;
     }
-    Link link = link(to);
+    Link link =
+        envelope.to().equals(PeerId.ANY) ? linkAt(to) : link(new Contact(envelope.to(), to));
     if (link.full() || !queued.admits(link.queuedBytes())) {
       drop(to, envelope, "too much is waiting to be sent");
       return;
@@ -113,14 +130,14 @@ public final class TlsNetwork implements Network, AutoCloseable {
   }
 
   @Override
-  public void warm(Address to) {
-    if (!to.equals(self)) {
+  public void warm(Contact to) {
+    if (!to.id().equals(incarnation)) {
       link(to).warm();
     }
   }
 
   @Override
-  public void probe(Address to, Consumer<Boolean> running) {
+  public void probe(Contact to, Consumer<Boolean> running) {
     sockets.probe(to, running);
   }
 
@@ -143,8 +160,19 @@ public final class TlsNetwork implements Network, AutoCloseable {
     log.sayRarely("drop", "dropped a " + kind + " for " + to + ": " + reason);
   }
 
-  private Link link(Address address) {
-    return links.computeIfAbsent(address, to -> new Link(this, loop, limits, self, to));
+  private Link link(Contact far) {
+    return links.computeIfAbsent(far, to -> new Link(this, loop, limits, to));
+  }
+
+  /** A name that has led to a peer with another address is soon looked up again. */
+  private Link linkAt(Address address) {
+    Link found = foundAt.get(address);
+    PeerConnection open = found == null ? null : found.connection();
+    return found != null
+            && open != null
+            && (found.far().address().equals(address) || open.ageTicks() <= Link.CROSSING_TICKS)
+        ? found
+        : link(new Contact(PeerId.ANY, address));
   }
 
   void flushAtEndOfTurn(Link link) {
@@ -164,22 +192,50 @@ public final class TlsNetwork implements Network, AutoCloseable {
         pacer.wrote(fromMicros, loop.nowMicros(), sentBytes.get(), links.size()));
   }
 
-  void dial(Address to) {
+  void dial(Contact to) {
     sockets.dial(
-        to,
-        channel -> track(new PeerConnection(channel, events, new Hello(self, to))),
+        to.address(),
+        channel -> track(new PeerConnection(channel, events, self, to)),
         failure -> dialFailed(to, failure));
   }
 
-  private void dialFailed(Address address, Throwable failure) {
-    boolean refused = Sockets.isRefusal(failure);
-    link(address).dialFailed(refused);
+  private void dialFailed(Contact to, Throwable failure) {
+    Address address = to.address();
+    boolean refused = failure instanceof Sockets.RefusedException;
+    link(to).dialFailed(refused);
     if (refused) {
       requireNonNull(listener).refused(address);
     } else if (failure instanceof UnknownHostException) {
       log.sayRarely("resolve", "cannot resolve " + address + ": " + Failures.reason(failure));
     } else {
       explain(address.toString(), failure);
+    }
+  }
+
+  /** Gives the connection to the link of the incarnation at its far end. */
+  private Link attach(PeerConnection connection, Contact far) {
+    Link link = link(far);
+    connections.put(connection, link);
+    link.adopt(connection, incarnation);
+    noteClaim(link);
+    return link;
+  }
+
+  /** A peer is believed about its address unless another has it too. Then only a dial can tell. */
+  private void noteClaim(Link link) {
+    Address claimed = link.far().address();
+    Link rival = foundAt.remove(claimed);
+    if (!claimed.equals(self)
+        && (rival == null || rival.equals(link) || rival.connection() == null)) {
+      found(link, claimed);
+    }
+  }
+
+  private void found(Link link, Address address) {
+    foundAt.put(address, link);
+    Link caller = links.get(new Contact(PeerId.ANY, address));
+    if (caller != null && !caller.equals(link)) {
+      caller.handOver(link);
     }
   }
 
@@ -194,34 +250,28 @@ public final class TlsNetwork implements Network, AutoCloseable {
       connection.tick();
       Link link = connections.get(connection);
       boolean carriesLink = link != null && link.uses(connection);
-      boolean alias = link == null && connection.greeted();
-      int patience = alias ? limits.idleTicks() : SPARE_TICKS;
+
       if (connection.ticksUnanswered() > limits.silentTicks()
           || retire(connection, link)
-          || (!carriesLink && connection.ticksSinceData() > patience)) {
+          || (!carriesLink && connection.ticksSinceData() > SPARE_TICKS)) {
         connection.close(null);
       }
     }
     links.values().removeIf(Link::tick);
+    foundAt.values().removeIf(link -> link.connection() == null);
   }
 
   /**
-   * Moves the link off a connection that a retired key could have opened, or that a stale name may
-   * have led to the wrong peer, and says when to close that. Closing it at once would lose the
-   * messages on their way.
+   * Moves the link off a connection that a retired key could have opened, and says when to close
+   * that. Closing it at once would lose the messages on their way.
    */
   private boolean retire(PeerConnection connection, @Nullable Link link) {
     // The other end would take a young connection's successor for a crossing dial, and drop that.
-    if (connection.ageTicks() <= Link.CROSSING_TICKS
-        || !(connection.answeredByAlias() || tls.isOutdated(connection.channel()))) {
+    if (connection.ageTicks() <= Link.CROSSING_TICKS || !tls.isOutdated(connection.channel())) {
       return false;
     }
     if (link != null && link.uses(connection)) {
-      if (connection.answeredByAlias()) {
-        link.leave();
-      } else {
-        link.broke();
-      }
+      link.broke();
     }
     return connection.tickOutdated() > OUTDATED_TICKS;
   }
@@ -251,23 +301,47 @@ public final class TlsNetwork implements Network, AutoCloseable {
 
   private final class Events implements PeerConnection.Events {
     @Override
-    public void greeted(PeerConnection connection, Hello hello) {
-      Address dialled = connection.dialled();
-      if (dialled == null) {
-        connection.greet(new Hello(self, hello.from()));
-      }
-      // A caller that knows this peer by another name may also hold a link under the usual one.
-      // Each would keep replacing the other, so such a connection is only read.
-      if (dialled != null || hello.to().equals(self)) {
-        Link link = link(requireNonNullElse(dialled, hello.from()));
-        connections.put(connection, link);
-        loop.run(() -> link.adopt(connection));
-      }
+    public void greeted(PeerConnection connection, Contact far) {
+      loop.run(
+          () -> {
+            Link link = attach(connection, far);
+            Contact dialled = connection.dialled();
+            if (dialled != null) {
+              found(link, dialled.address());
+              link(dialled).dialAnswered();
+            }
+          });
     }
 
     @Override
-    public void received(byte[] frame) {
+    public boolean hasRoomFor(PeerConnection connection, int bytes) {
+      if (bytes <= SMALL_FRAME_BYTES || arrivingBytes + bytes <= limits.arrivingBytes()) {
+        return true;
+      }
+      droppedMessages.incrementAndGet();
+      log.sayRarely(
+          "room",
+          "dropped a message of %d bytes from %s, for lack of memory; if this repeats, raise -Xmx in ALLOT_JAVA_OPTS"
+              .formatted(bytes, connection.remote()));
+      return false;
+    }
+
+    @Override
+    public void countArriving(int bytes) {
+      arrivingBytes += bytes;
+    }
+
+    @Override
+    public void received(PeerConnection connection, byte[] frame) {
       Envelope envelope = codec.decode(frame, Envelope.class);
+      Link link = requireNonNull(connections.get(connection));
+      // A process keeps its connections when it begins another incarnation.
+      if (!link.far().id().equals(envelope.from())) {
+        if (link.uses(connection)) {
+          link.leave();
+        }
+        attach(connection, new Contact(envelope.from(), link.far().address()));
+      }
       Listener receiver = listener;
       if (receiver != null) {
         loop.run(() -> receiver.receive(envelope));
@@ -281,7 +355,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
       if (cause != null) {
         explain(connection.remote(), cause);
       }
-      Address dialled = connection.dialled();
+      Contact dialled = connection.dialled();
       if (link != null && link.uses(connection)) {
         loop.run(link::broke);
       } else if (link == null && dialled != null) {

@@ -3,6 +3,7 @@ package dev.allot.node.net;
 import com.google.common.base.Splitter;
 import dev.allot.codec.Codec;
 import dev.allot.env.Address;
+import dev.allot.env.Contact;
 import dev.allot.env.Envelope;
 import dev.allot.env.Message;
 import dev.allot.env.Network;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** A network with nothing above it but queues. */
 final class TestPeer implements Network.Listener, AutoCloseable {
@@ -24,6 +26,7 @@ final class TestPeer implements Network.Listener, AutoCloseable {
 
   final TestLoop test = new TestLoop();
   final Address address;
+  volatile PeerId id = newId();
   final TlsNetwork network;
   volatile List<Identity> keys;
   final BlockingQueue<String> received = new LinkedBlockingQueue<>();
@@ -40,25 +43,41 @@ final class TestPeer implements Network.Listener, AutoCloseable {
     network =
         new TlsNetwork(
             test.loop, codec, new PeerTls(() -> keys), listen, address, test.log, limits);
+    network.identify(id);
     network.listen();
     test.run(() -> network.start(this));
   }
 
+  private static PeerId newId() {
+    return new PeerId(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
+  }
+
+  Contact contact() {
+    return new Contact(id, address);
+  }
+
+  void beginAnotherIncarnation() {
+    id = newId();
+    network.identify(id);
+  }
+
   void send(Address to, String... texts) {
+    send(new Contact(PeerId.ANY, to), texts);
+  }
+
+  void send(Contact to, String... texts) {
     test.run(
         () -> {
           for (String text : texts) {
             network.send(
-                to,
+                to.address(),
                 new Envelope(
-                    new PeerId(1),
-                    PeerId.ANY,
-                    new Text(Splitter.fixedLength(1 << 20).splitToList(text))));
+                    id, to.id(), new Text(Splitter.fixedLength(1 << 20).splitToList(text))));
           }
         });
   }
 
-  boolean probe(Address to) throws InterruptedException {
+  boolean probe(Contact to) throws InterruptedException {
     BlockingQueue<Boolean> answers = new LinkedBlockingQueue<>();
     test.run(() -> network.probe(to, answers::add));
     return TestLoop.next(answers);

@@ -7,6 +7,8 @@ import static java.util.Comparator.comparing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.env.Address;
+import dev.allot.env.Contact;
+import dev.allot.env.PeerId;
 import dev.allot.node.TestLoop;
 import dev.allot.node.tls.Certificates;
 import dev.allot.node.tls.Identity;
@@ -33,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TlsNetworkTest {
   private static final Identity KEY = Certificates.newAuthority();
@@ -73,7 +74,7 @@ class TlsNetworkTest {
     assertThat(b.next()).isEqualTo("last");
     b.send(a.address, "reply");
     assertThat(a.next()).isEqualTo("reply");
-    a.send(a.address, "to itself");
+    a.send(a.contact(), "to itself");
     assertThat(a.next()).isEqualTo("to itself");
     assertThat(a.network.connectionCount()).isEqualTo(1);
   }
@@ -95,7 +96,7 @@ class TlsNetworkTest {
     var limits = new LinkLimits(100, 10_000, 10_000, MIB, MIB);
     List<TestPeer> mesh = List.of(start(limits), start(limits), start(limits), start(limits));
     for (int round = 0; round < 50; round++) {
-      mesh.parallelStream().forEach(from -> mesh.forEach(to -> from.send(to.address, "hello")));
+      mesh.parallelStream().forEach(from -> mesh.forEach(to -> from.send(to.contact(), "hello")));
     }
 
     for (TestPeer peer : mesh) {
@@ -128,7 +129,6 @@ class TlsNetworkTest {
   }
 
   @Test
-  @ExpectedToFail("ring-2: the newer connection wins, as it must after a restart")
   void aSecondPeerUnderOneAddressDoesNotTakeItsLink() throws Exception {
     TestPeer a = start(LinkLimits.DEFAULT);
     TestPeer b = start(LinkLimits.DEFAULT);
@@ -143,12 +143,86 @@ class TlsNetworkTest {
 
     eventually(() -> b.received.size() + second.received.size() == 1);
     assertThat(second.received).isEmpty();
+    assertThat(b.next()).isEqualTo("answer");
+
+    a.send(second.contact(), "to the second");
+    a.send(b.contact(), "to the first");
+    assertThat(second.next()).isEqualTo("to the second");
+    assertThat(b.next()).isEqualTo("to the first");
+  }
+
+  @Test
+  void aPeerThatCallsItsOwnAddressReachesWhoeverIsThere() throws Exception {
+    TestPeer b = start(LinkLimits.DEFAULT);
+    TestPeer second = new TestPeer(KEY, freeAddress(), b.address, LinkLimits.DEFAULT);
+    peers.add(second);
+
+    second.send(b.address, "from the second");
+    assertThat(b.next()).isEqualTo("from the second");
+    b.send(b.address, "from itself");
+    assertThat(b.next()).isEqualTo("from itself");
+    assertThat(second.received).isEmpty();
+  }
+
+  @Test
+  void aNewIncarnationKeepsItsProcessesConnection() throws Exception {
+    TestPeer a = start(LinkLimits.DEFAULT);
+    TestPeer b = start(LinkLimits.DEFAULT);
+    b.send(a.contact(), "first life");
+    a.next();
+
+    b.beginAnotherIncarnation();
+    b.send(a.contact(), "second life");
+    a.next();
+    a.send(b.contact(), "welcome");
+
+    assertThat(b.next()).isEqualTo("welcome");
+    assertThat(a.network.connectionCount()).isEqualTo(1);
+  }
+
+  @Test
+  void neitherAProbeNorAMessageTakesAnotherPeerAtTheAddressForTheOneMeant() throws Exception {
+    TestPeer a = start(LinkLimits.DEFAULT);
+    TestPeer b = start(LinkLimits.DEFAULT);
+    Contact former = new Contact(new PeerId(1), b.address);
+
+    a.send(former, "astray");
+    assertThat(a.probe(former)).isFalse();
+    a.send(b.contact(), "meant");
+
+    assertThat(b.next()).isEqualTo("meant");
+  }
+
+  @Test
+  void aFrameThatTheHeapHasNoRoomForIsPassedOverAndNamed() throws Exception {
+    TestPeer a = start(LinkLimits.DEFAULT);
+    TestPeer b = start(new LinkLimits(1000, 60, 60, MIB, MIB, 2 * MIB));
+    String fits = "x".repeat(3 << 19);
+
+    a.send(b.address, "x".repeat(3 << 20), fits, fits, "after");
+
+    assertThat(List.of(b.next().length(), b.next().length())).containsOnly(fits.length());
+    assertThat(b.next()).isEqualTo("after");
+    assertThat(next(b.test.logged)).contains("for lack of memory", "-Xmx");
+  }
+
+  @Test
+  void anErrorOfThisHostIsNoRefusal() throws Exception {
+    TestPeer a = start(LinkLimits.DEFAULT);
+    Address closed = freeAddress();
+
+    a.send(new Address("::1", closed.port()), "from an IPv4 socket");
+    a.send(closed, "to nobody");
+
+    assertThat(next(a.refusals)).isEqualTo(closed);
+    assertThat(a.refusals).isEmpty();
   }
 
   @Test
   void aLinkUnderAnotherNameClosesOnceUnused() throws Exception {
-    TestPeer a = start(QUICK);
-    TestPeer b = start(QUICK);
+    var limits = new LinkLimits(20, 10_000, 20, MIB, MIB);
+    TestPeer a = start(limits);
+    TestPeer b = start(limits);
 
     a.send(new Address("localhost", b.address.port()), "by name");
 
@@ -193,12 +267,12 @@ class TlsNetworkTest {
     b.test.loop.execute(turnMayEnd::join);
 
     try {
-      assertThat(a.probe(b.address)).isTrue();
+      assertThat(a.probe(b.contact())).isTrue();
     } finally {
       turnMayEnd.complete(null);
     }
 
-    b.send(b.address, "awake");
+    b.send(b.contact(), "awake");
     b.next();
     eventually(() -> a.network.connectionCount() + b.network.connectionCount() == 0);
     assertThat(b.test.logged).isEmpty();
@@ -209,10 +283,11 @@ class TlsNetworkTest {
     TestPeer a = start(LinkLimits.DEFAULT);
     TestPeer foreign = start(Certificates.newAuthority(), freeAddress(), LinkLimits.DEFAULT);
 
-    assertThat(a.probe(freeAddress())).isFalse();
-    assertThat(a.probe(foreign.address)).isFalse();
+    assertThat(a.probe(new Contact(a.id, freeAddress()))).isFalse();
+    assertThat(a.probe(foreign.contact())).isFalse();
     try (var stopped = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      assertThat(a.probe(new Address("127.0.0.1", stopped.getLocalPort()))).isFalse();
+      assertThat(a.probe(new Contact(a.id, new Address("127.0.0.1", stopped.getLocalPort()))))
+          .isFalse();
     }
   }
 
@@ -271,7 +346,9 @@ class TlsNetworkTest {
   void aWrongVersionIsNamed() throws Exception {
     TestPeer a = start(LinkLimits.DEFAULT);
 
-    assertThat(sendVersion(a, callerWith(KEY), 99)).as("its own version").isEqualTo(4);
+    assertThat(sendVersion(a, callerWith(KEY), 99))
+        .as("its own version and id")
+        .isGreaterThanOrEqualTo(12);
     assertThat(next(a.test.logged))
         .contains("format version 99", "this peer speaks " + Wire.VERSION);
   }
@@ -289,7 +366,7 @@ class TlsNetworkTest {
       behind.keys = steps.get(step - 1);
       behind.send(a.address, "step " + step);
       assertThat(a.next()).isEqualTo("step " + step);
-      assertThat(a.probe(behind.address)).isTrue();
+      assertThat(a.probe(behind.contact())).isTrue();
     }
   }
 
@@ -299,11 +376,13 @@ class TlsNetworkTest {
   void retiringAKeyLosesNoMessageBetweenPeersThatHaveTheNewOne(boolean firstDialWins)
       throws Exception {
     Identity next = Certificates.newAuthority();
-    // Two young connections count as dials that crossed, of which the lower address's is kept.
-    List<Address> addresses =
-        Stream.of(freeAddress(), freeAddress()).sorted(comparing(Address::toString)).toList();
-    TestPeer a = start(KEY, addresses.get(firstDialWins ? 0 : 1), LinkLimits.DEFAULT);
-    TestPeer b = start(KEY, addresses.get(firstDialWins ? 1 : 0), LinkLimits.DEFAULT);
+    // Two young connections count as dials that crossed, of which the lower id's is kept.
+    List<TestPeer> byId =
+        Stream.of(start(LinkLimits.DEFAULT), start(LinkLimits.DEFAULT))
+            .sorted(comparing(peer -> peer.id))
+            .toList();
+    TestPeer a = byId.get(firstDialWins ? 0 : 1);
+    TestPeer b = byId.get(firstDialWins ? 1 : 0);
     a.keys = List.of(next, KEY);
     b.keys = a.keys;
     int sent = 0;
