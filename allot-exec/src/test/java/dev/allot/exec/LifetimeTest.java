@@ -33,9 +33,12 @@ public class LifetimeTest extends RunnerCase {
   }
 
   @Test
-  void nothingOutlivesTheMainProcess() {
-    assertThat(peer.sh(STUBBORN + "sleep 0.2; exit 5", seconds).code()).isEqualTo(5);
-    assertThat(sleepers(seconds)).isEmpty();
+  void nothingOutlivesTheTask() {
+    var task = shell("a", STUBBORN + "sleep 0.2; exit 5", seconds).toBuilder().graceMs(50L);
+    for (boolean atOnce : new boolean[] {true, false}) {
+      assertThat(peer.run(task.killLeftovers(atOnce).build()).code()).isEqualTo(5);
+      assertThat(sleepers(seconds)).isEmpty();
+    }
   }
 
   @Test

@@ -5,7 +5,6 @@ import dev.allot.api.TaskRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -17,22 +16,6 @@ final class CommandList implements LineFile.Parser {
   private static final Pattern ENDS_IN_BACKSLASH =
       Pattern.compile("(?<!\\\\)(?:\\\\\\\\)*+\\\\\\z");
   private static final Pattern IN_BACKGROUND = Pattern.compile("(?<!\\\\)&\\s*\\z");
-
-  /** Work that is sent to the background, and is neither awaited nor killed. */
-  private static final Pattern LEFT_BEHIND =
-      Pattern.compile(
-          "(?<![\\\\&<>|;])&(?![&>])"
-              + "(?!(?:(?s:.*)(?:[;&|\\n({!]|\\b(?:if|then|else|do|while|until|time)\\b))?\\s*+(?:wait|kill)\\b)");
-
-  /** Ends where a subshell begins: at a bracket, or at a compound command that reads a pipe. */
-  private static final Pattern BEFORE_SUBSHELL =
-      Pattern.compile(
-          "(?<!\\|)\\|&?\\s*+(?=(?:while|until|for|if|case|\\{)\\s)|(?:\\A|(?<=[;&|\\n]))\\s*+(?=\\((?!\\())");
-
-  private static final Pattern CLOSER = Pattern.compile("\\b(?:done|fi|esac)\\b|[})]");
-
-  /** The reader of a pipe waits for all that hold it open. */
-  private static final Pattern PIPED_ON = Pattern.compile("\\s*+(?:2>&1\\s*+)?\\|(?!\\|)");
 
   /** Each further line has the whole command parsed again, and a stray quote takes in all lines. */
   private static final int MAX_OPEN_LINES = 200;
@@ -112,14 +95,6 @@ final class CommandList implements LineFile.Parser {
     if (!bash.parses(text)) {
       throw ApiException.invalid("bash cannot read it: " + bash.complaintAbout(text));
     }
-    if (aSubshellLeavesWorkBehind(text)) {
-      throw ApiException.invalid(
-          "its task would end before the work that a piped loop or subshell starts with &; write '| { while ...; done; wait; }', or give each piece a line");
-    }
-    if (leavesWorkBehind(text)) {
-      throw ApiException.invalid(
-          "its task would end before the work that it starts with &; end the command with '; wait', or give each piece a line. If that work is a server, end with '&& kill $!'");
-    }
     checkOrder(text);
     if (onlySetsUp(text)) {
       throw ApiException.invalid(
@@ -127,7 +102,7 @@ final class CommandList implements LineFile.Parser {
               + text.strip()
               + "' would not reach the others; put it on each line that needs it, or use --cwd, --env or --script");
     }
-    // A task ends with its main process, which would kill the work and call that success.
+    // The line is that work, so it gets all the time that it needs and gives the exit code.
     String script = endsInBackground(text) ? text + "\nwait $! && wait" : text;
     TaskRequest numbered = Templates.filled(template, placeholder, Long.toString(number));
     OtherSchedulers.check(numbered.toBuilder().command(List.of(text)).build(), warn);
@@ -140,44 +115,6 @@ final class CommandList implements LineFile.Parser {
     afterBarrier = false;
     afterExit = false;
     bash.close();
-  }
-
-  /** Only a {@code wait} within a subshell waits for what that has started. */
-  private boolean aSubshellLeavesWorkBehind(String text) {
-    return text.contains("&")
-        && BEFORE_SUBSHELL
-            .matcher(text)
-            .results()
-            .map(MatchResult::end)
-            .filter(start -> !bash.parses(text.substring(0, start) + "; ;" + text.substring(start)))
-            .map(text::substring)
-            .anyMatch(this::beginsWithSuchASubshell);
-  }
-
-  private boolean beginsWithSuchASubshell(String rest) {
-    return CLOSER
-        .matcher(rest)
-        .results()
-        .map(MatchResult::end)
-        .filter(end -> bash.parses(rest.substring(0, end)))
-        .limit(1)
-        .anyMatch(
-            end ->
-                !PIPED_ON.matcher(rest.substring(end)).lookingAt()
-                    && leavesWorkBehind(rest.substring(0, end)));
-  }
-
-  /**
-   * Two operators in a row parse only within quotes or a comment. The {@code wait} that is added
-   * after a last {@code &} reaches what the outermost commands have started.
-   */
-  private boolean leavesWorkBehind(String text) {
-    return LEFT_BEHIND
-        .matcher(text)
-        .results()
-        .map(MatchResult::end)
-        .filter(end -> !bash.parses(text.substring(0, end) + " |" + text.substring(end)))
-        .anyMatch(end -> !endsInBackground(text) || !bash.parses(text.substring(0, end)));
   }
 
   private boolean endsInBackground(String text) {

@@ -70,6 +70,7 @@ public final class Templates {
         .stderr(either(task.stderr(), defaults.stderr()))
         .memoryMb(either(task.memoryMb(), defaults.memoryMb()))
         .suspend(either(task.suspend(), defaults.suspend()))
+        .killLeftovers(either(task.killLeftovers(), defaults.killLeftovers()))
         .near(either(task.near(), defaults.near()))
         .timeLimitMs(either(task.timeLimitMs(), defaults.timeLimitMs()))
         .priority(either(task.priority(), defaults.priority()))

@@ -66,6 +66,11 @@ public final class ProcessTree {
     }
   }
 
+  /** The name of its program, in printable ASCII, or empty if it has gone. */
+  public static String name(long pid) {
+    return read(Path.of("/proc/" + pid, "comm")).strip().replaceAll("[^ -~]", "?");
+  }
+
   static Counters status(long pid) {
     return new Counters(read(Path.of("/proc/" + pid, "status")));
   }

@@ -34,6 +34,11 @@ public final class OutputPipe implements AutoCloseable {
     return heldBack || ended ? null : ends.near();
   }
 
+  /** Whether it is left unread until a client has caught up. */
+  public boolean heldBack() {
+    return heldBack;
+  }
+
   /** Returns the count of bytes. */
   public int copy() throws IOException {
     ByteBuffer bytes = ends.near().read();

@@ -192,11 +192,11 @@ public final class CommandRun implements Runner.Run {
           cell.prepare(command, tenant.user(), launcher.cellMaker().priority(), wishes.held());
       CpuShare share = new CpuShare(scratch.slots(), launcher.cellMaker().coresPerSlot());
       var limits = new LimitWatch(cell, wishes, processLimit, launcher.cellMaker().marginBytes());
-      Supervision begun = new Supervision(cell, spawn, wishes, times, share, limits);
+      Supervision begun = new Supervision(cell, spawn, wishes, times, share, limits, new LeftoverGrace(launch));
       supervision = begun;
       begun.run(launch.process().stdinBytes(), output);
       // It may stop this task for its scratch space, so it comes first.
-      boolean diskFull = spawn.code() != 0 && launcher.scratch().isFull();
+      boolean diskFull = begun.code() != 0 && launcher.scratch().isFull();
       // A limit too small even for the launch is the task's own.
       String breach = breach(cell.groups(), processLimit);
       String shortage = breach == null ? shortage(cell.groups(), spawn, limits) : null;
@@ -211,8 +211,8 @@ public final class CommandRun implements Runner.Run {
       }
       if (breach == null
           && !begun.terminated()
-          && failedForOthersFiles(spawn, launcher.scratch(), scratch, tenant.user(), diskFull)) {
-        return faulted(spawn.code(), "it found no space, as others had filled its peer's disk");
+          && failedForOthersFiles(begun.code(), spawn, launcher.scratch(), scratch, tenant.user(), diskFull)) {
+        return faulted(begun.code(), "it found no space, as others had filled its peer's disk");
       }
       reusable = spawn.leftCellReady() && breach == null && shortage == null && clear(cell);
       return exit(spawn, tenant.user(), breach, diskFull, begun);
@@ -232,10 +232,10 @@ public final class CommandRun implements Runner.Run {
   }
 
   private boolean failedForOthersFiles(
-      Spawn spawn, ScratchWatch watch, ScratchWatch.User scratch, TaskUser user, boolean diskFull)
+      int code, Spawn spawn, ScratchWatch watch, ScratchWatch.User scratch, TaskUser user, boolean diskFull)
       throws IOException {
-    if (spawn.code() == 0 || crowdedOut) {
-      return spawn.code() != 0;
+    if (code == 0 || crowdedOut) {
+      return code != 0;
     }
     CannotRun refusal = spawn.refusal();
     String said =
@@ -305,7 +305,7 @@ public final class CommandRun implements Runner.Run {
       Spawn spawn, TaskUser user, @Nullable String breach, boolean diskFull, Supervision seen) {
     boolean told = wishes.killWanted() || seen.terminated();
     CannotRun refusal = spawn.refusal();
-    int code = spawn.code();
+    int code = seen.code();
     String reason = null;
     if (breach != null) {
       code = Spawn.KILLED;
@@ -313,7 +313,9 @@ public final class CommandRun implements Runner.Run {
     } else if (refusal != null) {
       code = refusal.code();
       reason = refusal.getMessage();
-    } else if (!wishes.killWanted() && !spawn.mainEnded()) {
+    } else if (!told && seen.overdueLeftovers() != null) {
+      reason = seen.overdueLeftovers();
+    } else if (!wishes.killWanted() && (!spawn.mainEnded() || seen.cutShort())) {
       reason = "its cell's first process was killed";
     } else if (!told && diskFull) {
       // Nothing tells whether it would have failed anyway, so it must not run again unasked.
@@ -334,7 +336,7 @@ public final class CommandRun implements Runner.Run {
         megabytes(Math.max(seen.limits().peakBytes(), spawn.largestProcessBytes())),
         null,
         true,
-        breach == null && (seen.terminated() || (told && code == Spawn.KILLED)),
+        breach == null && (seen.terminated() || (told && (code == Spawn.KILLED || seen.cutShort()))),
         0,
         0,
         0);

@@ -63,6 +63,7 @@ public final class Spawn {
   private int code = KILLED;
   private int mainSignal;
   private boolean mainEnded;
+  private int othersKilled;
   private boolean cellEmpty;
   private boolean pipeFull;
   private long probedAfterNanos;
@@ -256,6 +257,8 @@ public final class Spawn {
       mainSignal = signal;
       code = signal != 0 ? 128 + signal : (int) (reply.at(status) >> 8) & 0xff;
       refusal = command.failure(reply, reply.of(gaveUp) > 0);
+    } else if (signal == Linux.SIGKILL) {
+      othersKilled++;
     }
     return true;
   }
@@ -308,6 +311,11 @@ public final class Spawn {
 
   boolean mainEnded() {
     return mainEnded;
+  }
+
+  /** How many of the orphans that it was told of died of SIGKILL. */
+  int othersKilled() {
+    return othersKilled;
   }
 
   boolean cellEmpty() {

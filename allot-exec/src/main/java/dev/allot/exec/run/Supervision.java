@@ -36,6 +36,7 @@ final class Supervision {
   private final RunTimes times;
   private final CpuWatch cpu;
   private final LimitWatch limits;
+  private final LeftoverGrace grace;
 
   private final List<Runnable> askers = new ArrayList<>();
   private boolean started;
@@ -44,12 +45,14 @@ final class Supervision {
   private boolean frozenInAbsence;
   private boolean terminated;
   private boolean killing;
+  private int killedEarlier;
   private long giveUpAtNanos;
   private long killAtNanos;
   private @Nullable Long signalByNanos;
 
   Supervision(
-      Cell cell, Spawn spawn, Wishes wishes, RunTimes times, CpuShare share, LimitWatch limits) {
+      Cell cell, Spawn spawn, Wishes wishes, RunTimes times, CpuShare share, LimitWatch limits, LeftoverGrace grace) {
+    this.grace = grace;
     this.cell = cell;
     this.spawn = spawn;
     this.wishes = wishes;
@@ -63,13 +66,29 @@ final class Supervision {
     return started;
   }
 
-  /** Whether SIGTERM was sent while the main process lived. */
+  /** Whether SIGTERM was sent before the task had ended. */
   boolean terminated() {
     return terminated;
   }
 
   Cell cell() {
     return cell;
+  }
+
+  /** Whether its main process ended, and others were killed that it did not mean to lose. */
+  boolean cutShort() {
+    boolean lostSome = !spawn.cellEmpty() || (killing && spawn.othersKilled() > killedEarlier);
+    return spawn.mainEnded() && !grace.waived() && lostSome;
+  }
+
+  /** The main process's, unless that would call unfinished work a success. */
+  int code() {
+    return spawn.code() == 0 && cutShort() ? Spawn.KILLED : spawn.code();
+  }
+
+  /** Why processes were killed after the main one had ended, or null if it was not for that. */
+  @Nullable String overdueLeftovers() {
+    return cutShort() ? grace.reason(spawn.code()) : null;
   }
 
   CpuWatch cpu() {
@@ -98,7 +117,7 @@ final class Supervision {
         limits.end();
       }
       if (spawn.mainEnded()) {
-        long lifeNanos = terminated ? spawn.wholeLifeNanos() : spawn.lifeNanos();
+        long lifeNanos = terminated || !grace.waived() ? spawn.wholeLifeNanos() : spawn.lifeNanos();
         cpu.end(times.end(lifeNanos), wishes.speed());
       }
       if (limits.takeTripped() || frozen) {
@@ -126,11 +145,16 @@ final class Supervision {
   }
 
   private void follow(OutputPipe stdout, OutputPipe stderr, Descriptor alarm) throws IOException {
+    boolean stoodStill = false;
     while (!spawn.cellEmpty() && !(killing && System.nanoTime() - giveUpAtNanos > 0)) {
-      // SIGTERM ends a shell at once, while the program that it runs still saves its work.
-      boolean ending = (spawn.mainEnded() && !terminated) || wishes.killWanted();
+      // After SIGTERM, the worker says how long the processes have to save their work.
+      boolean leftOver = spawn.mainEnded() && !terminated;
+      long graceNanos = leftOver && !grace.isOver() ? followGrace(stoodStill) : Long.MAX_VALUE;
+      boolean ending = (leftOver && grace.isOver()) || wishes.killWanted();
       boolean leftFrozen = frozen;
       long waitNanos = ending ? kill() : steer();
+      stoodStill = frozen || stdout.heldBack() || stderr.heldBack();
+      waitNanos = stoodStill ? waitNanos : Math.min(waitNanos, graceNanos);
       boolean answering = !ending && !askers.isEmpty();
       long polledAtNanos = System.nanoTime();
       int ready =
@@ -173,11 +197,25 @@ final class Supervision {
     }
   }
 
+  /** Returns how long to wait. */
+  private long followGrace(boolean stoodStill) throws IOException {
+    long lostNanos =
+        TimeUnit.MILLISECONDS.toNanos(cpu.keptFromCpuMs())
+            + TimeUnit.MICROSECONDS.toNanos(times.heldUpMicros());
+    long leftNanos = grace.advance(stoodStill, lostNanos);
+    // An unread reply may tell that they have ended, or have been waiting for the peer.
+    if (leftNanos <= 0 && Descriptor.poll(0, cell.first().connection()) == 0) {
+      grace.expire(cell.processes().list());
+    }
+    return Math.max(leftNanos, RETRY_NANOS);
+  }
+
   /** Repeats, as a process may be born after the kill. Returns how long to wait. */
   private long kill() throws IOException {
     long now = System.nanoTime();
     if (!killing) {
       killing = true;
+      killedEarlier = spawn.othersKilled();
       giveUpAtNanos = now + KILL_PATIENCE_NANOS;
       killAtNanos = now;
       cpu.hurry();

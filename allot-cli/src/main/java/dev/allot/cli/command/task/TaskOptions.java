@@ -113,8 +113,13 @@ final class TaskOptions {
   @Option(
       names = "--grace",
       paramLabel = "TIME",
-      description = "When it is stopped, the time from SIGTERM to SIGKILL. Default: 10s.")
+      description = "The time that its processes have to end, after SIGTERM or after the main one has ended. Default: 10s.")
   @Nullable Duration grace;
+
+  @Option(
+      names = "--kill-leftovers",
+      description = "Kill at once what outlives its main process, such as a server, and still succeed.")
+  @Nullable Boolean killLeftovers;
 
   @Option(
       names = "--priority",
@@ -203,6 +208,7 @@ final class TaskOptions {
         .near(near)
         .timeLimitMs(timeLimit.isZero() ? null : timeLimit.toMillis())
         .graceMs(grace == null ? null : grace.toMillis())
+        .killLeftovers(killLeftovers)
         .devices(devices.isEmpty() ? null : DeviceOption.counts(devices))
         .priority(priority)
         .slots(slots)
