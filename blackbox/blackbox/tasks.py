@@ -59,7 +59,9 @@ class Tasks:
     def command(
         self, lane: str, sleep_ms: int, exit_code: int = 0, work: str = "", **options: Json
     ) -> Json:
-        """`work` is a script that it runs before it sleeps."""
+        """`work` is a script that it runs before it sleeps. What that leaves running dies with it."""
+        if work.rstrip().endswith("&"):
+            options = {"kill_leftovers": True} | options
         env = {
             "WORK": work,
             "EFFECTS": str(self._effects_file or "/dev/null"),
