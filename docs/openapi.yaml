@@ -773,7 +773,7 @@ components:
           type: array
           items: {$ref: "#/components/schemas/Attempt"}
           description: The last 10 attempts that ended and gave no result, oldest first.
-        stdout_file: {type: string, description: "The file on the peer that takes its standard output, if it named one."}
+        stdout_file: {type: string, description: "The file on the peer that takes its standard output, if it named one, with its `cwd` before a relative name."}
         stderr_file: {type: string, description: As `stdout_file`.}
         cause: {$ref: "#/components/schemas/Explanation/properties/cause", description: Why it waits. Given only in a listing.}
         position: {type: integer, description: "Its place in its job, if its request gave one."}

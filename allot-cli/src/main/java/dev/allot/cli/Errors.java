@@ -37,6 +37,7 @@ final class Errors {
           Map.entry("--gres", "--device"),
           Map.entry("--job-name", "--job"),
           Map.entry("--no-requeue", "--at-most-once"),
+          Map.entry("--open-mode", "--append"),
           Map.entry("--output", "--stdout"),
           Map.entry("--partition", "--needs"));
 

@@ -60,6 +60,19 @@ class LocalPoolTest {
   }
 
   @Test
+  void logsPrintsWhatAnEarlierAttemptWroteToItsFile(@TempDir Path dir) throws IOException {
+    Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxrwxrwx"));
+    String script = "echo try $ALLOT_ATTEMPT; [ $ALLOT_ATTEMPT = 2 ]";
+    String submit = "submit --lane batch --retries 1 --wait --cwd " + dir;
+    shell.ok(submit + " --job twice --stdout out -- sh -c", script);
+    shell.ok(submit + " --stdout all --append -- sh -c", script);
+
+    assertThat(dir.resolve("out")).hasContent("try 2");
+    assertThat(shell.ok("logs twice --attempt 1")).isEqualTo("try 1");
+    assertThat(dir.resolve("all")).hasContent("try 1\ntry 2");
+  }
+
+  @Test
   void takingDownACopyLeavesTheOriginalsPeers() throws IOException {
     Path copy = Files.createDirectories(home.resolve("copy/pool"));
     for (String file : List.of("pool.json", "peer-0/pid", "peer-1/pid", "peer-2/pid")) {

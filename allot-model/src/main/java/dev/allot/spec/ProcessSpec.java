@@ -65,6 +65,11 @@ public record ProcessSpec(
     return sleepMs != null;
   }
 
+  /** One of its output files, with the working folder before a relative name. */
+  public @Nullable String pathOf(@Nullable String file) {
+    return file == null || cwd == null || file.startsWith("/") ? file : cwd + "/" + file;
+  }
+
   public boolean appends() {
     return Boolean.TRUE.equals(append);
   }

@@ -28,9 +28,9 @@ public final class SharedFiles {
   /** This is enough for items that are sure to differ. It holds for a job of one task too. */
   public static void check(TaskRequest template, Placeholder placeholder) {
     for (String file : filesOf(template)) {
-      if (!placeholder.isIn(file)) {
+      if (!placeholder.isIn(file) && !appends(template)) {
         throw ApiException.invalid(
-            "every task would overwrite %s; put %s in the name, as in out-%<s.txt"
+            "every task would overwrite %s; put %s in the name, as in out-%<s.txt, or give --append"
                 .formatted(file, placeholder.text()));
       }
     }
@@ -55,13 +55,19 @@ public final class SharedFiles {
           for (String file : filesOf(item.task())) {
             JobSource.Item first =
                 repeated.contains(hash(file)) ? writers.putIfAbsent(file, item) : null;
-            if (first != null && !isSameTask(first.task(), item.task())) {
+            if (first != null
+                && !(appends(first.task()) && appends(item.task()))
+                && !isSameTask(first.task(), item.task())) {
               throw ApiException.invalid(
                   "%s: its task would overwrite %s, which is also the output of %s"
                       .formatted(item.origin().get(), file, first.origin().get()));
             }
           }
         });
+  }
+
+  private static boolean appends(TaskRequest task) {
+    return Boolean.TRUE.equals(task.append());
   }
 
   private static boolean isSameTask(TaskRequest one, TaskRequest other) {

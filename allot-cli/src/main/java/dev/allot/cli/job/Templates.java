@@ -68,6 +68,7 @@ public final class Templates {
         .stdinBase64(input.stdinBase64())
         .stdout(either(task.stdout(), defaults.stdout()))
         .stderr(either(task.stderr(), defaults.stderr()))
+        .append(either(task.append(), defaults.append()))
         .memoryMb(either(task.memoryMb(), defaults.memoryMb()))
         .suspend(either(task.suspend(), defaults.suspend()))
         .killLeftovers(either(task.killLeftovers(), defaults.killLeftovers()))

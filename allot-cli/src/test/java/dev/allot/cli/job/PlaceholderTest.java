@@ -186,6 +186,7 @@ class PlaceholderTest {
       assertThatThrownBy(() -> SharedFiles.check(task.stdout(name).build(), BRACES))
           .hasMessageContaining("overwrite log");
     }
+    SharedFiles.check(command("run").toBuilder().stdout("log").append(true).build(), BRACES);
     SharedFiles.check(task.stdout("log").cwd("run-{}").build(), BRACES);
 
     try (LineFile lines = file("a\nb\na/");

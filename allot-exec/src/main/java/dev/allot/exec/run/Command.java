@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * after all privilege is given up, and their failure is the task's.
  */
 public final class Command {
-  private static final int SEEK_END = 2;
   private static final String SHELL = "/bin/sh";
 
   /** The shell finds the file again by itself, so one array of words serves every candidate. */
@@ -39,6 +39,7 @@ public final class Command {
   /** A file that may be the program. */
   private record Candidate(CallList.Call exists, CallList.Call exec) {}
 
+  private final Runner.Launch launch;
   private final ProcessSpec process;
   private final TaskUser user;
   private final String account;
@@ -50,6 +51,7 @@ public final class Command {
 
   Command(Runner.Launch launch, TaskUser user, CellFiles files, Map<String, String> ofCell)
       throws CannotRun {
+    this.launch = launch;
     process = launch.process();
     this.user = user;
     account = user.account().name();
@@ -103,60 +105,16 @@ public final class Command {
     }
   }
 
-  private static String absolute(String base, String path) {
+  static String absolute(String base, String path) {
     return path.isEmpty() ? base : path.startsWith("/") ? path : base + "/" + path;
   }
 
   void addFileCalls(CallList list, CallList.Label failed) {
-    CallList.Call enter = list.call(Syscall.CHDIR, list.text(folder)).ifLess(failed);
-    steps.add(
-        new Step(enter, "the account " + account + " cannot enter the working folder " + folder));
-    String stdout = process.stdout();
-    String stderr = process.stderr();
-    if (stdout != null) {
-      redirect(list, 1, stdout, failed);
-    }
-    if (stderr != null && stdout != null && partsOf(stderr).equals(partsOf(stdout))) {
-      list.call(Syscall.DUP3, 1, 2);
-    } else if (stderr != null) {
-      redirect(list, 2, stderr, failed);
-      if (stdout != null) {
-        shareIfOneFile(list);
-      }
-    }
-  }
-
-  /**
-   * Two names may lead to one file, in which each stream would overwrite the other. A proxy cannot
-   * compare inodes, but it can see whether the second file grows with the first.
-   */
-  private static void shareIfOneFile(CallList list) {
-    CallList.Label differ = new CallList.Label();
-    CallList.Label done = new CallList.Label();
-    list.call(Syscall.FTRUNCATE, 1, 1).ifLess(done);
-    list.call(Syscall.LSEEK, 2, 0, SEEK_END)
-        .comparedWith(list.words(1))
-        .ifLess(differ)
-        .ifGreater(differ);
-    list.call(Syscall.DUP3, 1, 2);
-    list.mark(differ);
-    list.call(Syscall.FTRUNCATE, 1, 0);
-    list.mark(done);
-  }
-
-  private List<String> partsOf(String path) {
-    return Splitter.on('/')
-        .omitEmptyStrings()
-        .splitToStream(absolute(folder, path))
-        .filter(part -> !part.equals("."))
-        .toList();
-  }
-
-  private void redirect(CallList list, int stream, String path, CallList.Label failed) {
-    int flags = Linux.O_WRONLY | Linux.O_CREAT | Linux.O_TRUNC | Linux.O_NOCTTY | Linux.O_CLOEXEC;
-    CallList.Call open = list.open(list.text(path), flags).ifLess(failed);
-    steps.add(new Step(open, "the account " + account + " cannot write " + absolute(folder, path)));
-    list.call(Syscall.DUP3, 0, stream).argumentFrom(0, open.result()).require("dup3");
+    BiConsumer<CallList.Call, String> needed =
+        (call, purpose) ->
+            steps.add(new Step(call.ifLess(failed), "the account " + account + " cannot " + purpose));
+    needed.accept(list.call(Syscall.CHDIR, list.text(folder)), "enter the working folder " + folder);
+    new OutputFiles(launch, list, needed).addCalls(folder);
   }
 
   /**

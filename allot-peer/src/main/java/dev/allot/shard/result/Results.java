@@ -93,8 +93,8 @@ public final class Results {
         running ? claim.host() : null,
         running ? Long.valueOf(claim.grantedAtMs()) : null,
         claim.ends(),
-        spec.process().stdout(),
-        spec.process().stderr(),
+        spec.process().pathOf(spec.process().stdout()),
+        spec.process().pathOf(spec.process().stderr()),
         null,
         spec.job().position());
   }

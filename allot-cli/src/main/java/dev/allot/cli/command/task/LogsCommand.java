@@ -45,7 +45,7 @@ public final class LogsCommand extends Subcommand {
         throw new CommandException(
             "task " + id + " has had " + Text.count(task.attempts(), "attempt"));
       }
-      copier.copy(task.id(), attempt, follow);
+      copier.copy(task, attempt, follow);
     } else if (follow) {
       followAttempts(client, copier, task);
     } else if (task.attempts() > 0) {

@@ -1,5 +1,11 @@
 package dev.allot.cli.command.task;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import dev.allot.api.Task;
+import dev.allot.task.KeptOutput;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Output;
@@ -35,10 +41,28 @@ final class OutputCopier {
 
   /** Copies what there is by now or, when following, all until the attempt ends. */
   void copy(String id, int attempt, boolean follow) throws IOException {
-    List<Copy> copies =
-        List.of(
-            new Copy(id, attempt, Output.Stream.STDOUT, stdio.out()),
-            new Copy(id, attempt, Output.Stream.STDERR, stdio.err()));
+    copy(copiesOf(id, attempt), follow);
+  }
+
+  /** The same for an attempt that may not be the task's last, and whose peer may be gone. */
+  void copy(Task task, int attempt, boolean follow) throws IOException {
+    List<Copy> copies = copiesOf(task.id(), attempt);
+    for (Copy copy : copies) {
+      String file = copy.stream == Output.Stream.STDOUT ? task.stdoutFile() : task.stderrFile();
+      if (file != null && attempt < task.attempts()) {
+        copy.takeFromKept(file);
+      }
+    }
+    copy(copies, follow);
+  }
+
+  private List<Copy> copiesOf(String id, int attempt) {
+    return List.of(
+        new Copy(id, attempt, Output.Stream.STDOUT, stdio.out()),
+        new Copy(id, attempt, Output.Stream.STDERR, stdio.err()));
+  }
+
+  private void copy(List<Copy> copies, boolean follow) throws IOException {
     while (true) {
       for (Copy copy : copies) {
         copy.catchUp();
@@ -86,6 +110,19 @@ final class OutputCopier {
         }
         missing(e.error().message());
         ended = true;
+      }
+    }
+
+    /** The kept file has the task's id in its name, so one that is found here is the peer's. */
+    void takeFromKept(String file) throws IOException {
+      inFile = true;
+      ended = true;
+      Path kept = Path.of(KeptOutput.pathOf(file, id, attempt, stream));
+      if (Files.isRegularFile(kept, NOFOLLOW_LINKS) && Files.isReadable(kept)) {
+        Files.copy(kept, out);
+        out.flush();
+      } else {
+        say("it was sent to the file %s; unless that is appended to, the next attempt moves it to %s".formatted(file, kept));
       }
     }
 

@@ -103,6 +103,9 @@ final class TaskOptions {
       description = "The same for its standard error. Both may name one file.")
   @Nullable String stderr;
 
+  @Option(names = "--append", description = "Add to those files, and do not empty them first.")
+  @Nullable Boolean append;
+
   @Option(
       names = {"--time-limit", "--time"},
       paramLabel = "TIME",
@@ -203,6 +206,7 @@ final class TaskOptions {
             stdin == null || stdinText != null ? null : Base64.getEncoder().encodeToString(stdin))
         .stdout(stdout)
         .stderr(stderr)
+        .append(append)
         .memoryMb(memoryMb)
         .suspend(noSuspend ? false : null)
         .near(near)

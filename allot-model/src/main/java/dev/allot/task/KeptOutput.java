@@ -1,0 +1,16 @@
+package dev.allot.task;
+
+import dev.allot.api.Output;
+import java.util.Locale;
+
+/** Names the file to which a task's output file is moved when the task starts again. */
+public final class KeptOutput {
+  private KeptOutput() {}
+
+  /** It is hidden, or {@code cat out/*} would take in an unfinished attempt's rows too. */
+  public static String pathOf(String file, String taskId, int attempt, Output.Stream stream) {
+    String folder = file.substring(0, file.lastIndexOf('/') + 1);
+    String suffix = stream.name().toLowerCase(Locale.ROOT);
+    return folder + ".allot-" + taskId + ".attempt-" + attempt + "." + suffix;
+  }
+}

@@ -1,0 +1,31 @@
+# The output of earlier attempts
+
+**The problem.** A task printed 20 rows to its `--stdout` file and kept a checkpoint. Its peer was restarted, the second attempt emptied the file, and the task succeeded without its first rows (public-8, from a model tester). With `--retries`, the first attempt's error message was lost in the same way.
+
+A test that was written for the mend showed a second fault. An attempt on a peer that is cut off goes on running, and wrote into the file of the attempt that replaced it.
+
+**Options.** Only the last was built.
+
+| Option | Outcome |
+| --- | --- |
+| Append by default | A task that starts from its beginning writes its rows twice. |
+| Put the attempt's number in every name | The user no longer gets the file that they named. |
+| Move the old file to `out.attempt-1` | It is easy to find. But `cat out/*` then reads an unfinished attempt's rows too, so a crash would change an answer. |
+| Take the old file into the pool's kept output | That holds 8 MiB for 7 days, and the next attempt runs on another peer than the one that `logs` asks. |
+| Copy the old file, and empty it | It keeps the inode, but costs the file's size, and an attempt that still runs writes into the new output. |
+| **Move it to a hidden name beside it** | Chosen. It takes one `rename`, and an attempt that still runs follows its file. |
+
+The name holds the task's id, so no other task's file is replaced, and `allot logs` can trust one that it finds on its own machine. The new file gets the old one's mode. A link must stay a link, and a file in a sticky folder may not be movable, so those are copied. If neither works, the attempt fails, as it must not destroy what it cannot keep. A first attempt makes no further call.
+
+**Telling a file from `/dev/null`.** The calls are made by the task's process, under its account, from a list that can only compare a call's result with a word of memory. `lseek` would pass over an empty file, into which the earlier attempt may yet flush its buffer. So the list compares the result of `statx` with the eight bytes that end with the mode, whose top bit is set for a regular file.
+
+**A wrong first step.** `allot logs` first learned of the file from the earlier attempt's peer. That peer is gone in just the case that matters, so it now takes the name from the task. For that, a task's `stdout_file` has its `cwd` in front.
+
+**Limits.**
+
+- If attempt 2 died before it opened the file, attempt 3 keeps the first one's output under the number 2.
+- An attempt whose peer stalls between its orders and its launch can still open the file after a later attempt has.
+- `job rerun` makes new tasks, which empty their files as any new submission does.
+- The hidden files are never deleted. None of this was tried on NFS.
+
+**Tests.** All five of `OutputFilesTest` failed before the change. `LocalPoolTest.logsPrintsWhatAnEarlierAttemptWroteToItsFile` covers the command line.
