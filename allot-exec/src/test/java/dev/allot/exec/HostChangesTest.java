@@ -119,7 +119,8 @@ class HostChangesTest extends RunnerCase {
               .map(lane -> peer.start(TestRunner.shell(lane, fork, 500, 300)))
               .toList();
       TestRunner.await(() -> holders.stream().noneMatch(task -> peer.printed(task).isEmpty()));
-      Runner.Exit exit = peer.run(TestRunner.shell("a", fork, 60, 0).toBuilder().killLeftovers(true).build());
+      Runner.Exit exit =
+          peer.run(TestRunner.shell("a", fork, 60, 0).toBuilder().killLeftovers(true).build());
       return exit.code() + " " + exit.peerFault();
     }
   }

@@ -211,14 +211,7 @@ class JobSourcesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "a &&",
-        "echo 'open",
-        "a )",
-        "OUT=x  # results",
-        "cd /tmp;"
-      })
+  @ValueSource(strings = {"a &&", "echo 'open", "a )", "OUT=x  # results", "cd /tmp;"})
   void aListThatBashWouldReadOtherwiseIsRefusedAndNotRun(String last, @TempDir Path dir)
       throws IOException {
     try (LineFile file = file("touch " + dir + "/a $(touch " + dir + "/b)\n" + last + "\n")) {

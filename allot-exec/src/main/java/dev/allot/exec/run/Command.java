@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.Splitter;
 import dev.allot.env.Runner;
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.cell.CellFiles;
@@ -112,8 +111,10 @@ public final class Command {
   void addFileCalls(CallList list, CallList.Label failed) {
     BiConsumer<CallList.Call, String> needed =
         (call, purpose) ->
-            steps.add(new Step(call.ifLess(failed), "the account " + account + " cannot " + purpose));
-    needed.accept(list.call(Syscall.CHDIR, list.text(folder)), "enter the working folder " + folder);
+            steps.add(
+                new Step(call.ifLess(failed), "the account " + account + " cannot " + purpose));
+    needed.accept(
+        list.call(Syscall.CHDIR, list.text(folder)), "enter the working folder " + folder);
     new OutputFiles(launch, list, needed).addCalls(folder);
   }
 

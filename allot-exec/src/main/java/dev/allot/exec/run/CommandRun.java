@@ -192,7 +192,8 @@ public final class CommandRun implements Runner.Run {
           cell.prepare(command, tenant.user(), launcher.cellMaker().priority(), wishes.held());
       CpuShare share = new CpuShare(scratch.slots(), launcher.cellMaker().coresPerSlot());
       var limits = new LimitWatch(cell, wishes, processLimit, launcher.cellMaker().marginBytes());
-      Supervision begun = new Supervision(cell, spawn, wishes, times, share, limits, new LeftoverGrace(launch));
+      Supervision begun =
+          new Supervision(cell, spawn, wishes, times, share, limits, new LeftoverGrace(launch));
       supervision = begun;
       begun.run(launch.process().stdinBytes(), output);
       // It may stop this task for its scratch space, so it comes first.
@@ -211,7 +212,8 @@ public final class CommandRun implements Runner.Run {
       }
       if (breach == null
           && !begun.terminated()
-          && failedForOthersFiles(begun.code(), spawn, launcher.scratch(), scratch, tenant.user(), diskFull)) {
+          && failedForOthersFiles(
+              begun.code(), spawn, launcher.scratch(), scratch, tenant.user(), diskFull)) {
         return faulted(begun.code(), "it found no space, as others had filled its peer's disk");
       }
       reusable = spawn.leftCellReady() && breach == null && shortage == null && clear(cell);
@@ -232,7 +234,12 @@ public final class CommandRun implements Runner.Run {
   }
 
   private boolean failedForOthersFiles(
-      int code, Spawn spawn, ScratchWatch watch, ScratchWatch.User scratch, TaskUser user, boolean diskFull)
+      int code,
+      Spawn spawn,
+      ScratchWatch watch,
+      ScratchWatch.User scratch,
+      TaskUser user,
+      boolean diskFull)
       throws IOException {
     if (code == 0 || crowdedOut) {
       return code != 0;
@@ -336,7 +343,8 @@ public final class CommandRun implements Runner.Run {
         megabytes(Math.max(seen.limits().peakBytes(), spawn.largestProcessBytes())),
         null,
         true,
-        breach == null && (seen.terminated() || (told && (code == Spawn.KILLED || seen.cutShort()))),
+        breach == null
+            && (seen.terminated() || (told && (code == Spawn.KILLED || seen.cutShort()))),
         0,
         0,
         0);

@@ -51,7 +51,13 @@ final class Supervision {
   private @Nullable Long signalByNanos;
 
   Supervision(
-      Cell cell, Spawn spawn, Wishes wishes, RunTimes times, CpuShare share, LimitWatch limits, LeftoverGrace grace) {
+      Cell cell,
+      Spawn spawn,
+      Wishes wishes,
+      RunTimes times,
+      CpuShare share,
+      LimitWatch limits,
+      LeftoverGrace grace) {
     this.grace = grace;
     this.cell = cell;
     this.spawn = spawn;

@@ -2,20 +2,20 @@ package dev.allot.cli.command.task;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
-import dev.allot.api.Task;
-import dev.allot.task.KeptOutput;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
+import dev.allot.api.Task;
 import dev.allot.cli.command.Stdio;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
+import dev.allot.task.KeptOutput;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -122,7 +122,9 @@ final class OutputCopier {
         Files.copy(kept, out);
         out.flush();
       } else {
-        say("it was sent to the file %s; unless that is appended to, the next attempt moves it to %s".formatted(file, kept));
+        say(
+            "it was sent to the file %s; unless that is appended to, the next attempt moves it to %s"
+                .formatted(file, kept));
       }
     }
 

@@ -64,7 +64,10 @@ public final class SubmitCommand extends Subcommand {
     if (job.placeholder != null && job.placeholder.isBlank()) {
       throw usage("--placeholder needs some text, such as @@");
     }
-    if (task.append != null && task.stdout == null && task.stderr == null && job.jsonLines == null) {
+    if (task.append != null
+        && task.stdout == null
+        && task.stderr == null
+        && job.jsonLines == null) {
       throw usage("--append needs --stdout or --stderr");
     }
     if (task.lane == null && job.jsonLines == null) {

@@ -116,12 +116,14 @@ final class TaskOptions {
   @Option(
       names = "--grace",
       paramLabel = "TIME",
-      description = "The time that its processes have to end, after SIGTERM or after the main one has ended. Default: 10s.")
+      description =
+          "The time that its processes have to end, after SIGTERM or after the main one has ended. Default: 10s.")
   @Nullable Duration grace;
 
   @Option(
       names = "--kill-leftovers",
-      description = "Kill at once what outlives its main process, such as a server, and still succeed.")
+      description =
+          "Kill at once what outlives its main process, such as a server, and still succeed.")
   @Nullable Boolean killLeftovers;
 
   @Option(
