@@ -7,13 +7,21 @@ import dev.allot.sim.shares.Family;
 import dev.allot.sim.shares.ShareTally;
 import dev.allot.sim.shares.ShareTrial;
 import dev.allot.sim.swarm.Swarm;
+import dev.allot.workload.dues.JudgeRules;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.format.WorkloadFile;
+import dev.allot.workload.history.Evidence;
+import dev.allot.workload.judge.Judge;
+import dev.allot.workload.load.WorkloadRun;
 import dev.allot.workload.report.Report;
 import dev.allot.workload.report.ReportText;
+import dev.allot.workload.twin.Twin;
+import dev.allot.workload.twin.TwinRule;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -57,6 +65,26 @@ final class ShareSweep {
   @Option(names = "--shards", paramLabel = "N", description = "Give every lane this many shards.")
   @Nullable Integer shards;
 
+  @Option(
+      names = "--judge",
+      paramLabel = "RULES",
+      split = ",",
+      description = "Whose verdicts to give: ${COMPLETION-CANDIDATES}. Default: both.")
+  List<JudgeRules> judges = List.of(JudgeRules.values());
+
+  @Option(names = "--preemptible", description = "Make every task preemptible.")
+  boolean preemptible;
+
+  @Option(names = "--twin", description = "Run the central twin in place of the peers.")
+  boolean twin;
+
+  @Option(
+      names = "--without",
+      paramLabel = "RULE",
+      split = ",",
+      description = "Rules that the twin leaves out: ${COMPLETION-CANDIDATES}.")
+  Set<TwinRule> without = new HashSet<>();
+
   @Parameters(
       paramLabel = "FILE",
       description =
@@ -66,6 +94,7 @@ final class ShareSweep {
   /** Returns whether every promise held. */
   boolean run(CommandLine command, Seeds seeds, int threads) {
     require(command, shares || printsWorkload, "workload files and their options go with --shares");
+    require(command, twin || without.isEmpty(), "--without goes with --twin");
     require(command, shards == null || shards > 0, "--shards must be at least 1");
     require(
         command,
@@ -80,15 +109,33 @@ final class ShareSweep {
       return true;
     }
     List<Case> cases = cases(seeds);
-    if (cases.size() == 1) {
-      Report report = report(adjusted(cases.getFirst()));
-      command.getOut().println(Text.printableLines(ReportText.render(report).strip()));
-      return report.violations().isEmpty();
+    // Drawn workloads are alike in what they ask of a scheduler, so the first stands for all.
+    (files.isEmpty() ? cases.subList(0, 1) : cases).forEach(this::checkRunnable);
+    return cases.size() == 1
+        ? printReports(command, cases.getFirst())
+        : printTallies(command, runAll(command, cases, threads));
+  }
+
+  private boolean printReports(CommandLine command, Case only) {
+    Evidence evidence = play(adjusted(only));
+    boolean passed = true;
+    for (JudgeRules rules : judges) {
+      Report report = Judge.judge(evidence, rules);
+      command
+          .getOut()
+          .println("By the " + rules + " judge: " + Text.printableLines(ReportText.render(report)));
+      passed &= report.violations().isEmpty();
     }
-    ShareTally tally = new ShareTally();
-    runAll(command, cases, threads).forEach(tally::add);
-    tally.lines().forEach(line -> command.getOut().println(Text.printable(line)));
-    return tally.allPassed();
+    return passed;
+  }
+
+  private boolean printTallies(CommandLine command, List<ShareTrial> trials) {
+    for (JudgeRules rules : judges) {
+      ShareTally tally = new ShareTally(rules);
+      trials.forEach(tally::add);
+      tally.lines().forEach(line -> command.getOut().println(Text.printable(line)));
+    }
+    return trials.stream().allMatch(ShareTrial::passed);
   }
 
   private static void require(CommandLine command, boolean holds, String otherwise) {
@@ -120,11 +167,20 @@ final class ShareSweep {
 
   private Workload adjusted(Case each) {
     Workload workload = each.workload().get();
+    workload = preemptible ? workload.allPreemptible() : workload;
     return shards == null ? workload : workload.withShards(shards);
   }
 
-  private Report report(Workload workload) {
-    return Simulation.run(workload);
+  private void checkRunnable(Case each) {
+    if (twin) {
+      Twin.checkRunnable(adjusted(each));
+    } else {
+      WorkloadRun.checkRunnable(adjusted(each));
+    }
+  }
+
+  private Evidence play(Workload workload) {
+    return twin ? Twin.play(workload, without) : new Simulation(workload).play(_ -> {});
   }
 
   /** In the order of the cases. */
@@ -137,7 +193,7 @@ final class ShareSweep {
           threads,
           index -> {
             Case each = cases.get((int) index);
-            ShareTrial trial = ShareTrial.run(each.name(), adjusted(each), this::report);
+            ShareTrial trial = ShareTrial.run(each.name(), adjusted(each), this::play, judges);
             synchronized (trials) {
               trials.put(index, trial);
               progress.show(trials.size());

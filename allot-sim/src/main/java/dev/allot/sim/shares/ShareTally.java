@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
+import dev.allot.workload.dues.JudgeRules;
 import dev.allot.workload.report.Report;
 import dev.allot.workload.report.Report.WorstWindow;
 import dev.allot.workload.report.Violation;
@@ -23,14 +24,19 @@ public final class ShareTally {
   private final List<String> failures = new ArrayList<>();
   private final Multiset<String> causes = TreeMultiset.create();
   private final DoubleSummaryStatistics busy = new DoubleSummaryStatistics();
+  private final JudgeRules rules;
   private int runs;
   private int off;
   private int offByHalf;
   private int backlogUnderHalf;
 
+  public ShareTally(JudgeRules rules) {
+    this.rules = rules;
+  }
+
   public void add(ShareTrial trial) {
     runs++;
-    Report report = trial.report();
+    Report report = trial.reports().get(rules);
     if (report == null) {
       causes.add("the run threw");
       failures.add(trial.name() + ": " + trial.crash());
@@ -80,10 +86,6 @@ public final class ShareTally {
         LaneTraits.of(trial.workload(), lane.lane()));
   }
 
-  public boolean allPassed() {
-    return failures.isEmpty();
-  }
-
   /** A line for each failure, then the number of runs with each violation, then the sums. */
   public List<String> lines() {
     List<String> lines = new ArrayList<>(failures);
@@ -92,7 +94,8 @@ public final class ShareTally {
     lines.add(
         String.format(
             Locale.ROOT,
-            "%,d runs: %,d fail, %,d off, %,d off by half, %,d with a backlog under half its due, %.1f%% busy",
+            "%s judge, %,d runs: %,d fail, %,d off, %,d off by half, %,d with a backlog under half its due, %.1f%% busy",
+            rules,
             runs,
             failures.size(),
             off,

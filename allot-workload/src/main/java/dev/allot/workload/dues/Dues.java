@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  *
  * <p>All shares rise together until some set of slots is full of the work that fits nowhere else.
  * That work stops rising, and the rest goes on. By Hall's theorem, the tasks can be placed as long
- * as no such set is overfull. Devices run out in the same way.
+ * as no such set is overfull. Devices, and places for whole tasks, run out in the same way.
  */
 public final class Dues {
   private static final int HALVINGS = 40;
@@ -77,7 +77,12 @@ public final class Dues {
         bottlenecks.add(new Bottleneck(slotsOf(set), costsWithin(set)));
       }
     }
-    bottlenecks.addAll(new Packing(layout, peers).ofDevices());
+    Packing packing = new Packing(layout, peers);
+    bottlenecks.addAll(packing.ofDevices());
+    if (layout.rules == JudgeRules.MENDED) {
+      bottlenecks.addAll(packing.ofSlots());
+      bottlenecks.addAll(packing.ofCaps());
+    }
     sureOfPool = tree.sureShares(slots);
     sure = sureOfPool.clone();
     Map<Double, double[]> sureOfPart = new HashMap<>();

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 /** What never changes in a run, by number: its kinds of task, its leaves and its sorts of peer. */
 public final class Layout {
   public final Workload workload;
+  public final JudgeRules rules;
   public final List<TaskKind> kinds;
   public final List<Group> groups;
 
@@ -30,8 +31,12 @@ public final class Layout {
   private final int[][] kindsOfLane;
 
   public Layout(
-      Workload workload, List<History.Liveness> liveness, List<History.Weights> reweights) {
+      Workload workload,
+      List<History.Liveness> liveness,
+      List<History.Weights> reweights,
+      JudgeRules rules) {
     this.workload = workload;
+    this.rules = rules;
     this.liveness = liveness;
     this.reweights = reweights;
     tree = new WeightTree(workload);
@@ -54,11 +59,16 @@ public final class Layout {
 
   /** The workload's pool, on which no peer fails. */
   public static Layout withoutFaults(Workload workload, List<History.Weights> reweights) {
+    return withoutFaults(workload, reweights, JudgeRules.MENDED);
+  }
+
+  public static Layout withoutFaults(
+      Workload workload, List<History.Weights> reweights, JudgeRules rules) {
     List<History.Liveness> liveness = new ArrayList<>();
     for (Group group : workload.initialPeers()) {
       liveness.add(new History.Liveness(0, Integer.toString(liveness.size()), group, true));
     }
-    return new Layout(workload, liveness, reweights);
+    return new Layout(workload, liveness, reweights, rules);
   }
 
   private int leastWidth(TaskKind.Needs needs) {
@@ -84,6 +94,11 @@ public final class Layout {
   /** The slots that a task of the kind asks for while it waits. */
   public int width(int kind) {
     return width[kind];
+  }
+
+  /** One task's end may not make room for a task of the kind. */
+  public boolean isWide(int kind) {
+    return width[kind] > 1 || needs(kind).severalDevices();
   }
 
   /** The pool as it was before the run, to be moved through its changes. */

@@ -1,5 +1,6 @@
 package dev.allot.workload.dues;
 
+import com.google.common.primitives.Ints;
 import dev.allot.workload.format.Workload.Group;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,6 +37,33 @@ final class Packing {
                     peer -> peer.devices().getOrDefault(device, 0))
                     .stream())
         .toList();
+  }
+
+  /** Only wide tasks that cannot be slowed need whole places. */
+  List<Bottleneck> ofSlots() {
+    return onPeers(
+        kind -> layout.needs(kind).maySlow() || layout.width(kind) == 1 ? 0 : layout.width(kind),
+        Group::slots);
+  }
+
+  /** A slowed task still holds all its permits. */
+  List<Bottleneck> ofCaps() {
+    List<Bottleneck> limits = new ArrayList<>();
+    for (int node = 0; node < layout.tree.size(); node++) {
+      if (Double.isFinite(layout.tree.cap(node))) {
+        int capped = node;
+        int[] needs =
+            kinds()
+                .map(
+                    kind ->
+                        Ints.contains(layout.tree.cappedOver(layout.kinds.get(kind).lane()), capped)
+                            ? layout.width(kind)
+                            : 0)
+                .toArray();
+        limits.addAll(places(needs, new int[] {(int) layout.tree.cap(node)}));
+      }
+    }
+    return limits;
   }
 
   /** Counts places on each set of peers to which some of the tasks are bound. */

@@ -2,6 +2,7 @@ package dev.allot.workload.judge;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.workload.dues.JudgeRules;
 import dev.allot.workload.dues.Layout;
 import dev.allot.workload.dues.TaskKind;
 import dev.allot.workload.format.Span;
@@ -27,7 +28,12 @@ final class Excuses {
   private final Layout layout;
   private final Snapshots snapshots;
   private final Debts debts;
+  private final Drains drains = new Drains();
   private final List<Totals> byLane;
+  private final List<Totals> onWaking;
+
+  /** By lane, the first snapshot since which it has always had a task waiting. */
+  private final int[] waitsSince;
 
   /** By snapshot and lane: a start passed the lane over if its own held this part of its due. */
   private final List<double[]> passedOverFrom = new ArrayList<>();
@@ -42,6 +48,8 @@ final class Excuses {
     this.layout = layout;
     this.debts = debts;
     byLane = Totals.byLane(layout);
+    onWaking = Totals.byLane(layout);
+    waitsSince = new int[layout.tree.size()];
     lead = new double[layout.tree.size()];
     for (int lane : layout.leaves) {
       peersOfLane.put(
@@ -57,6 +65,11 @@ final class Excuses {
     return byLane.get(lane).over(span);
   }
 
+  /** The part of that from while tasks that began before the lane woke still ran on its peers. */
+  double onWaking(int lane, Span span) {
+    return onWaking.get(lane).over(span);
+  }
+
   void take(PoolSnapshot pool) {
     double[] thresholds = new double[lead.length];
     Arrays.setAll(thresholds, lane -> threshold(pool, lane));
@@ -68,17 +81,33 @@ final class Excuses {
               && isFree(run.kind)
               && run.heldAtStart >= debts.creditLimit(pool, run.lane);
     }
+    drains.take(pool);
     double[] attainable = attainable(pool);
     double heldUp = 0;
     for (int lane : layout.leaves) {
       double excused = pool.shortfall(lane) - attainable[lane];
       heldUp += Double.isFinite(thresholds[lane]) ? excused : 0;
+      if (!anyKind(lane, kind -> pool.waiting[kind] > 0)) {
+        waitsSince[lane] = pool.second + 1;
+      } else if (excused > PoolSnapshot.TRACE && predecessorsRun(pool, lane)) {
+        onWaking.get(lane).add(pool.second, excused);
+      }
       excused = Math.max(excused, rounding(pool, lane));
       excused = Math.max(excused, debts.repay(pool, lane));
       byLane.get(lane).add(pool.second, excused);
       lead[lane] += pool.got[lane] - pool.due[lane];
     }
     debts.take(pool, heldUp);
+  }
+
+  /** Lanes that have work from the very start have no predecessors. */
+  private boolean predecessorsRun(PoolSnapshot pool, int lane) {
+    List<Group> peers = requireNonNull(peersOfLane.get(lane));
+    return waitsSince[lane] > 0
+        && pool.sites.stream()
+            .filter(site -> peers.contains(site.group()))
+            .flatMap(site -> site.runs().stream())
+            .anyMatch(run -> run.lane != lane && run.since <= waitsSince[lane]);
   }
 
   private double threshold(PoolSnapshot pool, int lane) {
@@ -126,8 +155,12 @@ final class Excuses {
           break;
         }
         Headroom room = Headroom.of(pool, kind, tasks, run -> passedOver(kind, run));
-        if (room.slots() > reach[lane]) {
-          reach[lane] = Math.min(shortfall, room.slots());
+        double slots = room.slots();
+        if (layout.rules == JudgeRules.MENDED && layout.isWide(kind) && slots > 0) {
+          slots = withoutHindsight(pool, kind, tasks, slots);
+        }
+        if (slots > reach[lane]) {
+          reach[lane] = Math.min(shortfall, slots);
           supply[lane] = room.supply();
         }
       }
@@ -143,6 +176,18 @@ final class Excuses {
       reach[lane] *= rivals > supply[lane] ? supply[lane] / rivals : 1;
     }
     return reach;
+  }
+
+  /**
+   * Nobody knows which peer will clear first. So a wide task that has a peer draining for it has no
+   * claim on the others that would have cleared sooner.
+   */
+  private double withoutHindsight(PoolSnapshot pool, int kind, int tasks, double withHindsight) {
+    long draining = drains.countFor(pool, kind, run -> passedOver(kind, run));
+    double unprovided =
+        pool.shortfall(layout.kinds.get(kind).lane()) - (double) draining * layout.width(kind);
+    return Math.max(
+        Headroom.of(pool, kind, tasks, _ -> false).slots(), Math.min(withHindsight, unprovided));
   }
 
   /** A lane that asks for no more than its due has tasks on their way in, which nobody holds up. */

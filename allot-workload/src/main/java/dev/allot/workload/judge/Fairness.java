@@ -1,5 +1,6 @@
 package dev.allot.workload.judge;
 
+import dev.allot.workload.dues.JudgeRules;
 import dev.allot.workload.dues.Layout;
 import dev.allot.workload.format.Span;
 import dev.allot.workload.history.Findings;
@@ -87,16 +88,22 @@ final class Fairness {
         });
 
     Span window = layout.workload.window();
-    List<LaneWindow> lanes = LaneWindow.all(shares, excuses::of, cpu, window);
-    Figures ideal = IdealScheduler.figures(layout.workload, history.weights());
     List<Span> windows = FairnessCheck.windows(history);
+    IdealScheduler.Outcome ideal =
+        IdealScheduler.run(Layout.withoutFaults(layout.workload, history.weights(), layout.rules));
+    Trickles trickles = new Trickles(layout, history.tasks(), ideal.shares(), windows);
+    LaneWindow.Excused excused =
+        layout.rules == JudgeRules.OLD
+            ? excuses::of
+            : (lane, span) -> trickles.allow(lane, span, excuses.of(lane, span));
+    List<LaneWindow> lanes = LaneWindow.all(shares, excused, cpu, window);
     Margin margin = new Margin();
-    FairnessCheck check = new FairnessCheck(layout, findings, margin);
+    FairnessCheck check = new FairnessCheck(layout, excuses, trickles, findings, margin);
     List<Report.WorstWindow> worst =
-        check.check(windows.stream().map(span -> LaneWindow.all(shares, excuses::of, cpu, span)));
+        check.check(windows.stream().map(span -> LaneWindow.all(shares, excused, cpu, span)));
     if (windows.stream()
         .anyMatch(span -> span.fromMicros() / 1_000_000 == window.fromMicros() / 1_000_000)) {
-      check.checkAtFinish(lanes, ideal);
+      check.checkAtFinish(lanes, ideal.figures());
     }
     idle.check(windows, findings, margin);
     sureShares.check(findings);
@@ -105,7 +112,7 @@ final class Fairness {
     List<LaneShare> figures = LaneWindow.figures(layout, lanes);
     return new Verdicts(
         meter.figures(shares, figures),
-        ideal,
+        ideal.figures(),
         service.withRunsLostLater(shares),
         idle.figures(window),
         new Report.Windows(windows.size(), margin.closest(), worst),

@@ -3,6 +3,7 @@ package dev.allot.workload.judge;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.workload.dues.JudgeRules;
 import dev.allot.workload.dues.Layout;
 import dev.allot.workload.format.Fault;
 import dev.allot.workload.format.Span;
@@ -32,10 +33,15 @@ final class FairnessCheck {
   private static final long MOST_GOSSIP_LAG_MS = 2_000;
 
   private final Layout layout;
+  private final Excuses excuses;
+  private final Trickles trickles;
   private final Findings findings;
   private final Margin margin;
 
-  FairnessCheck(Layout layout, Findings findings, Margin margin) {
+  FairnessCheck(
+      Layout layout, Excuses excuses, Trickles trickles, Findings findings, Margin margin) {
+    this.excuses = excuses;
+    this.trickles = trickles;
     this.layout = layout;
     this.findings = findings;
     this.margin = margin;
@@ -66,14 +72,18 @@ final class FairnessCheck {
   List<Report.WorstWindow> check(Stream<List<LaneWindow>> windows) {
     Map<Integer, LaneWindow> worst = new TreeMap<>();
     Map<Integer, Double> leastPart = new HashMap<>();
+    Map<Integer, LaneWindow> starved = new TreeMap<>();
     windows
         .flatMap(List::stream)
         .forEach(
             lane -> {
               worst.merge(
                   lane.node(), lane, (one, other) -> ofLimit(other) > ofLimit(one) ? other : one);
-              if (lane.backlogged() && lane.due() > 0) {
+              if (hasBacklog(lane) && lane.due() > 0) {
                 leastPart.merge(lane.node(), lane.got() / lane.due(), Math::min);
+                if (layout.rules == JudgeRules.MENDED && isStarved(lane)) {
+                  starved.putIfAbsent(lane.node(), lane);
+                }
               }
             });
     for (LaneWindow lane : worst.values()) {
@@ -86,6 +96,14 @@ final class FairnessCheck {
             () -> describe(lane, lane.got()));
       }
     }
+    starved
+        .values()
+        .forEach(
+            lane ->
+                findings.add(
+                    Promise.FAIRNESS,
+                    "a backlogged lane got under half its due",
+                    () -> describe(lane, lane.got())));
     return worst.values().stream()
         .map(
             lane ->
@@ -112,6 +130,22 @@ final class FairnessCheck {
     return Math.abs(error(lane)) / LIMIT;
   }
 
+  /**
+   * No excuse covers half of a due, as long turns and bad luck both even out. A lane that wakes on
+   * a full pool is due nothing of what the tasks that were there before it must keep.
+   */
+  private boolean isStarved(LaneWindow lane) {
+    double taken = excuses.onWaking(lane.node(), lane.span());
+    return lane.startsError() == null && lane.got() < (lane.due() - taken) / 2 - LIMIT * taken;
+  }
+
+  /** A trickle that is kept waiting only looks as if it had one. */
+  private boolean hasBacklog(LaneWindow lane) {
+    return lane.backlogged()
+        && (layout.rules == JudgeRules.OLD
+            || !trickles.keepsUp(lane.node(), lane.span(), lane.due()));
+  }
+
   /** The stricter reading, for the window on which the ideal was measured. */
   void checkAtFinish(List<LaneWindow> lanes, Figures ideal) {
     Double idealError = ideal.worstShareErrorAtFinish();
@@ -122,7 +156,7 @@ final class FairnessCheck {
     for (LaneWindow lane : lanes) {
       double credited = lane.tally().meter.creditedAtFinish / creditPerService;
       Supplier<String> what = () -> describe(lane, credited) + ", crediting tasks as they finish";
-      if (lane.backlogged()
+      if (hasBacklog(lane)
           && margin.exceeded(Math.abs(lane.unexcusedError(credited)) / LIMIT, what)) {
         findings.add(
             Promise.FAIRNESS,

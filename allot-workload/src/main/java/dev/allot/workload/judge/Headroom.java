@@ -53,6 +53,13 @@ final class Headroom {
     return room;
   }
 
+  /** Whether one task of the kind could start on that peer. */
+  static boolean admits(PoolSnapshot pool, PeerState site, int kind, Predicate<Occupant> undone) {
+    Headroom room = new Headroom(pool, pool.layout.kinds.get(kind).lane(), undone);
+    room.add(site, pool.layout.needs(kind), true);
+    return room.byStarting > 0;
+  }
+
   /** What the lane could take of the supply. */
   double slots() {
     return Math.min(supply(), Math.min(byBoth, bySpeeding + byStarting));

@@ -99,19 +99,26 @@ final class IdealScheduler {
             .toArray(int[][]::new);
   }
 
+  /** What each lane was due and got, second by second, and the window's figures. */
+  record Outcome(ShareWalk shares, Figures figures) {}
+
   static Figures figures(Workload workload, List<History.Weights> reweights) {
-    Layout layout = Layout.withoutFaults(workload, reweights);
+    return run(Layout.withoutFaults(workload, reweights)).figures();
+  }
+
+  static Outcome run(Layout layout) {
     IdealScheduler ideal = new IdealScheduler(layout);
     ideal.run();
     ShareWalk shares = new ShareWalk(ideal.meter);
     List<LaneWindow> lanes =
-        LaneWindow.all(shares, (_, _) -> 0, CpuLimits.none(layout, shares), workload.window());
-    return ideal.meter.figures(shares, LaneWindow.figures(layout, lanes));
+        LaneWindow.all(
+            shares, (_, _) -> 0, CpuLimits.none(layout, shares), layout.workload.window());
+    return new Outcome(shares, ideal.meter.figures(shares, LaneWindow.figures(layout, lanes)));
   }
 
   private void run() {
     IntStream.range(0, arrivals.size()).forEach(this::awaitArrival);
-    long end = layout.workload.window().toMicros();
+    long end = Workload.micros(layout.workload.runS());
     while (!events.isEmpty() && events.element().atMicros() < end) {
       now = events.element().atMicros();
       order.advanceTo(now);

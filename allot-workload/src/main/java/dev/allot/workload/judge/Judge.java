@@ -1,9 +1,11 @@
 package dev.allot.workload.judge;
 
 import dev.allot.api.Task;
+import dev.allot.workload.dues.JudgeRules;
 import dev.allot.workload.dues.Layout;
 import dev.allot.workload.format.Span;
 import dev.allot.workload.format.Workload;
+import dev.allot.workload.history.Evidence;
 import dev.allot.workload.history.Findings;
 import dev.allot.workload.history.History;
 import dev.allot.workload.history.Members;
@@ -44,7 +46,7 @@ public final class Judge {
   private long resultsInWindow;
   private long cancelled;
 
-  private Judge(History history, RunLog runs) {
+  private Judge(History history, RunLog runs, JudgeRules rules) {
     this.history = history;
     workload = history.workload();
     tasks = history.tasks();
@@ -52,7 +54,7 @@ public final class Judge {
     findings = tasks.findings().copy();
     removals = new Removals(history);
     checks = new TaskChecks(history, removals, findings);
-    meter = new ServiceMeter(new Layout(workload, history.liveness(), history.weights()));
+    meter = new ServiceMeter(new Layout(workload, history.liveness(), history.weights(), rules));
     service = new Service(history, removals, meter);
     fairness = new Fairness(history, meter, service);
     pauses = new Pauses(history, findings);
@@ -66,7 +68,11 @@ public final class Judge {
   }
 
   public static Report judge(History history, RunLog runs) {
-    return new Judge(history, runs).report(runs);
+    return judge(new Evidence(history, runs), JudgeRules.OLD);
+  }
+
+  public static Report judge(Evidence evidence, JudgeRules rules) {
+    return new Judge(evidence.history(), evidence.runs(), rules).report(evidence.runs());
   }
 
   private void take(int task, List<Attempt> attempts) {

@@ -6,6 +6,8 @@ import java.util.List;
 
 /** A run on its peer, as a snapshot finds it. Snapshots must come in order. */
 final class Occupant {
+  private static final int BRIEF_MS = 10_000;
+
   final int kind;
   final int lane;
   final int slots;
@@ -38,6 +40,11 @@ final class Occupant {
     this.legs = legs;
     this.lengthMs = lengthMs;
     since = Snapshots.firstFrom(startedAt());
+  }
+
+  /** It is short enough to backfill a peer that drains. */
+  boolean brief() {
+    return lengthMs <= BRIEF_MS;
   }
 
   long startedAt() {

@@ -1,0 +1,44 @@
+package dev.allot.workload.judge;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Tells which peers are draining for a wide task. Brief tasks may backfill them meanwhile. */
+final class Drains {
+  private final Map<String, Long> longRuns = new HashMap<>();
+
+  /** The peers on which a long task has ended, and none has started since. */
+  private final Set<String> keepingRoom = new HashSet<>();
+
+  void take(PoolSnapshot pool) {
+    for (PeerState site : pool.sites) {
+      long count = site.runs().stream().filter(run -> !run.brief()).count();
+      Long before = longRuns.put(site.address(), count);
+      if (site.runs().stream().anyMatch(run -> !run.brief() && run.since == pool.second)) {
+        keepingRoom.remove(site.address());
+      } else if (before != null && count < before) {
+        keepingRoom.add(site.address());
+      }
+    }
+  }
+
+  /**
+   * The peers on which other lanes' tasks keep a task of the kind out, and which are not refilled:
+   * they keep the room that last came free, or have no long task that should not have started.
+   */
+  long countFor(PoolSnapshot pool, int kind, Predicate<Occupant> passedItOver) {
+    int lane = pool.layout.kinds.get(kind).lane();
+    return pool.sites.stream()
+        .filter(
+            site ->
+                keepingRoom.contains(site.address())
+                    || site.runs().stream()
+                        .noneMatch(run -> !run.brief() && passedItOver.test(run)))
+        .filter(site -> !Headroom.admits(pool, site, kind, _ -> false))
+        .filter(site -> Headroom.admits(pool, site, kind, run -> run.lane != lane))
+        .count();
+  }
+}
