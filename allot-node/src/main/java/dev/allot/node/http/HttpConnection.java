@@ -98,7 +98,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     boolean waitsForClient =
         unanswered.isEmpty() || reading != null || !context.channel().isWritable();
-    if (event instanceof IdleStateEvent && waitsForClient) {
+    if (event instanceof IdleStateEvent idle && !idle.isFirst() && waitsForClient) {
       context.close();
     }
   }

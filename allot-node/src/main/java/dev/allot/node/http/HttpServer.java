@@ -13,15 +13,17 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a table of routes. */
 public final class HttpServer implements AutoCloseable {
-  private static final int IDLE_SECONDS = 120;
+  private static final Duration IDLE = Duration.ofMinutes(2);
 
   /** Hears of every reply, on the HTTP thread. */
   public interface Observer {
@@ -32,12 +34,19 @@ public final class HttpServer implements AutoCloseable {
   private final BooleanSupplier slow;
   private final Observer observer;
   private final Log log;
+  private final Duration idle;
   private final EventLoopGroup thread = Threads.eventLoop("http");
   private final ExecutorService longWork = Threads.onDemand("json", 2);
   private final Accounts accounts = new Accounts(OpenFiles::forClients);
 
   public HttpServer(
       List<Route> routes, Tokens tokens, BooleanSupplier slow, Observer observer, Log log) {
+    this(routes, tokens, slow, observer, log, IDLE);
+  }
+
+  HttpServer(
+      List<Route> routes, Tokens tokens, BooleanSupplier slow, Observer observer, Log log, Duration idle) {
+    this.idle = idle;
     this.slow = slow;
     this.router = new RequestRouter(routes, tokens);
     this.observer = observer;
@@ -64,7 +73,10 @@ public final class HttpServer implements AutoCloseable {
     channel
         .pipeline()
         .addLast(
-            new IdleStateHandler(0, 0, IDLE_SECONDS),
+            // Netty allows for a reply's progress only from its second event on, which is the one
+            // that counts.
+            new IdleStateHandler(
+                /* observeOutput= */ true, 0, 0, idle.toMillis() / 2, TimeUnit.MILLISECONDS),
             new HttpServerCodec(
                 new HttpDecoderConfig()
                     .setMaxInitialLineLength(16 << 10)
