@@ -103,7 +103,7 @@ public record ShardOverview(View view) {
   private String effectOf(ShardTable.TightDisk disk) {
     long held = sets().filter(set -> set.seated(disk.member())).count();
     if (held == 0) {
-      return "Other peers hold its shards of the task store until it has room. Free some space there.";
+      return "Other peers hold its shards of the task store until it has room. Free some space or inodes there.";
     }
     String effect =
         switch (disk.room()) {
@@ -114,7 +114,7 @@ public record ShardOverview(View view) {
               "take and start no tasks, and their running tasks are paused. Cancels work";
           case NONE -> "cannot serve";
         };
-    return "Its %d shards of the task store %s. Free some space, add a peer, or shorten the retention."
+    return "Its %d shards of the task store %s. Free some space or inodes, add a peer, or shorten the retention."
         .formatted(held, effect);
   }
 

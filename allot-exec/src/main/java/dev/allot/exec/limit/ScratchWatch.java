@@ -66,7 +66,7 @@ public final class ScratchWatch {
   public record Footprint(long bytes, long files, boolean tooDeep) {
     /** In the unit in which the disk is running out. */
     long partOf(FreeSpace free) {
-      return free.byInodes() ? files * FreeSpace.BYTES_PER_INODE : bytes;
+      return free.byInodes() ? files * free.bytesPerInode() : bytes;
     }
   }
 
@@ -262,7 +262,7 @@ public final class ScratchWatch {
   }
 
   private static String describe(long bytes, FreeSpace free) {
-    return free.byInodes() ? bytes / FreeSpace.BYTES_PER_INODE + " files" : (bytes >> 20) + " MiB";
+    return free.byInodes() ? bytes / free.bytesPerInode() + " files" : (bytes >> 20) + " MiB";
   }
 
   /** When something else fills the disk, a modest task is the largest too. */
