@@ -17,10 +17,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a store's rows are: in the database, and while the disk is full in memory and in the {@link
  * Reserve}. The {@link RedoLog} repeats what the database has not synced. The synchronized methods
- * wait for the disk, and are the sync thread's. No read waits for them.
+ * wait for the disk, and are the sync thread's. A read waits for them only while the
+ * database is opened again.
  */
 final class Backend {
   private static final long RETRY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** So that reads wait for openings that fail a tenth of the time at most. */
+  private static final int RESTS_PER_TRY = 9;
 
   /** So that a quiet store's redo log does not keep rows that were deleted long ago. */
   private static final long REDO_LIFE_NANOS = Duration.ofMinutes(30).toNanos();
@@ -35,12 +39,15 @@ final class Backend {
   private final WriteBehind behind = new WriteBehind();
   private final Compactor compactor;
 
-  /** Keeps a reader's database open. It is taken alone only to swap the reference. */
+  /** Keeps a reader's database open. It is taken alone only to close that. */
   private final ReadWriteLock reading = new ReentrantReadWriteLock();
 
   private volatile Database database;
   private volatile Room room = Room.AMPLE;
-  private volatile boolean closed;
+
+  /** Why the database is closed for good, if it is. */
+  private volatile @Nullable DiskException closed;
+
   private boolean writable;
 
   /** Until a new write is stored with what was found, a restart must find the tear again. */
@@ -55,7 +62,7 @@ final class Backend {
     this.gauge = gauge;
     diskBytes = gauge.read().totalBytes();
     this.log = log;
-    compactor = new Compactor(gauge);
+    compactor = new Compactor(gauge, log);
     reserve = new Reserve(folder);
     redo = new RedoLog(folder);
     List<Mutation> reserved = reserve.read();
@@ -171,7 +178,11 @@ final class Backend {
     checkOpen();
     Space space = gauge.read();
     if (!writable && space.fitsATable() && System.nanoTime() - retryAtNanos >= 0) {
-      unlessFull(this::resume);
+      long startNanos = System.nanoTime();
+      if (!unlessFull(this::resume)) {
+        retryAtNanos += RESTS_PER_TRY * (System.nanoTime() - startNanos);
+      }
+      checkOpen();
     }
     if (writable) {
       unlessFull(() -> database.fitInto(space.freeBytes()));
@@ -203,10 +214,7 @@ final class Backend {
    * The writes of the logs may be in the database already. Repeating them in order does no harm.
    */
   private void resume() {
-    if (database.openedToWrite()) {
-      swapFor(Database.openToRead(folder, diskBytes));
-    }
-    swapFor(Database.openToWrite(folder, diskBytes));
+    withoutReaders(this::openToWrite);
     if (redo.read().from() > database.sequence()) {
       redo.discard(); // It follows a tear, and new writes would close the gap.
     }
@@ -219,6 +227,22 @@ final class Backend {
     }
     redo.close();
     writable = true;
+  }
+
+  /** If that fails, it is opened to be read. */
+  private void openToWrite() {
+    checkOpen();
+    database.close();
+    try {
+      database = Database.openToWrite(folder, diskBytes);
+    } catch (DiskException unwritable) {
+      try {
+        database = Database.openToRead(folder, diskBytes);
+      } catch (DiskException unreadable) {
+        closed = unreadable;
+      }
+      throw unwritable;
+    }
   }
 
   private void writeTaken() {
@@ -283,15 +307,10 @@ final class Backend {
   }
 
   private void checkOpen() {
-    if (closed) {
-      throw new DiskException(folder + " is closed", false, null);
+    DiskException reason = closed;
+    if (reason != null) {
+      throw reason;
     }
-  }
-
-  private void swapFor(Database next) {
-    Database old = database;
-    withoutReaders(() -> database = next);
-    old.close();
   }
 
   private void withoutReaders(Runnable change) {
@@ -307,7 +326,7 @@ final class Backend {
   void close() {
     withoutReaders(
         () -> {
-          closed = true;
+          closed = new DiskException(folder + " is closed", false, null);
           database.halt(); // It ends a stalled write, which holds this object's lock.
         });
     synchronized (this) {

@@ -1,6 +1,8 @@
 package dev.allot.node.disk;
 
+import dev.allot.env.DiskException;
 import dev.allot.env.Room;
+import dev.allot.log.Log;
 import dev.allot.node.loop.Threads;
 import java.time.Duration;
 import java.util.concurrent.Executor;
@@ -20,13 +22,15 @@ final class Compactor {
 
   private final Executor thread = Threads.onDemand("compact", 1);
   private final Space.Gauge gauge;
+  private final Log log;
   private volatile boolean running;
   private volatile long restingSinceNanos = System.nanoTime();
   private volatile long freeBytesAfter = Long.MAX_VALUE;
-  private long compactedUpTo;
+  private volatile long compactedUpTo;
 
-  Compactor(Space.Gauge gauge) {
+  Compactor(Space.Gauge gauge, Log log) {
     this.gauge = gauge;
+    this.log = log;
   }
 
   /** What the last compaction left free on the disk. */
@@ -35,21 +39,30 @@ final class Compactor {
   }
 
   void runIfDue(Database database, Room room) {
-    if (running || database.sequence() == compactedUpTo) {
+    if (running || !behind(database)) {
       return;
     }
     long restedMs = Duration.ofNanos(System.nanoTime() - restingSinceNanos).toMillis();
     if (restedMs >= restMs(database.tableBytes(), room)) {
       running = true;
-      compactedUpTo = database.sequence();
-      thread.execute(
-          () -> {
-            database.compact();
-            freeBytesAfter = gauge.read().freeBytes();
-            restingSinceNanos = System.nanoTime();
-            running = false;
-          });
+      thread.execute(() -> compact(database));
     }
+  }
+
+  boolean behind(Database database) {
+    return database.sequence() != compactedUpTo;
+  }
+
+  /** RocksDB goes on taking writes after a compaction has found no room, so no write would tell. */
+  void compact(Database database) {
+    try {
+      database.compact().ifPresent(sequence -> compactedUpTo = sequence);
+    } catch (DiskException e) {
+      log.sayRarely("compaction", "a compaction failed, and will be tried again: " + e.getMessage());
+    }
+    freeBytesAfter = gauge.read().freeBytes();
+    restingSinceNanos = System.nanoTime();
+    running = false;
   }
 
   static long restMs(long tableBytes, Room room) {

@@ -1,5 +1,6 @@
 package dev.allot.node.disk;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.DiskException;
@@ -12,6 +13,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +36,9 @@ import org.rocksdb.util.Environment;
 
 /** An open RocksDB. One thread at a time writes it, while others may read it. */
 final class Database implements AutoCloseable {
+  /** RocksDB's own lock keeps out only writers, and a reader beside a writer is undefined. */
+  private static final Set<Path> OPEN = ConcurrentHashMap.newKeySet();
+
   private final Path folder;
   private final RocksSettings settings;
   private final WriteOptions unsynced = new WriteOptions();
@@ -88,6 +95,7 @@ final class Database implements AutoCloseable {
   }
 
   private Database(Path folder, long diskBytes, boolean toWrite) {
+    checkState(OPEN.add(folder), "%s is open already", folder);
     this.folder = folder;
     settings = new RocksSettings(diskBytes);
     SyncMark mark = null;
@@ -106,10 +114,6 @@ final class Database implements AutoCloseable {
       throw failure(e);
     }
     synced = mark;
-  }
-
-  boolean openedToWrite() {
-    return synced != null;
   }
 
   /** The number of the last write that it holds. */
@@ -207,21 +211,38 @@ final class Database implements AutoCloseable {
     }
   }
 
-  /** Ends all work on its files, so that another may open them. It can still be read. */
+  /** Ends all work on its files. It can still be read. */
   void halt() {
-    everyLevel.setCanceled(true);
-    db.cancelAllBackgroundWork(true);
-  }
-
-  /** Writes the log out, and rewrites every table without the rows that were deleted. */
-  void compact() {
     inUse.readLock().lock();
     try {
       if (!closed) {
-        db.compactRange(db.getDefaultColumnFamily(), null, null, everyLevel);
+        everyLevel.setCanceled(true);
+        db.cancelAllBackgroundWork(true);
       }
-    } catch (RocksDBException _) {
-      // It was halted, or the next write fails too and names the cause.
+    } finally {
+      inUse.readLock().unlock();
+    }
+  }
+
+  /**
+   * Writes the log out, and rewrites every table without the rows that were deleted.
+   *
+   * @return the last write that this covered, or nothing if it was halted
+   */
+  OptionalLong compact() {
+    inUse.readLock().lock();
+    try {
+      if (closed) {
+        return OptionalLong.empty();
+      }
+      long sequence = sequence();
+      db.compactRange(db.getDefaultColumnFamily(), null, null, everyLevel);
+      return OptionalLong.of(sequence);
+    } catch (RocksDBException e) {
+      if (everyLevel.canceled()) {
+        return OptionalLong.empty();
+      }
+      throw failure(e);
     } finally {
       inUse.readLock().unlock();
     }
@@ -295,9 +316,11 @@ final class Database implements AutoCloseable {
     halt();
     inUse.writeLock().lock();
     try {
-      closed = true;
-      db.close();
-      release(synced);
+      if (!closed) {
+        closed = true;
+        db.close();
+        release(synced);
+      }
     } finally {
       inUse.writeLock().unlock();
     }
@@ -310,5 +333,6 @@ final class Database implements AutoCloseable {
     unsynced.close();
     everyLevel.close();
     settings.close();
+    OPEN.remove(folder);
   }
 }

@@ -75,6 +75,8 @@ final class RocksSettings implements AutoCloseable {
   /** The settings that have no Java method. */
   private static Options fromText() {
     // Each log names the one before, or a torn manifest could drop a log's writes unnoticed.
+    // RocksDB calls this experimental, but its stable twin keeps the names in that very manifest.
+    // RocksStoreTest tears one, and so fails if a new version drops or weakens the check.
     var chain = new Properties();
     chain.setProperty("track_and_verify_wals", "true");
 

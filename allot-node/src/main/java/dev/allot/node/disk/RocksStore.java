@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,8 @@ public final class RocksStore implements Store, AutoCloseable {
       delete(erased);
       if (exists()) {
         session();
+        // The session's first step opens it to write, and reads would wait for that.
+        CompletableFuture.runAsync(() -> {}, syncer).join();
       }
     } catch (DiskException e) {
       openFailure = e;
