@@ -16,6 +16,8 @@ With 240,000 rows, about half of them only in the log, opening to read took 0.38
 
 If the opening to write fails, the store is opened to read again. If that fails too, reads throw its error, as a closed RocksDB handle would crash the JVM.
 
+On real peers, `all-disks-full`, `torn-logs` and a power cut on full disks passed. `full-disks-finish` failed in its one run, on 32 cores at a load of 50 to 80: two commands stood for 3.5 s as they began. That was 6 s before any disk was filled, on fresh stores that had not been reopened, so the changed code had not run. Its checks of the full disks held.
+
 ## A compaction that failed said nothing
 
 The code assumed that the next write would fail too, but RocksDB treats a compaction without room as a soft error. On a tmpfs of 40 MiB the compaction failed, and the next write succeeded. The failure is now logged. There was a second fault behind it: the failed compaction counted as done, so a quiet store never tried again. RocksDB's own compactions still report only to `store/LOG`.
