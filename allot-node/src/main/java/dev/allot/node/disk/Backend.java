@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a store's rows are: in the database, and while the disk is full in memory and in the {@link
  * Reserve}. The {@link RedoLog} repeats what the database has not synced. The synchronized methods
- * wait for the disk, and are the sync thread's. A read waits for them only while the
- * database is opened again.
+ * wait for the disk, and are the sync thread's. A read waits for them only while the database is
+ * opened again.
  */
 final class Backend {
   private static final long RETRY_NANOS = Duration.ofSeconds(2).toNanos();

@@ -58,7 +58,8 @@ final class Compactor {
     try {
       database.compact().ifPresent(sequence -> compactedUpTo = sequence);
     } catch (DiskException e) {
-      log.sayRarely("compaction", "a compaction failed, and will be tried again: " + e.getMessage());
+      log.sayRarely(
+          "compaction", "a compaction failed, and will be tried again: " + e.getMessage());
     }
     freeBytesAfter = gauge.read().freeBytes();
     restingSinceNanos = System.nanoTime();

@@ -45,7 +45,12 @@ public final class HttpServer implements AutoCloseable {
   }
 
   HttpServer(
-      List<Route> routes, Tokens tokens, BooleanSupplier slow, Observer observer, Log log, Duration idle) {
+      List<Route> routes,
+      Tokens tokens,
+      BooleanSupplier slow,
+      Observer observer,
+      Log log,
+      Duration idle) {
     this.idle = idle;
     this.slow = slow;
     this.router = new RequestRouter(routes, tokens);

@@ -34,12 +34,15 @@ class IdleConnectionTest {
     var pool = new PoolCalls(Runnable::run, Reflection.newProxy(PoolApi.class, (_, _, _) -> null));
     var tokens = new Tokens(pool, List::of, () -> "admin", _ -> false);
     server =
-        new HttpServer(List.of(large), tokens, () -> false, (_, _, _) -> {}, new Log(_ -> {}), IDLE);
+        new HttpServer(
+            List.of(large), tokens, () -> false, (_, _, _) -> {}, new Log(_ -> {}), IDLE);
     URI url = URI.create(server.listen(new Address("127.0.0.1", 0), null));
     client.setReceiveBufferSize(64 << 10);
     client.setSoTimeout(60_000);
     client.connect(new InetSocketAddress(url.getHost(), url.getPort()));
-    client.getOutputStream().write("GET /large HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8));
+    client
+        .getOutputStream()
+        .write("GET /large HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8));
   }
 
   @AfterEach
