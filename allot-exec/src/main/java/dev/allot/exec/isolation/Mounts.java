@@ -90,8 +90,17 @@ public final class Mounts {
 
   /** Those of the host, as text, since the locale may have no path for some. */
   public static List<String> points() throws IOException {
+    return points("");
+  }
+
+  public static List<Path> pointsInMemory() throws IOException {
+    return points(" - tmpfs ").stream().distinct().map(Path::of).toList();
+  }
+
+  private static List<String> points(String mark) throws IOException {
     return new String(Files.readAllBytes(Path.of("/proc/self/mountinfo")), UTF_8)
         .lines()
+        .filter(line -> line.contains(mark))
         .map(line -> unescape(Splitter.on(' ').splitToList(line).get(MOUNT_POINT_FIELD)))
         .toList();
   }

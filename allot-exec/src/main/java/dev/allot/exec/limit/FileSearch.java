@@ -10,7 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /** Visits the files below some folders. It sees a large tree only in part, from the top. */
 final class FileSearch {
@@ -19,11 +19,11 @@ final class FileSearch {
 
   private final Deque<Path> folders;
   private final Set<String> skipped;
-  private final Consumer<FileStatus> visitor;
+  private final BiConsumer<Path, FileStatus> visitor;
   private final long deadlineNanos = System.nanoTime() + PATIENCE_NANOS;
   private int entries;
 
-  private FileSearch(List<Path> tops, Set<String> skipped, Consumer<FileStatus> visitor) {
+  private FileSearch(List<Path> tops, Set<String> skipped, BiConsumer<Path, FileStatus> visitor) {
     folders = new ArrayDeque<>(tops);
     this.skipped = skipped;
     this.visitor = visitor;
@@ -32,7 +32,7 @@ final class FileSearch {
   /**
    * @param skipped should hold all mount points, as even a look at one can hang
    */
-  static void run(List<Path> tops, Set<String> skipped, Consumer<FileStatus> visitor) {
+  static void run(List<Path> tops, Set<String> skipped, BiConsumer<Path, FileStatus> visitor) {
     var search = new FileSearch(tops, skipped, visitor);
     while (!search.folders.isEmpty() && search.mayGoOn()) {
       search.list(search.folders.removeFirst());
@@ -61,7 +61,7 @@ final class FileSearch {
     if (file != null && file.isFolder()) {
       folders.add(entry);
     } else if (file != null) {
-      visitor.accept(file);
+      visitor.accept(entry, file);
     }
   }
 }

@@ -1,5 +1,12 @@
 package dev.allot.exec.limit;
 
+import dev.allot.exec.Folders;
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import dev.allot.exec.Janitor;
 import dev.allot.exec.run.CannotRun;
 import java.io.IOException;
@@ -39,44 +46,73 @@ public final class Leftovers {
   private final long slotBytes;
   private final Map<Integer, Set<Left>> lanes = new ConcurrentHashMap<>();
   private final Map<Integer, Long> borneBytes = new HashMap<>();
+  private final Path notes;
+  private String noted = "";
   private long rootLimitBytes = Long.MAX_VALUE;
   private volatile long totalBytes;
 
+  /** What one task left. */
   private static final class Left {
-    final Cgroup group;
+    final LeftoverNote note;
+
+    /** Null if it is from before a restart. */
+    final @Nullable Cgroup group;
+
+    final LongSupplier meter;
     final long sinceNanos = System.nanoTime();
     volatile long bytes;
 
-    Left(Cgroup group) {
+    Left(LeftoverNote note, @Nullable Cgroup group, LongSupplier meter) {
+      this.note = note;
       this.group = group;
+      this.meter = meter;
       measure();
     }
 
     long measure() {
-      bytes = bytesOf(group);
+      bytes = meter.getAsLong();
       return bytes;
     }
 
     boolean settled() {
-      return System.nanoTime() - sinceNanos > SETTLING_NANOS;
+      return group == null || System.nanoTime() - sinceNanos > SETTLING_NANOS;
+    }
+
+    boolean remove() {
+      return group == null || Janitor.removeGroups(List.of(group.folder()));
     }
   }
 
   /**
    * @param slotBytes one slot's part of the memory, which any lane may leave
+   * @param notes a file that carries them across a restart
    */
-  public Leftovers(Cgroups roots, long allTasksBytes, long slotBytes) {
+  public Leftovers(Cgroups roots, long allTasksBytes, long slotBytes, Path notes) {
     this.slotBytes = slotBytes;
     this.roots = roots;
     this.allTasksBytes = allTasksBytes;
+    this.notes = notes;
+    try {
+      noted = Files.readString(notes);
+      for (EarlierFiles files : EarlierFiles.find(noted.lines().map(LeftoverNote::parse).toList())) {
+        add(new Left(files.note(), null, files::measure));
+      }
+    } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException _) {
+      // There are none, or a power cut tore them, which also emptied the memory.
+    }
   }
 
   /**
    * Takes over the memory group of a cell that has been destroyed. Call {@link #limitAllTasks}
    * next.
    */
-  public void adopt(int laneId, Cgroup group) {
-    lanes.computeIfAbsent(laneId, _ -> ConcurrentHashMap.newKeySet()).add(new Left(group));
+  public void adopt(int laneId, int uid, long beganAtMs, Cgroup group) {
+    var note = new LeftoverNote(laneId, uid, beganAtMs, System.currentTimeMillis(), 0);
+    add(new Left(note, group, () -> bytesOf(group)));
+  }
+
+  private void add(Left left) {
+    lanes.computeIfAbsent(left.note.laneId(), _ -> ConcurrentHashMap.newKeySet()).add(left);
   }
 
   /** Returns what a task must count as its own, of what no other task of its lane already does. */
@@ -134,21 +170,22 @@ public final class Leftovers {
   /** Forgets the files that are gone. */
   public void review() {
     for (Set<Left> lane : lanes.values()) {
-      lane.removeIf(
-          left ->
-              left.measure() < LEAST_BYTES && Janitor.removeGroups(List.of(left.group.folder())));
+      lane.removeIf(left -> left.measure() < LEAST_BYTES && left.remove());
     }
     limitAllTasks();
   }
 
   /** Keeps leftovers out of the limit for all tasks together. */
   public synchronized void limitAllTasks() {
-    totalBytes = lanes.values().stream().flatMap(Set::stream).mapToLong(left -> left.bytes).sum();
+    List<Left> all = lanes.values().stream().flatMap(Set::stream).toList();
+    writeNotes(all);
+    totalBytes = all.stream().mapToLong(left -> left.bytes).sum();
+    long inGroups = all.stream().filter(left -> left.group != null).mapToLong(left -> left.bytes).sum();
     Cgroup root = roots.memory();
     // The root's count has the scraps too.
     long limitBytes =
         allTasksBytes
-            + (root == null ? 0 : Math.max(totalBytes, bytesOf(root)) + kernelBytesOf(root));
+            + (root == null ? 0 : Math.max(inGroups, bytesOf(root)) + kernelBytesOf(root));
     try {
       if (limitBytes != rootLimitBytes) {
         roots.limitMemory(limitBytes, rootLimitBytes);
@@ -156,6 +193,23 @@ public final class Leftovers {
       }
     } catch (IOException _) {
       // Version 1 refuses a limit below what is in use. The next review tries again.
+    }
+  }
+
+  private void writeNotes(List<Left> all) {
+    String text =
+        all.stream()
+            .map(left -> left.note.withBytes(left.bytes).line())
+            .sorted()
+            .collect(Collectors.joining());
+    try {
+      if (!text.equals(noted)) {
+        Path next = Folders.replace(Path.of(notes + ".next"), text, "rw-------");
+        Files.move(next, notes, StandardCopyOption.ATOMIC_MOVE);
+        noted = text;
+      }
+    } catch (IOException _) {
+      // The disk is full. The next review tries again.
     }
   }
 

@@ -36,7 +36,7 @@ final class RecentFiles {
     FileSearch.run(
         top,
         skipped,
-        file -> {
+        (_, file) -> {
           if (isSince(file.changedNanos(), sinceMs)) {
             files.add(file);
           }

@@ -180,6 +180,7 @@ public final class CommandRun implements Runner.Run {
     Cell cell = launcher.cells().take(tenant, new CellGroups.Limits(memoryBytes, processLimit));
     ScratchWatch.User scratch = new Scratch(cell);
     boolean reusable = false;
+    long beganAtMs = System.currentTimeMillis();
     try {
       launcher.scratch().add(scratch);
       Map<String, String> ofCell =
@@ -226,7 +227,7 @@ public final class CommandRun implements Runner.Run {
         Cgroup sharing = cell.groups().spareIfSharing();
         launcher.cells().destroy(cell);
         if (sharing != null) {
-          launcher.cellMaker().leftovers().adopt(launch.laneId(), sharing);
+          launcher.cellMaker().leftovers().adopt(launch.laneId(), tenant.user().account().uid(), beganAtMs, sharing);
         }
         launcher.cellMaker().leftovers().limitAllTasks();
       }

@@ -184,7 +184,6 @@ public class LimitsTest extends RunnerCase {
   }
 
   @Test
-  @ExpectedToFail("K10: a peer that restarts forgets what lanes have left in memory")
   void filesLeftInMemoryStillCountAgainstTheirLaneAfterARestart() throws IOException {
     assumeCgroup("memory");
     Path memory = Folders.create(folder.resolve("memory"), "rwxr-xr-x");
@@ -197,6 +196,13 @@ public class LimitsTest extends RunnerCase {
         assertThat(again.run(limited("a", 200, taking(40))).code())
             .as("past its limit")
             .isNotZero();
+        assertEnded(again.run(limited("b", 200, taking(180))), 0, "");
+      }
+      try (TestRunner third = open(folder, new TaskLimits(24, null, null))) {
+        assertThat(third.run(limited("a", 200, taking(40))).reason()).contains("files that its");
+        assertEnded(third.run(limited("a", 400, "head -c 100M /dev/zero >$1/a", memory)), 0, "");
+        // The file that was written over counts once, at its new size.
+        assertEnded(third.run(limited("a", 200, taking(80))), 0, "");
       }
     } finally {
       onHost("umount --lazy $1", memory);
