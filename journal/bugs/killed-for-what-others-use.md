@@ -19,9 +19,15 @@ though the host had no room for that, and v1 counts a refused fork in the group 
 
 **Cost.** Where the host allows under 683 processes for each slot, the default limit is lower than in 0.5.0. `--slot-processes` raises it.
 
-**Left.** The kill itself remains under v1, and a task that runs at most once fails by it; `KnownGapsTest` shows the kill, as an expected failure. Before Linux 6.1 there is no `pids.peak`, so a task that finds the peer out of processes is still blamed.
+**Left.** The kill itself remains under v1, and a task that runs at most once fails by it. Before Linux 6.1 there is no `pids.peak`, so a task that finds the peer out of processes is still blamed.
 
 A second try looked for anything that stops a long system call. On Linux 7.3, a call that had taken 104 of 2,000 MiB took all the rest under a CPU quota of 1%, under the freezer of v1, and under that of v2. A hard limit a little above each ceiling would spare the other tasks, but would kill borrowers that now only wait, even when the host has room.
+
+**A third try chose the victim instead.** The kernel killed the largest process, which was often a lender that had done nothing. In a test, a lender with 130 of the 224 MiB died because a borrower with a ceiling of 24 mapped 900. `KillOrder` now raises `oom_score_adj` from 250 to 650 when a task gets a ceiling, and to 1,000 once it is seen past it. The first step needs no quick peer, and the second tells the culprit from other borrowers. The lender now lives. Each point stands for a thousandth of all tasks' memory, so a lender's process must be 40% of that larger than the borrower's to be chosen, or 75% once the peer has looked. The usual score was 500. It cannot be 0, as tasks must die before the peer when the host runs out.
+
+We also weighed not lending memory under v1, which would remove the kind. A lender could then not start beside borrowers whose limits fill the peer, which is the usual case. That was only reasoned about.
+
+The kill of the task that passed its ceiling is now a stated limit, by the second try. Its expected failure is gone, and `aTaskThatPassesItsCeilingInOneCallGetsNoOtherTaskKilled` holds what is promised.
 
 **Tests.** `EvictionStoriesTest`, `CapacityTest`, and in `LimitsTest`, `aTaskThatDiesWithinItsLimitIsEvictedAndNotFailed` and `aTaskThatFindsThePeerOutOfProcessesIsNotBlamed`.
 

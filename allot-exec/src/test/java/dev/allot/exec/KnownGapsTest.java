@@ -18,26 +18,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Promises that the kernel gives the peer no way to keep in full. */
 class KnownGapsTest extends RunnerCase {
   @Test
-  @ExpectedToFail("K5: under cgroup v1, nothing holds a ceiling within one system call")
-  void aTaskThatTakesItsMemoryInOneCallWaitsAtItsCeiling()
-      throws IOException, InterruptedException {
-    assumeCgroup("memory");
-    assumeFalse(Cgroup.ofPeer("memory").unified());
-    int mmap = Architecture.HOST == Architecture.X86_64 ? 9 : 222;
-    String populate = "perl -e 'syscall(%d, 0, 900 << 20, 3, 0x8022, -1, 0)'".formatted(mmap);
-    try (TestRunner small = open(new TaskLimits(24, null, null))) {
-      String script = "until [ -e $1/go ]; do sleep 0.01; done; " + populate;
-      TestRunner.Started task = small.start(shell("a", script, folder));
-      task.run().setMemoryCeilingMb(24);
-      task.measure();
-      Files.createFile(folder.resolve("go"));
-      await(() -> task.run().atCeiling() || task.exit().isDone());
-
-      assertThat(task.exit()).failsWithin(Duration.ofSeconds(10));
-    }
-  }
-
-  @Test
   @ExpectedToFail("tasks-18: the peer kills the rest of a task only once it hears of the breach")
   void aTaskTakesNoFurtherStepOnceItIsOverALimit() throws IOException {
     assumeCgroup("pids");

@@ -1,5 +1,6 @@
 package dev.allot.exec.cell;
 
+import dev.allot.exec.limit.KillOrder;
 import dev.allot.exec.Folders;
 import dev.allot.exec.Janitor;
 import dev.allot.exec.account.TaskUser;
@@ -90,8 +91,7 @@ public final class Cell {
     list.call(Syscall.PRCTL, Linux.PR_SET_NO_NEW_PRIVS, 1).require("no_new_privs");
     list.call(Syscall.RT_SIGACTION, Linux.SIGCHLD, list.words(0, 0, 0, 0), 0, Linux.SIGSET_BYTES)
         .require("sigaction");
-    // When the machine runs out of memory, tasks die before the peer.
-    var _ = list.write(Path.of("/proc/self/oom_score_adj"), "500");
+    var _ = list.write(Path.of("/proc/self/oom_score_adj"), KillOrder.USUAL.score());
     groups.create(list);
     confinement.setUp(list);
     list.end();

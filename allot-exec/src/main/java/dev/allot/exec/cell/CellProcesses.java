@@ -1,5 +1,6 @@
 package dev.allot.exec.cell;
 
+import dev.allot.exec.limit.KillOrder;
 import dev.allot.exec.limit.CellGroups;
 import dev.allot.exec.limit.Counters;
 import dev.allot.exec.linux.Kernel;
@@ -18,6 +19,7 @@ public final class CellProcesses {
 
   private final ProcessHandle first;
   private final CellGroups groups;
+  private KillOrder killOrder = KillOrder.USUAL;
   private long turns;
   private int stirrings;
 
@@ -46,6 +48,15 @@ public final class CellProcesses {
     List<Long> all = list();
     all.forEach(pid -> Kernel.signal(pid, signal));
     return !all.isEmpty();
+  }
+
+  /** Parents come first, from the cell's first process on, so that new children inherit it. */
+  public void setKillOrder(KillOrder wanted) {
+    if (wanted != killOrder && first.isAlive()) {
+      killOrder = wanted;
+      ProcessTree.setKillScore(first.pid(), wanted.score());
+      list().forEach(pid -> ProcessTree.setKillScore(pid, wanted.score()));
+    }
   }
 
   /** Returns false if it must be tried again. */

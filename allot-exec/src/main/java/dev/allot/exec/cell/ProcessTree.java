@@ -1,5 +1,6 @@
 package dev.allot.exec.cell;
 
+import java.nio.file.StandardOpenOption;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Splitter;
@@ -69,6 +70,14 @@ public final class ProcessTree {
   /** The name of its program, in printable ASCII, or empty if it has gone. */
   public static String name(long pid) {
     return read(Path.of("/proc/" + pid, "comm")).strip().replaceAll("[^ -~]", "?");
+  }
+
+  static void setKillScore(long pid, String score) {
+    try {
+      Files.writeString(Path.of("/proc/" + pid, "oom_score_adj"), score, StandardOpenOption.WRITE);
+    } catch (IOException _) {
+      // It has ended.
+    }
   }
 
   static Counters status(long pid) {

@@ -77,6 +77,7 @@ public final class LimitWatch {
         setCeiling(wanted);
       }
       atCeiling = heldBytes > ceilingBytes;
+      cell.processes().setKillOrder(killOrder());
       long end = System.nanoTime();
       long roomNanos = atCeiling ? Long.MAX_VALUE : (ceilingBytes - heldBytes) / BYTES_PER_NANO;
       long restNanos = Math.min(REST_PER_LOOK * (end - now), LONGEST_PERIOD_NANOS);
@@ -86,6 +87,13 @@ public final class LimitWatch {
       guard(Math.max(dueAtNanos - end, atCeiling ? 0 : roomNanos));
     }
     return dueAtNanos - now;
+  }
+
+  private KillOrder killOrder() {
+    if (ceilingBytes == NO_CEILING) {
+      return KillOrder.USUAL;
+    }
+    return atCeiling ? KillOrder.PAST_CEILING : KillOrder.UNDER_CEILING;
   }
 
   /** Version 1 kills one process, and says so first. The others must not take their next step. */
@@ -180,6 +188,7 @@ public final class LimitWatch {
     if (ceilingBytes != NO_CEILING) {
       ceilingBytes = NO_CEILING;
       guard(0);
+      cell.processes().setKillOrder(killOrder());
     }
   }
 

@@ -247,6 +247,30 @@ public class LimitsTest extends RunnerCase {
   }
 
   @Test
+  void aTaskThatPassesItsCeilingInOneCallGetsNoOtherTaskKilled() throws Exception {
+    assumeCgroup("memory");
+    assumeFalse(Cgroup.ofPeer("memory").unified(), "version 2 has a brake");
+    int mmap = Architecture.HOST == Architecture.X86_64 ? 9 : 222;
+    String populate = "exec perl -e '$| = 1; syscall(%d, 0, shift() << 20, 3, 0x8022, -1, 0);";
+    String take = populate.formatted(mmap) + " print 1; sleep' $1";
+    try (TestRunner small = open(folder, new TaskLimits(24, null, null))) {
+      // All tasks together may have 224 MiB, so the kernel finds this one the largest.
+      TestRunner.Started lender = small.start(limited("a", 200, take, 130));
+      await(() -> !small.printed(lender).isEmpty());
+      String wait = "until [ -e $2/go ]; do sleep 0.01; done; ";
+      TestRunner.Started borrower = small.start(limited("b", 1000, wait + take, 900, folder));
+      borrower.run().setMemoryCeilingMb(24);
+      borrower.measure();
+      Files.createFile(folder.resolve("go"));
+
+      assertThat(borrower.exit().join().peerFault()).startsWith("killed because its peer ran out");
+      assertThat(borrower.run().evicted()).isTrue();
+      lender.measure();
+      assertThat(lender.exit()).isNotDone();
+    }
+  }
+
+  @Test
   void cachedNamesAreNotHeldMemory() {
     String lookUps = "perl -e '-e for 1 .. 200000'; sleep 0.3";
     assertThat(peer.sh(lookUps).peakMemoryMb()).isLessThan(20);
