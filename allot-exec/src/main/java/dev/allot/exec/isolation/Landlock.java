@@ -58,9 +58,6 @@ public final class Landlock implements Confinement {
 
   private static final String REFUSAL = "Permission denied";
 
-  /** A file's times come from a clock that lags. */
-  private static final long CLOCK_TICK_MS = 20;
-
   private final Set<Path> hidden;
   private final Set<Path> readOnly;
   private final Set<Path> aboveHidden;
@@ -145,7 +142,6 @@ public final class Landlock implements Confinement {
     list.call(Syscall.LANDLOCK_CREATE_RULESET, handled, 3 * Long.BYTES).require("Landlock");
     list.keepAs(Cell.RULES_DESCRIPTOR);
     List<Stamp> stamps = new ArrayList<>();
-    listedAtMs = System.currentTimeMillis();
     for (Path parent : aboveFence) {
       if (!within(hidden, parent)) {
         stamps.add(Stamp.of(parent));
@@ -159,6 +155,7 @@ public final class Landlock implements Confinement {
     list.end();
     var _ = first.run(list);
     listed = stamps;
+    listedAtMs = System.currentTimeMillis();
   }
 
   private void allowEntries(CallList list, Path parent) {
@@ -225,9 +222,10 @@ public final class Landlock implements Confinement {
     return Pattern.compile("(?<![\\w.-])" + name + "(?![\\w.-])").matcher(line).find();
   }
 
+  /** Files get their times from a clock that lags, so this can miss one but never blames wrongly. */
   private boolean cameLater(Path entry) {
     FileStatus file = Stamp.of(entry).status();
-    return file != null && NANOSECONDS.toMillis(file.bornNanos()) >= listedAtMs - CLOCK_TICK_MS;
+    return file != null && NANOSECONDS.toMillis(file.bornNanos()) > listedAtMs;
   }
 
   @Override

@@ -82,6 +82,8 @@ class ExposureTest extends RunnerCase {
     try (var fenced = new TestRunner(folder.resolve("pool/first"), Isolation.LANDLOCK)) {
       TestRunner.Started task = fenced.start(shell("a", UNTIL_GO + "cat $1/settings", folder));
       await(() -> !fenced.printed(task).isEmpty());
+      // Past the tick of the files' clock in which it began.
+      Thread.sleep(30);
       Path next = Folders.replace(folder.resolve("next"), "new", "rw-r--r--");
       Files.move(next, settings, StandardCopyOption.ATOMIC_MOVE);
       Files.createFile(folder.resolve("go"));
