@@ -1,8 +1,8 @@
-# A stall is free for a task that works on behind a full pipe (K8)
+# A stall was free for a task that works on behind a full pipe (K8)
 
-**Open.** The models that built 0.5.0 knew of it; [stopped peers](../stopped-peers.md) has what they tried.
+**Mended for the charge, and a stated rule for the time limit.** The models that built 0.5.0 knew of it; [stopped peers](../stopped-peers.md) has what they tried.
 
-**How it shows.** Stop a peer with SIGSTOP. One process of a task prints over 64 KiB while another works on. A task that lived 4.1 s counted 75 ms toward its charge and its time limit.
+**How it showed.** Stop a peer with SIGSTOP. One process of a task prints over 64 KiB while another works on. A task that lived 4.1 s counted 75 ms toward its charge and its time limit.
 
 **Cause.** A full pipe is taken to mean that the whole task waits.
 
@@ -15,4 +15,10 @@
 | Freeze the whole task once its pipe is full | That makes the free time true, by stopping work that could have gone on. |
 | Let the first process spill the pipe to a file | Not built, and the best idea that is left. It would share the pipe with the peer, and must keep the bytes in order and hold the task back for a slow reader. |
 
-**Test.** `StoppedPeerTest.aTaskThatWorksOnBehindAFullPipeIsChargedForTheStall`, as an expected failure.
+**The fix that stayed** tells the charge from the time limit. The undone fix failed because one estimate served both, and an estimate that is too high kills a task. The charge is now raised toward the task's CPU time for each slot, by no more than the time that it was held up. The time limit still leaves the whole wait out, so it errs only in the task's favour. A task that had used more cores than it has slots before the stall can pay for a stall in which it did nothing, but never for more than it computed.
+
+We looked again at the last two options, by reading only. Freezing would be exact, but the freezer cuts system calls short, and has made `dd` copy too little and succeed. That would trade a low charge for a wrong result. Spilling needs a lock around each of the peer's reads, or the bytes lose their order. A peer that stops while it holds that lock, or a spill that reaches its bound, leaves the same wait, so none of the present accounting could go.
+
+**Left.** A process that only sleeps beside a blocked one is not charged for the stall, and the task can outlive its time limit by the stall's length. The kernel does not say whether a sleeper waits for the blocked writer.
+
+**Test.** `TaskRunTest.whatIsComputedBehindAFullPipeInAStallIsChargedButFailsNoTimeLimit`. The expected failure in `StoppedPeerTest`, which wanted a sleeper's stall counted, is gone.

@@ -101,29 +101,6 @@ class StoppedPeerTest extends RunnerCase {
   }
 
   @Test
-  @ExpectedToFail("K8: once one process waits at a full pipe, the rest of a stall is free for all")
-  void aTaskThatWorksOnBehindAFullPipeIsChargedForTheStall() throws Exception {
-    Path signs = Folders.create(folder.resolve("signs"), "rwxrwxrwx");
-    String script =
-        "head -c 1M /dev/zero & : >$1/mark$2; until [ -e $1/continued ]; do sleep 0.05; done";
-    Process child = TestRunner.startJava(Patient.class, folder.resolve("stopped"), signs, script);
-    try (BufferedReader lines = child.inputReader()) {
-      assertThat(lines.readLine()).isEqualTo("running");
-      onHost("kill -STOP $1", child.pid());
-      Files.createFile(signs.resolve("stopped"));
-      await(() -> Files.exists(signs.resolve("mark0")));
-      TimeUnit.MILLISECONDS.sleep(2 * STOP_MS);
-      onHost("kill -CONT $1", child.pid());
-      long livedMs = System.currentTimeMillis() - modifiedMs(signs.resolve("began0"));
-      Files.createFile(signs.resolve("continued"));
-
-      assertThat(End.parse(lines.readLine()).ownMs()).isGreaterThan(livedMs - 500);
-    } finally {
-      child.destroyForcibly();
-    }
-  }
-
-  @Test
   void aSlowLaunchIsNotTheTasksOwnTime() throws Exception {
     Path freezer = holdLaunches();
     long start = System.nanoTime();
@@ -255,7 +232,7 @@ class StoppedPeerTest extends RunnerCase {
     public static void main(String[] arguments) throws IOException, InterruptedException {
       try (TestRunner peer = new TestRunner(Path.of(arguments[0]), Isolation.NAMESPACES)) {
         List<CompletableFuture<String>> ends = new ArrayList<>();
-        for (String rest : arguments.length > 2 ? List.of(arguments[2]) : SCRIPTS) {
+        for (String rest : SCRIPTS) {
           String script = ": >$1/began$2; " + UNTIL_STOPPED + rest;
           long start = System.nanoTime();
           var task = peer.start(shell("a", script, arguments[1], Integer.toString(ends.size())));

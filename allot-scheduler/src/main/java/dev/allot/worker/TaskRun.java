@@ -371,8 +371,19 @@ final class TaskRun {
               - givenInFirst(told.activeMicros() - overMicros, told)
               + givenWhileHeldUp(exit.heldUpMicros(), last);
       ownMicros -= (double) (overMicros + exit.heldUpMicros());
+      ownMicros = withWorkBehindAFullPipe(ownMicros, exit);
     }
     finish(exit, last, Math.max(0, Math.max(givenMicros, ownMicros)));
+  }
+
+  /** A full pipe holds up only those who write to it, so CPU time shows what the rest did. */
+  private double withWorkBehindAFullPipe(double ownMicros, Runner.Exit exit) {
+    if (process == null || process.heldUpAgoMicros() == 0) {
+      return ownMicros;
+    }
+    long blockedMicros = Math.max(0, exit.heldUpMicros() - process.frozenInAbsenceMicros());
+    double computedMicros = exit.cpuMs() * 1e3 / assignment.slots();
+    return Math.clamp(computedMicros, ownMicros, ownMicros + (double) blockedMicros);
   }
 
   private double givenInFirst(long activeMicros, RunClock.Reading until) {

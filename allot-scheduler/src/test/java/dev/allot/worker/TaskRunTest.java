@@ -161,6 +161,21 @@ class TaskRunTest {
     assertThat(outcome().meteredMs()).isEqualTo(64_000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 1000", "4000, 4000", "16000, 11000"})
+  void whatIsComputedBehindAFullPipeInAStallIsChargedButFailsNoTimeLimit(
+      long cpuMs, long chargedMs) {
+    start(COMMAND.toBuilder().timeLimitMs(5_000L).build(), 1);
+    loop.stallMs(11_000);
+    figures.put("cpuMs", cpuMs);
+    figures.put("heldUpAgoMicros", 5_000_000L);
+
+    exit(false, 10_000, 0);
+
+    assertThat(outcome().exitCode()).isZero();
+    assertThat(outcome().meteredMs()).isEqualTo(chargedMs);
+  }
+
   @Test
   void aSlowedSleepThatItsPeerStopsHasNotMetItsLimit() {
     TaskRun run = start(TaskRequest.builder("a").sleepMs(900L).timeLimitMs(1_000L).build(), 0.5);
@@ -186,7 +201,7 @@ class TaskRunTest {
             "",
             "",
             null,
-            0,
+            figures.getOrDefault("cpuMs", 0L),
             0,
             null,
             true,
