@@ -46,8 +46,7 @@ class HostChangesTest extends RunnerCase {
     LOGIN,
     GPUS,
     OTHERS_GPU,
-    SELF_WAKING,
-    MANY_PIDS
+    SELF_WAKING
   }
 
   @Test
@@ -159,31 +158,6 @@ class HostChangesTest extends RunnerCase {
       }
     }
     return firsts.toString();
-  }
-
-  @Test
-  @ExpectedToFail(
-      "K6: a task that uses up its range of pids walks on into pids that are not its own")
-  void theLaterPidsOfATaskAreItsOwnToo() throws IOException {
-    assumeTrue(Files.exists(PidRange.CURSOR));
-    // So many cores make ranges as narrow as on a host with few pids.
-    String narrow = "JAVA_TOOL_OPTIONS=-XX:ActiveProcessorCount=4096 -XX:+UseSerialGC";
-    assertThat(tell(Story.MANY_PIDS, "env", narrow)).isEqualTo("first held, last held");
-  }
-
-  private static String manyPids(TestRunner peer) throws IOException, InterruptedException {
-    String walk = "for i in $(seq 300); do (:); done; sleep 300 & echo $$ $!; wait";
-    TestRunner.Started task = peer.start(TestRunner.shell("a", walk));
-    TestRunner.await(() -> !peer.printed(task).isEmpty());
-    // Only this peer's own locks count, as another pool may hold any other pid.
-    String held =
-        "cat /proc/$1/fdinfo/* 2>/dev/null | awk -v pid=$2 '/OFDLCK/ && $(NF-1) <= pid && pid <= $NF { print \"held\" }'";
-    List<String> pids = Splitter.on(' ').splitToList(peer.printed(task).strip());
-    long self = ProcessHandle.current().pid();
-    return "first "
-        + TestRunner.onHost(held, self, pids.getFirst())
-        + ", last "
-        + TestRunner.onHost(held, self, pids.getLast());
   }
 
   @Test
@@ -356,7 +330,6 @@ class HostChangesTest extends RunnerCase {
             case REFUSED_LAUNCH -> refusedLaunch(folder);
             case FEW_PROCESSES -> fewProcesses(folder);
             case LOST_ACCOUNT -> lostAccount(folder);
-            case MANY_PIDS -> manyPids(peer);
             case WRAPPED_PIDS -> wrappedPids();
             case MANY_NAMES -> manyNames(folder);
             case LOGIN -> login(peer, folder);

@@ -304,6 +304,17 @@ public class LimitsTest extends RunnerCase {
   }
 
   @Test
+  void aTaskThatGoesOnAfterARefusedForkStillFails() throws IOException {
+    assumeCgroup("pids");
+    String perl = "while (defined($pid = fork)) { $pid or sleep } exit 0";
+    try (TestRunner tight = open(folder, new TaskLimits(null, null, 4))) {
+      assertThat(tight.sh("exec perl -e \"$1\"", perl))
+          .extracting(Runner.Exit::code, Runner.Exit::reason)
+          .containsExactly(137, "over its limit of 4 processes and threads");
+    }
+  }
+
+  @Test
   void aTaskFailsAtItsLimitOfScratchSpace() throws IOException {
     try (TestRunner tight = open(folder, new TaskLimits(null, 4, null))) {
       TestRunner.Started sparse = tight.start(shell("a", "truncate -s 1G holes; sleep 300"));
