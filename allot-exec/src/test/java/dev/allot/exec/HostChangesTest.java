@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.google.common.base.Splitter;
 import dev.allot.env.Runner;
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.account.TaskUsers;
@@ -24,7 +23,6 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes to the host under a running peer. Each story runs in a JVM with mounts of its own. */
 class HostChangesTest extends RunnerCase {

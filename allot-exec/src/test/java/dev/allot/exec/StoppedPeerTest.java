@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A runner in a JVM of its own gets SIGSTOP, while its tasks go on. */
 class StoppedPeerTest extends RunnerCase {

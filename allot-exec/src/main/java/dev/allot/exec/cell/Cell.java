@@ -1,6 +1,5 @@
 package dev.allot.exec.cell;
 
-import dev.allot.exec.limit.KillOrder;
 import dev.allot.exec.Folders;
 import dev.allot.exec.Janitor;
 import dev.allot.exec.account.TaskUser;
@@ -14,6 +13,7 @@ import dev.allot.exec.limit.CellGroups;
 import dev.allot.exec.limit.Cgroup;
 import dev.allot.exec.limit.Cgroups;
 import dev.allot.exec.limit.CpuPriority;
+import dev.allot.exec.limit.KillOrder;
 import dev.allot.exec.limit.WeightScale;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Kernel;

@@ -93,7 +93,11 @@ public final class CellMaker implements AutoCloseable {
     groups = means.parents().roots(groupPrefix + UUID.randomUUID(), config.pool());
     marginBytes = (lastResortMb - memoryMb) << 20;
     leftovers =
-        new Leftovers(groups, lastResortMb << 20, (memoryMb << 20) / Math.max(1, config.slots()), folder.resolve("left-in-memory"));
+        new Leftovers(
+            groups,
+            lastResortMb << 20,
+            (memoryMb << 20) / Math.max(1, config.slots()),
+            folder.resolve("left-in-memory"));
     janitor = new Janitor(cells, groups.folders());
     try {
       groups.createAsRoots(slots);

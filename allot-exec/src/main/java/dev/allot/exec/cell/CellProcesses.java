@@ -1,8 +1,8 @@
 package dev.allot.exec.cell;
 
-import dev.allot.exec.limit.KillOrder;
 import dev.allot.exec.limit.CellGroups;
 import dev.allot.exec.limit.Counters;
+import dev.allot.exec.limit.KillOrder;
 import dev.allot.exec.linux.Kernel;
 import dev.allot.exec.linux.Linux;
 import java.io.IOException;

@@ -222,7 +222,9 @@ public final class Landlock implements Confinement {
     return Pattern.compile("(?<![\\w.-])" + name + "(?![\\w.-])").matcher(line).find();
   }
 
-  /** Files get their times from a clock that lags, so this can miss one but never blames wrongly. */
+  /**
+   * Files get their times from a clock that lags, so this can miss one but never blames wrongly.
+   */
   private boolean cameLater(Path entry) {
     FileStatus file = Stamp.of(entry).status();
     return file != null && NANOSECONDS.toMillis(file.bornNanos()) > listedAtMs;

@@ -1,16 +1,15 @@
 package dev.allot.exec.limit;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.exec.Stamp;
 import dev.allot.exec.isolation.Mounts;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-
-import static java.util.Objects.requireNonNull;
 
 /**
  * The files in memory that a task left before its peer restarted. Each counts until it changes, as

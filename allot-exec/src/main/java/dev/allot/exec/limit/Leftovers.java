@@ -1,15 +1,12 @@
 package dev.allot.exec.limit;
 
 import dev.allot.exec.Folders;
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import dev.allot.exec.Janitor;
 import dev.allot.exec.run.CannotRun;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +14,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The memory of files that ended tasks left in a tmpfs. It stays charged to their cgroups, which
@@ -94,7 +94,8 @@ public final class Leftovers {
     this.notes = notes;
     try {
       noted = Files.readString(notes);
-      for (EarlierFiles files : EarlierFiles.find(noted.lines().map(LeftoverNote::parse).toList())) {
+      for (EarlierFiles files :
+          EarlierFiles.find(noted.lines().map(LeftoverNote::parse).toList())) {
         add(new Left(files.note(), null, files::measure));
       }
     } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException _) {
@@ -180,7 +181,8 @@ public final class Leftovers {
     List<Left> all = lanes.values().stream().flatMap(Set::stream).toList();
     writeNotes(all);
     totalBytes = all.stream().mapToLong(left -> left.bytes).sum();
-    long inGroups = all.stream().filter(left -> left.group != null).mapToLong(left -> left.bytes).sum();
+    long inGroups =
+        all.stream().filter(left -> left.group != null).mapToLong(left -> left.bytes).sum();
     Cgroup root = roots.memory();
     // The root's count has the scraps too.
     long limitBytes =

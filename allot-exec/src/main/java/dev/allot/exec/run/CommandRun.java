@@ -227,7 +227,10 @@ public final class CommandRun implements Runner.Run {
         Cgroup sharing = cell.groups().spareIfSharing();
         launcher.cells().destroy(cell);
         if (sharing != null) {
-          launcher.cellMaker().leftovers().adopt(launch.laneId(), tenant.user().account().uid(), beganAtMs, sharing);
+          launcher
+              .cellMaker()
+              .leftovers()
+              .adopt(launch.laneId(), tenant.user().account().uid(), beganAtMs, sharing);
         }
         launcher.cellMaker().leftovers().limitAllTasks();
       }

@@ -24,7 +24,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 public class LimitsTest extends RunnerCase {
   private final String seconds = TestRunner.uniqueSeconds();
