@@ -250,8 +250,9 @@ public class LimitsTest extends RunnerCase {
     assumeCgroup("memory");
     assumeFalse(Cgroup.ofPeer("memory").unified(), "version 2 has a brake");
     int mmap = Architecture.HOST == Architecture.X86_64 ? 9 : 222;
-    String populate = "exec perl -e '$| = 1; syscall(%d, 0, shift() << 20, 3, 0x8022, -1, 0);";
-    String take = populate.formatted(mmap) + " print 1; sleep' $1";
+    String take =
+        "exec perl -e '$| = 1; syscall(%d, 0, shift() << 20, 3, 0x8022, -1, 0); print 1; sleep' $1"
+            .formatted(mmap);
     try (TestRunner small = open(folder, new TaskLimits(24, null, null))) {
       // All tasks together may have 224 MiB, so the kernel finds this one the largest.
       TestRunner.Started lender = small.start(limited("a", 200, take, 130));
