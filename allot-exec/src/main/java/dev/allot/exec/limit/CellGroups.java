@@ -195,20 +195,6 @@ public final class CellGroups {
     }
   }
 
-  /**
-   * For how long some process has waited for a CPU, as a mean over the cores that they used.
-   * Negative if the kernel does not count that.
-   */
-  long cpuWaitMicros() {
-    try {
-      Cgroup unified = groups.freezer();
-      String some = unified == null ? "=-1" : unified.read("cpu.pressure").split("\n", 2)[0];
-      return Long.parseLong(some.substring(some.lastIndexOf('=') + 1));
-    } catch (IOException _) {
-      return -1;
-    }
-  }
-
   /** For how long all its processes have waited for memory. 0 if the kernel does not count that. */
   long memoryWaitMicros() {
     try {

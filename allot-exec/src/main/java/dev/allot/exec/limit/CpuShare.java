@@ -75,10 +75,8 @@ public final class CpuShare {
    * Takes in what happened since the last call.
    *
    * @param runnable how many of its threads have or want a CPU now
-   * @param mayHaveWaited false if the kernel says that it hardly waited for a CPU
    */
-  void observe(
-      double seconds, double cpuSeconds, int runnable, double speed, boolean mayHaveWaited) {
+  void observe(double seconds, double cpuSeconds, int runnable, double speed) {
     double excess = excessSeconds + cpuSeconds - TOLERANCE * cores * seconds;
     excessSeconds = Math.clamp(excess, 0, MEMORY_SECONDS * slots);
     preferred = excessSeconds <= NOISE_SECONDS * slots && runnable <= mostRunnable();
@@ -87,7 +85,7 @@ public final class CpuShare {
     double scaleSeconds = Math.max(NOISE_SECONDS, dueCores * MEMORY_SECONDS);
     lag = Math.clamp(lag + (dueCores * seconds - cpuSeconds) / scaleSeconds, -1, 1);
 
-    if (mayHaveWaited && countsLoss(speed)) {
+    if (slowedInSpan || speed < 1) {
       // One glance stands for the whole span, so errors of both signs must be left to cancel.
       double progress = cpuSeconds / Math.clamp(runnable, 1, slots);
       double lost = (runnable > 0 ? seconds : 0) - Math.min(progress, seconds + NOISE_SECONDS);
@@ -95,10 +93,6 @@ public final class CpuShare {
       keptSeconds = Math.max(keptSeconds, lostSeconds);
     }
     slowedInSpan = false;
-  }
-
-  boolean countsLoss(double speed) {
-    return slowedInSpan || speed < 1;
   }
 
   /** A spell of slowing may be over by the next look. */

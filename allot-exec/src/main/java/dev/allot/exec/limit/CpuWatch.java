@@ -18,9 +18,6 @@ public final class CpuWatch {
   /** A task that sleeps is left alone for this part of the time that it has slept. */
   private static final int IDLE_PER_REST = 4;
 
-  /** Waking up alone takes about a thousandth of a busy task's time. */
-  private static final double LEAST_WAIT = 0.005;
-
   private final Cell cell;
   private final Spawn spawn;
   private final CpuShare share;
@@ -32,7 +29,6 @@ public final class CpuWatch {
   private int runnable;
   private volatile long keptFromCpuMs;
   private long idleNanos;
-  private long waitMicros = -1;
 
   public CpuWatch(Cell cell, Spawn spawn, CpuShare share) {
     this.cell = cell;
@@ -111,22 +107,12 @@ public final class CpuWatch {
   }
 
   private void observe(long atNanos, long totalCpuMs, double speed) {
-    long spanNanos = atNanos - lookedAtNanos;
-    double cpuSeconds = Math.max(0, totalCpuMs - cpuMs) / 1e3;
-    share.observe(spanNanos / 1e9, cpuSeconds, runnable, speed, mayHaveWaited(spanNanos, speed));
+    share.observe(
+        (atNanos - lookedAtNanos) / 1e9, Math.max(0, totalCpuMs - cpuMs) / 1e3, runnable, speed);
     idleNanos = totalCpuMs == cpuMs && runnable == 0 ? idleNanos + atNanos - lookedAtNanos : 0;
     lookedAtNanos = atNanos;
     cpuMs = totalCpuMs;
     keptFromCpuMs = share.keptFromCpuMs();
-  }
-
-  /** The kernel's figure is too low for work that moves among cores, so it only rules waits out. */
-  private boolean mayHaveWaited(long spanNanos, double speed) {
-    long beforeMicros = waitMicros;
-    waitMicros = share.countsLoss(speed) ? cell.groups().cpuWaitMicros() : -1;
-    return beforeMicros < 0
-        || waitMicros < 0
-        || (waitMicros - beforeMicros) * 1000 > spanNanos * LEAST_WAIT;
   }
 
   /** Any thread may ask. */
