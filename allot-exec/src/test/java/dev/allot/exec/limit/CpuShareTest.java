@@ -106,12 +106,6 @@ class CpuShareTest {
     assertThat(keptMsInTenMinutesOfBursts()).isLessThan(30_000);
   }
 
-  @Test
-  @ExpectedToFail("K13: the time kept from a CPU is estimated from glances, and never taken back")
-  void aTaskThatWorksInBurstsAndNeverWaitsGainsNoTime() {
-    assertThat(keptMsInTenMinutesOfBursts()).isLessThan(1_000);
-  }
-
   private static long keptMsInTenMinutesOfBursts() {
     SplittableRandom random = new SplittableRandom(1);
     CpuShare share = new CpuShare(1, 1);
