@@ -59,7 +59,7 @@ class Tasks:
     def command(
         self, lane: str, sleep_ms: int, exit_code: int = 0, work: str = "", **options: Json
     ) -> Json:
-        """`work` is a script that it runs before it sleeps. What that leaves running dies with it."""
+        """`work` is a script that it runs before it sleeps. Its leftovers die with the task."""
         if work.rstrip().endswith("&"):
             options = {"kill_leftovers": True} | options
         env = {
