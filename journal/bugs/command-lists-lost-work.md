@@ -22,4 +22,6 @@ The first mend was one more pattern, and a tester got round it with a file calle
 
 The find's other case, `slow & quick`, succeeded with `slow` killed, and another tester met it again with `nohup ./train & sleep 1` (desk-5). We first left it, as it reads just like `serve & ask`, whose server must be killed when the task ends, and a task that waited for all its processes would hang on those. Now both are refused: any `&` needs a `wait` or `kill` after it. That also replaced the patterns for loops and messages. `JobSourcesTest` failed in six new cases before the mend.
 
-**Cost.** `serve & ask` must become `serve & ask && kill $!`, and three cases of the test were rewritten in that way. A `wait` for only some of the work, as in `a & b & wait $!`, is taken at its word, which `JobSourcesTest.soIsOneThatWaitsForOnlySomeOfItsWork` shows as an expected failure.
+**Cost.** `serve & ask` must become `serve & ask && kill $!`, and three cases of the test were rewritten in that way. A `wait` for only some of the work, as in `a & b & wait $!`, is taken at its word, which stayed open.
+
+**Since then** the guards for background work have been removed, as [a task now ends when its processes have](../task-end.md).

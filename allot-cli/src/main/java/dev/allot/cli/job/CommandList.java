@@ -95,6 +95,9 @@ final class CommandList implements LineFile.Parser {
     if (!bash.parses(text)) {
       throw ApiException.invalid("bash cannot read it: " + bash.complaintAbout(text));
     }
+    if (text.contains("\u00a0")) {
+      warn.accept("a command has a no-break space, which bash takes for part of a word");
+    }
     checkOrder(text);
     if (onlySetsUp(text)) {
       throw ApiException.invalid(

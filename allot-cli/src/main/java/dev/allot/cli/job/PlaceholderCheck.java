@@ -120,6 +120,15 @@ public final class PlaceholderCheck {
       refuseBracesOfOthers();
       findOtherPlaceholders();
     }
+    String script = requireNonNullElse(template.script(), "");
+    if (!itemsAreLines
+        && placeholder.isIn(script)
+        && !script.contains(JobSource.ITEM_VARIABLE)
+        && !placeholder.reachesCommand(template)) {
+      warn.accept(
+          "%s in the script stays as it is; read $%s there, or pass %1$s as an argument"
+              .formatted(placeholder.text(), JobSource.ITEM_VARIABLE));
+    }
     for (Word word : words) {
       if (!placeholder.isIn(word.text())) {
         continue;

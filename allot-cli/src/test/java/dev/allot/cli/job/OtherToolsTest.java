@@ -96,7 +96,7 @@ class OtherToolsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"a\nexit 0\nb", "#SBATCH -t 5\na", "#SWARM --module gcc\na"})
+  @ValueSource(strings = {"a\nexit 0\nb", "#SBATCH -t 5\na", "#SWARM --module gcc\na", "a\u00a0b"})
   void otherLinesWithNoEffectAreNamed(String text) throws IOException {
     list(text);
 

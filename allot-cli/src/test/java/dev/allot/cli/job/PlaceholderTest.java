@@ -170,6 +170,14 @@ class PlaceholderTest {
   }
 
   @Test
+  void soAreBracesInAScriptThatLearnsItsItemInNoOtherWay() {
+    TaskRequest.Builder task = TaskRequest.builder("batch").script("run >out-{}");
+
+    assertThat(warnings(task.build(), BRACES, false)).hasSize(1);
+    assertThat(warnings(task.command(List.of("{}")).build(), BRACES, false)).isEmpty();
+  }
+
+  @Test
   void aLoneTaskIsToldThatItsFileHasNoItem() {
     var said = new ArrayList<String>();
     TaskRequest task = command("run  {}").toBuilder().stdout("o-{}").stderr("slurm-%j").build();

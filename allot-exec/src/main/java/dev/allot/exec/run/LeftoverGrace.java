@@ -68,7 +68,7 @@ final class LeftoverGrace {
   @Nullable String reason(int mainCode) {
     return overdue == null
         ? null
-        : "its main process exited with %d, but others%s still ran %s later and were killed; wait for them, or give a longer --grace or --kill-leftovers"
+        : "its main process exited with %d, but others%s outlasted its grace period of %s and were killed; wait for them, or give a longer --grace or --kill-leftovers"
             .formatted(
                 mainCode,
                 overdue.isEmpty() ? "" : " (" + String.join(", ", overdue) + ")",

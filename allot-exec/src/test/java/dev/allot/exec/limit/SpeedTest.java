@@ -98,6 +98,21 @@ class SpeedTest extends RunnerCase {
   }
 
   @Test
+  void aSlowedTasksLeftoversGetTheirWholeGraceOnTheCpu() throws Exception {
+    String script = AT_GATE + "perl -e '1 while (times)[0] + (times)[1] < 0.2' &";
+    var request = shell("a", script, folder.resolve("gate")).toBuilder().graceMs(1_000L);
+    TestRunner.Started borrower = peer.start(request.build(), 0.05);
+    TestRunner.Started lender = start(AT_GATE + "timeout 1.5 sh -c 'while :; do :; done'", 1);
+    await(() -> !peer.printed(borrower).isEmpty() && !peer.printed(lender).isEmpty());
+    borrower.measure();
+    lender.measure();
+
+    try (var _ = Files.newOutputStream(folder.resolve("gate"))) {
+      assertThat(borrower.exit().join().code()).isZero();
+    }
+  }
+
+  @Test
   void aTaskAtFullSpeedComesBeforeOneThatIsSlowedLater() throws Exception {
     TestRunner.Started borrower =
         start(AT_GATE + "for i in 1 2 3 4; do " + SPIN + " & done; wait", 1);
