@@ -1,20 +1,20 @@
 /*
  * Sealing: a shard passes through three terms, and no acknowledged batch is lost or
- * forked. It follows Survey.java, and leaves out the copying of history.
+ * forked. It follows Survey.java and Seat.java, and leaves out the copying of history.
  *
  * A disk's log is a set of batches, one bit each, and its position is its highest bit: bit 2t is
  * the empty batch that starts term t, and bit 2t+1 the batch that a client is told about. Each
  * message is one step that may come at any later time, or never, and the owners of old terms keep
- * running. Any peer may restart at any time, and up to LOSSES of them come back with an old or an empty disk.
+ * running. Any peer may restart at any time, also on another machine. Up to LOSSES disks may come
+ * back old or empty, any number of times, with nothing to show it.
  *
- * With ADDRESSES, a restarted peer may also be anywhere. Any other peer may then answer at its old
- * address, and so may a new disk. One in the same folder of the same machine counts as one of the
- * LOSSES until the old one joins again. One anywhere else is no loss at all, whatever its host's name.
+ * With IDENTITY, such a disk may also be copied, so that the copy answers while the original runs
+ * on. And a seat may be excused while its disk still exists: an operator has forgotten it, or an
+ * empty folder with its node id stands in. That disk is one of the LOSSES until it joins again.
+ *
+ * With KNOWN_LOSSES, no disk is old or copied, but any number may be excused, or come back with a
+ * new disk id. The owner must then wait rather than guess.
  */
-#ifndef WIDTH
-#define WIDTH 4 /* seats in a set */
-#endif
-#define DISKS (WIDTH + 1)
 #ifndef TERMS
 #define TERMS 3
 #endif
@@ -22,28 +22,59 @@
 #define LOSSES 2
 #endif
 
-/* Term t sits on WIDTH disks from t on. Its owner is the last, which is new to the shard.
- * The last owner writes nothing here, so its disk is left out. */
-#define SEAT(t, k) ((t) + (k))
-#define SEATS(t) (((1 << WIDTH) - 1) << (t))
-#define OWNER(t) SEAT(t, WIDTH - 1)
+/* The seats in the sets of the first two terms, from 3 to 7. The last term writes nothing here. */
+#ifndef WIDTH
+#define WIDTH 4
+#endif
+#ifndef NEXT_WIDTH
+#define NEXT_WIDTH WIDTH
+#endif
+#if NEXT_WIDTH > WIDTH + 1
+#error a set gains one seat at a time
+#endif
+
+/* The second set adds a disk, which owns it, and drops the first few. With SAME_OWNER only the
+ * followers change, and a set that shrinks adds none. */
+#if defined(SAME_OWNER) && NEXT_WIDTH < WIDTH
+#define DISKS WIDTH
+#else
+#define DISKS (WIDTH + 1)
+#endif
+#ifdef SAME_OWNER
+#define OWNER(t) (WIDTH - 1)
+#else
+#define OWNER(t) (WIDTH - 1 + (t))
+#endif
+#define SIZE(t) ((t) == 0 -> WIDTH : NEXT_WIDTH)
+#define SEATS(t) (((1 << SIZE(t)) - 1) << ((t) == 0 -> 0 : DISKS - NEXT_WIDTH))
+
+/* A set of disks is a byte. Each step's guard leaves out the disks beyond DISKS. */
+#define BIT(d) (1 << (d))
+#define HAS(set, d) (((set) >> (d)) & 1)
+#define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4) + HAS(set, 5) + HAS(set, 6) + HAS(set, 7))
+#define EACH_DISK(step) step(0); step(1); step(2); step(3); step(4); step(5); step(6); step(7)
+#define ANY_DISK(step) :: step(0) :: step(1) :: step(2) :: step(3) :: step(4) :: step(5) :: step(6) :: step(7)
+#define USED(d) ((d) < (TERMS > 2 -> DISKS : WIDTH))
+
 #define START(t) (1 << (2 * (t)))
 #define BATCH(t) (2 << (2 * (t)))
 #define BEFORE(t) (START(t) - 1)
-#define HAS(set, d) (((set) >> (d)) & 1)
-#define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
 
-byte log[DISKS];
-byte durable[DISKS]; /* behind the log only on an owner's disk, which need not be among the three */
-byte taking[3]; /* the seats that have neither restarted nor heard of a later term */
-byte original[3]; /* the seats whose incarnation has not restarted since the term was decided */
+byte log[8];
+byte durable[8]; /* behind the log only on an owner's disk, which need not be among the three */
+byte taking[2]; /* the seats that have neither restarted nor heard of a later term */
+byte original[2]; /* the seats whose incarnation has not restarted since the term was decided */
+byte renamed[2]; /* the seats whose folder has had a new disk id since then */
 byte decided;
 byte committed;
 byte chosen[3]; /* the log that each term starts from */
-byte losses;
-byte replaced; /* the disks whose seats name a new disk as their replacement */
-byte missed; /* the disks that count as lost only as they have been replaced */
+byte harmed; /* the disks that may be old, empty or copied */
+byte excused; /* the disks whose seats are forgotten, or name an empty folder as their replacement */
+byte missed; /* the disks that count as lost only as they are excused */
 byte surveying; /* the owners that have yet to hear their disks, and may hold an old view */
+
+#define ALL_SURVEYED (decided == TERMS && surveying == 0)
+#define MAY_LOSE(d) (COUNT(harmed | missed | BIT(d)) <= LOSSES)
 
 #ifdef SKIP_FENCE
 #define ACCEPTS(d, t) HAS(original[t], d)
@@ -51,43 +82,48 @@ byte surveying; /* the owners that have yet to hear their disks, and may hold an
 #define ACCEPTS(d, t) HAS(taking[t], d)
 #endif
 
-#ifdef ONE_WITNESS
-#define NEEDED 1
+#if defined(ONE_WITNESS)
+#define NEEDED(u) 1
+#elif defined(TWO_WITNESSES)
+#define NEEDED(u) 2
+#elif defined(OTHER_SETS_SIZE)
+#define NEEDED(u) (SIZE(1 - (u)) - 2)
 #else
-#define NEEDED (WIDTH - 2)
+#define NEEDED(u) (SIZE(u) - 2)
 #endif
 
 /* An owner has written every batch of its term, so it is witness enough. */
 #ifdef TRUST_RESTARTED_OWNER
-#define WEIGHT(u, d) (d == OWNER(u) -> NEEDED : HAS(original[u], d))
+#define WITNESSED(u) (COUNT(heard & original[u]) >= NEEDED(u) || HAS(heard, OWNER(u)))
 #else
-#define WEIGHT(u, d) (HAS(original[u], d) * (d == OWNER(u) -> NEEDED : 1))
+#define WITNESSED(u) (COUNT(heard & original[u]) >= NEEDED(u) || HAS(heard & original[u], OWNER(u)))
+#endif
+
+/* Any peer may have the address that a restarted one had. */
+#ifdef TRUST_ADDRESS
+#define ANSWERED(u) (heard | copies | excused | ~original[u])
+#else
+#define ANSWERED(u) (heard | copies | excused)
+#endif
+
+/* A folder with a new id is intact if its store has reached the term. */
+#define BLANK(u, d) (HAS(renamed[u], d) && log[d] < START(u))
+#if defined(EXCUSED_IS_INTACT)
+#define INTACT(u) COUNT((intact[u] | excused) & SEATS(u))
+#elif defined(EMPTY_IS_INTACT)
+#define INTACT(u) COUNT(heard & SEATS(u))
+#else
+#define INTACT(u) COUNT((intact[u] | copies) & SEATS(u))
 #endif
 
 #if defined(SKIP_SEAL)
 #define SEALED(u) true
 #elif defined(TRUST_OLD_DISK)
-#define SEALED(u) (COUNT(heard & SEATS(u)) >= NEEDED)
+#define SEALED(u) (COUNT(heard & SEATS(u)) >= NEEDED(u))
 #elif defined(ALL_BUT_ONE)
-#define SEALED(u) (COUNT(heard & SEATS(u)) >= WIDTH - 1)
+#define SEALED(u) (COUNT(heard & SEATS(u)) >= SIZE(u) - 1)
 #else
-#define SEALED(u) (witnesses[u] == NEEDED || (INTACT(u) >= NEEDED && (ANSWERED(u) & SEATS(u)) == SEATS(u)))
-#endif
-
-/* The seats whose addresses another disk can have. */
-#define VACATED(u) (SEATS(u) & ~original[u] & ~heard)
-
-#ifdef TRUST_ADDRESS
-#define ANSWERED(u) (heard | replaced | VACATED(u))
-#else
-#define ANSWERED(u) (heard | replaced)
-#endif
-
-/* A disk of the set that has moved to another seat's address is of the right term for both. */
-#ifdef COUNT_TWICE
-#define INTACT(u) (COUNT(heard & SEATS(u)) + (VACATED(u) != 0 && (heard & SEATS(u) & ~original[u]) != 0))
-#else
-#define INTACT(u) COUNT(heard & SEATS(u))
+#define SEALED(u) (WITNESSED(u) || (INTACT(u) >= NEEDED(u) && (ANSWERED(u) & SEATS(u)) == SEATS(u)))
 #endif
 
 /* A set needs no seal if a disk shows that a later term has written. */
@@ -100,28 +136,26 @@ byte surveying; /* the owners that have yet to hear their disks, and may hold an
 #endif
 
 inline learn(d) {
-  taking[0] = (t > 0 -> taking[0] & ~(1 << d) : taking[0]);
-  taking[1] = (t > 1 -> taking[1] & ~(1 << d) : taking[1])
+  taking[0] = (t > 0 -> taking[0] & ~BIT(d) : taking[0]);
+  taking[1] = (t > 1 -> taking[1] & ~BIT(d) : taking[1])
 }
 
-inline count(u, d) {
-  witnesses[u] = (u < t -> witnesses[u] + WEIGHT(u, d) : 0);
-  witnesses[u] = (witnesses[u] > NEEDED -> NEEDED : witnesses[u])
-}
-
-inline hear(d) {
-  learn(d);
-  heard = heard | (1 << d);
-  best = (log[d] > best -> log[d] : best);
-  count(0, d);
-  count(1, d)
-}
-
-inline store(d) {
-  log[d] = best;
-  durable[d] = best;
-  learn(d);
-  synced = synced | (1 << d)
+/* A copy is at its worst when it knows nothing, and its answer fences only itself. */
+inline maybeHear(d) {
+  if
+  :: t > 0 && USED(d) && log[d] < START(t) ->
+       learn(d);
+       heard = heard | BIT(d);
+       intact[0] = intact[0] | (BLANK(0, d) -> 0 : BIT(d));
+       intact[1] = intact[1] | (BLANK(1, d) -> 0 : BIT(d));
+       best = (log[d] > best -> log[d] : best)
+#if defined(ANY_COPY)
+  :: t > 0 && USED(d) -> copies = copies | BIT(d)
+#elif defined(IDENTITY)
+  :: t > 0 && USED(d) && MAY_LOSE(d) -> harmed = harmed | BIT(d); copies = copies | BIT(d)
+#endif
+  :: t != 1 || TERMS == 2 || d != OWNER(t) || log[d] >= START(t) /* An owner hears itself. */
+  fi
 }
 
 /* An owner puts each batch in its own log as it sends it, and writes none once its term has ended. */
@@ -131,22 +165,25 @@ inline write(batch) {
   learn(OWNER(t))
 }
 
-#define CAN_HEAR(d) (d < OWNER(t) && !HAS(heard, d) && log[d] < START(t))
-#define CAN_STORE(d) (HAS(SEATS(t), d) && !HAS(synced, d) && ACCEPTS(d, t) && (best & ~committed) != 0)
+inline store(d) {
+  d_step {
+    HAS(SEATS(t), d) && !HAS(synced, d) && ACCEPTS(d, t) && (best & ~committed) != 0;
+    log[d] = best;
+    durable[d] = best;
+    learn(d);
+    synced = synced | BIT(d);
+    prune()
+  }
+}
 
 inline replicate() {
   do
-  :: d_step { CAN_STORE(0) -> store(0) }
-  :: d_step { CAN_STORE(1) -> store(1) }
-  :: d_step { CAN_STORE(2) -> store(2) }
-  :: d_step { CAN_STORE(3) -> store(3) }
-#if WIDTH > 3
-  :: d_step { CAN_STORE(4) -> store(4) }
-#endif
+  ANY_DISK(store)
   :: d_step { ENOUGH(synced) -> synced = 0; committed = committed | best; check() }
   :: d_step { committed == (committed | best) && !(best & BATCH(t)) && ACCEPTS(OWNER(t), t) ->
        synced = 0;
-       write(BATCH(t))
+       write(BATCH(t));
+       prune()
      }
   od
 }
@@ -157,26 +194,36 @@ inline check() {
   assert(chosen[2] == 0 || ((committed & BEFORE(2)) & ~chosen[2]) == 0)
 }
 
-inline maybeHear(d) {
+inline clear(d) {
+  log[d] = 0;
+  durable[d] = 0
+}
+
+/* After the last survey only late commits matter. Clearing the rest makes many states one. */
+inline prune() {
   if
-  :: t > 0 && CAN_HEAR(d) -> hear(d)
-  :: skip
+  :: ALL_SURVEYED ->
+       EACH_DISK(clear);
+       renamed[0] = 0;
+       renamed[1] = 0;
+       harmed = 0;
+       excused = 0;
+       missed = 0;
+#ifndef SKIP_FENCE
+       original[0] = 0;
+       original[1] = 0
+#endif
+  :: else
   fi
 }
 
 /* An owner hears its disks in one step. That loses nothing: a disk that has answered takes no more
  * from older terms, so its answer could as well have been the last. */
 proctype owner(byte t) {
-  byte heard, best, synced;
-  byte witnesses[2]; /* for each earlier term, how many seated incarnations have answered */
+  byte heard, copies, best, synced;
+  byte intact[2];
   atomic {
-    maybeHear(0);
-    maybeHear(1);
-    maybeHear(2);
-    maybeHear(3);
-#if WIDTH > 3
-    maybeHear(4);
-#endif
+    EACH_DISK(maybeHear);
     if
     :: DEALT_WITH(0) && DEALT_WITH(1) && t == TERMS - 1 -> best = best | START(t)
     :: DEALT_WITH(0) && DEALT_WITH(1) && t < TERMS - 1 && ACCEPTS(OWNER(t), t) -> write(START(t))
@@ -184,60 +231,99 @@ proctype owner(byte t) {
     fi;
     surveying--;
     heard = 0;
-    witnesses[0] = 0;
-    witnesses[1] = 0;
+    copies = 0;
+    intact[0] = 0;
+    intact[1] = 0;
     chosen[t] = best;
-    check()
+    check();
+    prune()
   };
   /* The last term has only to choose its log, as no later one could lose what it writes. */
   best != 0 && t < TERMS - 1 -> replicate()
 }
 
-/* A view lists the disk again, wherever it is now. See Seat.java. */
-inline seenAt(d) {
-#ifdef KEEP_REPLACEMENT
-  skip
-#else
-  replaced = replaced & ~(1 << d)
-#endif
+inline rename(d) {
+  renamed[0] = renamed[0] | BIT(d);
+  renamed[1] = renamed[1] | (decided > 1 -> BIT(d) : 0)
 }
+
+#ifdef KNOWN_LOSSES
+#define MAY_CHANGE(d) true
+#else
+#define MAY_CHANGE(d) (MAY_LOSE(d) && log[d] != 0)
+#endif
 
 /* A new incarnation has none of the seats, and remembers no term. */
 inline restart(d) {
-  original[0] = original[0] & ~(1 << d);
-  original[1] = original[1] & ~(1 << d);
-  taking[0] = taking[0] & ~(1 << d);
-  taking[1] = taking[1] & ~(1 << d);
-  if
-  :: skip
-  :: log[d] != durable[d] -> log[d] = durable[d]
-#ifdef ADDRESSES
-  :: losses < LOSSES && !HAS(replaced, d) -> losses++; missed = missed | (1 << d); replaced = replaced | (1 << d)
-  :: HAS(missed, d) && surveying == 0 -> losses--; missed = missed & ~(1 << d); seenAt(d)
-#ifdef ANY_HOST
-  :: replaced = replaced | (1 << d)
+  atomic {
+    USED(d) && decided > 0 && !ALL_SURVEYED && (TERMS == 2 || log[d] != durable[d] || MAY_CHANGE(d));
+    original[0] = original[0] & ~BIT(d);
+    original[1] = original[1] & ~BIT(d);
+    taking[0] = taking[0] & ~BIT(d);
+    taking[1] = taking[1] & ~BIT(d);
+    if
+#if TERMS == 2
+    /* This only takes a witness and a taker away, so the longer searches can do without it. */
+    :: skip
 #endif
+    :: log[d] != durable[d] -> log[d] = durable[d]
+#ifdef KNOWN_LOSSES
+    :: rename(d)
+    :: rename(d); log[d] = 0
+#else
+    :: MAY_LOSE(d) && log[d] != 0 -> harmed = harmed | BIT(d); log[d] = 0
+    :: MAY_LOSE(d) && log[d] >= BATCH(0) -> harmed = harmed | BIT(d); log[d] = log[d] & START(0)
+    :: MAY_LOSE(d) && log[d] >= BATCH(1) -> harmed = harmed | BIT(d); log[d] = log[d] & (BATCH(1) - 1)
 #endif
-  :: losses < LOSSES && log[d] != 0 -> losses++; log[d] = 0
-  :: losses < LOSSES && log[d] >= BATCH(0) -> losses++; log[d] = log[d] & START(0)
-  :: losses < LOSSES && log[d] >= BATCH(1) -> losses++; log[d] = log[d] & (BATCH(1) - 1)
-  fi;
-  durable[d] = log[d]
+    fi;
+    durable[d] = log[d]
+  }
+}
+
+/* None of these stops the disk's incarnation, which may be only cut off. */
+inline confuse(d) {
+  atomic {
+    USED(d) && decided > 0 && !ALL_SURVEYED;
+    if
+#ifdef KNOWN_LOSSES
+    :: excused = excused | BIT(d)
+#else
+    :: MAY_LOSE(d) -> missed = missed | BIT(d); excused = excused | BIT(d)
+#endif
+#ifdef ANY_NODE
+    /* An empty folder of another node, or a used one that was moved to this one, is no loss. */
+    :: !HAS(original[0], d) -> excused = excused | BIT(d)
+#endif
+#ifdef FORGET_A_MEMBER
+    /* The operator's request is late, and the disk is back. */
+    :: HAS(original[0], d) -> excused = excused | BIT(d)
+#endif
+    /* The disk joins again, and every owner has that view. */
+    :: HAS(missed, d) && surveying == 0 ->
+         missed = missed & ~BIT(d);
+#ifndef STAY_EXCUSED
+         excused = excused & ~BIT(d)
+#endif
+    :: else
+    fi
+  }
 }
 
 init {
   do
-  :: atomic { decided < TERMS -> original[decided] = SEATS(decided); taking[decided] = SEATS(decided); surveying++; run owner(decided); decided++ }
   :: atomic {
+       decided < TERMS;
        if
-       :: restart(0)
-       :: restart(1)
-       :: restart(2)
-       :: restart(3)
-#if WIDTH > 3
-       :: restart(4)
-#endif
-       fi
+       :: decided < TERMS - 1 -> original[decided] = SEATS(decided); taking[decided] = SEATS(decided)
+       :: else
+       fi;
+       surveying++;
+       run owner(decided);
+       decided++
      }
+  ANY_DISK(restart)
+#if defined(IDENTITY) || defined(KNOWN_LOSSES)
+  ANY_DISK(confuse)
+#endif
   od
 }
