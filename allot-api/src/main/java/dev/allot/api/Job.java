@@ -1,6 +1,8 @@
 package dev.allot.api;
 
+import java.util.List;
 import java.util.function.LongBinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +18,11 @@ import org.jspecify.annotations.Nullable;
  *     that cannot be told
  * @param state the one word on whether it has ended, and how
  * @param missing how many of the tasks that its sender declared have not arrived
- * @param missingLanes how many of the lanes that it spans have no part yet; 0 if the call named
- *     this part's own lane
  * @param rerun the job that repeats exactly those of its tasks that did not succeed. The state is
  *     then that job's.
+ * @param id its number in the pool, which no other job gets; 0 if its record was lost
+ * @param openParts the names of the parts that senders have opened and not closed
+ * @param rerunOf the job whose tasks it repeats
  */
 public record Job(
     String lane,
@@ -38,8 +41,10 @@ public record Job(
     @Nullable Long expectedFinishAtMs,
     State state,
     long missing,
-    int missingLanes,
-    @Nullable String rerun) {
+    @Nullable String rerun,
+    long id,
+    List<String> openParts,
+    @Nullable String rerunOf) {
 
   /** A job of several parts has the first of their states. */
   public enum State {
@@ -49,7 +54,7 @@ public record Job(
     INCOMPLETE,
     /** Some task did not succeed, or it was cancelled before all were sent. */
     FAILED,
-    /** It took tasks after others had expired, so the pool cannot tell whether all have arrived. */
+    /** The pool cannot tell whether all its tasks have arrived, or how all of them ended. */
     UNKNOWN,
     SUCCEEDED;
 
@@ -89,7 +94,9 @@ public record Job(
         null,
         State.UNKNOWN,
         0,
+        null,
         0,
+        List.of(),
         null);
   }
 
@@ -136,8 +143,10 @@ public record Job(
             : either(expectedFinishAtMs, other.expectedFinishAtMs, Math::max),
         state.plus(other.state),
         missing + other.missing,
-        Math.max(missingLanes, other.missingLanes),
-        rerun != null ? rerun : other.rerun);
+        rerun != null ? rerun : other.rerun,
+        id,
+        Stream.concat(openParts.stream(), other.openParts.stream()).distinct().toList(),
+        rerunOf != null ? rerunOf : other.rerunOf);
   }
 
   public Job expectedToFinishAt(@Nullable Long atMs) {
@@ -158,8 +167,10 @@ public record Job(
         atMs,
         state,
         missing,
-        missingLanes,
-        rerun);
+        rerun,
+        id,
+        openParts,
+        rerunOf);
   }
 
   private boolean endIsUnknown() {

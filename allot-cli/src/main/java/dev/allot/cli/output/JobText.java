@@ -65,8 +65,8 @@ public final class JobText {
     if (job.missing() > 0) {
       gaps.add(Text.count(job.missing(), "task"));
     }
-    if (job.missingLanes() > 0) {
-      gaps.add("the tasks of " + Text.count(job.missingLanes(), "lane"));
+    if (!job.openParts().isEmpty()) {
+      gaps.add("the rest of " + Text.count(job.openParts().size(), "submission"));
     }
     return gaps.isEmpty() ? "" : String.join(" and ", gaps) + " not sent";
   }

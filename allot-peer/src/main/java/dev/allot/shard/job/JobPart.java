@@ -46,7 +46,6 @@ public record JobPart(Job counts, QueueTimes times, Running running, JobProgress
         null,
         state,
         progress.missing(),
-        missingLanes,
-        rerun);
+        rerun, 0, java.util.List.of(), null);
   }
 }
