@@ -1,35 +1,30 @@
-package dev.allot.shard.job;
-
-import org.jspecify.annotations.Nullable;
-
 /**
  * How far a queue's wait for other jobs has got. Once it is decided the queue takes no more tasks,
  * since those jobs may have grown by the time that a later one is sent.
  *
- * @param tasksAwaited see {@link After#tasks}
+ * @param tasksAwaited only in data formats 3 and 4, as are {@code mayCloseCycle} and {@code blind}
  * @param failure why its tasks will never start
- * @param mayCloseCycle see {@link After#mayCloseCycle}
- * @param blind see {@link After#blind}
+ * @param passed the places of the dependencies that no longer hold it back
  */
 public record Gate(
     long tasksAwaited,
     boolean decided,
     @Nullable String failure,
     boolean mayCloseCycle,
-    boolean blind) {
-  public static final Gate UNDECIDED = new Gate(0, false, null);
+    boolean blind,
+    List<Integer> passed) {
+  public static final Gate UNDECIDED = undecided(List.of());
 
-  public Gate(long tasksAwaited, boolean decided, @Nullable String failure) {
-    this(tasksAwaited, decided, failure, false, false);
+  public Gate {
+    passed = requireNonNullElse(passed, List.of());
   }
 
-  public Gate awaiting(After after) {
-    return new Gate(
-        Math.max(after.tasks(), tasksAwaited),
-        decided,
-        failure,
-        mayCloseCycle || after.mayCloseCycle(),
-        blind || after.blind());
+  static Gate undecided(List<Integer> passed) {
+    return new Gate(0, false, null, false, false, passed);
+  }
+
+  public static Gate decidedWith(@Nullable String failure) {
+    return new Gate(0, true, failure, false, false, List.of());
   }
 
   public boolean open() {

@@ -1,83 +1,57 @@
-package dev.allot.shard.job;
-
-import dev.allot.api.Job;
-import dev.allot.env.Loop;
-import dev.allot.shard.ShardState;
-import dev.allot.shard.Tasks;
-import dev.allot.shard.claim.Claim;
-import dev.allot.shard.result.Results;
-import dev.allot.shard.store.QueueRow;
-import dev.allot.shard.store.ShardBatch;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-
-/** Counts the tasks of jobs. Those who ask take turns, and each turn of the loop reads one page. */
+/**
+ * Reads the records of jobs, and counts their tasks. Those who ask take turns, and each turn of the
+ * loop reads one page.
+ */
 public final class JobCounts {
+  /** In one page of a shard's list of all jobs. */
+  public static final int MAX_JOBS_LISTED = 10_000;
+
+  private static final int RECORDS_PER_PAGE = 500;
+
+  /** Looking at a lane costs about as much as reading this many records. */
+  private static final int RECORDS_PER_LANE = 8;
+
   private final ShardState state;
   private final ShardBatch batch;
   private final JobRows jobs;
+  private final RecordStore records;
   private final Results results;
   private final Loop loop;
   private final Deque<Count> unfinished = new ArrayDeque<>();
 
   /** {@code until} is the first name that it leaves out, if there were too many. */
-  public record Counted(List<JobPart> parts, @Nullable String until) {}
+  public record Counted(
+      int shard, List<JobCount> counts, List<RecordRow> records, @Nullable String until) {}
 
-  private static final class Count {
-    final JobRows.Cursor queues;
-    final Consumer<Counted> reply;
-    private final NavigableMap<String, Map<Integer, JobPart>> byName =
-        new TreeMap<>(JobRange.ORDER);
-    private int parts;
+  /** What the shard has under one name. */
+  private static final class Named {
+    final Map<JobRef, JobCount> counts = new LinkedHashMap<>();
+    final List<RecordRow> records = new ArrayList<>();
 
-    Count(JobRows.Cursor queues, Consumer<Counted> reply) {
-      this.queues = queues;
-      this.reply = reply;
-    }
-
-    void add(int lane, JobPart part) {
-      Map<Integer, JobPart> byLane =
-          byName.computeIfAbsent(part.counts().job(), _ -> new TreeMap<>());
-      parts += byLane.containsKey(lane) ? 0 : 1;
-      byLane.merge(lane, part, JobPart::plus);
-    }
-
-    /** Keeps the first names, each with all its lanes. */
-    void trim() {
-      while (parts > Tasks.MAX_JOBS_LISTED && byName.size() > 1) {
-        Map.Entry<String, Map<Integer, JobPart>> last = byName.pollLastEntry();
-        parts -= last.getValue().size();
-        queues.names = queues.names.before(last.getKey());
-      }
-    }
-
-    Counted result() {
-      return new Counted(
-          byName.values().stream().flatMap(byLane -> byLane.values().stream()).toList(),
-          queues.names.until());
+    int size() {
+      return Math.max(counts.size(), records.size());
     }
   }
 
-  public JobCounts(ShardState state, ShardBatch batch, JobRows jobs, Results results, Loop loop) {
-    this.results = results;
+  public JobCounts(
+      ShardState state,
+      ShardBatch batch,
+      JobRows jobs,
+      RecordStore records,
+      Results results,
+      Loop loop) {
     this.state = state;
     this.batch = batch;
     this.jobs = jobs;
+    this.records = records;
+    this.results = results;
     this.loop = loop;
   }
 
+  /** Counts one job of these lanes, or if that is null, a page of their jobs from a name on. */
   public void count(
       List<Integer> lanes, @Nullable String job, String from, Consumer<Counted> reply) {
-    JobRows.Cursor queues = jobs.of(lanes, job);
-    queues.names = new JobRange(from, null);
-    unfinished.add(new Count(queues, reply));
+    unfinished.add(new Count(lanes, job, from, reply));
     if (unfinished.size() == 1) {
       scheduleStep();
     }
@@ -89,24 +63,7 @@ public final class JobCounts {
 
   private void step() {
     Count count = unfinished.removeFirst();
-    List<QueueRow> rows = count.queues.nextPage();
-    Map<Long, JobPart.Running> running = runningIn(rows);
-    for (QueueRow row : rows) {
-      if (!row.key().job().isEmpty()) {
-        Job counts = row.toJob(state.lanes.get(row.key().lane()).path());
-        count.add(
-            row.key().lane(),
-            new JobPart(
-                counts,
-                row.times(),
-                running.getOrDefault(row.id(), JobPart.Running.NONE),
-                jobs.progressOf(row)));
-      }
-    }
-    count.trim();
-    if (count.queues.done()) {
-      batch.afterCommit(() -> count.reply.accept(count.result()));
-    } else {
+    if (!count.step()) {
       unfinished.add(count);
     }
     if (!unfinished.isEmpty()) {
@@ -114,24 +71,105 @@ public final class JobCounts {
     }
   }
 
-  /** By queue. */
-  private Map<Long, JobPart.Running> runningIn(List<QueueRow> rows) {
-    Map<Long, JobPart.Running> sums = new HashMap<>();
-    rows.stream()
-        .filter(row -> row.running() > 0)
-        .forEach(row -> sums.put(row.id(), JobPart.Running.NONE));
-    if (sums.isEmpty()) {
-      return sums;
+  private final class Count {
+    private final JobRows.Cursor queues;
+    private final Deque<Integer> lanesOfRecords;
+    private final @Nullable String job;
+    private final Consumer<Counted> reply;
+    private final NavigableMap<String, Named> byName = new TreeMap<>(JobRange.ORDER);
+    private @Nullable String lastRecord;
+    private int size;
+
+    Count(List<Integer> lanes, @Nullable String job, String from, Consumer<Counted> reply) {
+      this.job = job;
+      this.reply = reply;
+      lanesOfRecords = new ArrayDeque<>(lanes);
+      queues = jobs.of(lanes, job);
+      queues.names = new JobRange(from, null);
     }
-    for (Claim claim : state.claims.values()) {
-      if (claim.worker() != null && !claim.stopping()) {
-        sums.computeIfPresent(
-            claim.task().queue(),
-            (_, sum) ->
-                sum.plus(
-                    JobPart.Running.of(state.suspended(claim.task()), results.speedOf(claim))));
+
+    /** Answers whether it has read everything. */
+    boolean step() {
+      int cost = 0;
+      if (!queues.done()) {
+        cost = countQueues(queues.nextPage());
       }
+      while (queues.done() && !lanesOfRecords.isEmpty() && cost < RECORDS_PER_PAGE) {
+        cost += RECORDS_PER_LANE + readRecords();
+      }
+      while (size > MAX_JOBS_LISTED && byName.size() > 1) {
+        Map.Entry<String, Named> last = byName.pollLastEntry();
+        size -= last.getValue().size();
+        queues.names = queues.names.before(last.getKey());
+      }
+      boolean done = queues.done() && lanesOfRecords.isEmpty();
+      if (done) {
+        batch.afterCommit(() -> reply.accept(result()));
+      }
+      return done;
     }
-    return sums;
+
+    private int countQueues(List<QueueRow> rows) {
+      Multiset<Long> suspended = HashMultiset.create();
+      Multiset<Long> slowed = HashMultiset.create();
+      if (rows.stream().anyMatch(row -> row.running() > 0)) {
+        for (Claim claim : state.claims.values()) {
+          if (claim.worker() == null || claim.stopping()) {
+            continue;
+          }
+          if (state.suspended(claim.task())) {
+            suspended.add(claim.task().queue());
+          } else if (results.speedOf(claim) < 1) {
+            slowed.add(claim.task().queue());
+          }
+        }
+      }
+      for (QueueRow row : rows) {
+        if (!row.key().job().isEmpty()) {
+          Lane lane = state.lanes.get(row.key().lane());
+          JobCount count =
+              new JobCount(
+                  row.key().jobIn(lane.serial()),
+                  row.toJob(lane.path()),
+                  row.times(),
+                  row.running() > 0 ? suspended.count(row.id()) : 0,
+                  row.running() > 0 ? slowed.count(row.id()) : 0,
+                  JobTally.of(row, state.firstBlock));
+          add(row.key().job(), named -> named.counts.merge(count.job(), count, JobCount::plus));
+        }
+      }
+      return rows.size();
+    }
+
+    private int readRecords() {
+      Lane lane = state.lanes.get(lanesOfRecords.getFirst());
+      List<RecordRow> page =
+          job != null
+              ? Stream.ofNullable(records.rowNamed(JobRef.named(lane, job))).toList()
+              : records.page(lane.id(), queues.names, lastRecord, RECORDS_PER_PAGE);
+      page.stream()
+          .filter(row -> row.ref().serial() == lane.serial())
+          .forEach(row -> add(row.ref().job(), named -> named.records.add(row)));
+      lastRecord = page.size() < RECORDS_PER_PAGE ? null : page.getLast().ref().job();
+      if (lastRecord == null) {
+        lanesOfRecords.removeFirst();
+      }
+      return page.size();
+    }
+
+    private void add(String name, Consumer<Named> change) {
+      Named named = byName.computeIfAbsent(name, _ -> new Named());
+      size -= named.size();
+      change.accept(named);
+      size += named.size();
+    }
+
+    private Counted result() {
+      return new Counted(
+          state.shard,
+          byName.values().stream().flatMap(named -> named.counts.values().stream()).toList(),
+          byName.values().stream().flatMap(named -> named.records.stream()).toList(),
+          queues.names.until());
+    }
   }
 }

@@ -1,29 +1,49 @@
-package dev.allot.shard.job;
-
-import dev.allot.lane.Lane;
-import dev.allot.lane.LaneTree;
-import dev.allot.task.Reruns;
-import java.util.Comparator;
-
 /**
  * A job in one lane.
  *
  * @param serial the lane's, as a later lane may get its id
+ * @param id tells the job from others that have had its name. It is the job's id, or {@link
+ *     #UNNUMBERED}.
  */
-public record JobRef(int lane, long serial, String job) {
+public record JobRef(int lane, long serial, String job, long id) {
+  /** Stands for a job from before data format 5, whose rows bear no id, and in a search by name. */
+  public static final long UNNUMBERED = 0;
+
+  /** Stands for a job that could not be given a record. */
+  public static final long UNRECORDED = -1;
+
   public static final Comparator<JobRef> ORDER =
       Comparator.comparing(JobRef::job).thenComparingInt(JobRef::lane);
 
-  public static JobRef of(Lane lane, String job) {
-    return new JobRef(lane.id(), lane.serial(), job);
+  public static JobRef named(Lane lane, String job) {
+    return new JobRef(lane.id(), lane.serial(), job, UNNUMBERED);
   }
 
-  public JobRef rerun() {
-    return new JobRef(lane, serial, Reruns.nameAfter(job));
+  public JobRef withId(long newId) {
+    return new JobRef(lane, serial, job, newId);
+  }
+
+  /** Another name in the same lane. */
+  public JobRef renamed(String name) {
+    return new JobRef(lane, serial, name, UNNUMBERED);
+  }
+
+  /** Whether its lane is in this tree. */
+  public boolean livesIn(LaneTree lanes) {
+    return lane < lanes.size() && lanes.get(lane).serial() == serial && lanes.get(lane).leaf();
+  }
+
+  /**
+   * The shard that has its record. It is one of the lane's first, so it stays when the lane
+   * spreads. A job shares it with its reruns, so one batch can change both.
+   */
+  public int homeIn(LaneTree lanes) {
+    Lane own = lanes.get(lane);
+    int firstWidth = own.widthWith(own.shards().getFirst());
+    return own.shards().get(KeyPlaces.of(Reruns.firstOf(job), firstWidth));
   }
 
   public String describe(LaneTree lanes) {
-    Lane now = lanes.get(lane);
-    return "job " + job + (now.serial() == serial ? " in lane " + now.path() : "");
+    return "job " + job + (livesIn(lanes) ? " in lane " + lanes.get(lane).path() : "");
   }
 }

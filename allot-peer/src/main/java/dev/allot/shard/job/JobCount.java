@@ -1,0 +1,18 @@
+/**
+ * Some of a job's tasks, as a listing shows them.
+ *
+ * @param suspended of those that are with workers, as are the {@code slowed}
+ */
+public record JobCount(
+    JobRef job, Job counts, QueueTimes times, long suspended, long slowed, JobTally tally) {
+
+  public JobCount plus(JobCount other) {
+    return new JobCount(
+        job,
+        counts.plus(other.counts),
+        tally.tasks() == 0 ? other.times : other.tally.tasks() == 0 ? times : times.plus(other.times),
+        suspended + other.suspended,
+        slowed + other.slowed,
+        tally.plus(other.tally));
+  }
+}

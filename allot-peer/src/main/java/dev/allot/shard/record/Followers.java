@@ -1,0 +1,82 @@
+/** The queues, on any shard, that wait for this shard's jobs. Each gets one verdict. */
+final class Followers {
+  private static final int PER_PAGE = 200;
+
+  private record Follower(int shard, Letter.Follow asked) {}
+
+  private final ShardState state;
+  private final ShardBatch batch;
+  private final RecordStore records;
+  private final JobMail mail;
+
+  Followers(ShardState state, ShardBatch batch, RecordStore records, JobMail mail) {
+    this.state = state;
+    this.batch = batch;
+    this.records = records;
+    this.mail = mail;
+  }
+
+  void receive(int shard, Letter.Follow follow) {
+    JobRecord record = records.find(follow.on().ref());
+    Letter.Verdict verdict = verdictOn(record, follow);
+    if (record == null || verdict != null) {
+      mail.post(shard, requireNonNull(verdict));
+      return;
+    }
+    byte[] key = RowKeys.follower(record.ref, shard, follow.queue());
+    Follower known = batch.get(key, Follower.class);
+    if (known == null || known.asked().tasks() < follow.tasks()) {
+      batch.put(key, new Follower(shard, follow));
+      record.followers += known == null ? 1 : 0;
+      records.save(record);
+    }
+  }
+
+  void receive(int shard, Letter.Unfollow unfollow) {
+    byte[] key = RowKeys.follower(unfollow.job(), shard, unfollow.queue());
+    JobRecord record = records.find(unfollow.job());
+    if (record != null && batch.read(key) != null) {
+      batch.delete(key);
+      record.followers--;
+      records.save(record);
+    }
+  }
+
+  /**
+   * Judges a page of followers, and posts the letter for the next. Those that the open batch has
+   * added were judged as they came, and a change after that has a letter of its own.
+   */
+  void receive(Letter.Notify notify) {
+    JobRef job = notify.job();
+    JobRecord record = records.find(job);
+    List<Store.Row> rows =
+        batch.scan(
+            RowKeys.follower(job, notify.fromShard(), notify.fromQueue()),
+            RowKeys.follower(job, Integer.MAX_VALUE, 0),
+            PER_PAGE,
+            Integer.MAX_VALUE);
+    for (Store.Row row : rows) {
+      Follower follower = batch.get(row.key(), Follower.class);
+      Letter.Verdict verdict = follower == null ? null : verdictOn(record, follower.asked());
+      if (follower != null && verdict != null) {
+        mail.post(follower.shard(), verdict);
+        batch.delete(row.key());
+        if (record != null) {
+          record.followers--;
+        }
+      }
+    }
+    if (record != null) {
+      records.save(record);
+    }
+    if (rows.size() == PER_PAGE) {
+      Follower last = Codec.PLAIN.decode(rows.getLast().value(), Follower.class);
+      mail.post(state.shard, new Letter.Notify(job, last.shard(), last.asked().queue() + 1));
+    }
+  }
+
+  private static Letter.@Nullable Verdict verdictOn(
+      @Nullable JobRecord record, Letter.Follow follow) {
+    return record == null ? new Letter.Verdict(follow, Gates.FORGOTTEN) : record.verdictOn(follow);
+  }
+}

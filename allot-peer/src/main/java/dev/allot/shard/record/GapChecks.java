@@ -1,0 +1,90 @@
+/**
+ * Looks for the tasks of requests that were opened and never settled. Their peer may have died
+ * after it stored them, and their sender need not send them again.
+ */
+final class GapChecks {
+  /** Longer than a request takes, unless a shard is away. */
+  private static final long FIRST_WAIT_MS = 5_000;
+
+  private static final long LONGEST_WAIT_MS = 3_600_000;
+  private static final int TASKS_PER_LETTER = 250;
+  private static final int TASKS_PER_TICK = 1_000;
+
+  private record Unsettled(JobRef job, long request) {}
+
+  private record Check(long atMs, long waitMs) {}
+
+  private final ShardState state;
+  private final RecordStore records;
+  private final JobMail mail;
+  private final Loop loop;
+  private final Map<Unsettled, Check> checks = new LinkedHashMap<>();
+
+  GapChecks(ShardState state, ShardBatch batch, RecordStore records, JobMail mail, Loop loop) {
+    this.state = state;
+    this.records = records;
+    this.mail = mail;
+    this.loop = loop;
+    byte[] from = RowKeys.gap(false, 0, 0);
+    byte[] to = RowKeys.gap(false, Long.MAX_VALUE, 0);
+    for (Store.Row row : batch.scan(from, to, Integer.MAX_VALUE, Integer.MAX_VALUE)) {
+      RecordStore.GapRow gap = Codec.PLAIN.decode(row.value(), RecordStore.GapRow.class);
+      schedule(new Unsettled(gap.job(), gap.request()), FIRST_WAIT_MS);
+    }
+  }
+
+  void expect(JobRecord record, long request) {
+    if (isUnsettled(record, request)) {
+      schedule(new Unsettled(record.ref, request), FIRST_WAIT_MS);
+    }
+  }
+
+  void forget(JobRecord record, long request) {
+    checks.remove(new Unsettled(record.ref, request));
+  }
+
+  void tick() {
+    List<Unsettled> due =
+        checks.entrySet().stream()
+            .filter(check -> check.getValue().atMs() <= loop.nowMs())
+            .map(Map.Entry::getKey)
+            .limit(TASKS_PER_TICK)
+            .toList();
+    for (int i = 0, tasks = 0; i < due.size() && tasks < TASKS_PER_TICK; i++) {
+      tasks += check(due.get(i));
+    }
+  }
+
+  /** A peer that was only paused may store them at any time, so it asks again, ever more rarely. */
+  private int check(Unsettled gap) {
+    long waitMs = requireNonNull(checks.remove(gap)).waitMs();
+    JobRecord record = records.find(gap.job());
+    if (record == null || !isUnsettled(record, gap.request()) || !gap.job().livesIn(state.lanes)) {
+      return 0;
+    }
+    schedule(gap, Math.min(2 * waitMs, LONGEST_WAIT_MS));
+    Lane lane = state.lanes.get(gap.job().lane());
+    ListMultimap<Integer, DeclaredTask> byShard =
+        MultimapBuilder.treeKeys().arrayListValues().build();
+    for (DeclaredTask task : records.tasksOfGap(record, gap.request())) {
+      if (task.key() != null) {
+        lane.shardsOf(task.key()).forEach(shard -> byShard.put(shard, task));
+      }
+    }
+    for (int shard : byShard.keySet()) {
+      for (List<DeclaredTask> some : Lists.partition(byShard.get(shard), TASKS_PER_LETTER)) {
+        mail.post(shard, new Letter.FindTasks(record.ref, record.tasksOn(shard), some));
+      }
+    }
+    return byShard.size();
+  }
+
+  private static boolean isUnsettled(JobRecord record, long request) {
+    RecordRow.Gap gap = record.gaps.get(request);
+    return gap != null && gap.stage() != RecordRow.Stage.SETTLED;
+  }
+
+  private void schedule(Unsettled gap, long waitMs) {
+    checks.put(gap, new Check(loop.nowMs() + waitMs, waitMs));
+  }
+}

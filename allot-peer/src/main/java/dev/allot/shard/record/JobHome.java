@@ -1,0 +1,118 @@
+/** A shard as the home of jobs. It takes their letters, and deletes their records in the end. */
+public final class JobHome {
+  private static final int RECORDS_PER_STEP = 250;
+  private static final int SWEEPS_PER_RETENTION = 8;
+
+  public final RecordStore records;
+  public final Registry registry;
+  public final WaitGraph waits;
+
+  private final ShardState state;
+  private final JobMail mail;
+  private final GapChecks checks;
+  private final Followers followers;
+  private long retentionMs = Long.MAX_VALUE;
+  private long sweptAtAgeMs;
+  private byte @Nullable [] sweepFrom;
+
+  public JobHome(
+      ShardState state, ShardBatch batch, JobMail mail, int shardCount, Runnable flush, Loop loop) {
+    this.state = state;
+    this.mail = mail;
+    records = new RecordStore(state, batch, mail, shardCount, flush);
+    waits = new WaitGraph(batch, records);
+    checks = new GapChecks(state, batch, records, mail, loop);
+    registry = new Registry(state, batch, records, waits, checks);
+    followers = new Followers(state, batch, records, mail);
+    sweptAtAgeMs = state.ageMs;
+  }
+
+  public void receive(int shard, Letter.Report report) {
+    JobRecord record = registry.receive(shard, report);
+    if (record == null && report.tally().expired()) {
+      mail.post(shard, new Letter.Forget(report.job()));
+    } else if (record != null && hasExpired(record)) {
+      records.delete(record);
+    }
+  }
+
+  public void receive(int shard, Letter.Follow follow) {
+    followers.receive(shard, follow);
+  }
+
+  public void receive(int shard, Letter.Unfollow unfollow) {
+    followers.receive(shard, unfollow);
+  }
+
+  public void receive(Letter.Notify notify) {
+    followers.receive(notify);
+    if (records.find(notify.job()) == null && !waits.deleteSome(notify.job())) {
+      mail.post(state.shard, notify);
+    }
+  }
+
+  /** Most records go when their last shard reports. The sweep is for those that have none. */
+  public void tick(long poolsRetentionMs) {
+    retentionMs = poolsRetentionMs;
+    checks.tick();
+    // It goes by the shard's age, so that new owners neither repeat it nor put it off.
+    long everyMs = Math.max(1, retentionMs / SWEEPS_PER_RETENTION);
+    if (sweepFrom != null || state.ageMs / everyMs > sweptAtAgeMs / everyMs) {
+      sweptAtAgeMs = state.ageMs;
+      sweepFrom =
+          visit(
+              sweepFrom,
+              record -> {
+                if (!record.ref.livesIn(state.lanes) || hasExpired(record)) {
+                  records.delete(record);
+                }
+              });
+    }
+  }
+
+  /**
+   * Asks for new tallies of a page of the jobs, as a forced recovery may have taken tasks or
+   * letters. Gives where to go on, or null at the end.
+   */
+  public byte @Nullable [] recount(byte @Nullable [] from) {
+    return visit(
+        from,
+        record -> {
+          if (record.ref.livesIn(state.lanes)) {
+            for (int shard : state.lanes.get(record.ref.lane()).shards()) {
+              mail.post(shard, new Letter.FindTasks(record.ref, record.tasksOn(shard), List.of()));
+            }
+          } else {
+            records.delete(record);
+          }
+        });
+  }
+
+  private byte @Nullable [] visit(byte @Nullable [] from, Consumer<JobRecord> action) {
+    List<Store.Row> rows =
+        records.scan(
+            requireNonNullElse(from, RowKeys.jobRecord(0, "")),
+            RowKeys.jobRecord(Integer.MAX_VALUE, ""),
+            RECORDS_PER_STEP);
+    for (Store.Row row : rows) {
+      // An earlier one may have changed it, as its rerun.
+      JobRecord record = records.find(Codec.PLAIN.decode(row.value(), RecordRow.class).ref());
+      if (record != null) {
+        action.accept(record);
+      }
+    }
+    return rows.size() < RECORDS_PER_STEP ? null : RowKeys.justAfter(rows.getLast().key());
+  }
+
+  /** A job that lacks tasks stays for as long as anything waits for it. */
+  private boolean hasExpired(JobRecord record) {
+    boolean resting = state.ageMs - record.sentAtAgeMs >= retentionMs;
+    boolean resultsGone =
+        record.tallies.values().stream().allMatch(tally -> tally.expired() || tally.damaged());
+    boolean settled = record.whole() && record.total().tasks() > 0 && !record.total().damaged();
+    return resultsGone
+        && (settled || resting)
+        && record.followers == 0
+        && (record.mend == null || record.mend.state().ended());
+  }
+}

@@ -1,0 +1,233 @@
+/**
+ * What the pool knows of a job. Every request is entered here before it stores a task, so the
+ * record alone says whether the job is whole. The shards' tallies say how its tasks have ended.
+ */
+public final class JobRecord {
+  private static final int CLOSED_PARTS_KEPT = 100;
+
+  public final JobRef ref;
+  public final long id;
+
+  /** By shard. */
+  final Map<Integer, JobTally> tallies = new TreeMap<>();
+
+  /** By the numbers of their requests, the oldest first. */
+  final Map<Long, RecordRow.Gap> gaps = new LinkedHashMap<>();
+
+  /** By name, with how many tasks each has said are still to be sent. */
+  final Map<String, Long> openParts = new LinkedHashMap<>();
+
+  /** The hashes of the latest names that were closed, which a late request must not open again. */
+  private final List<Long> closedParts = new ArrayList<>();
+
+  /** The most tasks that a sender has said it has. */
+  long size;
+
+  /** Tasks that it lacks, and that were too many to list. */
+  long unlisted;
+
+  /** How many of its tasks may be resends of expired ones, which count twice toward its size. */
+  private long doubtful;
+
+  /** Whether it was cancelled while it was not whole, and has taken no task since. */
+  boolean cancelled;
+
+  /** Whether a sender has said that it has lost tasks for good. */
+  boolean abandoned;
+
+  /** The jobs of its name in the other lanes to which it was sent. */
+  final Set<JobRef> siblings = new LinkedHashSet<>();
+
+  /** The job whose tasks it repeats. */
+  @Nullable JobRef origin;
+
+  RecordRow.@Nullable Mend mend;
+
+  /** How many queues wait for it. */
+  long followers;
+
+  /** How often it has ended. Its own waits from before the last time are over. */
+  long endings;
+
+  /** Its home's age when it was last sent anything. */
+  long sentAtAgeMs;
+
+  /** As it was read; null if it is new. */
+  final @Nullable RecordRow stored;
+
+  JobRecord(JobRef ref, long id) {
+    this.ref = ref;
+    this.id = id;
+    stored = null;
+  }
+
+  public JobRecord(RecordRow row) {
+    stored = row;
+    ref = row.ref();
+    id = row.id();
+    tallies.putAll(row.tallies());
+    gaps.putAll(row.gaps());
+    openParts.putAll(row.openParts());
+    closedParts.addAll(row.closedParts());
+    size = row.size();
+    unlisted = row.unlisted();
+    doubtful = row.doubtful();
+    cancelled = row.cancelled();
+    abandoned = row.abandoned();
+    siblings.addAll(row.siblings());
+    origin = row.origin();
+    mend = row.mend();
+    followers = row.followers();
+    endings = row.endings();
+    sentAtAgeMs = row.sentAtAgeMs();
+  }
+
+  RecordRow row() {
+    return new RecordRow(
+        ref,
+        id,
+        new TreeMap<>(tallies),
+        new LinkedHashMap<>(gaps),
+        new LinkedHashMap<>(openParts),
+        List.copyOf(closedParts),
+        size,
+        unlisted,
+        doubtful,
+        cancelled,
+        abandoned,
+        List.copyOf(siblings),
+        origin,
+        mend,
+        followers,
+        endings,
+        sentAtAgeMs);
+  }
+
+  /** Takes in a shard's tally. */
+  public void count(int shard, JobTally tally) {
+    long before = total().tasks();
+    if (tally.tasks() > 0 || tally.damaged()) {
+      tallies.merge(shard, tally, JobTally::merge);
+    }
+    JobTally now = total();
+    if (before - doubtful < declaredSize()) {
+      doubt(Math.min(now.tasks() - before, now.mayHaveExpired() - doubtful));
+    }
+  }
+
+  void doubt(long tasks) {
+    doubtful += Math.max(0, tasks);
+  }
+
+  public JobTally total() {
+    return tallies.values().stream().reduce(JobTally.NONE, JobTally::plus);
+  }
+
+  public long tasksOn(int shard) {
+    return tallies.getOrDefault(shard, JobTally.NONE).tasks();
+  }
+
+  void openPart(String name, long remaining) {
+    if (!closedParts.contains(hash(name))) {
+      openParts.put(name, remaining);
+    }
+  }
+
+  void closePart(String name) {
+    openParts.remove(name);
+    if (!closedParts.contains(hash(name))) {
+      closedParts.add(hash(name));
+    }
+    if (closedParts.size() > CLOSED_PARTS_KEPT) {
+      closedParts.removeFirst();
+    }
+  }
+
+  private static long hash(String part) {
+    return Hashing.murmur3_128().hashUnencodedChars(part).asLong();
+  }
+
+  private long declaredSize() {
+    return gaps.values().stream().mapToLong(RecordRow.Gap::size).reduce(size, Math::max);
+  }
+
+  /** Whether it has every task that any sender has declared. */
+  public boolean whole() {
+    return gaps.isEmpty() && openParts.isEmpty() && unlisted == 0 && total().tasks() >= size;
+  }
+
+  /** How many tasks it is known to lack. */
+  public long missing() {
+    long declared =
+        unlisted
+            + gaps.values().stream().mapToLong(RecordRow.Gap::tasks).sum()
+            + openParts.values().stream().mapToLong(Long::longValue).sum();
+    return Math.max(declared, declaredSize() - total().tasks());
+  }
+
+  /** The rerun that stands for all its tasks that did not succeed. */
+  public @Nullable JobRef rerun() {
+    return mend != null && total().unsuccessful() <= mend.tasks() ? mend.rerun() : null;
+  }
+
+  /** The one test of whether a job has ended, and how. */
+  public Job.State state() {
+    JobTally total = total();
+    boolean failed = abandoned || (total.unsuccessful() > 0 && rerun() == null);
+    if (total.damaged()) {
+      return failed ? Job.State.FAILED : Job.State.UNKNOWN;
+    }
+    if (total.unfinished() > 0) {
+      return Job.State.UNFINISHED;
+    }
+    if (!whole()) {
+      return abandoned || cutShort() ? Job.State.FAILED : Job.State.INCOMPLETE;
+    }
+    if (failed) {
+      return Job.State.FAILED;
+    }
+    if (total.tasks() == 0 || total.tasks() - doubtful < size) {
+      return Job.State.UNKNOWN;
+    }
+    return mend == null ? Job.State.SUCCEEDED : mend.state();
+  }
+
+  /** A request that began after the cancel may take it back. */
+  private boolean cutShort() {
+    return cancelled
+        && gaps.values().stream().noneMatch(gap -> gap.stage() == RecordRow.Stage.UNDER_WAY);
+  }
+
+  /** Why it will not succeed, in words that follow its name. It may know that before its end. */
+  public @Nullable String failure() {
+    JobTally total = total();
+    if (total.unsuccessful() > 0 && rerun() == null) {
+      return "a task of which did not succeed; rerun that job, and then this task";
+    }
+    if (mend != null && mend.failure() != null) {
+      return mend.failure();
+    }
+    if (abandoned) {
+      return "whose sender could not send all its tasks";
+    }
+    return switch (state()) {
+      case FAILED -> "which was cancelled before all its tasks were sent";
+      case UNKNOWN ->
+          doubtful > 0 && !total.damaged()
+              ? "which took tasks after others had expired, so the pool cannot tell whether it has"
+                  + " them all"
+              : Gates.FORGOTTEN;
+      case UNFINISHED, INCOMPLETE, SUCCEEDED -> null;
+    };
+  }
+
+  /** The answer to a follower, or null while it must wait. */
+  public Letter.@Nullable Verdict verdictOn(Letter.Follow follower) {
+    return switch (follower.on().kind()) {
+      case SUCCESS ->
+          failure() != null || state() == Job.State.SUCCEEDED
+              ? new Letter.Verdict(follower, failure())
+              : null;
+    };
+  }
+}

@@ -1,0 +1,38 @@
+/**
+ * What a request is about to store of one job.
+ *
+ * @param size its {@code job_size}, or 0
+ * @param siblings the request's jobs of the same name in other lanes
+ * @param awaited the jobs that its tasks wait for, by name
+ */
+public record Opening(
+    JobRef name,
+    List<DeclaredTask> tasks,
+    long size,
+    List<OpenPart> parts,
+    List<JobRef> siblings,
+    List<JobRef> awaited,
+    @Nullable Rerun rerun) {
+
+  /**
+   * Says that the tasks repeat another job's.
+   *
+   * @param own whether the job has the default name, and so must be a rerun of no other
+   * @param mends how many tasks it repeats, if those are all that did not succeed; otherwise 0
+   */
+  public record Rerun(JobRef origin, boolean own, long mends) {}
+
+  /**
+   * The home's answer.
+   *
+   * @param tallies by shard, so that one can tell if it has lost tasks
+   * @param mayCloseCycle whether an older job has begun to wait for another
+   * @param refusal why the job takes no new task; a resend may still get its id
+   */
+  public record Answer(
+      JobRef job,
+      long id,
+      Map<Integer, JobTally> tallies,
+      boolean mayCloseCycle,
+      @Nullable ApiError refusal) {}
+}

@@ -1,0 +1,42 @@
+/** A {@link JobRecord} as it is stored and sent. That class describes the components. */
+public record RecordRow(
+    JobRef ref,
+    long id,
+    Map<Integer, JobTally> tallies,
+    Map<Long, Gap> gaps,
+    Map<String, Long> openParts,
+    List<Long> closedParts,
+    long size,
+    long unlisted,
+    long doubtful,
+    boolean cancelled,
+    boolean abandoned,
+    List<JobRef> siblings,
+    @Nullable JobRef origin,
+    @Nullable Mend mend,
+    long followers,
+    long endings,
+    long sentAtAgeMs) {
+
+  /**
+   * The tasks of one request that are not known to be stored. A row of their own lists them.
+   *
+   * @param size the request's {@code job_size}, which counts unless the request stores nothing
+   */
+  public record Gap(int tasks, Stage stage, long size) {}
+
+  /** Of a gap's request. */
+  public enum Stage {
+    /** Its peer has not said what it stored, and may have died. */
+    UNDER_WAY,
+    /** The same, and the job has been cancelled since. */
+    OVERTAKEN,
+    SETTLED
+  }
+
+  /**
+   * A rerun that repeats all of a job's tasks that had not succeeded, and what its own record last
+   * said. It outlasts that record.
+   */
+  public record Mend(JobRef rerun, long tasks, Job.State state, @Nullable String failure) {}
+}

@@ -1,0 +1,194 @@
+/**
+ * Reads and writes job records, and the rows that belong to them. Every change goes through {@link
+ * #save}, which tells whoever depends on the job.
+ */
+public final class RecordStore {
+  /** An id is a count, times the number of shards, plus its home. This keeps it under 2^53. */
+  private static final long RANDOM_COUNTS = 1L << 41;
+
+  private static final int LONGEST_JUMP = 1 << 24;
+
+  private record Counter(long next) {}
+
+  /** The tasks of one of a record's gaps. */
+  record GapRow(JobRef job, long request, List<DeclaredTask> tasks) {}
+
+  private final ShardState state;
+  private final ShardBatch batch;
+  private final JobMail mail;
+  private final int shardCount;
+  private final Runnable flush;
+  private long next;
+
+  /** {@code flush} appends the open batch, so that a scan sees its rows. */
+  public RecordStore(
+      ShardState state, ShardBatch batch, JobMail mail, int shardCount, Runnable flush) {
+    this.state = state;
+    this.batch = batch;
+    this.mail = mail;
+    this.shardCount = shardCount;
+    this.flush = flush;
+    Counter stored = batch.get(RowKeys.jobCounter(), Counter.class);
+    next = stored == null ? 1 : stored.next();
+  }
+
+  /** For a shard that may have been restored from a backup, and has forgotten ids that it gave. */
+  public void skipIds(RandomGenerator random) {
+    setNext(next + 1 + random.nextInt(LONGEST_JUMP));
+  }
+
+  /** For a shard that may have lost everything. */
+  public void drawIds(RandomGenerator random) {
+    setNext(random.nextLong(RANDOM_COUNTS / 2, RANDOM_COUNTS));
+  }
+
+  private void setNext(long count) {
+    next = count;
+    batch.put(RowKeys.jobCounter(), new Counter(next));
+  }
+
+  public static int homeOf(long id, int shardCount) {
+    return Math.floorMod(id, shardCount);
+  }
+
+  /** The record that has this name now, whatever its id. */
+  public @Nullable RecordRow rowNamed(JobRef name) {
+    RecordRow row = batch.get(RowKeys.jobRecord(name.lane(), name.job()), RecordRow.class);
+    return row != null && row.ref().serial() == name.serial() ? row : null;
+  }
+
+  public @Nullable RecordRow rowWithId(long id) {
+    JobRef job = batch.get(RowKeys.jobId(id), JobRef.class);
+    return job == null || !job.livesIn(state.lanes) ? null : rowNamed(job);
+  }
+
+  @Nullable JobRecord named(JobRef name) {
+    RecordRow row = rowNamed(name);
+    return row == null ? null : new JobRecord(row);
+  }
+
+  /** Null if the job has no record, though a later one may have its name. */
+  @Nullable JobRecord find(JobRef job) {
+    JobRecord record = named(job);
+    return record != null && record.ref.equals(job) ? record : null;
+  }
+
+  /** The caller saves it. With {@code numbered} false, its tasks' rows bear no id. */
+  JobRecord create(JobRef name, boolean numbered) {
+    RecordRow ofDeadLane = batch.get(RowKeys.jobRecord(name.lane(), name.job()), RecordRow.class);
+    if (ofDeadLane != null) {
+      delete(new JobRecord(ofDeadLane));
+    }
+    long id = next * shardCount + state.shard;
+    setNext(next + 1);
+    JobRecord record = new JobRecord(name.withId(numbered ? id : JobRef.UNNUMBERED), id);
+    record.sentAtAgeMs = state.ageMs;
+    batch.put(RowKeys.jobId(id), record.ref);
+    return record;
+  }
+
+  /** A lane's records in a range of names, after one name unless that is null. */
+  public List<RecordRow> page(int lane, JobRange names, @Nullable String after, int most) {
+    byte[] from =
+        after == null
+            ? RowKeys.jobRecord(lane, names.from())
+            : RowKeys.justAfter(RowKeys.jobRecord(lane, after));
+    byte[] to =
+        names.until() == null
+            ? RowKeys.jobRecord(lane + 1, "")
+            : RowKeys.jobRecord(lane, names.until());
+    return scan(from, to, most).stream()
+        .map(row -> Codec.PLAIN.decode(row.value(), RecordRow.class))
+        .toList();
+  }
+
+  List<Store.Row> scan(byte[] from, byte[] to, int most) {
+    flush.run();
+    return Arrays.compareUnsigned(from, to) < 0
+        ? batch.scan(from, to, most, Integer.MAX_VALUE)
+        : List.of();
+  }
+
+  List<DeclaredTask> tasksOfGap(JobRecord record, long request) {
+    byte[] key = keyOfGap(record, request, requireNonNull(record.gaps.get(request)));
+    return Codec.PLAIN.decode(batch.require(key), GapRow.class).tasks();
+  }
+
+  /** With no tasks, the gap is closed. */
+  void setGap(
+      JobRecord record, long request, RecordRow.Stage stage, long size, List<DeclaredTask> tasks) {
+    RecordRow.Gap before = record.gaps.get(request);
+    if (before != null) {
+      batch.delete(keyOfGap(record, request, before));
+    }
+    if (tasks.isEmpty()) {
+      record.gaps.remove(request);
+      record.size = Math.max(record.size, size);
+    } else {
+      RecordRow.Gap gap = new RecordRow.Gap(tasks.size(), stage, size);
+      record.gaps.put(request, gap);
+      batch.insert(keyOfGap(record, request, gap), new GapRow(record.ref, request, tasks));
+    }
+  }
+
+  void dropGaps(JobRecord record) {
+    for (long request : List.copyOf(record.gaps.keySet())) {
+      setGap(record, request, RecordRow.Stage.SETTLED, 0, List.of());
+    }
+  }
+
+  private static byte[] keyOfGap(JobRecord record, long request, RecordRow.Gap gap) {
+    return RowKeys.gap(gap.stage() == RecordRow.Stage.SETTLED, record.id, request);
+  }
+
+  void save(JobRecord record) {
+    record.cancelled &= !record.whole();
+    JobRecord before = record.stored == null ? null : new JobRecord(record.stored);
+    boolean moved =
+        before == null
+            || before.state() != record.state()
+            || !Objects.equals(before.failure(), record.failure());
+    if (moved && record.state().ended()) {
+      record.endings++;
+    }
+    RecordRow row = record.row();
+    if (!row.equals(record.stored)) {
+      batch.put(RowKeys.jobRecord(record.ref.lane(), record.ref.job()), row);
+    }
+    if (moved && record.followers > 0 && (record.state().ended() || record.failure() != null)) {
+      mail.post(state.shard, new Letter.Notify(record.ref, 0, 0));
+    }
+    if (moved) {
+      tellOrigin(record, record.state(), record.failure());
+    }
+  }
+
+  /** Has the job stand for its origin, of which it repeats all the tasks that did not succeed. */
+  void mendOrigin(JobRecord rerun, long tasks) {
+    JobRecord origin = find(requireNonNull(rerun.origin));
+    if (origin != null && (origin.mend == null || origin.mend.tasks() <= tasks)) {
+      origin.mend = new RecordRow.Mend(rerun.ref, tasks, rerun.state(), rerun.failure());
+      save(origin);
+    }
+  }
+
+  private void tellOrigin(JobRecord rerun, Job.State now, @Nullable String failure) {
+    JobRecord origin = rerun.origin == null ? null : find(rerun.origin);
+    if (origin != null && origin.mend != null && origin.mend.rerun().equals(rerun.ref)) {
+      origin.mend = new RecordRow.Mend(rerun.ref, origin.mend.tasks(), now, failure);
+      save(origin);
+    }
+  }
+
+  /** Frees the job's name. Its counts go from the shards after it. */
+  void delete(JobRecord record) {
+    if (!record.state().ended()) {
+      tellOrigin(record, Job.State.FAILED, "whose rerun was never sent whole");
+    }
+    dropGaps(record);
+    batch.delete(RowKeys.jobRecord(record.ref.lane(), record.ref.job()));
+    batch.delete(RowKeys.jobId(record.id));
+    record.tallies.keySet().forEach(shard -> mail.post(shard, new Letter.Forget(record.ref)));
+    mail.post(state.shard, new Letter.Notify(record.ref, 0, 0));
+  }
+}

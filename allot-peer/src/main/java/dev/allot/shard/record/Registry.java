@@ -1,0 +1,280 @@
+/**
+ * Enters requests in the records of their jobs. A request is opened with its tasks as a gap, which
+ * closes as they are found to be stored. So a peer may die at any step, and the job is never taken
+ * for whole.
+ */
+public final class Registry {
+  private static final int MOST_OPEN_PARTS = 1_000;
+
+  // A settlement reads all of its job's gaps, so they are bounded. Beyond this they are counted.
+  private static final int MOST_GAPS = 1_000;
+  private static final int MOST_LISTED = 50_000;
+
+  private static final int SETTLED_KEPT = 10_000;
+
+  private final ShardState state;
+  private final ShardBatch batch;
+  private final RecordStore records;
+  private final WaitGraph waits;
+  private final GapChecks checks;
+
+  /** The latest settled requests, whose late copies must change nothing. */
+  private final SequencedSet<Entry> settled = new LinkedHashSet<>();
+
+  private record Entry(long request, int lane, String job) {
+    Entry(long request, JobRef job) {
+      this(request, job.lane(), job.job());
+    }
+  }
+
+  Registry(
+      ShardState state, ShardBatch batch, RecordStore records, WaitGraph waits, GapChecks checks) {
+    this.state = state;
+    this.batch = batch;
+    this.records = records;
+    this.waits = waits;
+    this.checks = checks;
+  }
+
+  public Opening.Answer open(long request, Opening opening) {
+    JobRecord known = records.named(opening.name());
+    ApiError refusal = refusalOf(request, opening, known);
+    if (refusal != null || (known == null && onlyCloses(opening))) {
+      return known == null
+          ? new Opening.Answer(
+              opening.name().withId(JobRef.UNRECORDED), 0, Map.of(), false, refusal)
+          : new Opening.Answer(known.ref, known.id, known.tallies, false, refusal);
+    }
+    JobRecord record = known != null ? known : records.create(opening.name(), true);
+    boolean older = record.total().tasks() > 0 || record.gaps.size() > own(record, request);
+    record.sentAtAgeMs = state.ageMs;
+    record.siblings.addAll(opening.siblings());
+    if (own(record, request) == 0) {
+      records.setGap(record, request, RecordRow.Stage.UNDER_WAY, opening.size(), opening.tasks());
+      checks.expect(record, request);
+    }
+    for (OpenPart part : opening.parts()) {
+      if (Boolean.TRUE.equals(part.last())) {
+        record.closePart(part.part());
+      } else {
+        record.openPart(part.part(), requireNonNullElse(part.remaining(), 0L));
+      }
+    }
+    boolean newWaits = waits.add(record, request, opening.awaited());
+    Opening.Rerun rerun = opening.rerun();
+    if (rerun != null && record.origin == null) {
+      record.origin = rerun.origin();
+    }
+    saveUnlessEmpty(record);
+    if (rerun != null && rerun.mends() > 0) {
+      records.mendOrigin(record, rerun.mends());
+    }
+    return new Opening.Answer(record.ref, record.id, record.tallies, older && newWaits, null);
+  }
+
+  private static int own(JobRecord record, long request) {
+    return record.gaps.containsKey(request) ? 1 : 0;
+  }
+
+  private static boolean onlyCloses(Opening opening) {
+    return opening.tasks().isEmpty()
+        && opening.parts().stream().allMatch(part -> Boolean.TRUE.equals(part.last()));
+  }
+
+  private @Nullable ApiError refusalOf(long request, Opening opening, @Nullable JobRecord record) {
+    String name = opening.name().job();
+    if (settled.contains(new Entry(request, opening.name()))) {
+      return new ApiError(ApiError.Code.UNAVAILABLE, "the request has ended");
+    }
+    if (!opening.name().livesIn(state.lanes)
+        || (record == null && !state.lanes.get(opening.name().lane()).open())) {
+      return new ApiError(ApiError.Code.LANE_FULL, "the lane was removed, and takes no new tasks");
+    }
+    if (batch.fullDisk() != null && !onlyCloses(opening)) {
+      return new ApiError(ApiError.Code.LANE_FULL, batch.fullDisk() + ", so it takes no new tasks");
+    }
+    if (record == null) {
+      return null;
+    }
+    Opening.Rerun rerun = opening.rerun();
+    if (rerun != null && rerun.own() && !rerun.origin().equals(record.origin)) {
+      return new ApiError(
+          ApiError.Code.CONFLICT,
+          "as: the job '%s' has other tasks, perhaps of an earlier '%s'; give another name"
+              .formatted(name, rerun.origin().job()));
+    }
+    long newParts =
+        opening.parts().stream().filter(part -> !record.openParts.containsKey(part.part())).count();
+    return record.openParts.size() + newParts <= MOST_OPEN_PARTS
+        ? null
+        : new ApiError(
+            ApiError.Code.LANE_FULL,
+            "job %s is at its limit of %d open parts".formatted(name, MOST_OPEN_PARTS));
+  }
+
+  /** A job whose id is {@link JobRef#UNRECORDED} is found by name, as its opening got no answer. */
+  public void settle(long request, Settlement outcome) {
+    boolean first = settled.add(new Entry(request, outcome.job()));
+    if (settled.size() > SETTLED_KEPT) {
+      settled.removeFirst();
+    }
+    JobRecord record =
+        outcome.job().id() == JobRef.UNRECORDED
+            ? records.named(outcome.job())
+            : records.find(outcome.job());
+    RecordRow.Gap gap = record == null ? null : record.gaps.get(request);
+    if (!first || record == null || (gap != null && gap.stage() == RecordRow.Stage.SETTLED)) {
+      return;
+    }
+    outcome.tallies().forEach(record::count);
+    record.cancelled &= outcome.accepted().isEmpty() || isOvertaken(gap);
+    checks.forget(record, request);
+    Set<String> arrived = keysOf(outcome.accepted());
+    arrived.addAll(keysOf(outcome.duplicates()));
+    List<DeclaredTask> lacking = new ArrayList<>();
+    if (gap != null) {
+      Set<String> taken = keysOf(outcome.conflicts());
+      records.tasksOfGap(record, request).stream()
+          .filter(task -> !arrived.contains(task.key()) && !taken.contains(task.key()))
+          .forEach(lacking::add);
+      boolean counts = outcome.keepsGap() || !arrived.isEmpty();
+      records.setGap(record, request, RecordRow.Stage.SETTLED, counts ? gap.size() : 0, List.of());
+    }
+    if (!outcome.accepted().isEmpty()) {
+      outcome.conflicts().forEach(task -> lacking.add(new DeclaredTask(null, task.digest())));
+    }
+    List<DeclaredTask> kept = outcome.keepsGap() ? lacking : List.of();
+    // A task that is refused again moves to the new gap, so that it is listed once.
+    strikeOff(record, Sets.union(arrived, keysOf(kept)), outcome.accepted());
+    list(record, request, RecordRow.Stage.SETTLED, kept);
+    waits.settle(record, request, outcome.awaited(), outcome.keepsGap() || !arrived.isEmpty());
+    saveUnlessEmpty(record);
+  }
+
+  private static boolean isOvertaken(RecordRow.@Nullable Gap gap) {
+    return gap != null && gap.stage() == RecordRow.Stage.OVERTAKEN;
+  }
+
+  void list(JobRecord record, long request, RecordRow.Stage stage, List<DeclaredTask> tasks) {
+    long listed = record.gaps.values().stream().mapToLong(RecordRow.Gap::tasks).sum();
+    if (record.gaps.size() < MOST_GAPS && listed + tasks.size() <= MOST_LISTED) {
+      records.setGap(record, request, stage, 0, tasks);
+      checks.expect(record, request);
+    } else {
+      record.unlisted += tasks.size();
+    }
+  }
+
+  /** Takes tasks out of the gaps: by key, and then by content for those that have no other name. */
+  private void strikeOff(JobRecord record, Set<String> keys, List<DeclaredTask> accepted) {
+    if (keys.isEmpty() || record.gaps.isEmpty()) {
+      return;
+    }
+    Map<Long, List<DeclaredTask>> left = new LinkedHashMap<>();
+    record.gaps.keySet().forEach(gap -> left.put(gap, records.tasksOfGap(record, gap)));
+    Set<String> listed = keysOf(Iterables.concat(left.values()));
+    Multiset<Long> contents = HashMultiset.create();
+    accepted.stream()
+        .filter(task -> !listed.contains(task.key()))
+        .forEach(task -> contents.add(task.digest()));
+    left.forEach(
+        (request, tasks) -> {
+          List<DeclaredTask> rest = new ArrayList<>();
+          for (DeclaredTask task : tasks) {
+            if (!keys.contains(task.key())
+                && !(task.knownByContent() && contents.remove(task.digest()))) {
+              rest.add(task);
+            }
+          }
+          if (rest.size() < tasks.size()) {
+            RecordRow.Gap gap = requireNonNull(record.gaps.get(request));
+            records.setGap(record, request, gap.stage(), gap.size(), rest);
+          }
+        });
+  }
+
+  private static Set<String> keysOf(Iterable<DeclaredTask> tasks) {
+    return Streams.stream(tasks)
+        .map(DeclaredTask::key)
+        .filter(Objects::nonNull)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  /** Answers with the record, or null if there is none. */
+  @Nullable JobRecord receive(int shard, Letter.Report report) {
+    JobRecord record = records.find(report.job());
+    if (record != null) {
+      record.count(shard, report.tally());
+      strikeOff(record, keysOf(report.found()), List.of());
+      records.save(record);
+    }
+    return record;
+  }
+
+  public void close(JobRef name, long request, JobClose close) {
+    JobRecord record = records.named(name);
+    boolean abandons = Boolean.TRUE.equals(close.abandon());
+    List<String> missing = requireNonNullElse(close.missing(), List.of());
+    if (record == null && state.lanes.get(name.lane()).open() && (abandons || !missing.isEmpty())) {
+      record = records.create(name, true);
+    }
+    if (record == null) {
+      return;
+    }
+    record.abandoned |= abandons;
+    // A task of a request that is dropped here may still be stored, and must find its record.
+    boolean mayGrow = !record.gaps.isEmpty();
+    if (close.part() != null) {
+      record.closePart(close.part());
+    } else if (!abandons && missing.isEmpty()) {
+      List.copyOf(record.openParts.keySet()).forEach(record::closePart);
+      records.dropGaps(record);
+      record.unlisted = 0;
+      record.size = 0;
+    }
+    if (own(record, request) == 0) {
+      addMissing(record, request, missing);
+    }
+    if (mayGrow) {
+      records.save(record);
+    } else {
+      saveUnlessEmpty(record);
+    }
+  }
+
+  /** Some of them may be stored, so they are looked for. */
+  private void addMissing(JobRecord record, long request, List<String> keys) {
+    Set<String> unlisted = new LinkedHashSet<>(keys);
+    for (long gap : keys.isEmpty() ? Set.<Long>of() : record.gaps.keySet()) {
+      unlisted.removeAll(keysOf(records.tasksOfGap(record, gap)));
+    }
+    list(
+        record,
+        request,
+        RecordRow.Stage.UNDER_WAY,
+        unlisted.stream().map(key -> new DeclaredTask(key, DeclaredTask.ANY_CONTENT)).toList());
+  }
+
+  /** Ends the wait for tasks that were never sent. */
+  public void cancel(JobRef name) {
+    JobRecord record = records.named(name);
+    if (record != null) {
+      record.cancelled = true;
+      record.gaps.replaceAll(
+          (_, gap) ->
+              gap.stage() == RecordRow.Stage.UNDER_WAY
+                  ? new RecordRow.Gap(gap.tasks(), RecordRow.Stage.OVERTAKEN, gap.size())
+                  : gap);
+      records.save(record);
+    }
+  }
+
+  /** A job of which nothing is stored or declared does not exist. */
+  private void saveUnlessEmpty(JobRecord record) {
+    if (record.tallies.isEmpty() && record.whole() && !record.abandoned) {
+      records.delete(record);
+    } else {
+      records.save(record);
+    }
+  }
+}
