@@ -3,6 +3,7 @@ package dev.allot.cli.local;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.allot.api.Json;
 import dev.allot.api.Lanes;
+import dev.allot.exec.isolation.Exposure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -46,7 +47,10 @@ final class PoolFolder {
     return Files.exists(dir.resolve(MANIFEST_FILE));
   }
 
-  /** Makes the folder if it is missing, and refuses one that holds another pool. */
+  /**
+   * Makes the folder if it is missing, and refuses one that holds another pool or that a running
+   * task can read.
+   */
   void create() {
     try {
       Files.createDirectories(dir.resolve("..").normalize());
@@ -56,6 +60,11 @@ final class PoolFolder {
     }
     if (OWN_FILES.stream().map(dir::resolve).anyMatch(Files::exists)) {
       throw new LocalPoolException(dir + " already holds a pool's files");
+    }
+    try {
+      Exposure.requireHidden(dir);
+    } catch (IOException e) {
+      throw new LocalPoolException(String.valueOf(e.getMessage()));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.allot.exec.Folders;
 import dev.allot.exec.Janitor;
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.isolation.Confinement;
+import dev.allot.exec.isolation.Exposure;
 import dev.allot.exec.isolation.FilePlan;
 import dev.allot.exec.isolation.GpuFilter;
 import dev.allot.exec.isolation.Isolation;
@@ -100,8 +101,17 @@ public final class Cell {
   }
 
   /** See {@link Confinement#hideMore}. */
-  void hideMore(FilePlan now) throws IOException {
-    confinement.hideMore(now, zygote, first.pid());
+  void hideMore(FilePlan now, Exposure exposure) throws IOException {
+    confinement.hideMore(now, zygote, first.pid(), exposure);
+  }
+
+  void spareHidden(Exposure exposure) {
+    confinement.spareHidden(exposure);
+  }
+
+  /** See {@link Confinement#blame}. */
+  public @Nullable String blame(String errors) {
+    return confinement.blame(errors);
   }
 
   /**
