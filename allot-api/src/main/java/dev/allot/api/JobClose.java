@@ -7,12 +7,11 @@ import org.jspecify.annotations.Nullable;
  * Says that no more tasks are to come.
  *
  * @param part the part to close. With none, the job is whole as it is, unless it is abandoned.
- * @param missing the keys of tasks that the job lacks until they come
  * @param abandon whether the sender has lost tasks for good, which fails the job
  */
 public record JobClose(
     String lane,
     String job,
     @Nullable String part,
-    @Nullable List<String> missing,
+    
     @Nullable Boolean abandon) {}

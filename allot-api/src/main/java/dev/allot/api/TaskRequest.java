@@ -31,16 +31,12 @@ import org.jspecify.annotations.Nullable;
  *     not
  * @param maxRunning the most tasks of its job that run at once
  * @param jobSize how many tasks its job has in this lane; no task starts after a job that has fewer
- * @param jobLanes how many lanes have a part of its job, if more than one
  * @param firstSender set in the request of a task that may be rerun, so that the rerun keeps its
  *     rights
  * @param position its place in its job, for a task whose key does not give that
- * @param jobLastKey the key of the task that its sender will send last for its job in this lane.
- *     The job lacks that task until it has come, whatever others join it.
  * @param killLeftovers processes that outlive the main one are killed at once, and the task still
  *     succeeds
  * @param append the files of {@code stdout} and {@code stderr} are appended to
- * @param jobLater set by the pool from a request's {@link LaterTask}s, and never stored or shown
  */
 public record TaskRequest(
     String lane,
@@ -71,13 +67,10 @@ public record TaskRequest(
     @Nullable List<String> after,
     @Nullable Integer maxRunning,
     @Nullable Integer jobSize,
-    @Nullable Integer jobLanes,
     @Nullable FirstSender firstSender,
     @Nullable Long position,
-    @Nullable String jobLastKey,
     @Nullable Boolean killLeftovers,
-    @Nullable Boolean append,
-    LaterTask.@Nullable Digest jobLater) {
+    @Nullable Boolean append) {
 
   public static final long DEFAULT_GRACE_MS = 10_000;
 
@@ -125,13 +118,13 @@ public record TaskRequest(
         .after(after)
         .maxRunning(maxRunning)
         .jobSize(jobSize)
-        .jobLanes(jobLanes)
+        
         .firstSender(firstSender)
         .position(position)
-        .jobLastKey(jobLastKey)
+        
         .killLeftovers(killLeftovers)
         .append(append)
-        .jobLater(jobLater)
+        
         .followed(followed)
         .sender(sender);
   }
@@ -204,13 +197,10 @@ public record TaskRequest(
     private @Nullable List<String> after;
     private @Nullable Integer maxRunning;
     private @Nullable Integer jobSize;
-    private @Nullable Integer jobLanes;
     private @Nullable FirstSender firstSender;
     private @Nullable Long position;
-    private @Nullable String jobLastKey;
     private @Nullable Boolean killLeftovers;
     private @Nullable Boolean append;
-    private LaterTask.@Nullable Digest jobLater;
 
     private Builder(String lane) {
       this.lane = lane;
@@ -356,10 +346,7 @@ public record TaskRequest(
       return this;
     }
 
-    public Builder jobLanes(@Nullable Integer jobLanes) {
-      this.jobLanes = jobLanes;
-      return this;
-    }
+
 
     public Builder firstSender(@Nullable FirstSender firstSender) {
       this.firstSender = firstSender;
@@ -371,15 +358,9 @@ public record TaskRequest(
       return this;
     }
 
-    public Builder jobLater(LaterTask.@Nullable Digest jobLater) {
-      this.jobLater = jobLater;
-      return this;
-    }
 
-    public Builder jobLastKey(@Nullable String jobLastKey) {
-      this.jobLastKey = jobLastKey;
-      return this;
-    }
+
+
 
     public Builder killLeftovers(@Nullable Boolean killLeftovers) {
       this.killLeftovers = killLeftovers;
@@ -421,13 +402,10 @@ public record TaskRequest(
           after,
           maxRunning,
           jobSize,
-          jobLanes,
           firstSender,
           position,
-          jobLastKey,
           killLeftovers,
-          append,
-          jobLater);
+          append);
     }
   }
 }

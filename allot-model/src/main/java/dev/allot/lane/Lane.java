@@ -249,6 +249,11 @@ public record Lane(
     return !shards.isEmpty();
   }
 
+  /** The shards that it had before it ever spread. */
+  public List<Integer> firstShards() {
+    return formerWidths.isEmpty() ? shards : shards.subList(0, formerWidths.getFirst());
+  }
+
   /** The only shard that takes a new task with this key. The task then stays there for good. */
   public int shardOf(String key) {
     return shards.get(placeOf(key));

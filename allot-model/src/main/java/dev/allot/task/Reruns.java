@@ -4,7 +4,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** How a rerun says what it repeats: its name gives the job, and each key gives the task. */
+/** The names and keys that the pool gives to a rerun and its tasks. */
 public final class Reruns {
   private static final Pattern NAME = Pattern.compile("(?s)(.*)\\.rerun-(\\d{1,9})");
 

@@ -37,9 +37,7 @@ public record Shape(
     devices = requireNonNullElse(devices, Map.of());
   }
 
-  public static Shape of(TaskRequest task) {
-    return of(TaskSpec.of(task));
-  }
+
 
   public static Shape of(TaskSpec task) {
     Resources asked = task.resources();

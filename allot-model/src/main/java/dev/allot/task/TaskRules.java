@@ -104,8 +104,7 @@ public final class TaskRules {
         afterProblem(task),
         jobCountProblem("max_running", task.maxRunning(), task),
         jobCountProblem("job_size", task.jobSize(), task),
-        jobCountProblem("job_lanes", task.jobLanes(), task),
-        lastKeyProblem(task),
+        
         retriesProblem(task));
   }
 
@@ -145,11 +144,7 @@ public final class TaskRules {
         : rangeProblem(field, count, 1, Integer.MAX_VALUE);
   }
 
-  private static @Nullable String lastKeyProblem(TaskRequest task) {
-    return task.jobLastKey() != null && (task.job() == null || task.key() == null)
-        ? "job_last_key: is for tasks that have a job and a key"
-        : nameProblem("job_last_key", task.jobLastKey());
-  }
+
 
   private static @Nullable String firstOf(@Nullable String... problems) {
     for (String problem : problems) {

@@ -21,7 +21,7 @@ class TaskSpecTest {
 
   /** They speak of the submission, and not of the task. */
   private static final Set<String> NOT_KEPT =
-      Set.of("sender", "firstSender", "jobSize", "jobLanes", "jobLastKey", "jobLater");
+      Set.of("sender", "firstSender", "jobSize");
 
   private static final Set<String> NOT_COMPARED = Set.of("lane", "key", "followed", "position");
 

@@ -1,5 +1,11 @@
 package dev.allot.gateway;
 
+import dev.allot.api.JobClose;
+import dev.allot.api.JobRerun;
+import dev.allot.api.RerunProgress;
+import dev.allot.gateway.job.Rerunner;
+import dev.allot.api.Sender;
+import dev.allot.api.TaskBatch;
 import dev.allot.api.ApiException;
 import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
@@ -25,8 +31,6 @@ import dev.allot.env.Context;
 import dev.allot.env.Loop;
 import dev.allot.gateway.forecast.Forecasts;
 import dev.allot.gateway.job.JobCalls;
-import dev.allot.gateway.job.JobPlanner;
-import dev.allot.gateway.job.ProgressReader;
 import dev.allot.gateway.lane.CharterEditor;
 import dev.allot.gateway.lane.LaneCalls;
 import dev.allot.gateway.lane.LaneReaper;
@@ -71,7 +75,8 @@ public final class Gateway {
   private final TaskLister lister;
   private final ChargeReader charges;
   private final JobCalls jobs;
-  private final Forecasts forecasts;
+  private final Rerunner rerunner;
+private final Forecasts forecasts;
   private final Auditor auditor;
   private final UsageReader usage;
   private final WaitsReader waits;
@@ -100,14 +105,8 @@ public final class Gateway {
     charges = new ChargeReader(context.loop(), router, rpc, fresh);
     jobs = new JobCalls(context.loop(), router, rpc, fresh);
     forecasts = new Forecasts(context.loop(), router, rpc);
-    ProgressReader progress = new ProgressReader(rpc, fresh);
-    submitter =
-        new Submitter(
-            context,
-            router,
-            rpc,
-            fresh,
-            new JobPlanner(context.loop(), router, rpc, progress, jobs));
+    submitter = new Submitter(context, router, rpc, fresh);
+ rerunner = new Rerunner(context.loop(), router, rpc, jobs, lister, submitter);
     auditor = new Auditor(context.loop(), router, rpc, fresh);
     usage = new UsageReader(context.loop(), router, rpc);
     waits = new WaitsReader(context.loop(), router, rpc);
@@ -128,8 +127,7 @@ public final class Gateway {
   }
 
   public void submit(
-      List<TaskRequest> requests, Precondition condition, Reply<List<Submission>> reply) {
-    submitter.submit(requests, condition, reply);
+      TaskBatch batch, Precondition condition, Reply<List<Submission>> reply) { submitter.submit(batch, null, condition, reply);
   }
 
   public void conflicts(List<TaskRequest> tasks, Reply<List<Integer>> reply) {
@@ -150,7 +148,7 @@ public final class Gateway {
   }
 
   public void why(String id, Reply<Explanation> reply) {
-    tasks.why(id, reply);
+    tasks.why(id, jobs, reply);
   }
 
   public void output(String id, OutputQuery query, Reply<Output> reply) {
@@ -179,7 +177,7 @@ public final class Gateway {
     charges.read(lane, by, sinceMs, untilMs, reply);
   }
 
-  public void jobs(String lane, @Nullable String job, Reply<List<Job>> reply) {
+  public void jobs(String lane, String job, Reply<List<Job>> reply) {
     jobs.count(lane, job, Reply.of(counted -> forecasts.addTo(counted, reply::ok), reply::fail));
   }
 
@@ -192,13 +190,29 @@ public final class Gateway {
             reply::fail));
   }
 
+  public void job(long id, Reply<Job> reply) {
+    jobs.withId(id, Reply.of(job -> forecasts.addTo(List.of(job), all -> reply.ok(all.getFirst())), reply::fail));
+  }
+
   public void cancelJob(String lane, String job, Precondition condition, Reply<List<Job>> reply) {
-    // In the latest view, the path may be another team's.
+    inLatestView(condition, reply, () -> jobs.cancel(lane, job, reply));
+  }
+
+  public void closeJob(JobClose close, Precondition condition, Reply<List<Job>> reply) {
+    inLatestView(condition, reply, () -> jobs.close(close, reply));
+  }
+
+  public void rerunJob(JobRerun rerun, @Nullable Sender caller, Precondition condition, Reply<RerunProgress> reply) {
+    inLatestView(condition, reply, () -> rerunner.rerun(rerun, caller, condition, reply));
+  }
+
+  /** In that view, a lane's path may be another team's. */
+  private void inLatestView(Precondition condition, Reply<?> reply, Runnable change) {
     fresh.then(
         reply,
         view -> {
           condition.check(view.charter());
-          jobs.cancel(lane, job, reply);
+          change.run();
         });
   }
 

@@ -1,5 +1,10 @@
 package dev.allot.gateway;
 
+import dev.allot.api.JobClose;
+import dev.allot.api.JobRerun;
+import dev.allot.api.RerunProgress;
+import dev.allot.api.Sender;
+import dev.allot.api.TaskBatch;
 import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
@@ -33,7 +38,11 @@ public interface PoolApi {
   void found(Lanes lanes, String adminTokenHash, int shards, Reply<Peers> reply);
 
   /** Fails as a whole, storing nothing, if any task is invalid. */
-  void submit(List<TaskRequest> tasks, Reply<List<Submission>> reply);
+  void submit(TaskBatch batch, Reply<List<Submission>> reply);
+
+  default void submit(List<TaskRequest> tasks, Reply<List<Submission>> reply) {
+    submit(TaskBatch.of(tasks), reply);
+  }
 
   /** The places of the tasks whose keys belong to different tasks. It stores nothing. */
   void conflicts(List<TaskRequest> tasks, Reply<List<Integer>> reply);
@@ -72,8 +81,8 @@ public interface PoolApi {
   /** The pool's date in milliseconds, which this machine's clock need not agree with. */
   void date(Reply<Long> reply);
 
-  /** Counts the tasks of one job, or of every job, in a lane and the lanes under it. */
-  void jobs(@Nullable String lane, @Nullable String job, Reply<List<Job>> reply);
+  /** Counts the tasks of the jobs of one name, in a lane and the lanes under it. */
+  void jobs(@Nullable String lane, String job, Reply<List<Job>> reply);
 
   /** The same of every job, however many there are. {@code after} is null for the first page. */
   void jobPage(@Nullable String lane, @Nullable String after, Reply<JobPage> reply);
@@ -82,6 +91,14 @@ public interface PoolApi {
    * Cancels what is unfinished of a job, and answers with its counts; with none if it has no tasks.
    */
   void cancelJob(String lane, String job, Reply<List<Job>> reply);
+
+  void job(long id, Reply<Job> reply);
+
+  /** Answers with the job; with none if there is no such job. */
+  void closeJob(JobClose close, Reply<List<Job>> reply);
+
+  /** A team's calls put their token's sender in the caller's place. */
+  void rerunJob(JobRerun rerun, @Nullable Sender caller, Reply<RerunProgress> reply);
 
   void usage(long sinceMs, int steps, Reply<Usage> reply);
 

@@ -1,5 +1,11 @@
 package dev.allot.gateway;
 
+import java.util.stream.IntStream;
+import dev.allot.api.JobClose;
+import dev.allot.api.JobRerun;
+import dev.allot.api.OpenPart;
+import dev.allot.api.RerunProgress;
+import dev.allot.api.TaskBatch;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
@@ -55,9 +61,12 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
-  public void submit(List<TaskRequest> tasks, Reply<List<Submission>> reply) {
-    if (mayChange(reply) && allAllowed(tasks, reply)) {
-      pool.submit(tasks.stream().map(task -> task.sentBy(sender)).toList(), reply);
+  public void submit(TaskBatch batch, Reply<List<Submission>> reply) {
+    List<OpenPart> parts = batch.partsOrDefault();
+    if (mayChange(reply)
+        && allAllowed(batch.tasks(), reply)
+        && IntStream.range(0, parts.size()).allMatch(i -> allowed(parts.get(i).lane(), "parts[" + i + "].lane", reply))) {
+      pool.submit(new TaskBatch(batch.tasks().stream().map(task -> task.sentBy(sender)).toList(), parts), reply);
     }
   }
 
@@ -147,7 +156,7 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
-  public void jobs(@Nullable String lane, @Nullable String job, Reply<List<Job>> reply) {
+  public void jobs(@Nullable String lane, String job, Reply<List<Job>> reply) {
     if (allowed(lane, "lane", reply)) {
       pool.jobs(requireNonNullElse(lane, subtree), job, reply);
     }
@@ -165,6 +174,28 @@ public final class TeamApi implements PoolApi {
     if (mayChange(reply) && allowed(lane, "lane", reply)) {
       pool.cancelJob(lane, job, reply);
     }
+  }
+
+  @Override
+  public void job(long id, Reply<Job> reply) {
+    Consumer<Job> ifOwn = job -> {
+          if (Lane.within(job.lane(), subtree)) {
+            reply.ok(job);
+          } else {
+            forbid(reply, "id: this token is for lane " + subtree + ", and the job is another team's");
+          }
+        };
+    pool.job(id, Reply.of(ifOwn, reply::fail));
+  }
+
+  @Override
+  public void closeJob(JobClose close, Reply<List<Job>> reply) {
+    if (mayChange(reply) && allowed(close.lane(), "lane", reply)) { pool.closeJob(close, reply); }
+  }
+
+  @Override
+  public void rerunJob(JobRerun rerun, @Nullable Sender caller, Reply<RerunProgress> reply) {
+    if (mayChange(reply) && allowed(rerun.lane(), "lane", reply)) { pool.rerunJob(rerun, sender, reply); }
   }
 
   @Override

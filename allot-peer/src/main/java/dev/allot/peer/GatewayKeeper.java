@@ -53,7 +53,7 @@ final class GatewayKeeper {
     this.replies = replies;
     Scope lasting = new Scope(context.loop(), this::guarded);
     rpc = new RpcClient(lasting, router, membership::inTouch);
-    errands = new JobErrands(lasting, router, rpc, membership);
+    errands = new JobErrands(router, rpc);
     scope = new Scope(context.loop(), this::guarded);
     gateway = new Gateway(context.on(scope), router, rpc, membership, ownShards);
   }

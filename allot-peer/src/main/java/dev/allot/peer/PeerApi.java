@@ -1,5 +1,10 @@
 package dev.allot.peer;
 
+import dev.allot.api.JobClose;
+import dev.allot.api.JobRerun;
+import dev.allot.api.RerunProgress;
+import dev.allot.api.Sender;
+import dev.allot.api.TaskBatch;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiError;
@@ -82,7 +87,9 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
-  public void submit(List<TaskRequest> tasks, Reply<List<Submission>> reply) {
+  public void submit(TaskBatch batch, Reply<List<Submission>> reply) {
+ List<TaskRequest> tasks = batch.tasks();
+ if (tasks.isEmpty() && !batch.partsOrDefault().isEmpty()) { serve(reply, (gateway, once) -> gateway.submit(batch, condition, once)); return; }
     Duties duties = present.get().duties();
     if (duties == null) {
       reply.ok(all(tasks, Submission.Status.REFUSED, NOT_READY));
@@ -95,7 +102,7 @@ final class PeerApi implements PoolApi {
                   .run(
                       reply,
                       why -> reply.ok(all(tasks, Submission.Status.UNKNOWN, why)),
-                      once -> duties.keeper.gateway().submit(tasks, condition, once)));
+                      once -> duties.keeper.gateway().submit(batch, condition, once)));
     }
   }
 
@@ -161,7 +168,7 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
-  public void jobs(@Nullable String lane, @Nullable String job, Reply<List<Job>> reply) {
+  public void jobs(@Nullable String lane, String job, Reply<List<Job>> reply) {
     serve(reply, (gateway, once) -> gateway.jobs(requireNonNullElse(lane, ""), job, once));
   }
 
@@ -174,6 +181,15 @@ final class PeerApi implements PoolApi {
   public void cancelJob(String lane, String job, Reply<List<Job>> reply) {
     serve(reply, (gateway, once) -> gateway.cancelJob(lane, job, condition, once));
   }
+
+  @Override
+  public void job(long id, Reply<Job> reply) { serve(reply, (gateway, once) -> gateway.job(id, once)); }
+
+  @Override
+  public void closeJob(JobClose close, Reply<List<Job>> reply) { serve(reply, (gateway, once) -> gateway.closeJob(close, condition, once)); }
+
+  @Override
+  public void rerunJob(JobRerun rerun, @Nullable Sender caller, Reply<RerunProgress> reply) { serve(reply, (gateway, once) -> gateway.rerunJob(rerun, caller, condition, once)); }
 
   @Override
   public void lanes(Reply<Lanes> reply) {

@@ -1,8 +1,10 @@
 package dev.allot.rpc;
 
+import dev.allot.shard.job.Letter;
+import dev.allot.shard.record.Opening;
+import dev.allot.shard.record.Settlement;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.allot.api.TaskQuery;
-import dev.allot.shard.job.Expected;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.PermitReport;
 import dev.allot.shard.queue.NewTask;
@@ -21,10 +23,9 @@ public sealed interface Request {
 
   /**
    * Answered with {@link Response.KeysFound}, by an owner that knows this version of the tree.
-   *
-   * @param jobs those of the keys' tasks, if it matters whether they may have expired
+   
    */
-  record FindKeys(long laneVersion, List<LaneKey> keys, List<JobRef> jobs) implements Request {}
+  record FindKeys(long laneVersion, List<LaneKey> keys) implements Request {}
 
   /** Each key comes with a task's digest and account. Answered with {@link Response.Conflicts}. */
   record CompareKeys(List<LaneKey> keys, List<Long> digests, List<String> accounts)
@@ -53,25 +54,15 @@ public sealed interface Request {
   /** Answered with {@link Response.Jobs}. */
   record CancelJob(int lane, String job) implements Request {}
 
-  /**
-   * Answered with {@link Response.JobsProgress}, by an owner that knows this version of the tree.
-   *
-   * @param untilFailure whether the answer is held though nothing of the jobs is unfinished there
-   */
-  record AwaitJobs(long laneVersion, List<JobRef> jobs, long holdMs, boolean untilFailure)
-      implements Request {}
 
-  /** Answered with {@link Response.Noted}. */
-  record NoteExpected(List<Expected.Of> jobs) implements Request {}
 
-  /** Answered with {@link Response.Matches}. */
-  record FindExpected(List<Expected.Of> jobs) implements Request {}
 
-  /** Answered with {@link Response.ExpectedPage}. */
-  record ListExpected(JobRef job, long from) implements Request {}
 
-  /** These have arrived. Answered with {@link Response.Noted}. */
-  record StrikeOff(List<Expected.Of> jobs) implements Request {}
+
+
+
+
+
 
   /** Answered with {@link Response.Permits}. */
   record ReportPermits(PermitReport report) implements Request {}
@@ -105,11 +96,33 @@ public sealed interface Request {
   /** Answered with {@link Response.WorkLeft}. */
   record ReadWork(int mostQueues) implements Request {}
 
-  /** As {@link AwaitJobs}, but it is answered at once and does not keep the jobs' counts. */
-  record PeekJobs(long laneVersion, List<JobRef> jobs) implements Request {}
+
+
+
+
+  // The calls to a job's home. One with a version of the tree needs an owner that knows it.
+
+  /** Answered with {@link Response.JobsOpened}. */
+  record OpenJobs(long laneVersion, long request, List<Opening> jobs) implements Request {}
+
+  /** Answered with {@link Response.Noted}. */
+  record SettleJobs(long request, List<Settlement> jobs) implements Request {}
+
+  /** Answered with {@link Response.Noted}. */
+  record CloseJob(long laneVersion, JobRef name, @Nullable String part, boolean abandon) implements Request {}
+
+  /** Answered with {@link Response.Records}. */
+  record FindJobs(long laneVersion, List<JobRef> names, List<Long> ids) implements Request {}
+
+  /** Answered with {@link Response.WaitsRead}. */
+  record ReadWaits(long laneVersion, List<JobRef> names) implements Request {}
+
+  /** Answered with {@link Response.Noted}. */
+  record Deliver(long laneVersion, int from, List<Letter> letters) implements Request {}
 
   /**
-   * For a shard that has just answered about these jobs. Answered with {@link Response.Forgotten}.
+   * Asks for jobs from before data format 5: one in several lanes, or else a page of one lane's
+   * that have this home. Answered with {@link Response.Exported}.
    */
-  record ForgetJobs(List<JobRef> jobs, List<Long> lastBlocks) implements Request {}
+  record ExportJobs(long laneVersion, List<Integer> lanes, @Nullable String job, String from, int home) implements Request {}
 }

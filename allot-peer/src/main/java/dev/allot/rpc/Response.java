@@ -1,5 +1,9 @@
 package dev.allot.rpc;
 
+import dev.allot.shard.job.JobCounts;
+import dev.allot.shard.upgrade.OldRows;
+import dev.allot.shard.record.Opening;
+import dev.allot.shard.record.RecordRow;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
@@ -8,9 +12,6 @@ import dev.allot.api.Task;
 import dev.allot.dispatch.SilentShard;
 import dev.allot.env.Runner;
 import dev.allot.shard.ShardAudit;
-import dev.allot.shard.job.Expected;
-import dev.allot.shard.job.JobPart;
-import dev.allot.shard.job.JobProgress;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.queue.Admitted;
 import dev.allot.shard.queue.QueueWork;
@@ -45,8 +46,8 @@ public sealed interface Response {
   /** In the order of the tasks. */
   record Admissions(List<Admitted> tasks) implements Response {}
 
-  /** The places of the keys that the shard may have accepted, and the jobs with expired keys. */
-  record KeysFound(List<Integer> places, List<JobRef> expiring) implements Response {}
+  /** The places of the keys that the shard may have accepted. */
+  record KeysFound(List<Integer> places) implements Response {}
 
   /** The places of the keys that were accepted with another digest. */
   record Conflicts(List<Integer> places) implements Response {}
@@ -54,8 +55,8 @@ public sealed interface Response {
   /** Null if the task surely does not exist. */
   record Found(@Nullable Task task) implements Response {}
 
-  /** Null if the task does not exist. */
-  record Explained(@Nullable Explanation explanation) implements Response {}
+  /** Null if the task does not exist. {@code awaited} are the jobs that it waits for. */
+ record Explained(@Nullable Explanation explanation, List<JobRef> awaited) implements Response {}
 
   /** One step of a listing. */
   record Listed(ListedPart part) implements Response {}
@@ -63,20 +64,28 @@ public sealed interface Response {
   /** The shard's part of each row. */
   record Charged(List<Charges.Row> rows) implements Response {}
 
-  /** {@code until} is the first name that it leaves out, if there were too many. */
-  record Jobs(List<JobPart> jobs, @Nullable String until) implements Response {}
+  record Jobs(JobCounts.Counted counted) implements Response {}
 
-  /** In the order of the jobs asked about. */
-  record JobsProgress(List<JobProgress> jobs) implements Response {}
+  /** In the order of the jobs. */
+  record JobsOpened(List<Opening.Answer> jobs) implements Response {}
 
-  /** For each task that was asked about, in order, how many the shard has that match it. */
-  record Matches(List<Integer> counts) implements Response {}
+  /** Leaves out the jobs that have none. */
+  record Records(List<RecordRow> rows) implements Response {}
 
-  record ExpectedPage(Expected.Page page) implements Response {}
+  /** For each job in order, the names of those that it waits for. */
+  record WaitsRead(List<List<JobRef>> awaited) implements Response {}
+
+  record Exported(OldRows.Shares shares) implements Response {}
+
+
+
+
+
+
 
   record Noted() implements Response {}
 
-  record Forgotten(boolean all) implements Response {}
+
 
   /** For each part of the report, the permits that are added to those that it keeps. */
   record Permits(List<Integer> more) implements Response {}

@@ -1,5 +1,7 @@
 package dev.allot.rpc;
 
+import dev.allot.shard.job.JobRef;
+import dev.allot.shard.ShardJobs;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Explanation;
@@ -13,7 +15,6 @@ import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
 import dev.allot.shard.Shard;
 import dev.allot.shard.Tasks;
-import dev.allot.shard.job.Expected;
 import dev.allot.shard.queue.NewTask;
 import dev.allot.task.TaskRef;
 import dev.allot.view.View;
@@ -70,7 +71,8 @@ public final class RpcServer {
           new Response.NotServed(
               "the peer that serves shard " + call.shard() + " has not heard of the lane yet"));
     } else {
-      shard.guarded(() -> serve(shard, from, call, reply));
+      String obstacle = JobServer.obstacle(shard, call);
+      if (obstacle == null) { shard.guarded(() -> serve(shard, from, call, reply)); } else { reply.accept(new Response.NotServed(obstacle)); }
     }
   }
 
@@ -134,31 +136,29 @@ public final class RpcServer {
           submit.tasks().stream()
               .allMatch(task -> task.lane() < known && meant(lanes.get(task.lane()), task, call));
       case Request.FindKeys find -> find.laneVersion() <= lanes.version();
-      case Request.AwaitJobs await -> await.laneVersion() <= lanes.version();
-      case Request.PeekJobs peek -> peek.laneVersion() <= lanes.version();
+      case Request.OpenJobs open -> open.laneVersion() <= lanes.version();
+case Request.CloseJob close -> close.laneVersion() <= lanes.version();
+case Request.FindJobs find -> find.laneVersion() <= lanes.version();
+case Request.ReadWaits read -> read.laneVersion() <= lanes.version();
+case Request.Deliver mail -> mail.laneVersion() <= lanes.version();
+case Request.ExportJobs export -> export.laneVersion() <= lanes.version();
       case Request.Retire retire -> retire.laneVersion() <= lanes.version();
       case Request.ListTasks list -> list.epoch() <= router.view().epoch();
       case Request.ReadCharges read -> read.laneVersion() <= lanes.version();
       case Request.CountJobs count -> count.lanes().stream().allMatch(lane -> lane < known);
       case Request.CancelJob cancel -> cancel.lane() < known;
-      case Request.ForgetJobs forget -> forget.jobs().stream().allMatch(job -> job.lane() < known);
-      case Request.NoteExpected note -> allBelow(known, note.jobs());
-      case Request.FindExpected find -> allBelow(known, find.jobs());
-      case Request.ListExpected list -> list.job().lane() < known;
-      case Request.StrikeOff strike -> allBelow(known, strike.jobs());
+      
       default -> true;
     };
   }
 
-  private static boolean allBelow(int lane, List<Expected.Of> jobs) {
-    return jobs.stream().allMatch(each -> each.job().lane() < lane);
-  }
+
 
   /** Whether this is the lane that the caller means by its id, which a later lane may have got. */
   private boolean meant(Lane lane, NewTask task, CallMessage.Call call) {
     return lane.open()
-        ? lane.path().equals(task.request().lane())
-            && lane.shardsOf(requireNonNull(task.request().key())).contains(call.shard())
+        ? lane.path().equals(task.spec().lane())
+            && lane.shardsOf(requireNonNull(task.spec().key())).contains(call.shard())
         : router.view().epoch() >= call.epoch();
   }
 
@@ -172,6 +172,8 @@ public final class RpcServer {
 
   private void serve(Shard shard, PeerId from, CallMessage.Call call, Consumer<Response> reply) {
     Tasks tasks = shard.tasks();
+ ShardJobs jobs = shard.jobs();
+ Consumer<Response> onceCommitted = answer -> jobs.afterCommit(() -> reply.accept(answer));
     switch (call.request()) {
       case Request.Submit submit ->
           intake.submit(new IntakeLine.CallId(from, call.id()), shard, submit.tasks(), reply);
@@ -179,7 +181,7 @@ public final class RpcServer {
           tasks.findKeys(
               find.keys(),
               places ->
-                  reply.accept(new Response.KeysFound(places, tasks.withExpiredKeys(find.jobs()))));
+                  reply.accept(new Response.KeysFound(places)));
       case Request.CompareKeys compare ->
           tasks.compareKeys(
               compare.keys(),
@@ -202,45 +204,18 @@ public final class RpcServer {
       case Request.ReadCharges read ->
           shard.charges().read(read.query(), rows -> reply.accept(new Response.Charged(rows)));
       case Request.CountJobs count ->
-          tasks.countJobs(
-              count.lanes(),
-              count.job(),
-              count.from(),
-              counted -> reply.accept(new Response.Jobs(counted.parts(), counted.until())));
-      case Request.CancelJob cancel -> {
-        shard.awaited().close(cancel.lane(), cancel.job());
-        tasks.cancelJob(
-            cancel.lane(), cancel.job(), jobs -> reply.accept(new Response.Jobs(jobs, null)));
+          jobs.counts.count(count.lanes(), count.job(), count.from(), counted -> reply.accept(new Response.Jobs(counted)));
+      case Request.CancelJob(int lane, String job) -> {
+        jobs.home.registry.cancel(JobRef.named(router.view().charter().lanes().get(lane), job));
+        tasks.cancelJob(lane, job, () -> jobs.counts.count(List.of(lane), job, "", counted -> reply.accept(new Response.Jobs(counted))));
       }
-      case Request.ForgetJobs forget ->
-          shard
-              .awaited()
-              .forget(
-                  forget.jobs(),
-                  forget.lastBlocks(),
-                  all -> reply.accept(new Response.Forgotten(all)));
-      case Request.AwaitJobs await ->
-          shard
-              .awaited()
-              .ask(
-                  await.jobs(),
-                  await.holdMs(),
-                  await.untilFailure(),
-                  jobs -> reply.accept(new Response.JobsProgress(jobs)));
-      case Request.PeekJobs peek ->
-          shard.awaited().peek(peek.jobs(), jobs -> reply.accept(new Response.JobsProgress(jobs)));
-      case Request.NoteExpected note ->
-          tasks.expectations().note(note.jobs(), () -> reply.accept(new Response.Noted()));
-      case Request.FindExpected find ->
-          tasks
-              .expectations()
-              .find(find.jobs(), counts -> reply.accept(new Response.Matches(counts)));
-      case Request.ListExpected list ->
-          tasks
-              .expectations()
-              .list(list.job(), list.from(), page -> reply.accept(new Response.ExpectedPage(page)));
-      case Request.StrikeOff strike ->
-          tasks.expectations().strikeOff(strike.jobs(), () -> reply.accept(new Response.Noted()));
+      case Request.OpenJobs open -> onceCommitted.accept(JobServer.open(jobs, open));
+      case Request.SettleJobs settle -> onceCommitted.accept(JobServer.settle(jobs, settle));
+      case Request.CloseJob close -> onceCommitted.accept(JobServer.close(jobs, close));
+      case Request.FindJobs find -> onceCommitted.accept(JobServer.find(jobs, find));
+      case Request.ReadWaits read -> onceCommitted.accept(JobServer.readWaits(jobs, read));
+      case Request.Deliver mail -> onceCommitted.accept(JobServer.deliver(jobs, mail));
+      case Request.ExportJobs export -> onceCommitted.accept(JobServer.export(jobs, router.view().charter().lanes(), export));
       case Request.ReportPermits permits ->
           shard
               .issuer()
@@ -268,10 +243,11 @@ public final class RpcServer {
           reply.accept(new Response.LanesCounted(shard.id(), shard.metrics().countLanes()));
       case Request.Why why -> {
         Explanation explanation = explain(shard, why.task());
+ List<JobRef> awaited = explanation != null && explanation.cause() == Explanation.Cause.AFTER_JOB ? tasks.awaitedBy(why.task()) : List.of();
         tasks.read(
             why.task(),
             0,
-            task -> reply.accept(new Response.Explained(withSlowing(explanation, task))));
+            task -> reply.accept(new Response.Explained(withSlowing(explanation, task), awaited)));
       }
     }
   }

@@ -1,5 +1,7 @@
 package dev.allot.shard;
 
+import dev.allot.shard.claim.Cancellations;
+import dev.allot.shard.queue.Parking;
 import dev.allot.api.Task;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
@@ -17,7 +19,6 @@ import dev.allot.shard.cleanup.DeadLanes;
 import dev.allot.shard.cleanup.Expiry;
 import dev.allot.shard.cleanup.JobSweep;
 import dev.allot.shard.cleanup.Pace;
-import dev.allot.shard.job.AwaitedJobs;
 import dev.allot.shard.job.JobLimits;
 import dev.allot.shard.job.JobRows;
 import dev.allot.shard.job.PermitIssuer;
@@ -73,7 +74,10 @@ public final class Shard {
   private final Expiry expiry;
   private final DeadLanes deadLanes;
   private final ShardMetrics metrics;
-  private final AwaitedJobs awaited;
+  private final Parking parking;
+ private final ShardJobs jobs;
+ private final Runnable onChange;
+ private final long openedInEpoch;
   private final PermitIssuer issuer;
   private final Ageing ageing;
   private final long openedAtAgeMs;
@@ -95,22 +99,27 @@ public final class Shard {
         new ShardState(
             id, log.term(), router.view().charter().lanes(), new TaskCache(batch), loop, records);
     state.openOn(router.view().shards().set(id).replicas(), context.random());
-    JobRows jobs = new JobRows(state, batch, this::flush);
-    backlog = new ShardBacklog(state, batch, jobs);
+    this.onChange = onChange;
+ openedInEpoch = router.view().epoch();
+ JobRows rows = new JobRows(state, batch, this::flush);
+ parking = new Parking(state, batch, rows);
+ backlog = new ShardBacklog(state, batch, rows);
     tally = new ChargeTally(state, batch, loop);
     charges = new ChargeHistory(state, batch, tally, this::flush, loop);
     results =
         new Results(state, batch, tally, loop, context.random().nextInt(1, Integer.MAX_VALUE));
-    feed = new ShardFeed(state, batch, jobs, results);
+    feed = new ShardFeed(state, batch, rows, results);
     outbox = new WorkerOrders(id, batch, router, onChange, this::takeBack, loop);
     history = new UsageHistory(state, batch, loop.wallMs());
     claims = new Claims(state, backlog, results, history, outbox, router, onChange, loop);
-    tasks = new Tasks(state, batch, backlog, jobs, claims, results, pace, loop);
-    listing = new TaskListing(state, batch, jobs, tasks, results, this::flush);
-    expiry = new Expiry(state, batch, results, jobs, pace);
-    deadLanes = new DeadLanes(state, batch, jobs, tasks, results);
+    Cancellations cancellations = new Cancellations(state, batch, backlog, claims, results, pace, loop);
+    jobs = new ShardJobs(state, batch, rows, parking, results, cancellations, log.term(), router.view().shards().count(), this::flush, context.on(loop));
+    tasks = new Tasks(state, batch, backlog, rows, parking, jobs, cancellations, results, loop);
+    listing = new TaskListing(state, batch, rows, parking, tasks, results, this::flush);
+    expiry = new Expiry(state, batch, results, rows, jobs.reports, jobs.oldRows, pace);
+    deadLanes = new DeadLanes(state, batch, rows, parking, tasks, results);
     metrics = new ShardMetrics(state, () -> writable() && log.room() == Room.AMPLE, loop);
-    awaited = new AwaitedJobs(state, batch, jobs, loop);
+    
     issuer = new PermitIssuer(state, batch, loop);
     ageing = new Ageing(state, batch, log, loop);
     openedAtAgeMs = state.ageMs;
@@ -149,13 +158,9 @@ public final class Shard {
     return metrics;
   }
 
-  public AwaitedJobs awaited() {
-    return awaited;
-  }
+  public ShardJobs jobs() { return jobs; }
 
-  public JobSweep jobSweep() {
-    return expiry.sweep();
-  }
+  public long openedInEpoch() { return openedInEpoch; }
 
   public JobLimits limits() {
     return state.limits;
@@ -209,6 +214,8 @@ public final class Shard {
         () -> {
           state.follow(view.charter());
           deadLanes.find();
+ state.placeBy(view);
+ jobs.viewChanged();
           state.suspectAllBut(router::answers);
           if (claims.fence(view)) {
             batch.use();
@@ -318,6 +325,7 @@ public final class Shard {
       history.expire(loop.wallMs(), retentionMs);
       if (!batch.withheld()) {
         expiry.tick(retentionMs);
+ jobs.tick(retentionMs);
       } else if (!expiry.stepping()) {
         deadLanes.tick();
       }
@@ -332,11 +340,11 @@ public final class Shard {
       history.sampleUsage(loop.wallMs());
     }
     outbox.tick();
-    awaited.tick();
-    tasks.expectations().tick();
+    
     state.limits.tick();
     issuer.tick();
-    backlog.shelveIdleQueues();
+    backlog.shelveIdleQueues(retentionMs);
+ balance();
     if (roomForChores && ageUnsaved()) {
       batch.use();
     }
@@ -345,7 +353,16 @@ public final class Shard {
   /** Appends the open batch, unless it had better wait for an earlier one to commit. */
   public void flushIfDue() {
     if (batch.due()) {
-      batch.guarded(this::flush);
+      batch.guarded(this::balance);
+    }
+  }
+
+  /** No caller holds a queue now, so some may leave memory. */
+  private void balance() {
+    boolean loaded = parking.balance();
+    flush();
+    if (loaded) {
+      loop.atEndOfTurn(onChange);
     }
   }
 
@@ -354,6 +371,8 @@ public final class Shard {
       return;
     }
     List<Task> finished = results.seal();
+ jobs.seal();
+ parking.seal();
     if (state.hasChanges()) {
       history.seal();
     }

@@ -1,5 +1,8 @@
 package dev.allot.shard;
 
+import dev.allot.shard.store.RowKeys;
+import dev.allot.view.View;
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -37,14 +40,13 @@ public final class ShardState {
   /** Claim numbers restart above this many bits of the term, so no two terms share one. */
   private static final int CLAIM_BITS_IN_TERM = 32;
 
-  /** This also bounds a snapshot, and so the time to write one or to take the shard over. */
-  private static final int MAX_BYTES_OF_QUEUES = 16 << 20;
+
 
   private static final long FORMAT_1_DEPOSIT_MS = 5_000;
 
   public final int shard;
   public final TaskCache cache;
-  public final SharedSpace queueSpace = new SharedSpace(MAX_BYTES_OF_QUEUES);
+
   final ShardLedgers ledgers;
   final JobLimits limits;
   public final Map<Integer, LanePart> laneParts = new LinkedHashMap<>();
@@ -63,7 +65,10 @@ public final class ShardState {
   /** Null in a new shard. */
   private @Nullable List<PeerId> replicas;
 
-  /** Whether all its replicas have restarted since its last term. */
+  /** Whether it had no journal when it opened. */
+ final boolean isNew;
+
+ /** Whether all its replicas have restarted since its last term. */
   public boolean restarted;
 
   public long fencedEpoch;
@@ -96,7 +101,8 @@ public final class ShardState {
     this.lanes = lanes;
     ledgers = new ShardLedgers(shard);
     limits = new JobLimits(shard, term, () -> era, cache.batch, loop);
-    restore(journal);
+    isNew = journal.isEmpty();
+ restore(journal);
     nextClaim = Math.max(nextClaim, term << CLAIM_BITS_IN_TERM);
   }
 
@@ -117,6 +123,11 @@ public final class ShardState {
       closeQueues(Math.max(nextQueue, era));
       limits.reportAll();
     }
+  }
+
+  /** Says which shapes some peer could run now. Limited jobs ask no permits for the others. */
+  void placeBy(View view) {
+    limits.placeBy(shape -> view.members().stream().anyMatch(peer -> peer.takesTasks() && shape.fits(peer)));
   }
 
   public long era() {
@@ -190,8 +201,20 @@ public final class ShardState {
     }
   }
 
+  /** That of a task with no result. See {@link #findQueue}. */
   public TaskQueue queueOf(TaskRef task) {
-    return requireNonNull(queues.get(task.queue()), "a queue with open tasks is in memory");
+    TaskQueue queue = findQueue(task.queue());
+    if (queue == null) {
+      throw cache.batch.rowMissing();
+    }
+    return queue;
+  }
+
+  /** Null if it is shelved. A parked one may only be read, unless {@link Parking#load} gave it. */
+  public @Nullable TaskQueue findQueue(long id) {
+    TaskQueue open = queues.get(id);
+    QueueRow row = open != null ? null : cache.batch.get(RowKeys.parked(id), QueueRow.class);
+    return row == null ? open : new TaskQueue(row, lanePart(row.key().lane()), cache);
   }
 
   /** The task must be with a worker. */
@@ -207,11 +230,11 @@ public final class ShardState {
     TaskQueue queue = new TaskQueue(row, lanePart(row.key().lane()), cache);
     queues.put(queue.id, queue);
     if (!row.gate().decided() && row.id() >= firstOpenQueue) {
-      queuesByKey.put(row.key(), queue);
+      queuesByKey.putIfAbsent(row.key(), queue);
     }
     limits.add(queue, lanes.get(row.key().lane()));
     queue.lanePart.waiting().add(queue);
-    queueSpace.add(row.key().heapBytes());
+    
     cache.countQueues(1);
     changed(queue);
     return queue;
@@ -222,7 +245,7 @@ public final class ShardState {
     queuesByKey.remove(queue.key(), queue);
     limits.remove(queue);
     queue.lanePart.waiting().remove(queue);
-    queueSpace.add(-queue.key().heapBytes());
+    
     cache.countQueues(-1);
     changedQueues.remove(queue);
     shelvedQueues.add(queue.id);
@@ -250,6 +273,7 @@ public final class ShardState {
   }
 
   private void reindex(TaskQueue queue) {
+ checkState(queues.containsKey(queue.id), "only a queue that is in memory changes");
     if (queue.limit == null) {
       queue.lanePart.waiting().update(queue);
     } else {
@@ -259,7 +283,7 @@ public final class ShardState {
 
   /** Ends a queue's wait for other jobs: its tasks may start, unless there is a failure. */
   public void decide(TaskQueue queue, @Nullable String failure) {
-    queue.gate = new Gate(queue.gate.tasksAwaited(), true, failure);
+    queue.gate = Gate.decidedWith(failure);
     queue.cancelling |= failure != null;
     queuesByKey.remove(queue.key(), queue);
     changed(queue);

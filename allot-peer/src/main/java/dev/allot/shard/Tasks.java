@@ -1,5 +1,12 @@
 package dev.allot.shard;
 
+import dev.allot.shard.job.Dependency;
+import java.util.HashMap;
+import dev.allot.shard.job.JobTally;
+import java.util.Map;
+import dev.allot.shard.queue.Parking;
+import dev.allot.api.Submission;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Explanation;
@@ -11,10 +18,8 @@ import dev.allot.shard.claim.Claim;
 import dev.allot.shard.claim.Claims;
 import dev.allot.shard.cleanup.Pace;
 import dev.allot.shard.cleanup.Retirement;
-import dev.allot.shard.job.Expectations;
 import dev.allot.shard.job.Gates;
 import dev.allot.shard.job.JobCounts;
-import dev.allot.shard.job.JobPart;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.JobRows;
 import dev.allot.shard.queue.Admitted;
@@ -43,19 +48,17 @@ import org.jspecify.annotations.Nullable;
  * Looks tasks up and cancels them, one at a time or by job. Answers come once they are committed.
  */
 public final class Tasks {
-  /** In one page of a shard's list of all jobs. */
-  public static final int MAX_JOBS_LISTED = 10_000;
+
 
   private final ShardState state;
   private final ShardBatch batch;
   private final ShardBacklog backlog;
   private final CommitWindow window;
-  private final JobRows jobs;
-  private final JobCounts jobCounts;
+  private final Parking parking;
+ private final ShardJobs jobs;
   private final Cancellations cancellations;
   private final Retirement retirement;
-  private final Gates gates;
-  private final Expectations expectations;
+  
   private final Results results;
   private final Loop loop;
   private long committedUnderLaneVersion = -1;
@@ -64,32 +67,27 @@ public final class Tasks {
       ShardState state,
       ShardBatch batch,
       ShardBacklog backlog,
-      JobRows jobs,
-      Claims claims,
+      JobRows rows,
+      Parking parking,
+      ShardJobs jobs,
+      Cancellations cancellations,
       Results results,
-      Pace pace,
       Loop loop) {
     this.state = state;
     this.batch = batch;
     this.backlog = backlog;
-    window = new CommitWindow(batch);
+    this.parking = parking;
     this.jobs = jobs;
-    jobCounts = new JobCounts(state, batch, jobs, results, loop);
-    cancellations = new Cancellations(state, batch, backlog, claims, results, pace, loop);
-    gates = new Gates(state, batch, cancellations);
-    expectations = new Expectations(state, batch, jobs, this::find);
-    retirement = new Retirement(state, batch, jobs, cancellations);
+    this.cancellations = cancellations;
     this.results = results;
     this.loop = loop;
+    window = new CommitWindow(batch);
+    retirement = new Retirement(state, batch, rows, parking, cancellations);
   }
 
-  public Gates gates() {
-    return gates;
-  }
 
-  public Expectations expectations() {
-    return expectations;
-  }
+
+
 
   public CommitWindow window() {
     return window;
@@ -109,11 +107,8 @@ public final class Tasks {
     batch.guarded(
         () -> {
           long beganMicros = loop.nowMicros();
-          long wallMs = loop.wallMs();
           boolean light = window.begin(cost);
-          List<Admitted> answers = tasks.stream().map(task -> admit(task, wallMs)).toList();
-          backlog.endOfCall();
-          expectations.admitted(tasks, answers);
+          List<Admitted> answers = admit(tasks);
           batch.afterCommit(
               () -> {
                 window.end(cost, light, (loop.nowMicros() - beganMicros) / 1e3);
@@ -122,14 +117,36 @@ public final class Tasks {
         });
   }
 
-  private Admitted admit(NewTask task, long wallMs) {
-    Admitted admitted = backlog.admit(task, wallMs);
-    TaskQueue queue =
-        task.after().jobs().isEmpty() ? null : state.queuesByKey.get(QueueKey.of(task));
-    if (queue != null) {
-      gates.arrived(queue);
+  /** Tasks that the job's record has not counted, or has lost count of, show damage. */
+  private List<Admitted> admit(List<NewTask> tasks) {
+    long wallMs = loop.wallMs();
+    Map<JobRef, Boolean> damaged = new HashMap<>();
+    List<Admitted> answers = new ArrayList<>(tasks.size());
+    for (NewTask task : tasks) {
+      JobRef job = task.jobIn(state.lanes);
+      if (job != null) {
+        damaged.computeIfAbsent(job, _ -> jobs.reports.lacks(job, task.tasksKnown()));
+      }
+      long acceptedBefore = state.acceptedInTerm;
+      Admitted answer = backlog.admit(task, wallMs);
+      answers.add(answer);
+      if (state.acceptedInTerm > acceptedBefore) {
+        jobs.gates.joined(state.queueOf(requireNonNull(answer.task())));
+      } else if (job != null && answer.status() == Submission.Status.DUPLICATE) {
+        damaged.merge(job, answer.jobId() != job.id(), Boolean::logicalOr);
+      }
     }
-    return admitted;
+    jobs.gates.endOfCall();
+    Map<JobRef, JobTally> tallies = new HashMap<>();
+    for (int i = 0; i < tasks.size() && !damaged.isEmpty(); i++) {
+      JobRef job = tasks.get(i).jobIn(state.lanes);
+      if (job != null && !answers.get(i).equals(Admitted.MOVED)) {
+        JobTally tally =
+            tallies.computeIfAbsent(job, _ -> jobs.reports.tallyOf(job, requireNonNull(damaged.get(job))));
+        answers.set(i, answers.get(i).with(tally));
+      }
+    }
+    return answers;
   }
 
   /** Answers when the task has a result or the wait is over; with null if there is no such task. */
@@ -153,7 +170,8 @@ public final class Tasks {
     Task task = find(ref);
     if (task != null && task.result() == null) {
       new Watcher(ref, Cancellations.WORKER_PATIENCE_MS, reply).watch();
-      cancellations.cancel(backlog.load(ref));
+      parking.load(ref.queue());
+ cancellations.cancel(backlog.load(ref));
     } else {
       batch.afterCommit(() -> reply.accept(task));
     }
@@ -182,12 +200,7 @@ public final class Tasks {
         });
   }
 
-  /** Those of the jobs whose next tasks may be resends of ones that have expired here. */
-  public List<JobRef> withExpiredKeys(List<JobRef> asked) {
-    return asked.stream()
-        .filter(job -> jobs.expiredBeyondDoubts(job.lane(), job.job()) > 0)
-        .toList();
-  }
+
 
   /** Answers with the places of the keys that were accepted with other digests or accounts. */
   public void compareKeys(
@@ -205,21 +218,23 @@ public final class Tasks {
     batch.afterCommit(() -> reply.accept(places));
   }
 
-  /** Counts one job of these lanes, or if that is null, a page of their jobs from a name on. */
-  public void countJobs(
-      List<Integer> lanes, @Nullable String job, String from, Consumer<JobCounts.Counted> reply) {
-    jobCounts.count(lanes, job, from, reply);
+
+
+  /** Runs {@code then} as {@link Cancellations#cancelJob} does, also for the parked queues. */
+  public void cancelJob(int lane, String job, Runnable then) {
+    // A sweep would give a retired lane a part here again.
+    LanePart lanePart = state.laneParts.get(lane);
+    if (lanePart == null) {
+      then.run();
+    } else {
+      boolean mayHaveMore = parking.loadSome(lanePart, job);
+      cancellations.cancelJob(lane, job, mayHaveMore ? () -> cancelJob(lane, job, then) : then);
+    }
   }
 
-  public void cancelJob(int lane, String job, Consumer<List<JobPart>> reply) {
-    Runnable count =
-        () -> countJobs(List.of(lane), job, "", counted -> reply.accept(counted.parts()));
-    // A sweep would give a retired lane a part here again.
-    if (state.laneParts.containsKey(lane)) {
-      cancellations.cancelJob(lane, job, count);
-    } else {
-      count.run();
-    }
+  /** The jobs that a task still waits for. */
+  public List<JobRef> awaitedBy(TaskRef task) {
+    return Gates.awaitedBy(state.queueOf(task).row()).stream().map(Dependency::ref).toList();
   }
 
   void resumeCancels() {
@@ -275,7 +290,7 @@ public final class Tasks {
     }
     TaskQueue queue = state.queueOf(task);
     if (queue.awaitsJobs()) {
-      return new Explanation(Explanation.Cause.AFTER_JOB, gates.explain(queue));
+      return new Explanation(Explanation.Cause.AFTER_JOB, jobs.gates.explain(queue));
     }
     if (queue.gate.failure() != null) {
       return new Explanation(
@@ -298,6 +313,7 @@ public final class Tasks {
     TaskQueue queue = state.queueOf(task);
     long ahead = Math.clamp(task.index() - queue.head(), 0, queue.waiting() - 1);
     long turns = ahead;
+ if (!state.queues.containsKey(queue.id)) { ahead += queue.lanePart.waiting().parked().startableTasks(queue.key().shape()) / 2; }
     for (TaskQueue other : queue.lanePart.waiting().all()) {
       if (other.key().priority() > queue.key().priority()) {
         ahead += other.startableTasks();

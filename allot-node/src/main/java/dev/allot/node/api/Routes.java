@@ -36,7 +36,8 @@ public final class Routes {
     List<Route> routes = new ArrayList<>(new TaskRoutes(secrets, ownerHint).routes());
     routes.addAll(new ListingRoutes(secrets).routes());
     routes.addAll(new PoolRoutes(drain).routes());
-    routes.addAll(TokenRoutes.routes());
+    routes.addAll(JobRoutes.routes());
+routes.addAll(TokenRoutes.routes());
     routes.add(
         Route.get(
             "/v1/keys",

@@ -1,5 +1,7 @@
 package dev.allot.node.api;
 
+import dev.allot.api.OpenPart;
+import dev.allot.api.TaskBatch;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
@@ -8,7 +10,6 @@ import dev.allot.api.ApiException;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.JobPage;
-import dev.allot.api.LaterTask;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Reply;
@@ -41,17 +42,16 @@ final class TaskRoutes {
   /** A longer wait is cut to this, so that calls whose clients have gone do not pile up. */
   private static final long MAX_WAIT_MS = TimeUnit.MINUTES.toMillis(5);
 
-  /** A shard may read this many rows to count identical tasks. */
-  private static final int MOST_LATER_TWINS = 100_000;
 
-  private record Batch(List<TaskRequest> tasks, @Nullable List<LaterTask> later) {}
+
+
 
   /** The error is that of the task which decides the HTTP status. */
   private record Outcomes(List<Submission> tasks, @Nullable ApiError error) {}
 
   private record Conflicts(List<Integer> conflicts) {}
 
-  private record JobName(String lane, String job) {}
+
 
   private final Secrets secrets;
   private final BiFunction<String, String, @Nullable String> ownerHint;
@@ -72,14 +72,10 @@ final class TaskRoutes {
         Route.post("/v1/tasks/{id}/cancel", Access.TEAM, this::cancel),
         Route.get("/v1/tasks/{id}/why", Access.TEAM, TaskRoutes::why),
         Route.get("/v1/tasks/{id}/output", Access.TEAM, TaskRoutes::output)
-            .withQuery("attempt", "stream", "offset", "wait", "reader"),
-        Route.get("/v1/jobs", Access.TEAM, TaskRoutes::jobs)
-            .withQuery("lane", "job", "paged", "after"),
-        Route.post("/v1/jobs/cancel", Access.TEAM, TaskRoutes::cancelJob));
+            .withQuery("attempt", "stream", "offset", "wait", "reader"));
   }
 
-  private List<TaskRequest> tasksOf(ApiRequest request) {
-    Batch batch = request.json(Batch.class);
+  private TaskBatch batchOf(ApiRequest request) { TaskBatch batch = request.json(TaskBatch.class);
     List<TaskRequest> tasks = ApiRequest.required(batch.tasks(), "tasks");
     TaskRules.checkCount(tasks.size());
 
@@ -90,51 +86,27 @@ final class TaskRoutes {
       if (tasks.get(i).sender() != null) {
         throw ApiException.invalid("tasks[" + i + "].sender: the pool sets it, from the token");
       }
-      if (tasks.get(i).jobLater() != null) {
-        throw ApiException.invalid("tasks[" + i + "].job_later: the pool sets it, from later");
-      }
+      
     }
-    Map<JobName, LaterTask.Digest> later = digestsOf(requireNonNullElse(batch.later(), List.of()));
+    for (int i = 0; i < batch.partsOrDefault().size(); i++) {
+      OpenPart part = batch.partsOrDefault().get(i);
+      ApiRequest.required(part.lane(), "parts[" + i + "].lane");
+      ApiRequest.required(part.job(), "parts[" + i + "].job");
+      ApiRequest.required(part.part(), "parts[" + i + "].part");
+    }
     // A team's calls put their token's sender in the admin's place.
-    return IntStream.range(0, tasks.size())
-        .mapToObj(i -> secrets.open(tasks.get(i), i).sentBy(Sender.ADMIN))
-        .map(
-            task ->
-                later.isEmpty() || task.job() == null
-                    ? task
-                    : task.toBuilder()
-                        .jobLater(later.remove(new JobName(task.lane(), task.job())))
-                        .build())
-        .toList();
+    return new TaskBatch(IntStream.range(0, tasks.size()).mapToObj(i -> secrets.open(tasks.get(i), i).sentBy(Sender.ADMIN)).toList(), batch.parts());
   }
 
-  /** One that is invalid can never come, and is refused under its own place when it is sent. */
-  private Map<JobName, LaterTask.Digest> digestsOf(List<LaterTask> later) {
-    TaskRules.checkCount(later.size());
-    Map<JobName, LaterTask.Digest> digests = new HashMap<>();
-    for (LaterTask each : later) {
-      TaskRequest task = ApiRequest.required(each.task(), "later.task");
-      if (task.job() != null && TaskRules.problem(task) == null) {
-        try {
-          digests.put(
-              new JobName(task.lane(), task.job()),
-              new LaterTask.Digest(
-                  TaskRules.digest(secrets.open(task, 0)),
-                  Math.clamp(each.count(), 1, MOST_LATER_TWINS)));
-        } catch (ApiException _) {
-          // Its sealed values are not its own.
-        }
-      }
-    }
-    return digests;
-  }
+
 
   private CompletableFuture<ApiResponse> submit(ApiRequest request) {
     flooded.check(request);
-    List<TaskRequest> tasks = tasksOf(request);
-    return request
+    TaskBatch batch = batchOf(request);
+ List<TaskRequest> tasks = batch.tasks();
+ return request
         .pool()
-        .<List<Submission>>change((api, reply) -> api.submit(tasks, reply))
+        .<List<Submission>>change((api, reply) -> api.submit(batch, reply))
         .thenApply(
             answers -> {
               if (!tasks.isEmpty()) {
@@ -155,7 +127,7 @@ final class TaskRoutes {
   }
 
   private CompletableFuture<ApiResponse> conflicts(ApiRequest request) {
-    List<TaskRequest> tasks = tasksOf(request);
+    List<TaskRequest> tasks = batchOf(request).tasks();
     int ok = HttpResponseStatus.OK.code();
     return request
         .pool()
@@ -244,34 +216,13 @@ final class TaskRoutes {
     return new ResultPage(tasks, page.next(), page.unreachableShards(), page.more());
   }
 
-  private static CompletableFuture<ApiResponse> jobs(ApiRequest request) {
-    String lane = request.query("lane");
-    String job = request.query("job");
-    String after = request.query("after");
-    return (request.flag("paged") || after != null) && job == null
-        ? listJobs(request, (api, reply) -> api.jobPage(lane, after, reply))
-        : listJobs(request, (api, reply) -> api.jobs(lane, job, asOnlyPage(reply)));
-  }
 
-  private static CompletableFuture<ApiResponse> cancelJob(ApiRequest request) {
-    JobName name = request.json(JobName.class);
-    String lane = ApiRequest.required(name.lane(), "lane");
-    String job = ApiRequest.required(name.job(), "job");
-    return listJobs(request, (api, reply) -> api.cancelJob(lane, job, asOnlyPage(reply)));
-  }
 
-  private static Reply<List<Job>> asOnlyPage(Reply<JobPage> reply) {
-    return reply.mapping(jobs -> new JobPage(jobs, null));
-  }
 
-  private static CompletableFuture<ApiResponse> listJobs(
-      ApiRequest request, BiConsumer<PoolApi, Reply<JobPage>> call) {
-    int ok = HttpResponseStatus.OK.code();
-    return request
-        .pool()
-        .call(call)
-        .thenApply(page -> ApiResponse.json(ok, page, page.jobs().size()));
-  }
+
+
+
+
 
   private static long waitMs(ApiRequest request) {
     return Math.min(request.durationMs("wait", 0), MAX_WAIT_MS);

@@ -1,72 +1,80 @@
 package dev.allot.gateway.job;
 
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.SetMultimap;
-import dev.allot.shard.job.JobProgress;
+import dev.allot.api.ApiError;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import com.google.common.collect.HashMultimap;
+import java.util.HashSet;
 import dev.allot.shard.job.JobRef;
-import java.util.Collections;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import dev.allot.lane.LaneTree;
+import com.google.common.collect.LinkedHashMultimap;
 import java.util.List;
-import java.util.Map;
+import com.google.common.collect.Multimaps;
+import dev.allot.api.Reply;
+import dev.allot.rpc.Request;
+import dev.allot.rpc.Response;
 import java.util.Set;
-import java.util.function.Consumer;
-
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import dev.allot.workload.load.Streams;
 /** Finds jobs that wait for each other. */
 final class Cycles {
   private Cycles() {}
 
   /** The jobs that are in a cycle of waits, or behind one. */
-  static Set<JobRef> stuckIn(SetMultimap<JobRef, JobRef> edges) {
-    Set<JobRef> stuck = new LinkedHashSet<>(edges.keySet());
-    for (boolean freed = true; freed; ) {
-      freed = stuck.removeIf(job -> Collections.disjoint(stuck, edges.get(job)));
+  static Set<JobRef> stuckIn(SetMultimap<JobRef, JobRef> waits) {
+    SetMultimap<JobRef, JobRef> left = HashMultimap.create(waits);
+    SetMultimap<JobRef, JobRef> followers = Multimaps.invertFrom(waits, HashMultimap.create());
+    Deque<JobRef> free = new ArrayDeque<>(Sets.difference(followers.keySet(), waits.keySet()));
+    while (!free.isEmpty()) {
+      JobRef job = free.remove();
+      for (JobRef follower : followers.get(job)) {
+        if (left.remove(follower, job) && !left.containsKey(follower)) {
+          free.add(follower);
+        }
+      }
     }
-    return stuck;
+    return left.keySet();
   }
 
-  /**
-   * Follows the waits from these jobs, and answers with the stuck ones and their counts of tasks.
-   * Waits are read at different moments, so only two equal answers prove a cycle.
-   */
-  static void find(ProgressReader reader, List<JobRef> from, Consumer<Map<JobRef, Long>> answer) {
-    follow(reader, from, new LinkedHashMap<>(), answer);
+  /** Reads the waits of these jobs, of those that they wait for, and so on. */
+  static void follow(
+      Homes homes, LaneTree lanes, Set<JobRef> from, Reply<SetMultimap<JobRef, JobRef>> reply) {
+    follow(homes, lanes, from, new HashSet<>(), LinkedHashMultimap.create(), reply);
   }
 
   private static void follow(
-      ProgressReader reader,
-      List<JobRef> next,
-      Map<JobRef, JobProgress> known,
-      Consumer<Map<JobRef, Long>> answer) {
-    reader.peek(
-        next,
-        pass -> {
-          next.forEach(job -> known.put(job, pass.of(job)));
-          List<JobRef> unknown =
-              next.stream()
-                  .flatMap(job -> pass.of(job).awaited().stream())
-                  .filter(job -> !known.containsKey(job))
-                  .distinct()
-                  .toList();
-          if (pass.gap() != null) {
-            answer.accept(Map.of());
-          } else if (!unknown.isEmpty()) {
-            follow(reader, unknown, known, answer);
+      Homes homes,
+      LaneTree lanes,
+      Collection<JobRef> next,
+      Set<JobRef> seen,
+      SetMultimap<JobRef, JobRef> waits,
+      Reply<SetMultimap<JobRef, JobRef>> reply) {
+    List<JobRef> unread = next.stream().filter(job -> job.livesIn(lanes) && seen.add(job)).toList();
+    if (unread.isEmpty()) {
+      reply.ok(waits);
+      return;
+    }
+    List<ApiError> errors = new ArrayList<>();
+    homes.call(
+        lanes,
+        unread,
+        new Homes.Errand<>(
+            job -> job,
+            some -> new Request.ReadWaits(lanes.version(), some),
+            Response.WaitsRead.class,
+            (some, answer) ->
+                Streams.forEachPair(some.stream(), answer.awaited().stream(), waits::putAll),
+            (_, failure) -> errors.add(failure.toError())),
+        () -> {
+          if (errors.isEmpty()) {
+            List<JobRef> found = unread.stream().flatMap(job -> waits.get(job).stream()).toList();
+            follow(homes, lanes, found, seen, waits, reply);
           } else {
-            answer.accept(stuckAmong(known));
+            reply.fail(errors.getFirst());
           }
         });
-  }
-
-  private static Map<JobRef, Long> stuckAmong(Map<JobRef, JobProgress> jobs) {
-    SetMultimap<JobRef, JobRef> edges = LinkedHashMultimap.create();
-    Map<JobRef, Long> tasks = new LinkedHashMap<>();
-    jobs.forEach(
-        (job, progress) -> {
-          edges.putAll(job, progress.awaited());
-          tasks.put(job, progress.tasks());
-        });
-    tasks.keySet().retainAll(stuckIn(edges));
-    return tasks;
   }
 }

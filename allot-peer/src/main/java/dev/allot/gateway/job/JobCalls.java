@@ -1,53 +1,46 @@
 package dev.allot.gateway.job;
 
-import static java.util.Objects.requireNonNullElse;
-import static java.util.stream.Collectors.toMap;
-
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.LinkedListMultimap;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.SetMultimap;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
-import dev.allot.api.Job;
-import dev.allot.api.JobPage;
-import dev.allot.api.Outage;
-import dev.allot.api.Reply;
-import dev.allot.env.Loop;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import dev.allot.api.Explanation;
 import dev.allot.gateway.FairGate;
 import dev.allot.gateway.FreshViews;
 import dev.allot.gateway.Gather;
+import dev.allot.api.Job;
+import dev.allot.api.JobClose;
+import dev.allot.shard.job.JobCounts;
+import dev.allot.api.JobPage;
+import dev.allot.shard.job.JobRange;
+import dev.allot.shard.record.JobRecord;
+import dev.allot.shard.job.JobRef;
 import dev.allot.lane.Lane;
-import dev.allot.routing.Router;
+import dev.allot.lane.LaneTree;
+import java.util.List;
+import dev.allot.env.Loop;
+import org.jspecify.annotations.Nullable;
+import dev.allot.api.Outage;
+import dev.allot.shard.record.RecordRow;
+import dev.allot.shard.record.RecordStore;
+import dev.allot.api.Reply;
 import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
+import dev.allot.routing.Router;
 import dev.allot.rpc.RpcClient;
-import dev.allot.shard.Tasks;
-import dev.allot.shard.job.Expected;
-import dev.allot.shard.job.JobPart;
-import dev.allot.shard.job.JobRange;
-import dev.allot.task.Reruns;
 import dev.allot.task.TaskRules;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-
-/** Counts and cancels the tasks of jobs. */
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+/** Reads, closes and cancels jobs. */
 public final class JobCalls {
   private static final long CANCEL_HOLD_MS = 20_000;
   private static final int BYTES_PER_JOB = 300;
-
-  /** One is for a job, and one for its rerun. Jobs that are being sent could cause any number. */
-  private static final int MOST_RECOUNTS = 2;
 
   private final Loop loop;
   private final Router router;
   private final RpcClient rpc;
   private final FreshViews fresh;
+  private final Homes homes;
   private final FairGate gate = new FairGate(256 << 20);
 
   public JobCalls(Loop loop, Router router, RpcClient rpc, FreshViews fresh) {
@@ -55,232 +48,189 @@ public final class JobCalls {
     this.router = router;
     this.rpc = rpc;
     this.fresh = fresh;
+    homes = new Homes(rpc);
   }
 
-  public void count(String lane, @Nullable String job, Reply<List<Job>> reply) {
+  /** The jobs of one name, in a lane and those under it. */
+  public void count(String lane, String job, Reply<List<Job>> reply) {
     TaskRules.checkName("job", job);
-    Reply<JobPage> whole =
-        Reply.of(
-            page -> {
-              if (page.next() == null) {
-                reply.ok(page.jobs());
-              } else {
-                reply.fail(
-                    new ApiError(
-                        ApiError.Code.TOO_LARGE,
-                        "job: there are too many jobs for one reply; ask with paged=true"));
-              }
-            },
-            reply::fail);
-    count(lane, job, JobRange.ALL, whole);
+    fresh.withLatestLeaves(
+        lane, reply, leaves -> count(lane, leaves, job, "", reply.mapping(JobPage::jobs)));
   }
 
   /** A page's cursor is the first name that it leaves out. */
   public void page(String lane, @Nullable String after, Reply<JobPage> reply) {
     TaskRules.checkName("after", after);
-    count(lane, null, new JobRange(requireNonNullElse(after, ""), null), reply);
+    String from = requireNonNullElse(after, "");
+    fresh.withLatestLeaves(lane, reply, leaves -> count(lane, leaves, null, from, reply));
   }
 
-  private void count(String lane, @Nullable String job, JobRange range, Reply<JobPage> reply) {
-    fresh.withLatestLeaves(
-        lane, reply, leaves -> new Counting(lane, leaves, job, range, reply).ask(leaves, job));
-  }
-
-  public void cancel(String lane, String job, Reply<List<Job>> reply) {
-    TaskRules.checkName("job", job);
-    fresh.withLatestLeaves(
-        lane,
-        reply,
-        leaves -> {
-          Lane leaf =
-              leaves.stream().filter(each -> each.path().equals(lane)).findAny().orElse(null);
-          if (leaf == null) {
-            throw ApiException.invalid("lane: '" + lane + "' is a group; name the job's own lane");
+  public void withId(long id, Reply<Job> reply) {
+    ApiError absent =
+        new ApiError(ApiError.Code.NOT_FOUND, "id: there is no job " + id + ", or it has expired");
+    Reply<List<Job>> counted =
+        Reply.of(
+            jobs ->
+                jobs.stream()
+                    .filter(job -> job.id() == id)
+                    .findAny()
+                    .ifPresentOrElse(reply::ok, () -> reply.fail(absent)),
+            reply::fail);
+    rpc.call(
+        RecordStore.homeOf(id, router.view().shards().count()),
+        new Request.FindJobs(0, List.of(), List.of(id)),
+        0,
+        Response.Records.class,
+        found -> {
+          if (found.rows().isEmpty()) {
+            reply.fail(absent);
+          } else {
+            fresh.then(reply, _ -> countOne(found.rows().getFirst().ref(), counted));
           }
-          cancel(leaf, job, reply);
-        });
+        },
+        failure -> reply.fail(failure.toError()));
   }
 
-  private void cancel(Lane leaf, String job, Reply<List<Job>> reply) {
-    List<Gather.Question> questions = toEachShard(leaf, new Request.CancelJob(leaf.id(), job));
-    Reply<JobPage> counted =
-        Reply.of(page -> cancelRerun(leaf, job, page.jobs(), reply), reply::fail);
-    Counting counting = new Counting(leaf.path(), List.of(leaf), job, JobRange.ALL, counted);
-    new Gather<>(rpc, Response.Jobs.class, counting::add)
-        .atOnce(questions, CANCEL_HOLD_MS, away -> counting.answer(job, away));
+  /** The caller must have seen the latest view, in which the lane may have spread. */
+  void countOne(JobRef job, Reply<List<Job>> reply) {
+    if (job.livesIn(lanes())) {
+      Lane leaf = lanes().get(job.lane());
+      count(leaf.path(), List.of(leaf), job.job(), "", reply.mapping(JobPage::jobs));
+    } else {
+      reply.ok(List.of());
+    }
   }
 
-  /** The rerun may no longer stand for the job, as the cancel itself can add failures. */
-  private void cancelRerun(Lane leaf, String job, List<Job> counts, Reply<List<Job>> reply) {
-    Job own = counts.isEmpty() ? null : counts.getFirst();
-    if (own == null || own.failed() + own.cancelled() + own.lost() == 0) {
-      reply.ok(counts);
+  private LaneTree lanes() {
+    return router.view().charter().lanes();
+  }
+
+  private void count(
+      String scope, List<Lane> leaves, @Nullable String job, String from, Reply<JobPage> reply) {
+    List<Gather.Question> questions = new ArrayList<>();
+    Gather.byShard(leaves)
+        .forEach(
+            (shard, ids) ->
+                questions.add(new Gather.Question(shard, new Request.CountJobs(ids, job, from))));
+    long jobs = job == null ? (long) questions.size() * JobCounts.MAX_JOBS_LISTED : leaves.size();
+    JobSums sums = new JobSums(lanes(), new JobRange(from, null));
+    gate.pass(
+        scope,
+        jobs * BYTES_PER_JOB,
+        release ->
+            new Gather<>(rpc, Response.Jobs.class, answer -> sums.add(answer.counted()))
+                .staggered(
+                    loop,
+                    questions,
+                    unreachable -> {
+                      answer(sums, unreachable, reply);
+                      release.run();
+                    }));
+  }
+
+  /** The answer is whole, or an error. */
+  private void answer(JobSums sums, List<Integer> unreachable, Reply<JobPage> reply) {
+    if (!unreachable.isEmpty()) {
+      reply.fail(new ApiError(ApiError.Code.UNAVAILABLE, Outage.ofShards(unreachable)));
       return;
     }
-    String rerun = Reruns.nameAfter(job);
-    List<JobPart> parts = new ArrayList<>();
-    new Gather<>(rpc, Response.Jobs.class, answer -> parts.addAll(answer.jobs()))
+    homes.find(
+        lanes(),
+        sums.unrecorded(),
+        reply.mapping(
+            records -> {
+              sums.addRecords(records);
+              return sums.page();
+            }));
+  }
+
+  /** The name of a job in its own lane. The caller must have seen the latest view. */
+  JobRef nameOf(String lane, String job) {
+    TaskRules.checkName("job", job);
+    Lane leaf = lanes().leaf(lane);
+    if (leaf == null) {
+      throw ApiException.invalid(
+          lanes().leavesWithin(lane).isEmpty()
+              ? "lane: there is no lane '" + lane + "'"
+              : "lane: '" + lane + "' is a group; name the job's own lane");
+    }
+    return JobRef.named(leaf, job);
+  }
+
+  /** The caller must have seen the latest view. */
+  public void close(JobClose close, Reply<List<Job>> reply) {
+    TaskRules.checkName("part", close.part());
+    JobRef name = nameOf(close.lane(), close.job());
+    rpc.call(
+        name.homeIn(lanes()),
+        new Request.CloseJob(
+            lanes().version(), name, close.part(), Boolean.TRUE.equals(close.abandon())),
+        0,
+        Response.Noted.class,
+        _ -> countOne(name, reply),
+        failure -> reply.fail(failure.toError()));
+  }
+
+  /** The caller must have seen the latest view. */
+  public void cancel(String lane, String job, Reply<List<Job>> reply) {
+    cancel(nameOf(lane, job), reply);
+  }
+
+  private void cancel(JobRef name, Reply<List<Job>> reply) {
+    Request request = new Request.CancelJob(name.lane(), name.job());
+    List<JobRef> reruns = new ArrayList<>();
+    JobSums sums = new JobSums(lanes(), JobRange.ALL);
+    Consumer<Response.Jobs> onAnswer =
+        answer -> {
+          sums.add(answer.counted());
+          // The rerun may no longer stand for the job, as the cancel itself can add failures.
+          answer.counted().records().stream()
+              .map(RecordRow::mend)
+              .filter(mend -> mend != null && !mend.state().ended())
+              .forEach(mend -> reruns.add(requireNonNull(mend).rerun()));
+        };
+    new Gather<>(rpc, Response.Jobs.class, onAnswer)
         .atOnce(
-            toEachShard(leaf, new Request.CountJobs(List.of(leaf.id()), rerun, "")),
-            0,
+            lanes().get(name.lane()).shards().stream()
+                .map(shard -> new Gather.Question(shard, request))
+                .toList(),
+            CANCEL_HOLD_MS,
             away -> {
-              if (!away.isEmpty()) {
-                reply.fail(new ApiError(ApiError.Code.UNAVAILABLE, Outage.ofShards(away)));
-              } else if (own.rerun() != null
-                  || parts.stream()
-                      .reduce(JobPart::plus)
-                      .filter(sum -> repeats(sum, own))
-                      .isPresent()) {
-                Counting again =
-                    new Counting(
-                        leaf.path(),
-                        List.of(leaf),
-                        job,
-                        JobRange.ALL,
-                        reply.mapping(JobPage::jobs));
-                cancel(leaf, rerun, Reply.of(_ -> again.ask(List.of(leaf), job), reply::fail));
+              if (reruns.isEmpty() || !away.isEmpty()) {
+                answer(sums, away, reply.mapping(JobPage::jobs));
               } else {
-                reply.ok(counts);
+                cancel(reruns.getFirst(), Reply.of(_ -> countOne(name, reply), reply::fail));
               }
             });
   }
 
-  /** One that is older than the job belongs to an earlier use of its name. */
-  private static boolean repeats(JobPart rerun, Job job) {
-    return rerun.progress().notes().repeatedIds() != 0
-        && rerun.times().acceptedAtMs() >= requireNonNullElse(job.acceptedAtMs(), 0L);
+  /** Adds what holds up these jobs, which a task waits for, to its explanation. */
+  public void explain(Explanation why, List<JobRef> awaited, Reply<Explanation> reply) {
+    Consumer<String> answer =
+        more -> reply.ok(new Explanation(why.cause(), (why.message() + " " + more).strip()));
+    homes.find(
+        lanes(),
+        awaited,
+        Reply.of(
+            records ->
+                answer.accept(
+                    awaited.stream()
+                        .map(job -> records.get(job.name()))
+                        .filter(record -> record != null && !record.whole())
+                        .map(record -> lackOf(requireNonNull(record)))
+                        .findFirst()
+                        .orElse("")),
+            error -> answer.accept("That cannot be checked now: " + error.message() + ".")));
   }
 
-  private static List<Gather.Question> toEachShard(Lane leaf, Request request) {
-    return leaf.shards().stream().map(shard -> new Gather.Question(shard, request)).toList();
-  }
-
-  /** The count of one job, or of a page of jobs, with their reruns. It is whole, or an error. */
-  private final class Counting {
-    private final String scope;
-    private final Map<String, Lane> ownLeaves;
-    private final @Nullable String job;
-    private final Reply<JobPage> reply;
-    private final JobSums sums = new JobSums(router.view().charter().retentionMs());
-    private final SetMultimap<String, String> lanesByRerunSought = HashMultimap.create();
-    private final Set<String> soughtOutside = new HashSet<>();
-
-    /** The names of which every shard has given all. */
-    private JobRange range;
-
-    private final List<Lane> leaves;
-    private int recounts;
-
-    Counting(
-        String scope,
-        List<Lane> leaves,
-        @Nullable String job,
-        JobRange range,
-        Reply<JobPage> reply) {
-      this.scope = scope;
-      this.leaves = leaves;
-      ownLeaves = leaves.stream().collect(toMap(Lane::path, leaf -> leaf, (first, _) -> first));
-      this.job = job;
-      this.range = range;
-      this.reply = reply;
-    }
-
-    void ask(List<Lane> leaves, @Nullable String name) {
-      String from = name == null ? range.from() : "";
-      List<Gather.Question> questions = new ArrayList<>();
-      Gather.byShard(leaves)
-          .forEach(
-              (shard, lanes) ->
-                  questions.add(
-                      new Gather.Question(shard, new Request.CountJobs(lanes, name, from))));
-      long jobs = name == null ? (long) questions.size() * Tasks.MAX_JOBS_LISTED : leaves.size();
-      gate.pass(
-          scope,
-          jobs * BYTES_PER_JOB,
-          release ->
-              new Gather<>(rpc, Response.Jobs.class, this::add)
-                  .staggered(
-                      loop,
-                      questions,
-                      unreachable -> {
-                        answer(name, unreachable);
-                        release.run();
-                      }));
-    }
-
-    void add(Response.Jobs answer) {
-      range = range.before(answer.until());
-      answer.jobs().forEach(sums::add);
-    }
-
-    void answer(@Nullable String name, List<Integer> unreachable) {
-      if (!unreachable.isEmpty()) {
-        reply.fail(new ApiError(ApiError.Code.UNAVAILABLE, Outage.ofShards(unreachable)));
-        return;
-      }
-      if (name == null) {
-        sums.retain(range::contains);
-      }
-      sums.leaveOutLeftovers();
-      seekReruns();
-    }
-
-    private boolean isWanted(String name) {
-      return job == null ? range.contains(name) : job.equals(name);
-    }
-
-    private void seekReruns() {
-      ListMultimap<String, Lane> unread = LinkedListMultimap.create();
-      for (Job failed : sums.needingReruns()) {
-        String rerun = Reruns.nameAfter(failed.job());
-        Lane leaf = ownLeaves.get(failed.lane());
-        if (leaf != null
-            && !isWanted(rerun)
-            && !lanesByRerunSought.containsEntry(rerun, leaf.path())) {
-          unread.put(rerun, leaf);
-        }
-      }
-      if (unread.isEmpty()) {
-        seekPartsOutside();
-        return;
-      }
-      String rerun = unread.keySet().iterator().next();
-      List<Lane> leaves =
-          unread.get(rerun).stream()
-              .filter(leaf -> lanesByRerunSought.put(rerun, leaf.path()))
-              .sorted(Comparator.comparingInt(Lane::id))
-              .toList();
-      ask(leaves, rerun);
-    }
-
-    /** The caller learns nothing of such a part but that it has been sent. */
-    private void seekPartsOutside() {
-      for (Map.Entry<String, String> lacking :
-          sums.groupsToSearch(scope, this::isWanted).entrySet()) {
-        String name = lacking.getKey();
-        if (soughtOutside.add(name)) {
-          fresh.withLatestLeaves(
-              lacking.getValue(),
-              reply,
-              all ->
-                  ask(
-                      all.stream().filter(leaf -> !Lane.within(leaf.path(), scope)).toList(),
-                      name));
-          return;
-        }
-      }
-      List<Expected.Of> expected = recounts < MOST_RECOUNTS ? sums.expected(ownLeaves) : List.of();
-      new ArrivalCheck(rpc, leaves, 0).check(expected, Reply.of(this::end, reply::fail));
-    }
-
-    private void end(boolean outOfDate) {
-      if (outOfDate) {
-        Counting again = new Counting(scope, leaves, job, range, reply);
-        again.recounts = recounts + 1;
-        again.ask(leaves, job);
-      } else {
-        reply.ok(new JobPage(sums.jobs(scope, this::isWanted), range.until()));
-      }
-    }
+  private static String lackOf(JobRecord job) {
+    long tasks = job.total().tasks();
+    String lack =
+        job.missing() > 0
+            ? "The pool has %d of the %d tasks of job %s."
+                .formatted(tasks, tasks + job.missing(), job.ref.job())
+            : "Job %s is still being sent.".formatted(job.ref.job());
+    return lack
+        + " If its sender has stopped, send the job again under that name, or close or cancel it.";
   }
 }

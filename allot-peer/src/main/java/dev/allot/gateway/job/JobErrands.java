@@ -1,57 +1,56 @@
 package dev.allot.gateway.job;
 
-import dev.allot.env.Loop;
-import dev.allot.env.Scope;
-import dev.allot.gateway.FreshViews;
-import dev.allot.membership.Membership;
-import dev.allot.routing.Router;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import dev.allot.env.Countdown;
+import dev.allot.gateway.Gather;
+import dev.allot.lane.Lane;
+import dev.allot.shard.upgrade.LaneImport;
+import dev.allot.lane.LaneTree;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.allot.shard.upgrade.OldRows;
 import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
+import dev.allot.routing.Router;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.Shard;
-
 /** Makes the calls to other shards that a shard needs for its jobs, for as long as it is open. */
 public final class JobErrands {
+  private static final long ASK_AGAIN_MS = 250;
+
   private final Router router;
   private final RpcClient rpc;
-  private final ProgressReader progress;
 
-  public JobErrands(Loop loop, Router router, RpcClient rpc, Membership membership) {
+  public JobErrands(Router router, RpcClient rpc) {
     this.router = router;
     this.rpc = rpc;
-    progress = new ProgressReader(rpc, new FreshViews(loop, router, membership));
   }
 
   /** Call it in the turn in which this peer opens the shard. */
   public void serve(Shard shard) {
-    Scope term = shard.scope();
     shard
-        .jobSweep()
-        .askBy(
-            (jobs, onAnswer) ->
-                progress.peek(
-                    jobs, pass -> onAnswer.accept(pass.gap() == null ? pass.jobs() : null)));
-    shard
-        .tasks()
-        .expectations()
-        .tidyBy((jobs, then) -> progress.tidy(router.view().charter().lanes(), jobs, then));
-    JobLookout lookout = new JobLookout(progress, term);
-    shard
-        .tasks()
-        .gates()
-        .watchWith(
-            waiters -> new AfterWatch(shard, waiters, progress, lookout, router, term).start());
+        .jobs()
+        .mail
+        .sendBy(
+            (to, letters, onAnswer) ->
+                call(
+                    shard,
+                    to,
+                    new Request.Deliver(lanes().version(), shard.id(), letters),
+                    Response.Noted.class,
+                    answer -> onAnswer.accept(answer != null)));
     shard
         .limits()
         .reportBy(
             (home, report, onAnswer) ->
-                rpc.call(
+                call(
+                    shard,
                     home,
                     new Request.ReportPermits(report),
-                    0,
                     Response.Permits.class,
-                    permits -> term.guard(() -> onAnswer.accept(permits.more())).run(),
-                    _ -> term.guard(() -> onAnswer.accept(null)).run()));
+                    permits -> onAnswer.accept(permits == null ? null : permits.more())));
     shard
         .issuer()
         .remindWith(
@@ -62,6 +61,75 @@ public final class JobErrands {
                     0,
                     Response.Reminded.class,
                     _ -> {},
-                    _ -> term.afterMicros(0, () -> shard.issuer().passOver(other))));
+                    _ -> shard.scope().afterMicros(0, () -> shard.issuer().passOver(other))));
+    for (int lane : shard.jobs().lanesToImport()) {
+      shard.scope().afterMicros(0, () -> shard.guarded(() -> startImport(shard, lane)));
+    }
+  }
+
+  private LaneTree lanes() {
+    return router.view().charter().lanes();
+  }
+
+  /** The answer is null if there is none, and is dropped if the shard has closed. */
+  private <R extends Response> void call(
+      Shard from, int to, Request request, Class<R> type, Consumer<@Nullable R> onAnswer) {
+    Consumer<@Nullable R> inTerm =
+        answer -> from.scope().guard(() -> from.guarded(() -> onAnswer.accept(answer))).run();
+    rpc.call(to, request, 0, type, inTerm::accept, _ -> inTerm.accept(null));
+  }
+
+  private void startImport(Shard shard, int id) {
+    LaneImport.Source source =
+        new LaneImport.Source() {
+          @Override
+          public void page(Lane lane, String from, Consumer<List<OldRows.Shares>> then) {
+            export(shard, List.of(lane), null, from, then);
+          }
+
+          @Override
+          public void named(List<Lane> lanes, String job, Consumer<List<OldRows.Shares>> then) {
+            export(shard, lanes, job, "", then);
+          }
+        };
+    new LaneImport(
+            shard.jobs().home, lanes(), lanes().get(id), source, () -> shard.jobs().imported(id))
+        .start();
+  }
+
+  private void export(
+      Shard home,
+      List<Lane> leaves,
+      @Nullable String job,
+      String from,
+      Consumer<List<OldRows.Shares>> then) {
+    List<OldRows.Shares> pages = new ArrayList<>();
+    Map<Integer, List<Integer>> byShard = Gather.byShard(leaves);
+    Countdown answers = new Countdown(byShard.size(), () -> then.accept(pages));
+    byShard.forEach(
+        (shard, ids) ->
+            insist(
+                home,
+                shard,
+                new Request.ExportJobs(lanes().version(), ids, job, from, home.id()),
+                page -> {
+                  pages.add(page);
+                  answers.done();
+                }));
+  }
+
+  private void insist(Shard home, int shard, Request request, Consumer<OldRows.Shares> then) {
+    call(
+        home,
+        shard,
+        request,
+        Response.Exported.class,
+        answer -> {
+          if (answer != null) {
+            then.accept(answer.shares());
+          } else {
+            home.scope().afterMs(ASK_AGAIN_MS, () -> insist(home, shard, request, then));
+          }
+        });
   }
 }

@@ -1,5 +1,7 @@
 package dev.allot.gateway.submit;
 
+import dev.allot.api.OpenPart;
+import static java.util.Objects.requireNonNull;
 import dev.allot.api.ApiError;
 import dev.allot.api.Reply;
 import dev.allot.api.TaskRequest;
@@ -24,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  * lowered, may be stored and run. So a resend must get its id, and only a new task is invalid.
  */
 public final class Admissibility {
-  private Admissibility() {}
+  private static final int MOST_PARTS = 100_000;
+ private static final long MOST_REMAINING = 1_000_000_000_000L;
+
+private Admissibility() {}
 
   /** Why the task's lane takes no such task now, starting with the field at fault, or null. */
   static @Nullable String problem(TaskRequest task, LaneTree lanes) {
@@ -43,13 +48,40 @@ public final class Admissibility {
     return TaskRules.problemIfNew(task);
   }
 
+  /** Why one of a request's parts is invalid, starting with the field at fault, or null. */
+  static @Nullable String problem(List<OpenPart> parts, LaneTree lanes) {
+    if (parts.size() > MOST_PARTS) {
+      return "parts: a request takes at most %d, not %d".formatted(MOST_PARTS, parts.size());
+    }
+    for (int i = 0; i < parts.size(); i++) {
+      String problem = problem(parts.get(i), lanes);
+      if (problem != null) {
+        return "parts[" + i + "]." + problem;
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable String problem(OpenPart part, LaneTree lanes) {
+    if (lanes.leaf(part.lane()) == null) {
+      return "lane: there is no lane '" + part.lane() + "' that holds tasks";
+    }
+    if (part.remaining() != null && (part.remaining() < 0 || part.remaining() > MOST_REMAINING)) {
+      return "remaining: must be between 0 and " + MOST_REMAINING;
+    }
+    String problem = TaskRules.nameProblem("job", part.job());
+    return problem != null ? problem : TaskRules.nameProblem("part", part.part());
+  }
+
   /** Fails the reply, or runs {@code send} if the tasks are admissible or may be a resend. */
   static void check(
       RpcClient rpc, LaneTree lanes, List<TaskRequest> tasks, Reply<?> reply, Runnable send) {
     mayHoldAny(
         rpc,
         lanes,
-        tasks.stream().filter(task -> problem(task, lanes) != null).toList(),
+        tasks.stream()
+  .filter(task -> problem(task, lanes) != null && task.key() != null && lanes.leaf(task.lane()) != null)
+  .map(task -> new LaneKey(requireNonNull(lanes.leaf(task.lane())).id(), requireNonNull(task.key()))).toList(),
         resent -> {
           for (int i = 0; i < tasks.size(); i++) {
             String problem = problem(tasks.get(i), lanes);
@@ -62,18 +94,13 @@ public final class Admissibility {
         });
   }
 
-  /** Answers false only if the lanes surely hold none of these tasks, and never will. */
+  /** Answers false only if the lanes surely hold none of these keys, and never will. */
   public static void mayHoldAny(
-      RpcClient rpc, LaneTree lanes, List<TaskRequest> tasks, Consumer<Boolean> answer) {
+      RpcClient rpc, LaneTree lanes, List<LaneKey> sought, Consumer<Boolean> answer) {
     Map<Integer, List<LaneKey>> keysByShard = new TreeMap<>();
-    for (TaskRequest task : tasks) {
-      Lane lane = lanes.leaf(task.lane());
-      if (lane != null && task.key() != null) {
-        for (int shard : lane.shardsOf(task.key())) {
-          keysByShard
-              .computeIfAbsent(shard, _ -> new ArrayList<>())
-              .add(new LaneKey(lane.id(), task.key()));
-        }
+    for (LaneKey key : sought) {
+      for (int shard : lanes.get(key.lane()).shardsOf(key.key())) {
+        keysByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(key);
       }
     }
     List<Gather.Question> questions = new ArrayList<>();
@@ -81,7 +108,7 @@ public final class Admissibility {
         (shard, keys) ->
             questions.add(
                 new Gather.Question(
-                    shard, new Request.FindKeys(lanes.version(), keys, List.of()))));
+                    shard, new Request.FindKeys(lanes.version(), keys))));
     List<Boolean> found = new ArrayList<>();
     new Gather<>(rpc, Response.KeysFound.class, keys -> found.add(!keys.places().isEmpty()))
         .atOnce(

@@ -33,14 +33,13 @@ final class KeySearch<T> {
   private final RpcClient rpc;
   private final LaneTree lanes;
   private final Function<T, LaneKey> keyOf;
-  private final Function<T, @Nullable String> jobOf;
-  private final UnaryOperator<T> doubt;
+  
   private final Consumer<ListMultimap<Integer, T>> onPlaced;
   private final BiConsumer<List<T>, ApiError> onFailure;
 
   private final class Sought {
-    T item;
-    final int presentShard;
+    final T item;
+ final int presentShard;
 
     /** Zero once the item has been handed on, either way. */
     int awaited;
@@ -56,15 +55,13 @@ final class KeySearch<T> {
       RpcClient rpc,
       LaneTree lanes,
       Function<T, LaneKey> keyOf,
-      Function<T, @Nullable String> jobOf,
-      UnaryOperator<T> doubt,
+      
       Consumer<ListMultimap<Integer, T>> onPlaced,
       BiConsumer<List<T>, ApiError> onFailure) {
     this.rpc = rpc;
     this.lanes = lanes;
     this.keyOf = keyOf;
-    this.jobOf = jobOf;
-    this.doubt = doubt;
+    
     this.onPlaced = onPlaced;
     this.onFailure = onFailure;
   }
@@ -99,18 +96,10 @@ final class KeySearch<T> {
         shard,
         new Request.FindKeys(
             lanes.version(),
-            asked.stream().map(each -> keyOf.apply(each.item)).toList(),
-            asked.stream().map(this::jobRefOf).filter(Objects::nonNull).distinct().toList()),
+            asked.stream().map(each -> keyOf.apply(each.item)).toList()),
         0,
         Response.KeysFound.class,
-        found -> {
-          // The key may have expired there, which the shard that takes it now cannot know.
-          Set<JobRef> expiring = new HashSet<>(found.expiring());
-          asked.stream()
-              .filter(each -> expiring.contains(jobRefOf(each)))
-              .forEach(each -> each.item = doubt.apply(each.item));
-          take(shard, asked, found.places());
-        },
+        found -> take(shard, asked, found.places()),
         failure -> {
           List<Sought> open = asked.stream().filter(each -> each.awaited > 0).toList();
           open.forEach(each -> each.awaited = 0);
@@ -118,10 +107,7 @@ final class KeySearch<T> {
         });
   }
 
-  private @Nullable JobRef jobRefOf(Sought sought) {
-    String job = jobOf.apply(sought.item);
-    return job == null ? null : JobRef.of(lanes.get(keyOf.apply(sought.item).lane()), job);
-  }
+
 
   private void take(int shard, List<Sought> asked, List<Integer> found) {
     ListMultimap<Integer, T> placed = byShard();

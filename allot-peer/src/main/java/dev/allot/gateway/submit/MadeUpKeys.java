@@ -1,5 +1,6 @@
 package dev.allot.gateway.submit;
 
+import dev.allot.shard.job.DeclaredTask;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * spread would take it a second time. Whoever is sent it again must therefore use the latest view.
  */
 public final class MadeUpKeys {
-  private static final String PREFIX = "auto-";
+  private static final String PREFIX = DeclaredTask.MADE_UP;
   private static final Pattern FORM = Pattern.compile(PREFIX + ".+-\\p{XDigit}{16}(-\\d+)?");
   private static final int MAX_DRAWS = 64;
 

@@ -31,14 +31,23 @@ final class Senders {
         .toList();
   }
 
+  /** The lane or group that the token of a task's caller can see. */
+  static String visibleTo(TaskRequest task, Charter charter) {
+    Sender sender = task.sender();
+    if (sender == null || sender.equals(Sender.ADMIN)) {
+      return "";
+    }
+    return charter.tokens().stream()
+        .filter(token -> token.name().equals(sender.name()))
+        .map(Charter.TeamToken::lane)
+        .filter(lane -> Lane.within(task.lane(), lane))
+        .findFirst()
+        .orElse(task.lane());
+  }
+
   private static TaskRequest settle(TaskRequest task, String field, Charter charter) {
     FirstSender first = task.firstSender();
-    if (first == null && task.sender() != null && isRerun(task)) {
-      throw ApiException.invalid(
-          field
-              + "a rerun must keep it, to run under the account that the task had; clients of 0.5.0"
-              + " and before drop it, so upgrade the client");
-    }
+    
     if (first == null) {
       return task;
     }
@@ -76,12 +85,7 @@ final class Senders {
     return again;
   }
 
-  /** Under another name, a key such as a date could be taken for a task's id. */
-  private static boolean isRerun(TaskRequest task) {
-    return task.job() != null
-        && !Reruns.firstOf(task.job()).equals(task.job())
-        && Reruns.repeatedBy(task.job(), task.key()) != null;
-  }
+
 
   /** A new lane of the same name may be another team's, and has another identity. */
   private static boolean isLaterLane(String path, @Nullable String firstSerial, LaneTree lanes) {

@@ -1,5 +1,14 @@
 package dev.allot.gateway.submit;
 
+import dev.allot.view.Charter;
+import java.util.stream.Collectors;
+import java.util.function.Consumer;
+import dev.allot.api.OpenPart;
+import dev.allot.shard.record.Opening;
+import dev.allot.gateway.job.RequestJobs;
+import java.util.Set;
+import dev.allot.api.TaskBatch;
+import dev.allot.spec.TaskSpec;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -12,9 +21,6 @@ import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Context;
 import dev.allot.gateway.FreshViews;
-import dev.allot.gateway.job.DeclaredTasks;
-import dev.allot.gateway.job.JobPlan;
-import dev.allot.gateway.job.JobPlanner;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -52,11 +58,10 @@ public final class Submitter {
   private final RpcClient rpc;
   private final FreshViews fresh;
   private final SendWindows windows;
-  private final JobPlanner planner;
+  
 
   public Submitter(
-      Context context, Router router, RpcClient rpc, FreshViews fresh, JobPlanner planner) {
-    this.planner = planner;
+      Context context, Router router, RpcClient rpc, FreshViews fresh) {
     this.context = context;
     this.router = router;
     this.rpc = rpc;
@@ -64,51 +69,56 @@ public final class Submitter {
     windows = new SendWindows(context.loop());
   }
 
-  /** A request that mixes lanes is one client's, and counts toward the lane of its first task. */
+  /**
+   * A request that mixes lanes is one client's, and counts toward the lane of its first task.
+   * {@code rerun} is given if its tasks repeat another job's.
+   */
   public void submit(
-      List<TaskRequest> tasks, Precondition condition, Reply<List<Submission>> reply) {
+      TaskBatch batch, Opening.@Nullable Rerun rerun, Precondition condition, Reply<List<Submission>> reply) {
+    List<TaskRequest> tasks = batch.tasks();
     TaskRules.checkCount(tasks.size());
-    if (tasks.isEmpty()) {
+    if (tasks.isEmpty() && batch.partsOrDefault().isEmpty()) {
       reply.ok(List.of());
-    } else if (windows.hasRoom(tasks.getFirst().lane())) {
-      new Sending(tasks, condition, reply).check(0, true);
+    } else if (tasks.isEmpty() || windows.hasRoom(tasks.getFirst().lane())) {
+      new Sending(batch, rerun, condition, reply).check(0, true);
     } else {
       ApiError error = RpcClient.Failure.OVERLOADED.toError();
-      reply.ok(
-          Lists.transform(
-              tasks, task -> new Submission(null, task.key(), Submission.Status.REFUSED, error)));
+      reply.ok(Lists.transform(tasks, task -> new Submission(null, task.key(), Submission.Status.REFUSED, error)));
     }
   }
 
   /** One request, from its check to its last answer. */
   private final class Sending {
     private final List<TaskRequest> tasks;
-    private final @Nullable Sender caller;
+    private final List<OpenPart> parts;
+ private final Opening.@Nullable Rerun rerun;
+ private final String visible;
     private final Reply<List<Submission>> reply;
     private final Precondition condition;
     private final String window;
     private final Submission[] answers;
-    private final DeclaredTasks declared;
+    private final Item[] items;
     private final Map<Integer, Piece> pieces = new LinkedHashMap<>();
     private final List<Item> toSearchFor = new ArrayList<>();
     private final long firstOrigin = context.random().nextLong();
-    private final long beganAtMs = context.loop().nowMs();
+    
     private LaneTree lanes = router.view().charter().lanes();
     private int unanswered;
-    private JobPlan plan = JobPlan.NONE;
+    private @Nullable RequestJobs jobs;
 
-    /** The tasks of the plan's later stages. */
-    private int unsent;
+    /** The tasks that wait for the request's own jobs, until the others have been answered. */
+    private List<Integer> followers = List.of();
 
-    private int nextStage;
-
-    Sending(List<TaskRequest> tasks, Precondition condition, Reply<List<Submission>> reply) {
+    Sending(TaskBatch batch, Opening.@Nullable Rerun rerun, Precondition condition, Reply<List<Submission>> reply) {
+      Charter charter = router.view().charter();
       this.condition = condition;
-      this.tasks = Senders.settle(tasks, router.view().charter());
-      caller = tasks.getFirst().sender();
-      window = tasks.getFirst().lane();
+      this.rerun = rerun;
+      tasks = Senders.settle(batch.tasks(), charter);
+      parts = batch.partsOrDefault();
+      visible = tasks.isEmpty() ? "" : Senders.visibleTo(batch.tasks().getFirst(), charter);
+      window = tasks.isEmpty() ? "" : tasks.getFirst().lane();
       answers = new Submission[tasks.size()];
-      declared = new DeclaredTasks(this.tasks);
+      items = new Item[tasks.size()];
       unanswered = tasks.size();
       windows.sent(window, unanswered);
       this.reply =
@@ -133,13 +143,11 @@ public final class Submitter {
         viewWillDo &=
             Admissibility.problem(tasks.get(next), lanes) == null
                 && !MadeUpKeys.couldBe(tasks.get(next).key());
-        declared.add(next);
-        cost += NewTask.cost(tasks.get(next));
+        cost += NewTask.cost(TaskSpec.of(tasks.get(next)));
       }
       if (next < tasks.size()) {
         checkLater(next, viewWillDo);
-      } else if (viewWillDo) {
-        plan();
+      } else if (viewWillDo && Admissibility.problem(parts, lanes) == null) { plan();
       } else {
         fresh.then(reply, view -> sendUnlessInvalid(view.charter().lanes()));
       }
@@ -155,128 +163,139 @@ public final class Submitter {
     }
 
     private void plan() {
-      planner.plan(
-          tasks,
-          caller,
-          lanes,
-          Reply.of(
-              this::begin,
-              error -> {
-                if (error.code() == ApiError.Code.INVALID) {
-                  reply.fail(error);
-                } else {
-                  refuse(IntStream.range(0, tasks.size()).boxed().toList(), error);
-                }
-              }));
-    }
-
-    /** The token may have ended while the request waited for a view or a plan. */
-    private void begin(JobPlan made) {
-      try {
-        condition.check(router.view().charter());
-      } catch (ApiException e) {
-        reply.fail(e.error());
+      String problem = Admissibility.problem(parts, lanes);
+      if (problem != null) {
+        reply.fail(new ApiError(ApiError.Code.INVALID, problem));
         return;
       }
-      plan = made;
-      unsent = tasks.size();
-      sendStage();
+      jobs = new RequestJobs(context.loop(), rpc, lanes, firstOrigin, rerun);
+      parts.forEach(jobs::add);
+      enter(0);
     }
 
-    /**
-     * What follows a task that is not known to be stored is refused, or it might start too soon.
-     */
-    private void sendStage() {
-      List<List<Integer>> left = plan.stages().subList(nextStage, plan.stages().size());
-      ApiError error =
-          nextStage == 0
-              ? null
-              : plan.stages().get(nextStage - 1).stream()
-                  .map(place -> answers[place].error())
-                  .filter(Objects::nonNull)
-                  .findFirst()
-                  .orElse(null);
-      nextStage++;
-      if (error == null) {
-        unsent -= left.getFirst().size();
-        send(left.getFirst(), 0);
+    private RequestJobs jobs() {
+      return requireNonNull(jobs);
+    }
+
+    private void enter(int from) {
+      int next = from;
+      for (int cost = 0; next < tasks.size() && cost < COST_PER_STEP; next++) {
+        TaskRequest task = tasks.get(next);
+        Lane lane = requireNonNull(lanes.leaf(task.lane()));
+        // Every task has a key, as that is what makes this peer's own retries harmless.
+        TaskSpec spec = TaskSpec.of(task.key() != null ? task : withMadeUpKey(task, lane, firstOrigin + next));
+        jobs().add(spec, task.jobSize());
+        items[next] = new Item(next, new LaneKey(lane.id(), requireNonNull(spec.key())), NewTask.cost(spec));
+        cost += items[next].cost();
+      }
+      if (next < tasks.size()) {
+        int rest = next;
+        context.loop().afterMicros(0, () -> enter(rest));
+      } else if (tokenHolds(reply::fail)) {
+        jobs().open(visible, this::begin, this::failUnsent);
+      }
+    }
+
+    /** The token may have ended while the request waited for a view or for its jobs. */
+    private boolean tokenHolds(Consumer<ApiError> onEnded) {
+      try {
+        condition.check(router.view().charter());
+        return true;
+      } catch (ApiException e) {
+        onEnded.accept(e.error());
+        return false;
+      }
+    }
+
+    private void failUnsent(ApiError error) {
+      if (error.code() != ApiError.Code.UNAVAILABLE || tasks.isEmpty()) {
+        reply.fail(error);
       } else {
-        unsent = 0;
-        refuseFollowers(left.stream().flatMap(List::stream).toList(), error);
+        windows.answered(window, tasks.size(), false);
+        reply.ok(Lists.transform(tasks, task -> new Submission(null, task.key(), Submission.Status.REFUSED, error)));
       }
     }
 
-    /** Those that follow a conflict, however remotely, must not be sent again as they are. */
-    private void refuseFollowers(List<Integer> places, ApiError cause) {
-      Map<JobRef, ApiError> conflicts = new HashMap<>();
-      for (int place = 0; place < tasks.size(); place++) {
-        if (answers[place] != null && answers[place].status() == Submission.Status.CONFLICT) {
-          conflicts.putIfAbsent(jobOf(place), requireNonNull(answers[place].error()));
-        }
+    private void begin() {
+      Consumer<ApiError> withdraw = error -> jobs().withdraw(() -> failUnsent(error));
+      ApiError ofParts = jobs().errorOfParts();
+      if (ofParts != null) {
+        withdraw.accept(ofParts);
+      } else if (tokenHolds(withdraw)) {
+        Map<Boolean, List<Integer>> byWait =
+            IntStream.range(0, tasks.size()).boxed().collect(Collectors.partitioningBy(jobs()::follows));
+        followers = requireNonNull(byWait.get(true));
+        send(requireNonNull(byWait.get(false)), 0);
       }
+    }
+
+    /** What follows a task that is not known to be stored is refused, as it could only wait. */
+    private void sendFollowers() {
+      List<Integer> places = followers;
+      followers = List.of();
+      List<Integer> unstored =
+          IntStream.range(0, tasks.size())
+              .filter(place -> answers[place] != null && answers[place].error() != null)
+              .boxed()
+              .toList();
+      if (unstored.isEmpty()) {
+        send(places, 0);
+        return;
+      }
+      // Those that follow a conflict, however remotely, must not be sent again as they are.
+      List<Integer> conflicts =
+          unstored.stream().filter(place -> answers[place].status() == Submission.Status.CONFLICT).toList();
+      Set<Integer> forGood = jobs().followersOf(conflicts);
       for (int place : places) {
-        ApiError conflict =
-            plan.afters()
-                .get(place)
-                .all()
-                .map(conflicts::get)
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElse(null);
-        if (conflict != null) {
-          conflicts.putIfAbsent(jobOf(place), conflict);
-        }
-        ApiError error =
+        boolean conflict = forGood.contains(place);
+        ApiError cause = requireNonNull(answers[(conflict ? conflicts : unstored).getFirst()].error());
+        refuse(
+            place,
             new ApiError(
-                conflict != null ? ApiError.Code.CONFLICT : ApiError.Code.UNAVAILABLE,
-                "it waits for a job, and an earlier task of its request was not accepted: "
-                    + requireNonNullElse(conflict, cause).message());
-        answers[place] =
-            new Submission(null, tasks.get(place).key(), Submission.Status.REFUSED, error);
+                conflict ? ApiError.Code.CONFLICT : ApiError.Code.UNAVAILABLE,
+                "it waits for a job, and an earlier task of its request was not accepted: " + cause.message()));
       }
       answered(places.size(), false);
     }
 
-    private JobRef jobOf(int place) {
-      TaskRequest task = tasks.get(place);
-      return JobRef.of(requireNonNull(lanes.leaf(task.lane())), requireNonNullElse(task.job(), ""));
-    }
-
-    private void refuse(List<Integer> places, ApiError error) {
-      places.forEach(
-          place ->
-              answers[place] =
-                  new Submission(null, tasks.get(place).key(), Submission.Status.REFUSED, error));
-      answered(places.size(), false);
+    private void refuse(int place, ApiError error) {
+      answers[place] = new Submission(null, items[place].key(), Submission.Status.REFUSED, error);
     }
 
     /** A piece does not wait for the one before, or each would take a commit of its own. */
-    private void send(List<Integer> stage, int from) {
+    private void send(List<Integer> places, int from) {
       int next = from;
-      for (int cost = 0; next < stage.size() && cost < COST_PER_STEP; next++) {
-        cost += route(stage.get(next));
+      int refused = 0;
+      for (int cost = 0; next < places.size() && cost < COST_PER_STEP; next++) {
+        Item item = items[places.get(next)];
+        ApiError obstacle = jobs().obstacleOf(item.index());
+        if (obstacle == null) {
+          route(item);
+        } else {
+          refuse(item.index(), obstacle);
+          refused++;
+        }
+        cost += item.cost();
       }
-      if (next < stage.size()) {
+      if (next < places.size()) {
         int rest = next;
-        context.loop().afterMicros(0, () -> send(stage, rest));
+        context.loop().afterMicros(0, () -> send(places, rest));
       } else {
         pieces.forEach(this::call);
         search(lanes, toSearchFor);
         pieces.clear();
         toSearchFor.clear();
       }
+      if (refused > 0 || places.isEmpty()) {
+        windows.answered(window, refused, false);
+        goOn(refused);
+      }
     }
 
-    private int route(int index) {
-      TaskRequest task = tasks.get(index);
-      Lane lane = requireNonNull(lanes.leaf(task.lane()));
-      long origin = firstOrigin + index;
-      // Every task has a key, as that is what makes this peer's own retries harmless.
-      TaskRequest keyed = task.key() != null ? task : withMadeUpKey(task, lane, origin);
-      NewTask sent = plan.taskFor(index, lane, origin, keyed, Admissibility.problem(task, lanes));
-      Item item = new Item(index, sent, NewTask.cost(task));
+    private void route(Item item) {
+      Lane lane = lanes.get(item.laneKey().lane());
       // A key that was made just now can be on no other shard.
-      if (task.key() == null || lane.formerWidths().isEmpty()) {
+      if (tasks.get(item.index()).key() == null || lane.formerWidths().isEmpty()) {
         add(pieces, lane.shardOf(item.key()), item);
       } else {
         toSearchFor.add(item);
@@ -285,7 +304,13 @@ public final class Submitter {
           toSearchFor.clear();
         }
       }
-      return item.cost();
+    }
+
+    private NewTask taskFor(int place, int shard) {
+      String problem = Admissibility.problem(tasks.get(place), lanes);
+      problem = problem != null ? problem : jobs().problemOf(place);
+      ApiError invalid = problem == null ? null : new ApiError(ApiError.Code.INVALID, "tasks[" + place + "]." + problem);
+      return jobs().taskFor(place, shard, firstOrigin + place, invalid);
     }
 
     private void add(Map<Integer, Piece> unsent, int shard, Item item) {
@@ -304,8 +329,7 @@ public final class Submitter {
               rpc,
               tree,
               Item::laneKey,
-              item -> item.task().request().job(),
-              item -> new Item(item.index(), item.task().doubted(), item.cost()),
+              
               byShard -> {
                 Map<Integer, Piece> unsent = new LinkedHashMap<>();
                 byShard.forEach((shard, item) -> add(unsent, shard, item));
@@ -325,9 +349,10 @@ public final class Submitter {
 
     private void call(int shard, Piece piece) {
       List<Item> items = piece.items;
-      rpc.call(
+ List<NewTask> sent = items.stream().map(item -> taskFor(item.index(), shard)).toList();
+ rpc.call(
           shard,
-          new Request.Submit(declared.inCall(items.stream().map(Item::task).toList(), lanes)),
+          new Request.Submit(sent),
           0,
           Response.Admissions.class,
           admissions -> {
@@ -337,13 +362,9 @@ public final class Submitter {
               if (admitted.equals(Admitted.MOVED)) {
                 moved.add(items.get(i));
               } else {
-                answers[items.get(i).index()] = answer(shard, items.get(i), admitted);
-              }
-              NewTask task = items.get(i).task();
-              if (admitted.status() == Submission.Status.ACCEPTED && task.request().job() != null) {
-                planner.accepted(
-                    JobRef.of(lanes.get(task.lane()), task.request().job()), beganAtMs);
-              }
+                Item item = items.get(i);
+ Long jobId = jobs().admitted(item.index(), shard, admitted);
+ answers[item.index()] = answer(shard, item, sent.get(i), admitted, jobId); }
             }
             answered(items.size() - moved.size(), false);
             if (!moved.isEmpty()) {
@@ -365,13 +386,19 @@ public final class Submitter {
     }
 
     private void answered(int count, boolean overloaded) {
-      windows.answered(window, count, overloaded);
-      unanswered -= count;
+      if (count > 0) {
+        windows.answered(window, count, overloaded);
+        goOn(count);
+      }
+    }
+
+    private void goOn(int answered) {
+      unanswered -= answered;
       if (unanswered == 0) {
         List<Submission> all = Arrays.asList(answers);
-        planner.end(declared, plan, all, lanes, () -> reply.ok(all));
-      } else if (unanswered == unsent && count > 0) {
-        context.loop().afterMicros(0, this::sendStage);
+        jobs().settle(all, () -> reply.ok(all));
+      } else if (unanswered == followers.size()) {
+        context.loop().afterMicros(0, this::sendFollowers);
       }
     }
   }
@@ -388,13 +415,12 @@ public final class Submitter {
     return keyed;
   }
 
-  private static Submission answer(int shard, Item item, Admitted admitted) {
+  private static Submission answer(int shard, Item item, NewTask task, Admitted admitted, @Nullable Long jobId) {
     if (admitted.task() == null) {
-      String refusal = requireNonNull(admitted.refusal());
+      
       ApiError error =
-          refusal.equals(item.task().problemIfNew())
-              ? new ApiError(ApiError.Code.INVALID, "tasks[" + item.index() + "]." + refusal)
-              : new ApiError(ApiError.Code.LANE_FULL, refusal);
+          task.refusalIfNew() != null ? task.refusalIfNew()
+              : new ApiError(ApiError.Code.LANE_FULL, requireNonNull(admitted.refusal()));
       return new Submission(null, item.key(), admitted.status(), error);
     }
     String id = new TaskId(shard, admitted.task()).toString();
@@ -408,16 +434,10 @@ public final class Submitter {
                     + "].key: the lane has a different task, or another account's, under this key, "
                     + id)
             : null;
-    return new Submission(id, item.key(), admitted.status(), error);
+    return new Submission(id, item.key(), admitted.status(), error, conflict ? null : jobId);
   }
 
-  private record Item(int index, NewTask task, int cost) {
-    String key() {
-      return requireNonNull(task.request().key());
-    }
-
-    LaneKey laneKey() {
-      return new LaneKey(task.lane(), key());
-    }
-  }
+  private record Item(int index, LaneKey laneKey, int cost) {
+ String key() { return laneKey.key(); }
+ }
 }

@@ -40,18 +40,17 @@ record FeedCursor(List<FeedPosition> positions, long sinceMs) {
     return Base64.getUrlEncoder().withoutPadding().encodeToString(Codec.PLAIN.encode(numbers));
   }
 
-  /** A cursor that was saved before data format 4 has only the blocks. */
+  
   static FeedCursor parse(String text, int shards) {
     try {
-      long[] given = Codec.PLAIN.decode(Base64.getUrlDecoder().decode(text), long[].class);
-      checkArgument(given != null && (given.length == shards || given.length == 2 * shards + 1));
-      checkArgument(Longs.min(given) >= 0);
-      long[] numbers = Arrays.copyOf(given, 2 * shards + 1);
-      return new FeedCursor(
+      long[] numbers = Codec.PLAIN.decode(Base64.getUrlDecoder().decode(text), long[].class);
+      checkArgument(numbers != null && numbers.length == 2 * shards + 1);
+ checkArgument(Longs.min(numbers) >= 0);
+ return new FeedCursor(
           IntStream.range(0, shards)
               .mapToObj(shard -> position(shard, numbers[shard], numbers[shards + shard]))
               .toList(),
-          given.length == shards ? NO_DATE : numbers[2 * shards]);
+           numbers[2 * shards]);
     } catch (IllegalArgumentException | UncheckedIOException e) {
       throw ApiException.invalid("after: not a cursor of this pool");
     }

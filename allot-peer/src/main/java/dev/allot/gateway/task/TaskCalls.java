@@ -1,5 +1,6 @@
 package dev.allot.gateway.task;
 
+import dev.allot.gateway.job.JobCalls;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Explanation;
@@ -126,7 +127,7 @@ public final class TaskCalls {
         failure -> reply.fail(failure.toError()));
   }
 
-  public void why(String text, Reply<Explanation> reply) {
+  public void why(String text, JobCalls jobs, Reply<Explanation> reply) {
     TaskId id = parse(text);
     rpc.call(
         id.shard(),
@@ -137,7 +138,7 @@ public final class TaskCalls {
           if (answer.explanation() == null) {
             reply.fail(notFound(text));
           } else {
-            reply.ok(answer.explanation());
+            jobs.explain(answer.explanation(), answer.awaited(), reply);
           }
         },
         failure ->

@@ -66,6 +66,12 @@ public final class Cancellations {
   private final SequencedMap<JobName, Sweep> sweeps = new LinkedHashMap<>();
 
   private boolean sweeping;
+
+ // What is left of the open batch's part of the work.
+ private int cancelsLeft;
+ private int bytesLeft;
+
+
   private long restUntilMs = Long.MIN_VALUE;
 
   private record JobName(int lane, String job) {}
@@ -174,14 +180,23 @@ public final class Cancellations {
     return sweeps.computeIfAbsent(new JobName(lane, job), _ -> new Sweep());
   }
 
+  /** How many jobs are being cancelled. */
+  public int jobsUnderWay() {
+    return sweeps.size();
+  }
+
   private void sweepOn() {
-    Map.Entry<JobName, Sweep> next = sweeps.pollFirstEntry();
-    sweeping = next != null;
-    if (next == null) {
+    sweeping = !sweeps.isEmpty();
+    if (!sweeping) {
       return;
     }
-    if (!next.getValue().step()) {
-      sweeps.put(next.getKey(), next.getValue());
+    cancelsLeft = CANCELS_PER_BATCH;
+    bytesLeft = BYTES_PER_BATCH;
+    for (int turns = sweeps.size(); turns > 0 && cancelsLeft > 0 && bytesLeft > 0; turns--) {
+      Map.Entry<JobName, Sweep> next = sweeps.pollFirstEntry();
+      if (!next.getValue().step()) {
+        sweeps.put(next.getKey(), next.getValue());
+      }
     }
     if (batch.used()) {
       batch.afterCommit(this::sweepOn);
@@ -227,12 +242,12 @@ public final class Cancellations {
     private final SequencedSet<TaskRef> claimed = new LinkedHashSet<>();
     private final long beganAtMs = loop.nowMs();
     private Answer answer = new Answer();
-    private boolean claimsListed;
+    private boolean claimsListed = true;
 
     void hold(TaskQueue queue) {
       if (held.add(queue)) {
         state.hold(queue, 1);
-        claimsListed = false;
+ claimsListed &= queue.claims == 0;
       }
     }
 
@@ -248,11 +263,12 @@ public final class Cancellations {
       boolean large = large();
       long waitingBytes = large ? bytesForLargeJob() : BYTES_PER_BATCH;
       int bytes = 0;
-      for (int count = 0; count < CANCELS_PER_BATCH && bytes < BYTES_PER_BATCH; count++) {
+      for (; cancelsLeft > 0 && bytes < bytesLeft; cancelsLeft--) {
         if (!claimed.isEmpty()) {
           bytes += cancelClaimed(claimed.removeFirst());
         } else if (held.isEmpty()) {
-          answerOnceCommitted();
+          bytesLeft -= bytes;
+ answerOnceCommitted();
           return true;
         } else if (held.getFirst().waiting() == 0) {
           mark(held.getFirst(), false);
@@ -265,7 +281,8 @@ public final class Cancellations {
           bytes += task.row().length;
         }
       }
-      if (large && bytes > 0) {
+      bytesLeft -= bytes;
+ if (large && bytes > 0) {
         restUntilMs = loop.nowMs() + pace.restMsAfter(bytes, batch.room());
       }
       boolean slow =

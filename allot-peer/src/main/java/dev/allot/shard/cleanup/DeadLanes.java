@@ -1,5 +1,7 @@
 package dev.allot.shard.cleanup;
 
+import dev.allot.shard.upgrade.OldRows;
+import dev.allot.shard.queue.Parking;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.codec.Codec;
@@ -11,7 +13,6 @@ import dev.allot.shard.job.JobRows;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.result.ResultBlock;
 import dev.allot.shard.result.Results;
-import dev.allot.shard.store.DigestIndex;
 import dev.allot.shard.store.QueueRow;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
@@ -32,17 +33,18 @@ public final class DeadLanes {
   private final ShardState state;
   private final ShardBatch batch;
   private final JobRows jobs;
-  private final Tasks tasks;
+  private final Parking parking;
+private final Tasks tasks;
   private final Results results;
   private List<LanePart> dead = List.of();
 
   /** Null until the first dead lane has no queue left in memory. */
   private @Nullable Purge purge;
 
-  public DeadLanes(ShardState state, ShardBatch batch, JobRows jobs, Tasks tasks, Results results) {
+  public DeadLanes(ShardState state, ShardBatch batch, JobRows jobs, Parking parking, Tasks tasks, Results results) {
     this.state = state;
     this.batch = batch;
-    this.jobs = jobs;
+    this.jobs = jobs; this.parking = parking;
     this.tasks = tasks;
     this.results = results;
   }
@@ -73,15 +75,15 @@ public final class DeadLanes {
       return;
     }
     LanePart lanePart = dead.getFirst();
+ if (lanePart.waiting().all().isEmpty()) { parking.loadSome(lanePart, null); }
     for (TaskQueue queue : List.copyOf(lanePart.waiting().all())) {
       if (queue.idle()) {
         jobs.shelve(queue);
       } else if (queue.holds == 0) {
-        tasks.cancelJob(lanePart.lane(), queue.key().job(), _ -> {});
+        tasks.cancelJob(lanePart.lane(), queue.key().job(), () -> {});
       }
     }
-    if (lanePart.waiting().all().isEmpty()) {
-      purge = new Purge(lanePart.lane());
+    if (lanePart.waiting().all().isEmpty() && lanePart.waiting().parked().isEmpty()) { purge = new Purge(lanePart.lane());
       batch.afterCommit(purge::step);
     }
   }
@@ -135,7 +137,7 @@ public final class DeadLanes {
     private void delete(byte[] key) {
       byte[] value = batch.read(key);
       if (value != null) {
-        DigestIndex.deleteWith(batch, new Store.Row(key, value));
+        OldRows.deleteWith(batch, new Store.Row(key, value));
       }
     }
 

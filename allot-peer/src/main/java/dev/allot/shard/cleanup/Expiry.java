@@ -1,5 +1,7 @@
 package dev.allot.shard.cleanup;
 
+import dev.allot.shard.job.JobReports;
+import dev.allot.shard.upgrade.OldRows;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Task;
@@ -10,7 +12,6 @@ import dev.allot.shard.ShardState;
 import dev.allot.shard.job.JobRows;
 import dev.allot.shard.result.ResultBlock;
 import dev.allot.shard.result.Results;
-import dev.allot.shard.store.DigestIndex;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.task.TaskId;
@@ -37,7 +38,7 @@ public final class Expiry {
   private final ShardState state;
   private final ShardBatch batch;
   private final Results results;
-  private final JobRows jobs;
+  
   private final JobSweep sweep;
   private final Pace pace;
   private long keepMs;
@@ -50,23 +51,20 @@ public final class Expiry {
 
   private long restUntilAgeMs;
 
-  public Expiry(ShardState state, ShardBatch batch, Results results, JobRows jobs, Pace pace) {
-    this.jobs = jobs;
-    sweep = new JobSweep(state, batch, jobs);
+  public Expiry(ShardState state, ShardBatch batch, Results results, JobRows jobs, JobReports reports, OldRows oldRows, Pace pace) {
+ sweep = new JobSweep(state, batch, jobs, reports, oldRows);
     this.pace = pace;
     this.state = state;
     this.batch = batch;
     this.results = results;
   }
 
-  public JobSweep sweep() {
-    return sweep;
-  }
+
 
   /** Call it with an empty batch, as it scans. */
   public void tick(long retentionMs) {
     keepMs = retentionMs;
-    jobs.retentionMs = retentionMs;
+    
     long earned = CREDIT_PER_BYTE * (results.bytesRecorded() - creditedBytes);
     creditedBytes = results.bytesRecorded();
     // Credit that was saved up while nothing was due would be spent in a burst.
@@ -147,7 +145,7 @@ public final class Expiry {
 
   /** A queue's head never moves back, so a task whose rows are gone cannot run again. */
   private void delete(List<Store.Row> blocks, List<Store.Row> rows) {
-    rows.forEach(row -> DigestIndex.deleteWith(batch, row));
+    rows.forEach(row -> OldRows.deleteWith(batch, row));
     blocks.forEach(batch::delete);
     state.firstBlock += blocks.size();
     state.lastExpired = Codec.PLAIN.decode(blocks.getLast().value(), ResultBlock.class).mark();

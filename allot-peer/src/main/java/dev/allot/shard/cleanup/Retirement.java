@@ -1,5 +1,6 @@
 package dev.allot.shard.cleanup;
 
+import dev.allot.shard.queue.Parking;
 import dev.allot.lane.Lane;
 import dev.allot.shard.LanePart;
 import dev.allot.shard.ShardState;
@@ -21,12 +22,13 @@ public final class Retirement {
   private final ShardState state;
   private final ShardBatch batch;
   private final JobRows jobs;
-  private final Cancellations cancellations;
+  private final Parking parking;
+private final Cancellations cancellations;
 
-  public Retirement(ShardState state, ShardBatch batch, JobRows jobs, Cancellations cancellations) {
+  public Retirement(ShardState state, ShardBatch batch, JobRows jobs, Parking parking, Cancellations cancellations) {
     this.state = state;
     this.batch = batch;
-    this.jobs = jobs;
+    this.jobs = jobs; this.parking = parking;
     this.cancellations = cancellations;
   }
 
@@ -49,6 +51,7 @@ public final class Retirement {
   private void cancelWaiting(int lane) {
     LanePart lanePart = state.laneParts.get(lane);
     if (lanePart != null && Unfinished.of(lanePart).running() == 0) {
+ parking.loadSome(lanePart, null);
       lanePart.waiting().all().stream()
           .filter(queue -> queue.waiting() > 0)
           .map(queue -> queue.key().job())

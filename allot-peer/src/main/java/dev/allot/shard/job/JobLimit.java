@@ -1,5 +1,6 @@
 package dev.allot.shard.job;
 
+import java.util.function.Predicate;
 import dev.allot.shard.queue.TaskQueue;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -22,10 +23,12 @@ public final class JobLimit {
   /** Its tasks that are with workers, even if they have been given up as cancelled. */
   public int inUse;
 
-  private int permits;
+  private final Predicate<TaskQueue> placeable;
+ private int permits;
   private long turnEndsAtMs = Long.MIN_VALUE;
 
-  JobLimit(JobRef job, int home) {
+  JobLimit(JobRef job, int home, Predicate<TaskQueue> placeable) {
+ this.placeable = placeable;
     this.job = job;
     this.home = home;
   }
@@ -51,8 +54,8 @@ public final class JobLimit {
     return new PermitReport.Part(job, limit(), Math.max(permits, inUse), wanted());
   }
 
-  private int wanted() {
-    long ready = queues.stream().mapToLong(TaskQueue::ready).sum();
+  /** A task that no peer can take would only keep its permit from the job's other shards. */
+ private int wanted() { long ready = queues.stream().filter(placeable).mapToLong(TaskQueue::ready).sum();
     return Math.clamp(inUse + ready, inUse, Math.max(inUse, limit()));
   }
 

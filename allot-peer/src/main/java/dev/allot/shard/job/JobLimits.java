@@ -1,5 +1,8 @@
 package dev.allot.shard.job;
 
+import java.util.HashMap;
+import java.util.function.Predicate;
+import dev.allot.task.Shape;
 import dev.allot.env.Loop;
 import dev.allot.lane.Lane;
 import dev.allot.shard.queue.TaskQueue;
@@ -18,14 +21,18 @@ public final class JobLimits {
   /** An issuer's new owner does not know who was in line. */
   private static final long ASK_AGAIN_MS = 1_000;
 
-  private final int shard;
+  private static final int SHAPES_REMEMBERED = 1_000;
+
+private final int shard;
   private final long term;
   private final LongSupplier era;
   private final ShardBatch batch;
   private final Loop loop;
   private final Map<Integer, Issuer> issuers = new TreeMap<>();
   private Post post = (_, _, _) -> {};
-  private long reports;
+  private Predicate<Shape> anyPeerFits = _ -> true;
+ private final Map<Shape, Boolean> fitting = new HashMap<>();
+ private long reports;
 
   /** Takes a report to a shard, and brings back its answer, or null if there is none. */
   public interface Post {
@@ -43,6 +50,20 @@ public final class JobLimits {
   /** Call it in the turn in which the shard opens. */
   public void reportBy(Post newPost) {
     post = newPost;
+  }
+
+  /** Call it with each view. */
+  public void placeBy(Predicate<Shape> anyFits) {
+    anyPeerFits = anyFits;
+    fitting.clear();
+    issuers.values().forEach(issuer -> issuer.limits.values().forEach(this::changed));
+  }
+
+  private boolean placeable(TaskQueue queue) {
+    if (fitting.size() > SHAPES_REMEMBERED) {
+      fitting.clear();
+    }
+    return fitting.computeIfAbsent(queue.lanePart.shapeOf(queue), anyPeerFits::test);
   }
 
   /** An issuer has permits to give, or holds some in this shard's name. */
@@ -65,7 +86,7 @@ public final class JobLimits {
       JobLimit limit =
           issuer(home)
               .limits
-              .computeIfAbsent(JobRef.of(lane, queue.key().job()), job -> new JobLimit(job, home));
+              .computeIfAbsent(JobRef.named(lane, queue.key().job()), job -> new JobLimit(job, home, this::placeable));
       limit.queues.add(queue);
       queue.limit = limit;
     }
@@ -75,6 +96,7 @@ public final class JobLimits {
     JobLimit limit = queue.limit;
     if (limit != null && limit.queues.remove(queue) && limit.queues.isEmpty()) {
       issuer(limit.home).limits.remove(limit.job);
+ issuer(limit.home).reportSoon();
     }
   }
 

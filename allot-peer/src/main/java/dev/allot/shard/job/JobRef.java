@@ -1,3 +1,11 @@
+package dev.allot.shard.job;
+
+import java.util.Comparator;
+import dev.allot.api.KeyPlaces;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import java.util.List;
+import dev.allot.task.Reruns;
 /**
  * A job in one lane.
  *
@@ -23,10 +31,8 @@ public record JobRef(int lane, long serial, String job, long id) {
     return new JobRef(lane, serial, job, newId);
   }
 
-  /** Another name in the same lane. */
-  public JobRef renamed(String name) {
-    return new JobRef(lane, serial, name, UNNUMBERED);
-  }
+  /** As in a search by name. */
+ public JobRef name() { return withId(UNNUMBERED); }
 
   /** Whether its lane is in this tree. */
   public boolean livesIn(LaneTree lanes) {
@@ -38,9 +44,8 @@ public record JobRef(int lane, long serial, String job, long id) {
    * spreads. A job shares it with its reruns, so one batch can change both.
    */
   public int homeIn(LaneTree lanes) {
-    Lane own = lanes.get(lane);
-    int firstWidth = own.widthWith(own.shards().getFirst());
-    return own.shards().get(KeyPlaces.of(Reruns.firstOf(job), firstWidth));
+    List<Integer> shards = lanes.get(lane).firstShards();
+ return shards.get(KeyPlaces.of(Reruns.firstOf(job), shards.size()));
   }
 
   public String describe(LaneTree lanes) {

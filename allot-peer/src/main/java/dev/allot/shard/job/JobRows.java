@@ -29,8 +29,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the counts of jobs: in their open queues, and on the shelf, where all the queues that a job
- * has emptied are added up in one row. Data of format 1 may have a row for each.
+ * Finds the counts of jobs: in their queues in memory, and on the shelf, where all of a job's other
+ * queues are added up in one row.
  */
 public final class JobRows {
   private static final int ROWS_PER_PAGE = 500;
@@ -38,28 +38,21 @@ public final class JobRows {
   /** Looking at a lane costs about as much as reading this many rows. */
   private static final int ROWS_PER_LANE = 8;
 
-  private static final long LEAST_KEEP_AWAITED_MS = 600_000;
-  private static final long NOTE_EVERY_MS = 120_000;
+
+
 
   private final ShardState state;
   private final ShardBatch batch;
   private final Runnable flush;
 
-  /** The pool's, as of the last tick. */
-  public long retentionMs = Long.MAX_VALUE;
+
 
   /** Whether the shelf may have counts that were kept past their results, and are yet to go. */
   public boolean anyOutlastResults;
 
-  /** That of the job which took the latest task, as the next is mostly of the same job. */
-  private @Nullable Doubt doubt;
 
-  /** How many more of a job's tasks are in doubt, until further results expire. */
-  private record Doubt(int lane, String job, long firstBlock, long tasks) {
-    boolean isOf(int otherLane, String otherJob, long otherBlock) {
-      return lane == otherLane && job.equals(otherJob) && firstBlock == otherBlock;
-    }
-  }
+
+
 
   /**
    * Where a job's results are: from one block up to another, in some lanes.
@@ -76,203 +69,102 @@ public final class JobRows {
     this.flush = flush;
   }
 
-  /** Moves an idle queue out of memory for good. Later tasks of its kind get a new one. */
+  /** Moves a queue out of memory. Later tasks of its kind get a new one. */
   public void shelve(TaskQueue queue) {
-    byte[] key = shelfOf(queue.key().lane(), queue.key().job());
-    QueueRow earlier = batch.get(key, QueueRow.class);
-    batch.put(key, earlier == null ? queue.row() : earlier.plus(queue.row()));
+    putOnShelf(queue.row());
     // Under a short retention its results may be gone already, and the sweep with them.
-    anyOutlastResults |= queue.row().lastBlock() < state.firstBlock;
+    anyOutlastResults |= queue.idle() && queue.row().lastBlock() < state.firstBlock;
     state.removeQueue(queue);
   }
 
-  /** Notes that a task waits for the job, which keeps its counts. It writes only now and then. */
-  void noteAwaited(int lane, String job) {
-    note(lane, job, JobNotes.awaitedAt(state.ageMs + 1), had -> !awaitedWithin(NOTE_EVERY_MS, had));
+  public void putOnShelf(QueueRow queue) {
+    QueueRow earlier = batch.get(shelfOf(queue.key()), QueueRow.class);
+    batch.put(shelfOf(queue.key()), earlier == null ? queue : earlier.plus(queue));
   }
 
-  /** A job that is resent with a further lane may bring nothing new to its first ones. */
-  public void noteResent(NewTask task) {
-    String job = task.request().job();
-    JobNotes said = task.notes();
-    if (job != null && said.spansLanes()) {
-      JobNotes spanning = JobNotes.declared(0, said.lanes(), said.groupDepth());
-      note(task.lane(), job, spanning, had -> had.lanes() < said.lanes());
+  /** For a parked queue that comes back. */
+  public void takeOffShelf(QueueRow queue) {
+    byte[] key = shelfOf(queue.key());
+    byte[] stored = batch.require(key);
+    QueueRow rest = Codec.PLAIN.decode(stored, QueueRow.class).minus(queue);
+    if (rest.tail() == 0 && rest.notes() == null) {
+      batch.delete(new Store.Row(key, stored));
+    } else {
+      batch.replace(key, stored, rest);
     }
   }
 
-  private void note(int lane, String job, JobNotes more, Predicate<JobNotes> lacksIt) {
-    for (TaskQueue queue : openQueuesOf(lane, job)) {
-      if (lacksIt.test(queue.notes)) {
-        queue.notes = queue.notes.merge(more);
-        state.changed(queue);
-      }
-    }
-    QueueRow shelved = batch.get(shelfOf(lane, job), QueueRow.class);
-    if (shelved != null && lacksIt.test(shelved.notes())) {
-      batch.put(shelfOf(lane, job), shelved.noting(more));
-    }
-  }
+
+
+
+
+
 
   /** The counts that this shard has of a job. */
-  List<QueueRow> countsOf(int lane, String job) {
+  public List<QueueRow> countsOf(JobRef job) {
+    if (!job.livesIn(state.lanes)) {
+      return List.of();
+    }
+    byte[] shelf = RowKeys.shelf(job.lane(), job.job(), job.id());
     return Stream.concat(
-            openQueuesOf(lane, job).stream().map(TaskQueue::row),
-            Stream.ofNullable(batch.get(shelfOf(lane, job), QueueRow.class)))
+            openQueuesOf(job).stream().map(TaskQueue::row),
+            Stream.ofNullable(batch.get(shelf, QueueRow.class)))
         .toList();
   }
 
-  /**
-   * Gives a job counts of no tasks, if it has none here, so that a task which this lane refused
-   * joins the job's other lanes whoever sends it again.
-   */
-  void holdPlace(int lane, String job, JobNotes span) {
-    Lane own = state.lanes.get(lane);
-    note(lane, job, span, had -> had.lanes() < span.lanes());
-    if (own.open() && countsOf(lane, job).isEmpty()) {
-      // It numbers the job's list, and lies beyond the numbers of real queues.
-      long id =
-          1L << 62
-              | Hashing.murmur3_128()
-                      .hashUnencodedChars(lane + " " + state.ageMs + " " + job)
-                      .asLong()
-                  >>> 3;
-      Shape shape = Shape.of(TaskRequest.builder(own.path()).build());
-      QueueKey key = new QueueKey(lane, job, 0, shape, List.of(), 0, List.of(), List.of());
-      batch.put(shelfOf(lane, job), QueueRow.empty(id, key).noting(span));
-      anyOutlastResults = true;
+  public JobTally tallyOf(JobRef job) {
+    return countsOf(job).stream()
+        .map(counts -> JobTally.of(counts, state.firstBlock))
+        .reduce(JobTally.NONE, JobTally::plus);
+  }
+
+  /** Deletes a job's counts, if all its tasks here have expired. */
+  public void forget(JobRef job) {
+    List<TaskQueue> open = openQueuesOf(job);
+    if (job.livesIn(state.lanes)
+        && tallyOf(job).expired()
+        && open.stream().allMatch(TaskQueue::idle)) {
+      batch.delete(RowKeys.shelf(job.lane(), job.job(), job.id()));
+      open.forEach(state::removeQueue);
     }
   }
 
-  ExpectedLists newLists() {
-    return new ExpectedLists(batch, flush);
+  private List<TaskQueue> openQueuesOf(JobRef job) {
+    return openQueuesOf(job.lane(), job.job()).stream()
+        .filter(queue -> queue.key().jobId() == job.id())
+        .toList();
   }
 
-  /** Notes these tasks, if the job has counts here. */
-  void expect(int lane, String job, List<Expected> tasks) {
-    Collection<TaskQueue> open = openQueuesOf(lane, job);
-    QueueRow shelved = batch.get(shelfOf(lane, job), QueueRow.class);
-    JobNotes more = JobNotes.expecting(tasks);
-    if (!open.isEmpty()) {
-      TaskQueue queue = open.iterator().next();
-      queue.notes = queue.notes.merge(more);
-      state.changed(queue);
-    } else if (shelved != null) {
-      batch.put(shelfOf(lane, job), shelved.noting(more));
-    }
-  }
 
-  void strikeOff(int lane, String job, List<Expected> tasks) {
-    Set<Expected> arrived = new HashSet<>(tasks);
-    for (TaskQueue queue : List.copyOf(openQueuesOf(lane, job))) {
-      if (!queue.notes.expected().isEmpty()) {
-        queue.notes = queue.notes.without(arrived);
-        state.changed(queue);
-      }
-    }
-    QueueRow shelved = batch.get(shelfOf(lane, job), QueueRow.class);
-    if (shelved != null && !shelved.notes().expected().isEmpty()) {
-      batch.put(shelfOf(lane, job), shelved.with(shelved.notes().without(arrived)));
-    }
-  }
 
-  /** Notes that no more tasks are to come. The next one that does come takes that back. */
-  public void close(int lane, String job) {
-    for (TaskQueue queue : List.copyOf(openQueuesOf(lane, job))) {
-      queue.notes = queue.notes.merge(closing(queue.row()));
-      state.changed(queue);
-    }
-    for (Store.Row row : shelvedRowsOf(lane, job)) {
-      QueueRow shelved = decode(row);
-      batch.replace(row.key(), row.value(), shelved.noting(closing(shelved)));
-    }
-  }
 
-  private static JobNotes closing(QueueRow counts) {
-    return JobNotes.closing(counts.tail() - counts.notes().closed());
-  }
 
-  /** Deletes a job's counts, and answers false if some queue of it is still in use. */
-  boolean forget(int lane, String job) {
-    List<TaskQueue> open = List.copyOf(openQueuesOf(lane, job));
-    if (!open.stream().allMatch(TaskQueue::idle)) {
-      return false;
-    }
-    shelvedRowsOf(lane, job).forEach(batch::delete);
-    open.forEach(state::removeQueue);
-    doubt = null;
-    return true;
-  }
 
-  private List<Store.Row> shelvedRowsOf(int lane, String job) {
-    flush.run();
-    byte[] end = RowKeys.queue(lane, job, Integer.MAX_VALUE);
-    return batch.scan(shelfOf(lane, job), end, Integer.MAX_VALUE, Integer.MAX_VALUE);
-  }
 
-  /** What a new task adds to the notes of its job. */
-  public JobNotes notesOf(NewTask task) {
-    String job = task.request().job();
-    if (job == null) {
-      return JobNotes.NONE;
-    }
-    String repeated = Reruns.repeatedBy(job, task.request().key());
-    JobNotes notes =
-        repeated == null ? task.notes() : task.notes().merge(JobNotes.repeating(repeated));
-    return notes.doubtful() == 0 && mayBeResend(task.lane(), job)
-        ? notes.merge(JobNotes.ONE_DOUBTFUL)
-        : notes;
-  }
 
-  /** An expired key is accepted again, so each expired task puts one later task in doubt. */
-  private boolean mayBeResend(int lane, String job) {
-    if (doubt == null || !doubt.isOf(lane, job, state.firstBlock)) {
-      doubt = new Doubt(lane, job, state.firstBlock, expiredBeyondDoubts(lane, job));
-    }
-    boolean may = doubt.tasks() > 0;
-    if (may) {
-      doubt = new Doubt(lane, job, state.firstBlock, doubt.tasks() - 1);
-    }
-    return may;
-  }
 
-  /** At most. A queue knows only whether its first result has expired, and not how many have. */
-  public long expiredBeyondDoubts(int lane, String job) {
-    if (state.firstBlock == 1) {
-      return 0;
-    }
-    return countsOf(lane, job).stream()
-        .mapToLong(
-            row ->
-                (requireNonNullElse(row.firstBlock(), FeedPart.OLDEST) < state.firstBlock
-                        ? row.succeeded() + row.failed() + row.cancelled() + row.lost()
-                        : 0)
-                    - row.notes().doubtful())
-        .sum();
-  }
 
-  public Remains remainsOf(QueueRow counts) {
-    long unsuccessful = counts.failed() + counts.cancelled() + counts.lost();
-    if (counts.succeeded() + unsuccessful < counts.tail()
-        || counts.lastBlock() >= state.firstBlock) {
-      return Remains.CURRENT;
-    }
-    if (awaitedWithin(Math.max(LEAST_KEEP_AWAITED_MS, retentionMs), counts.notes())) {
-      return Remains.AWAITED;
-    }
-    return unsuccessful > 0 ? Remains.FAILURES : Remains.SUCCESSES;
-  }
 
-  JobProgress progressOf(QueueRow counts) {
-    return JobProgress.of(counts, remainsOf(counts));
-  }
 
-  private boolean awaitedWithin(long ms, JobNotes notes) {
-    return notes.awaitedAtAgeMs() > 0 && state.ageMs - notes.awaitedAtAgeMs() < ms;
-  }
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
 
   /** Those of one job, or of all if it is null. */
-  Collection<TaskQueue> openQueuesOf(int lane, @Nullable String job) {
+  public Collection<TaskQueue> openQueuesOf(int lane, @Nullable String job) {
     LanePart lanePart = state.laneParts.get(lane);
     if (lanePart == null) {
       return List.of();
@@ -334,6 +226,11 @@ public final class JobRows {
         .toList();
   }
 
+  public static byte[] shelfOf(QueueKey key) {
+    return RowKeys.shelf(key.lane(), key.job(), key.jobId());
+  }
+
+  /** The first that a name may have. */
   private static byte[] shelfOf(int lane, String job) {
     return RowKeys.queue(lane, job, 0);
   }
@@ -388,7 +285,7 @@ public final class JobRows {
       laneIndex += resumeAt == null ? 1 : 0;
       rows.stream().limit(ROWS_PER_PAGE).map(JobRows::decode).forEach(page::add);
       for (TaskQueue queue : openQueuesOf(lane, job)) {
-        byte[] shelf = shelfOf(lane, queue.key().job());
+        byte[] shelf = shelfOf(queue.key());
         if (Arrays.compareUnsigned(from, shelf) <= 0
             && Arrays.compareUnsigned(shelf, requireNonNullElse(resumeAt, to)) < 0) {
           page.add(queue.row());

@@ -57,7 +57,8 @@ public final class LaneBacklog implements Backlog {
     for (LaneQueues.OfShape group : lanePart.waiting().shapes()) {
       TaskQueue first = group.first();
       if (first != null) {
-        lines.add(new Head(first, group.startableTasks()));
+        long parked = lanePart.waiting().parked().startableTasks(group.shape());
+ lines.add(new Head(first, group.startableTasks() + parked));
       }
     }
     lines.sort(ORDER);

@@ -30,7 +30,9 @@ public final class LaneQueues {
   /** Those with no open task, the longest unused first. */
   private final SequencedSet<TaskQueue> idle = new LinkedHashSet<>();
 
-  private long waitingTasks;
+  private final ParkedCounts parked = new ParkedCounts();
+
+private long waitingTasks;
   private long waitingSlots;
   private long waitingBytes;
   private long awaitingJobs;
@@ -88,12 +90,17 @@ public final class LaneQueues {
     }
   }
 
+  /** With those of its parked queues. */
   public long waitingTasks() {
-    return waitingTasks;
+    return waitingTasks + parked.tasks();
   }
 
   public long waitingSlots() {
     return waitingSlots;
+  }
+
+  public ParkedCounts parked() {
+    return parked;
   }
 
   /** The shapes of which some task waits. It is a live view, which a grant may change. */
@@ -116,12 +123,12 @@ public final class LaneQueues {
 
   /** How many of its waiting tasks wait for other jobs. */
   long awaitingJobs() {
-    return awaitingJobs;
+    return awaitingJobs + parked.awaitingJobs();
   }
 
   /** The stored size of the tasks that were never claimed. */
   long waitingBytes() {
-    return waitingBytes;
+    return waitingBytes + parked.bytes();
   }
 
   /** What the queues themselves take, without their tasks. */
@@ -142,8 +149,9 @@ public final class LaneQueues {
     heapBytes += queue.key().heapBytes();
   }
 
-  /** The queue must be idle. */
+  /** The queue must have no claims. */
   public void remove(TaskQueue queue) {
+    index(queue, 0, 0, 0);
     byJob.remove(queue.key().job(), queue);
     queue.entry.alike.remove(queue);
     if (queue.entry.alike.isEmpty()) {
@@ -156,14 +164,7 @@ public final class LaneQueues {
   /** Call it whenever a queue has changed. */
   public void update(TaskQueue queue) {
     Entry entry = queue.entry;
-    if (entry.waitingTasks != queue.waiting() || entry.startableTasks != queue.startableTasks()) {
-      updateShape(queue, entry);
-    }
-    long awaiting = queue.awaitsJobs() ? queue.waiting() : 0;
-    awaitingJobs += awaiting - entry.awaitingJobs;
-    entry.awaitingJobs = awaiting;
-    waitingBytes += queue.waitingBytes() - entry.waitingBytes;
-    entry.waitingBytes = queue.waitingBytes();
+    index(queue, queue.waiting(), queue.startableTasks(), queue.waitingBytes());
     if (queue.idle()) {
       idle.addLast(queue);
     } else if (entry.idle) {
@@ -184,13 +185,24 @@ public final class LaneQueues {
     }
   }
 
-  private void updateShape(TaskQueue queue, Entry entry) {
+  private void index(TaskQueue queue, long waiting, long startable, long bytes) {
+    Entry entry = queue.entry;
+    if (entry.waitingTasks != waiting || entry.startableTasks != startable) {
+      updateShape(queue, entry, waiting, startable);
+    }
+    long awaiting = queue.awaitsJobs() ? waiting : 0;
+    awaitingJobs += awaiting - entry.awaitingJobs;
+    entry.awaitingJobs = awaiting;
+    waitingBytes += bytes - entry.waitingBytes;
+    entry.waitingBytes = bytes;
+  }
+
+  private void updateShape(TaskQueue queue, Entry entry, long waiting, long startable) {
     OfShape group = byShape.computeIfAbsent(queue.key().shape(), OfShape::new);
-    long more = queue.waiting() - entry.waitingTasks;
+    long more = waiting - entry.waitingTasks;
     waitingTasks += more;
     waitingSlots += more * group.shape.slots();
     group.waitingTasks += more;
-    long startable = queue.startableTasks();
     group.startableTasks += startable - entry.startableTasks;
     if (startable > 0 && entry.startableTasks == 0) {
       entry.turn = nextTurn++;
@@ -198,7 +210,7 @@ public final class LaneQueues {
     } else if (startable == 0 && entry.startableTasks > 0) {
       group.startable.remove(queue);
     }
-    entry.waitingTasks = queue.waiting();
+    entry.waitingTasks = waiting;
     entry.startableTasks = startable;
     if (group.waitingTasks == 0) {
       byShape.remove(group.shape);

@@ -102,8 +102,13 @@ final class QueueFront {
     }
   }
 
+  /** Whether a scan would see all its rows. */
+  boolean appended() {
+    return lastBatch != batch.number();
+  }
+
   void evict() {
-    head = cached.getFirst().ref().index();
+    head = cached.isEmpty() ? cachedUpTo : cached.getFirst().ref().index();
     cachedUpTo = head;
     cached.clear();
     resize(0);

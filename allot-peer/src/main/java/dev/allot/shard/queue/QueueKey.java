@@ -1,10 +1,12 @@
 package dev.allot.shard.queue;
 
+import dev.allot.shard.job.Dependency;
+import java.util.stream.Stream;
+import dev.allot.spec.TaskSpec;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.TaskRequest;
 import dev.allot.shard.job.JobRef;
-import dev.allot.shard.job.Wait;
 import dev.allot.task.Shape;
 import java.util.List;
 
@@ -15,18 +17,19 @@ import java.util.List;
  * @param job empty for tasks of no job
  * @param after the jobs that its tasks wait for
  * @param maxRunning their job's limit, or 0 if they have none
- * @param mended see {@link Wait#mended}
- * @param lanesAwaited see {@link Wait#lanes}
+ * @param mended only in data format 4: the jobs for which reruns in {@code after} stood
+ * @param lanesAwaited only in data format 4
+ * @param jobId see {@link JobRef#id}
  */
 public record QueueKey(
     int lane,
     String job,
     int priority,
     Shape shape,
-    List<JobRef> after,
+    List<Dependency> after,
     int maxRunning,
-    List<JobRef> mended,
-    List<Integer> lanesAwaited) {
+    List<Dependency> mended,
+    List<Integer> lanesAwaited, long jobId) {
   private static final int BYTES_PER_QUEUE = 800;
   private static final int BYTES_PER_AWAITED_JOB = 100;
   private static final int BYTES_PER_LABEL = 50;
@@ -38,8 +41,13 @@ public record QueueKey(
     lanesAwaited = requireNonNullElse(lanesAwaited, List.of());
   }
 
-  public Wait waitsFor() {
-    return new Wait(after, mended, lanesAwaited);
+  /** Every job whose end its tasks wait for. */
+  public List<Dependency> dependencies() {
+    return mended.isEmpty() ? after : Stream.concat(after.stream(), mended.stream()).distinct().toList();
+  }
+
+  public JobRef jobIn(long laneSerial) {
+    return new JobRef(lane, laneSerial, job, jobId);
   }
 
   /** About what an open queue with this key takes in memory. */
@@ -48,22 +56,23 @@ public record QueueKey(
     for (String label : shape.labels()) {
       bytes += BYTES_PER_LABEL + 2 * label.length();
     }
-    for (JobRef awaited : waitsFor().all()) {
+    for (Dependency awaited : after) {
       bytes += BYTES_PER_AWAITED_JOB + 2 * awaited.job().length();
     }
     return bytes;
   }
 
   public static QueueKey of(NewTask task) {
-    TaskRequest request = task.request();
+    TaskSpec spec = task.spec();
     return new QueueKey(
         task.lane(),
-        requireNonNullElse(request.job(), ""),
-        requireNonNullElse(request.priority(), 0),
-        Shape.of(request),
-        task.after().jobs(),
-        requireNonNullElse(request.maxRunning(), 0),
-        task.after().what().mended(),
-        task.after().what().lanes());
+        requireNonNullElse(spec.job().name(), ""),
+        spec.policy().priorityOrDefault(),
+        Shape.of(spec),
+        task.after(),
+        requireNonNullElse(spec.job().maxRunning(), 0),
+        List.of(),
+        List.of(),
+        task.jobId());
   }
 }

@@ -28,4 +28,9 @@ public record QueueTimes(
         workMs + other.workMs,
         Math.max(longestMs, other.longestMs));
   }
+
+  public QueueTimes minus(QueueTimes other) {
+    return new QueueTimes(
+        acceptedAtMs, finishedAtMs, chargedMs - other.chargedMs, workMs - other.workMs, longestMs);
+  }
 }

@@ -1,5 +1,7 @@
 package dev.allot.shard.queue;
 
+import java.util.Set;
+import dev.allot.workload.load.Streams;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
@@ -9,7 +11,6 @@ import dev.allot.lane.Lane;
 import dev.allot.shard.LanePart;
 import dev.allot.shard.ShardState;
 import dev.allot.shard.job.JobRows;
-import dev.allot.shard.store.DigestIndex;
 import dev.allot.shard.store.KeyRow;
 import dev.allot.shard.store.QueueRow;
 import dev.allot.shard.store.RowKeys;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes tasks in, once for each key, and keeps the queues that hold them. */
 public final class ShardBacklog {
-  private static final int MAX_QUEUES_PER_LANE = 1_000;
+  
 
   /** Each shape that waits is looked at for every start. */
   private static final int MAX_SHAPES_PER_LANE = 100;
@@ -38,59 +39,47 @@ public final class ShardBacklog {
   private final ShardState state;
   private final ShardBatch batch;
   private final JobRows jobs;
-  private final DigestIndex digests;
+  
 
   public ShardBacklog(ShardState state, ShardBatch batch, JobRows jobs) {
     this.state = state;
     this.batch = batch;
     this.jobs = jobs;
-    digests = new DigestIndex(batch);
+    
   }
 
   public Admitted admit(NewTask task, long nowMs) {
-    TaskRequest request = task.request();
-    byte[] keyRow = RowKeys.key(task.lane(), requireNonNull(request.key()));
-    TaskSpec spec = TaskSpec.of(request);
+    TaskSpec spec = task.spec();
+    byte[] keyRow = RowKeys.key(task.lane(), requireNonNull(spec.key()));
     long digest = TaskDigest.of(spec);
     KeyRow known = batch.get(keyRow, KeyRow.class);
     if (known != null) {
       Submission.Status status = statusOfRepeat(known, digest, task);
-      if (status == Submission.Status.DUPLICATE) {
-        jobs.noteResent(task);
-      }
-      return new Admitted(status, known.task(), null);
+      return new Admitted(status, known.task(), null, known.jobId(), null);
     }
     Lane lane = state.lanes.get(task.lane());
-    if (lane.open() && lane.shardOf(request.key()) != state.shard) {
+    if (lane.open() && lane.shardOf(spec.key()) != state.shard) {
       return Admitted.MOVED;
     }
     QueueKey key = QueueKey.of(task);
     TaskQueue queue = state.queuesByKey.get(key);
-    String refusal = task.problemIfNew() != null ? task.problemIfNew() : refusal(key, queue);
+    String refusal =
+        task.refusalIfNew() != null ? task.refusalIfNew().message() : refusal(key, queue);
     if (refusal != null) {
-      return new Admitted(Submission.Status.REFUSED, null, refusal);
+      return Admitted.refused(refusal);
     }
     if (queue == null) {
       queue = state.addQueue(QueueRow.empty(state.nextQueue++, key));
     }
     TaskRef ref = queue.append(spec, nowMs);
-    KeyRow row = new KeyRow(ref, digest, task.origin(), request.accountOrNone(), 0);
-    if (request.job() == null) {
-      batch.insert(keyRow, row);
-    } else {
-      digests.insert(task.lane(), request.key(), row);
-    }
-    queue.notes = queue.notes.merge(jobs.notesOf(task));
-    queue.gate = queue.gate.awaiting(task.after());
+    batch.insert(
+        keyRow, new KeyRow(ref, digest, task.origin(), spec.accountOrNone(), 0, task.jobId()));
     state.changed(queue);
     state.acceptedInTerm++;
-    return new Admitted(Submission.Status.ACCEPTED, ref, null);
+    return new Admitted(Submission.Status.ACCEPTED, ref, null, task.jobId(), null);
   }
 
-  /** Call it after the last {@link #admit} of a call, in the same batch. */
-  public void endOfCall() {
-    digests.endOfCall();
-  }
+
 
   /** Reads a task that must have no result yet. */
   public OpenTask load(TaskRef task) {
@@ -123,10 +112,12 @@ public final class ShardBacklog {
   }
 
   /** Moves some of the queues that have long been empty out of memory. */
-  public void shelveIdleQueues() {
+  public void shelveIdleQueues(long retentionMs) {
+ // Counts expire only from the shelf.
+ long idleMs = Math.min(SHELVE_AFTER_MS, retentionMs / 2);
     int left = MAX_SHELVED_PER_TICK;
     for (LanePart lanePart : state.laneParts.values()) {
-      while (left > 0 && shelveOne(lanePart.waiting(), SHELVE_AFTER_MS)) {
+      while (left > 0 && shelveOne(lanePart.waiting(), idleMs)) {
         left--;
       }
     }
@@ -142,7 +133,7 @@ public final class ShardBacklog {
   }
 
   private static Submission.Status statusOfRepeat(KeyRow known, long digest, NewTask task) {
-    if (!known.matches(digest, task.request().accountOrNone())) {
+    if (!known.matches(digest, task.spec().accountOrNone())) {
       return Submission.Status.CONFLICT;
     }
     return known.origin() == task.origin()
@@ -162,7 +153,7 @@ public final class ShardBacklog {
     if (queue != null && queue.cancelling) {
       return "job " + key.job() + " is still being cancelled; wait, or use another name";
     }
-    String limit = limitReached(lane, key, queue);
+    String limit = limitReached(lane, key);
     return limit == null || mustMakeRoom(key)
         ? null
         : "lane " + lane.path() + " is at its limit of " + limit;
@@ -176,7 +167,7 @@ public final class ShardBacklog {
         && queues.waitingTasks() == queues.awaitingJobs();
   }
 
-  private @Nullable String limitReached(Lane lane, QueueKey key, @Nullable TaskQueue queue) {
+  private @Nullable String limitReached(Lane lane, QueueKey key) {
     LaneQueues queues = state.lanePart(key.lane()).waiting();
     if (queues.waitingTasks() >= lane.maxWaitingOn(state.shard)) {
       return lane.maxWaiting() + " waiting tasks";
@@ -191,18 +182,16 @@ public final class ShardBacklog {
     if (queues.of(key.shape()) == null && hasTooManyShapes(queues, key.shape())) {
       return MAX_SHAPES_PER_LANE + " different sizes and needs among its waiting tasks";
     }
-    int open = queues.all().size();
-    boolean full = open >= MAX_QUEUES_PER_LANE || !state.queueSpace.admits(queues.heapBytes());
-    if (queue == null && full && !shelveOne(queues, 0)) {
-      return open + " unfinished combinations of job, priority, size, needs and after";
-    }
+    
     return null;
   }
 
   /** Accounts do not count, so that any number of people can share a lane. */
   private static boolean hasTooManyShapes(LaneQueues queues, Shape more) {
-    return queues.shapes().size() >= MAX_SHAPES_PER_LANE
-        && Stream.concat(Stream.of(more), queues.shapes().stream().map(LaneQueues.OfShape::shape))
+    Set<Shape> parked = queues.parked().lines().keySet();
+    return queues.shapes().size() + parked.size() >= MAX_SHAPES_PER_LANE
+        && !parked.contains(more)
+        && Streams.concat(Stream.of(more), parked.stream(), queues.shapes().stream().map(LaneQueues.OfShape::shape))
                 .map(shape -> shape.as(null))
                 .distinct()
                 .count()

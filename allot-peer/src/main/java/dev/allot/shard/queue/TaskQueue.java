@@ -1,12 +1,13 @@
 package dev.allot.shard.queue;
 
+import dev.allot.shard.upgrade.JobNotes;
+import dev.allot.shard.job.JobRef;
 import dev.allot.api.Task;
 import dev.allot.shard.LanePart;
 import dev.allot.shard.ShardState;
 import dev.allot.shard.claim.FailingPeers;
 import dev.allot.shard.job.Gate;
 import dev.allot.shard.job.JobLimit;
-import dev.allot.shard.job.JobNotes;
 import dev.allot.shard.store.QueueRow;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.spec.TaskSpec;
@@ -55,9 +56,9 @@ public final class TaskQueue {
   /** See {@link QueueRow#cancelling}. */
   public boolean cancelling;
 
-  public JobNotes notes;
+  private final @Nullable JobNotes notes;
 
-  /** Change it through {@link ShardState#decide}, but for the tasks awaited. */
+  /** Change it through {@link ShardState#decide}, once it is decided. */
   public Gate gate;
 
   /** Null unless its tasks have a {@code max_running}. */
@@ -109,8 +110,16 @@ public final class TaskQueue {
     return key;
   }
 
+  public JobRef job() {
+    return key.jobIn(lanePart.serial);
+  }
+
+  public long unfinished() {
+    return front.tail() - succeeded - failed - cancelled - lost;
+  }
+
   public long waiting() {
-    return front.tail() - running - succeeded - failed - cancelled - lost;
+    return unfinished() - running;
   }
 
   public boolean startable() {
@@ -158,6 +167,15 @@ public final class TaskQueue {
 
   public boolean idle() {
     return waiting() == 0 && claims == 0 && holds == 0;
+  }
+
+  /** Whether it has waiting tasks, and all that is known of them is in its row and on the disk. */
+  boolean still() {
+    return waiting() > 0 && claims == 0 && holds == 0 && !cancelling && front.appended();
+  }
+
+  void dropCache() {
+    front.evict();
   }
 
   public QueueRow row() {

@@ -1,7 +1,15 @@
+package dev.allot.shard.record;
+
+import dev.allot.shard.job.DeclaredTask;
+import dev.allot.shard.job.JobRef;
+import dev.allot.shard.job.JobTally;
+import java.util.List;
+import java.util.Map;
+import static java.util.Objects.requireNonNull;
 /** Makes the record of a job from before data format 5. */
 public final class RecordImport {
   /** Names the part that stands for the lanes which a job was to span, and has not reached. */
-  private static final String OTHER_LANES = "other lanes";
+  static final String OTHER_LANES = "other lanes";
 
   private static final long REQUEST = 1;
 

@@ -1,3 +1,30 @@
+package dev.allot.shard.record;
+
+import dev.allot.api.ApiError;
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import dev.allot.shard.job.DeclaredTask;
+import com.google.common.collect.HashMultiset;
+import java.util.HashSet;
+import com.google.common.collect.Iterables;
+import dev.allot.shard.job.JobRef;
+import dev.allot.shard.job.Letter;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import com.google.common.collect.Multiset;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.allot.api.OpenPart;
+import java.util.SequencedSet;
+import java.util.Set;
+import com.google.common.collect.Sets;
+import dev.allot.shard.store.ShardBatch;
+import dev.allot.shard.ShardState;
+import dev.allot.workload.load.Streams;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 /**
  * Enters requests in the records of their jobs. A request is opened with its tasks as a gap, which
  * closes as they are found to be stored. So a peer may die at any step, and the job is never taken
@@ -46,10 +73,12 @@ public final class Registry {
           : new Opening.Answer(known.ref, known.id, known.tallies, false, refusal);
     }
     JobRecord record = known != null ? known : records.create(opening.name(), true);
-    boolean older = record.total().tasks() > 0 || record.gaps.size() > own(record, request);
+    boolean older =
+ record.total().tasks() > 0 || !record.openParts.isEmpty() || record.gaps.keySet().stream().anyMatch(gap -> gap != request);
     record.sentAtAgeMs = state.ageMs;
     record.siblings.addAll(opening.siblings());
-    if (own(record, request) == 0) {
+ if (!opening.siblings().isEmpty()) { record.openParts.remove(RecordImport.OTHER_LANES); }
+    if (!record.gaps.containsKey(request)) {
       records.setGap(record, request, RecordRow.Stage.UNDER_WAY, opening.size(), opening.tasks());
       checks.expect(record, request);
     }
@@ -72,9 +101,7 @@ public final class Registry {
     return new Opening.Answer(record.ref, record.id, record.tallies, older && newWaits, null);
   }
 
-  private static int own(JobRecord record, long request) {
-    return record.gaps.containsKey(request) ? 1 : 0;
-  }
+  
 
   private static boolean onlyCloses(Opening opening) {
     return opening.tasks().isEmpty()
@@ -140,9 +167,7 @@ public final class Registry {
       boolean counts = outcome.keepsGap() || !arrived.isEmpty();
       records.setGap(record, request, RecordRow.Stage.SETTLED, counts ? gap.size() : 0, List.of());
     }
-    if (!outcome.accepted().isEmpty()) {
-      outcome.conflicts().forEach(task -> lacking.add(new DeclaredTask(null, task.digest())));
-    }
+    outcome.conflicts().forEach(task -> lacking.add(new DeclaredTask(null, task.digest())));
     List<DeclaredTask> kept = outcome.keepsGap() ? lacking : List.of();
     // A task that is refused again moves to the new gap, so that it is listed once.
     strikeOff(record, Sets.union(arrived, keysOf(kept)), outcome.accepted());
@@ -211,29 +236,26 @@ public final class Registry {
     return record;
   }
 
-  public void close(JobRef name, long request, JobClose close) {
+  /** With no part and no {@code abandon}, the job is declared whole as it is. */
+  public void close(JobRef name, @Nullable String part, boolean abandon) {
     JobRecord record = records.named(name);
-    boolean abandons = Boolean.TRUE.equals(close.abandon());
-    List<String> missing = requireNonNullElse(close.missing(), List.of());
-    if (record == null && state.lanes.get(name.lane()).open() && (abandons || !missing.isEmpty())) {
+    if (record == null && abandon && state.lanes.get(name.lane()).open()) {
       record = records.create(name, true);
     }
     if (record == null) {
       return;
     }
-    record.abandoned |= abandons;
     // A task of a request that is dropped here may still be stored, and must find its record.
-    boolean mayGrow = !record.gaps.isEmpty();
-    if (close.part() != null) {
-      record.closePart(close.part());
-    } else if (!abandons && missing.isEmpty()) {
-      List.copyOf(record.openParts.keySet()).forEach(record::closePart);
+    boolean mayGrow =
+        record.gaps.values().stream().anyMatch(gap -> gap.stage() != RecordRow.Stage.SETTLED);
+    record.abandoned = abandon || (record.abandoned && part != null);
+    if (part != null) {
+      record.closePart(part);
+    } else if (!abandon) {
+      record.openParts().forEach(record::closePart);
       records.dropGaps(record);
       record.unlisted = 0;
       record.size = 0;
-    }
-    if (own(record, request) == 0) {
-      addMissing(record, request, missing);
     }
     if (mayGrow) {
       records.save(record);
@@ -242,18 +264,7 @@ public final class Registry {
     }
   }
 
-  /** Some of them may be stored, so they are looked for. */
-  private void addMissing(JobRecord record, long request, List<String> keys) {
-    Set<String> unlisted = new LinkedHashSet<>(keys);
-    for (long gap : keys.isEmpty() ? Set.<Long>of() : record.gaps.keySet()) {
-      unlisted.removeAll(keysOf(records.tasksOfGap(record, gap)));
-    }
-    list(
-        record,
-        request,
-        RecordRow.Stage.UNDER_WAY,
-        unlisted.stream().map(key -> new DeclaredTask(key, DeclaredTask.ANY_CONTENT)).toList());
-  }
+
 
   /** Ends the wait for tasks that were never sent. */
   public void cancel(JobRef name) {

@@ -1,3 +1,13 @@
+package dev.allot.shard.record;
+
+import dev.allot.codec.Codec;
+import dev.allot.shard.job.JobRef;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.ShardBatch;
+import dev.allot.env.Store;
+import java.util.stream.Stream;
 /**
  * Which jobs each job waits for. A request enters its waits before it looks for a cycle, so of two
  * that close one at the same moment, at least one sees it.
@@ -58,7 +68,7 @@ public final class WaitGraph {
                 .map(row -> Codec.PLAIN.decode(row.value(), Edge.class))
                 .filter(edge -> edge.endings() == record.endings)
                 .map(Edge::awaited),
-            Stream.ofNullable(record.rerun()).map(rerun -> rerun.withId(JobRef.UNNUMBERED)))
+            Stream.ofNullable(record.rerun()).map(JobRef::name))
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package dev.allot.shard.result;
 
+import java.util.function.BiConsumer;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.FirstSender;
@@ -11,7 +12,6 @@ import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.shard.ShardState;
 import dev.allot.shard.claim.Claim;
-import dev.allot.shard.job.JobNotes;
 import dev.allot.shard.queue.OpenTask;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.store.RowKeys;
@@ -52,7 +52,8 @@ public final class Results {
   private final Map<Integer, List<Task>> open = new LinkedHashMap<>();
   private final NavigableMap<Long, ResultBlock> recent = new TreeMap<>();
   private List<Task> unreported = new ArrayList<>();
-  private int openTasks;
+  private BiConsumer<TaskQueue, Task.State> onFinish = (_, _) -> {};
+private int openTasks;
   private int openChars;
   private int recentBytes;
   private long committedUpTo;
@@ -67,7 +68,10 @@ public final class Results {
     committedUpTo = state.nextBlock;
   }
 
-  /** The task as users see it. */
+  /** The action is told of each result, once its queue has counted it. */
+ public void onFinish(BiConsumer<TaskQueue, Task.State> action) { onFinish = action; }
+
+/** The task as users see it. */
   public Task describe(OpenTask task, Task.State taskState, Claim claim, @Nullable Result result) {
     TaskSpec spec = task.spec();
     List<PeerId> attempts = claim.attempts();
@@ -118,9 +122,7 @@ public final class Results {
     Task finished = describe(task, finalState, claim, result);
     batch.replace(RowKeys.task(task.ref()), task.row(), TaskRow.finished(state.nextBlock));
     queue.finished(finalState, state.nextBlock);
-    if (finalState != Task.State.SUCCEEDED) {
-      queue.notes = queue.notes.merge(JobNotes.unsuccessful(finished.id()));
-    }
+    onFinish.accept(queue, finalState);
     long nowMs = loop.wallMs();
     queue.timed(nowMs, result.chargedMs(), workMs(claim, result, nowMs));
     state.changed(queue);

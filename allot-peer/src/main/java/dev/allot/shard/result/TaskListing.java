@@ -1,5 +1,6 @@
 package dev.allot.shard.result;
 
+import dev.allot.shard.queue.Parking;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -58,7 +59,8 @@ public final class TaskListing {
   private final ShardState state;
   private final ShardBatch batch;
   private final JobRows jobs;
-  private final Tasks tasks;
+  private final Parking parking;
+private final Tasks tasks;
   private final Results results;
   private final Runnable flush;
 
@@ -66,13 +68,12 @@ public final class TaskListing {
   public TaskListing(
       ShardState state,
       ShardBatch batch,
-      JobRows jobs,
-      Tasks tasks,
+      JobRows jobs, Parking parking, Tasks tasks,
       Results results,
       Runnable flush) {
     this.state = state;
     this.batch = batch;
-    this.jobs = jobs;
+    this.jobs = jobs; this.parking = parking;
     this.tasks = tasks;
     this.results = results;
     this.flush = flush;
@@ -156,11 +157,8 @@ public final class TaskListing {
 
     /** Null once it has passed them all. */
     private @Nullable Bookmark unfinished(Bookmark from) {
-      List<TaskQueue> queues =
-          state.queues.values().stream()
-              .filter(queue -> queue.id >= from.at() && wanted(queue))
-              .sorted(Comparator.comparingLong(queue -> queue.id))
-              .toList();
+      Parking.Page page = parking.page(from.at(), lane -> wantsWaiting() && within(lane), query.job());
+ List<TaskQueue> queues = page.queues().stream().filter(this::wanted).toList();
       PeekingIterator<TaskRef> claimed =
           Iterators.peekingIterator(claimed(queues, from).iterator());
       for (TaskQueue queue : queues) {
@@ -173,14 +171,10 @@ public final class TaskListing {
         }
         long index = Math.max(queue.head(), queue.id == from.at() ? from.passed() : 0);
         Bookmark next = wantsWaiting() && queue.waiting() > 0 ? neverClaimed(queue, index) : null;
-        if (next != null) {
-          return next;
-        }
-      }
-      return null;
-    }
+        if (next != null) { return next; } }
+ return page.next() == null ? null : Bookmark.unfinished(page.next(), 0); }
 
-    /** The first that have left their places in these queues, which is before each one's head. */
+ /** The first that have left their places in these queues, which is before each one's head. */
     private List<TaskRef> claimed(List<TaskQueue> queues, Bookmark from) {
       Set<Long> ids = queues.stream().map(queue -> queue.id).collect(Collectors.toSet());
       TaskRef first = new TaskRef(from.at(), from.passed());

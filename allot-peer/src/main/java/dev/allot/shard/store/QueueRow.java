@@ -1,11 +1,11 @@
 package dev.allot.shard.store;
 
+import dev.allot.shard.upgrade.JobNotes;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Job;
 import dev.allot.shard.job.Gate;
-import dev.allot.shard.job.JobNotes;
 import dev.allot.shard.queue.QueueKey;
 import dev.allot.shard.queue.QueueTimes;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstBlock that of its first; null if it has none, or had before this was recorded
  * @param waitingBytes the stored size of its tasks that were never claimed
  * @param cancelling whether its waiting tasks are cancelled, though they have no results yet
+ * @param notes only in data formats 3 and 4
  */
 public record QueueRow(
     long id,
@@ -35,13 +36,12 @@ public record QueueRow(
     long waitingBytes,
     boolean cancelling,
     QueueTimes times,
-    JobNotes notes,
-    Gate gate) {
+    @Nullable JobNotes notes, Gate gate) {
 
-  /** Data formats 1 and 2 have no times, notes or gate. */
+  /** Data formats 1 and 2 have no times or gate. */
   public QueueRow {
     times = requireNonNullElse(times, QueueTimes.NONE);
-    notes = requireNonNullElse(notes, JobNotes.NONE);
+    
     gate = requireNonNullElse(gate, Gate.UNDECIDED);
   }
 
@@ -61,63 +61,62 @@ public record QueueRow(
         0,
         false,
         QueueTimes.NONE,
-        JobNotes.NONE,
+        null,
         Gate.UNDECIDED);
   }
 
-  /** The counts of two emptied queues of one job. */
+  /** The counts of two of a job's queues, in which no task runs. */
   public QueueRow plus(QueueRow other) {
-    if (tail == 0) {
-      return other.noting(notes);
+    return sum(other, 1);
+  }
+
+  /** Takes back a {@link #plus}, but for the spans of blocks and times, which stay wider. */
+  public QueueRow minus(QueueRow other) {
+    return sum(other, -1);
+  }
+
+  private QueueRow sum(QueueRow other, int sign) {
+    Long first = lastBlock == 0 ? other.firstBlock : other.lastBlock == 0 ? firstBlock : null;
+    if (firstBlock != null && other.firstBlock != null) {
+      first = Math.min(firstBlock, other.firstBlock);
     }
-    boolean firstKnown = firstBlock != null && other.firstBlock != null;
     return new QueueRow(
         id,
         key,
-        tail + other.tail,
-        tail + other.tail,
         0,
-        succeeded + other.succeeded,
-        failed + other.failed,
-        cancelled + other.cancelled,
-        lost + other.lost,
+        tail + sign * other.tail,
+        0,
+        succeeded + sign * other.succeeded,
+        failed + sign * other.failed,
+        cancelled + sign * other.cancelled,
+        lost + sign * other.lost,
         Math.max(lastBlock, other.lastBlock),
-        firstKnown
-            ? Long.valueOf(Math.min(requireNonNull(firstBlock), requireNonNull(other.firstBlock)))
-            : null,
+        first,
         0,
         false,
-        times.plus(other.times),
-        notes.merge(other.notes),
+        sign < 0 ? times.minus(other.times) : tail == 0 ? other.times : times.plus(other.times),
+        sign < 0 ? notes : JobNotes.merge(notes, other.notes),
         Gate.UNDECIDED);
   }
 
-  public QueueRow noting(JobNotes more) {
-    return with(notes.merge(more));
+  public long unsuccessful() {
+    return failed + cancelled + lost;
   }
 
-  public QueueRow with(JobNotes newNotes) {
-    return new QueueRow(
-        id,
-        key,
-        head,
-        tail,
-        running,
-        succeeded,
-        failed,
-        cancelled,
-        lost,
-        lastBlock,
-        firstBlock,
-        waitingBytes,
-        cancelling,
-        times,
-        newNotes,
-        gate);
+  public long unfinished() {
+    return tail - succeeded - unsuccessful();
   }
+
+  public boolean awaitsJobs() {
+    return !key.after().isEmpty() && !gate.decided();
+  }
+
+
+
+
 
   public Job toJob(String lane) {
-    long waiting = tail - running - succeeded - failed - cancelled - lost;
+    long waiting = unfinished() - running;
     return new Job(lane, key.job(), waiting, running, succeeded, failed, cancelled, lost);
   }
 }

@@ -1,5 +1,9 @@
 package dev.allot.shard.store;
 
+import java.util.Arrays;
+import com.google.common.primitives.Ints;
+import dev.allot.shard.job.JobRef;
+import com.google.common.primitives.Longs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
@@ -8,21 +12,33 @@ import java.nio.ByteBuffer;
 
 /** The keys of a shard's rows. Numbers are big-endian, so that rows sort by them. */
 public final class RowKeys {
-  private static final byte CHARGES_MARK = 'B';
+  private static final byte JOB_RECORD = 'A';
+private static final byte CHARGES_MARK = 'B';
   private static final byte CHARGES = 'C';
   private static final byte CLAIM_PAGES = 'D';
   private static final byte CLAIM_PAGE = 'E';
-  private static final byte DIGEST = 'G';
+  private static final byte FOLLOWER = 'F';
+private static final byte DIGEST = 'G';
+private static final byte GAP = 'H';
+private static final byte JOB_ID = 'I';
   private static final byte JOURNAL = 'J';
   private static final byte KEY = 'K';
   private static final byte LOST_RUNS = 'L';
-  private static final byte OPEN_USAGE = 'O';
+  private static final byte MAIL = 'M';
+private static final byte JOB_COUNTER = 'N';
+private static final byte OPEN_USAGE = 'O';
   private static final byte PERMITS = 'P';
   private static final byte QUEUE = 'Q';
   private static final byte RESULTS = 'R';
-  private static final byte TASK = 'T';
+  private static final byte JOBS_MARK = 'S';
+private static final byte TASK = 'T';
   private static final byte USAGE = 'U';
-  private static final byte EXPECTED = 'X';
+  private static final byte EDGE = 'W';
+private static final byte EXPECTED = 'X';
+private static final byte PARKED_COUNTS = 'c';
+private static final byte PARKED_OF_JOB = 'j';
+private static final byte PARKED_IN_LINE = 'l';
+private static final byte PARKED = 'q';
 
   /** No UTF-8 text has this byte, so it sorts after every name. */
   private static final byte AFTER_TEXT = (byte) 0xff;
@@ -94,23 +110,21 @@ public final class RowKeys {
     return named(KEY, lane, key, 0).array();
   }
 
-  static byte[] digest(int lane, long digest, TaskRef task) {
-    return Bytes.concat(firstOfDigest(lane, digest), task(task));
+  /** Only in data format 4. */
+  public static byte[] digest(int lane, long digest, TaskRef task) {
+    return Bytes.concat(named(DIGEST, lane, "", Long.BYTES).putLong(digest).array(), task(task));
   }
 
-  static byte[] firstOfDigest(int lane, long digest) {
-    return named(DIGEST, lane, "", Long.BYTES).putLong(digest).array();
-  }
 
-  static byte[] afterDigest(int lane, long digest) {
-    return Bytes.concat(firstOfDigest(lane, digest), new byte[] {AFTER_TEXT});
-  }
 
-  static boolean isOfKey(byte[] row) {
+
+
+  public static boolean isOfKey(byte[] row) {
     return row[0] == KEY;
   }
 
-  static int laneOfKey(byte[] row) {
+  /** The lane of a key's row, or the receiver of a row of mail. */
+ public static int firstIntOf(byte[] row) {
     return ByteBuffer.wrap(row).getInt(1);
   }
 
@@ -118,8 +132,9 @@ public final class RowKeys {
     return named(QUEUE, lane, job, 1 + Integer.BYTES).put((byte) 0).putInt(queue).array();
   }
 
-  public static byte[] expected(long list, long place) {
-    return paired(EXPECTED, list, place);
+  /** Where a list of expected tasks begins. Only in data format 4. */
+  public static byte[] expected(long list) {
+    return numbered(EXPECTED, list);
   }
 
   public static long listOfExpected(byte[] key) {
@@ -128,6 +143,78 @@ public final class RowKeys {
 
   public static byte[] afterQueuesOf(int lane) {
     return named(QUEUE, lane, "", 1).put(AFTER_TEXT).array();
+  }
+
+  /** The counts of a job's queues that are not in memory. */
+  public static byte[] shelf(int lane, String job, long id) {
+    byte[] key = queue(lane, job, 0);
+    return id == JobRef.UNNUMBERED ? key : Bytes.concat(key, Longs.toByteArray(id));
+  }
+
+  public static byte[] parked(long queue) {
+    return numbered(PARKED, queue);
+  }
+
+  public static byte[] parkedOfJob(int lane, String job, long queue) {
+    return named(PARKED_OF_JOB, lane, job, 1 + Long.BYTES).put((byte) 0).putLong(queue).array();
+  }
+
+  /** Higher priorities sort first. */
+  public static byte[] parkedInLine(long line, int priority, long queue) {
+    return ByteBuffer.allocate(1 + Integer.BYTES + 2 * Long.BYTES)
+        .put(PARKED_IN_LINE)
+        .putLong(line)
+        .putInt(priority ^ Integer.MAX_VALUE)
+        .putLong(queue)
+        .array();
+  }
+
+  public static byte[] parkedCounts(int lane) {
+    return numbered(PARKED_COUNTS, lane);
+  }
+
+  public static byte[] jobsMark() {
+    return new byte[] {JOBS_MARK};
+  }
+
+  public static byte[] jobCounter() {
+    return new byte[] {JOB_COUNTER};
+  }
+
+  public static byte[] jobRecord(int lane, String job) {
+    return named(JOB_RECORD, lane, job, 0).array();
+  }
+
+  public static byte[] jobId(long id) {
+    return numbered(JOB_ID, id);
+  }
+
+  /** Gaps that are not settled sort first, so that a new owner can find them. */
+  public static byte[] gap(boolean settled, long jobId, long request) {
+    return Bytes.concat(
+        new byte[] {GAP, (byte) (settled ? 1 : 0)},
+        Longs.toByteArray(jobId),
+        Longs.toByteArray(request));
+  }
+
+  public static byte[] follower(JobRef job, int shard, long queue) {
+    return Bytes.concat(ofJob(FOLLOWER, job), Ints.toByteArray(shard), Longs.toByteArray(queue));
+  }
+
+  public static byte[] edge(JobRef job, int awaitedLane, String awaited) {
+    return Bytes.concat(ofJob(EDGE, job), Ints.toByteArray(awaitedLane), awaited.getBytes(UTF_8));
+  }
+
+  public static byte[] mail(int shard, long term, long number) {
+    return named(MAIL, shard, "", 2 * Long.BYTES).putLong(term).putLong(number).array();
+  }
+
+  public static byte[] justAfter(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
+
+  private static byte[] ofJob(byte kind, JobRef job) {
+    return named(kind, job.lane(), job.job(), 1 + Long.BYTES).put((byte) 0).putLong(job.id()).array();
   }
 
   private static byte[] numbered(byte kind, long number) {

@@ -1,0 +1,84 @@
+package dev.allot.node.api;
+
+import dev.allot.node.http.Access;
+import dev.allot.api.ApiException;
+import dev.allot.node.http.ApiRequest;
+import dev.allot.node.http.ApiResponse;
+import java.util.function.BiConsumer;
+import java.util.concurrent.CompletableFuture;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import dev.allot.api.Job;
+import dev.allot.api.JobClose;
+import dev.allot.api.JobPage;
+import dev.allot.api.JobRerun;
+import java.util.List;
+import com.google.common.primitives.Longs;
+import dev.allot.gateway.PoolApi;
+import dev.allot.api.Reply;
+import dev.allot.api.RerunProgress;
+import dev.allot.node.http.Route;
+import dev.allot.api.Sender;
+/** Reading, closing, cancelling and rerunning jobs. */
+final class JobRoutes {
+  private record JobName(String lane, String job) {}
+
+  private JobRoutes() {}
+
+  static List<Route> routes() {
+    return List.of(
+        Route.get("/v1/jobs", Access.TEAM, JobRoutes::jobs)
+            .withQuery("lane", "job", "paged", "after"),
+        Route.post("/v1/jobs/cancel", Access.TEAM, JobRoutes::cancel),
+        Route.post("/v1/jobs/close", Access.TEAM, JobRoutes::close),
+        Route.post("/v1/jobs/rerun", Access.TEAM, JobRoutes::rerun),
+        Route.get("/v1/jobs/{id}", Access.TEAM, JobRoutes::job));
+  }
+
+  private static CompletableFuture<ApiResponse> jobs(ApiRequest request) {
+    String lane = request.query("lane");
+    String job = request.query("job");
+    String after = request.query("after");
+    return job == null
+        ? list(request, (api, reply) -> api.jobPage(lane, after, reply))
+        : list(request, (api, reply) -> api.jobs(lane, job, asOnlyPage(reply)));
+  }
+
+  private static CompletableFuture<ApiResponse> job(ApiRequest request) {
+    Long id = Longs.tryParse(request.path("id"));
+    if (id == null) {
+      throw ApiException.invalid("id: a job's id is a number; to read one by name, give ?job=");
+    }
+    return request.pool().<Job>json((api, reply) -> api.job(id, reply));
+  }
+
+  private static CompletableFuture<ApiResponse> cancel(ApiRequest request) {
+    JobName name = request.json(JobName.class);
+    String lane = ApiRequest.required(name.lane(), "lane");
+    String job = ApiRequest.required(name.job(), "job");
+    return list(request, (api, reply) -> api.cancelJob(lane, job, asOnlyPage(reply)));
+  }
+
+  private static CompletableFuture<ApiResponse> close(ApiRequest request) {
+    JobClose close = request.json(JobClose.class);
+    ApiRequest.required(close.lane(), "lane");
+    ApiRequest.required(close.job(), "job");
+    return list(request, (api, reply) -> api.closeJob(close, asOnlyPage(reply)));
+  }
+
+  private static CompletableFuture<ApiResponse> rerun(ApiRequest request) {
+    JobRerun rerun = request.json(JobRerun.class);
+    ApiRequest.required(rerun.lane(), "lane");
+    ApiRequest.required(rerun.job(), "job");
+    return request.pool().<RerunProgress>json((api, reply) -> api.rerunJob(rerun, Sender.ADMIN, reply));
+  }
+
+  private static Reply<List<Job>> asOnlyPage(Reply<JobPage> reply) {
+    return reply.mapping(jobs -> new JobPage(jobs, null));
+  }
+
+  private static CompletableFuture<ApiResponse> list(
+      ApiRequest request, BiConsumer<PoolApi, Reply<JobPage>> call) {
+    int ok = HttpResponseStatus.OK.code();
+    return request.pool().call(call).thenApply(page -> ApiResponse.json(ok, page, page.jobs().size()));
+  }
+}

@@ -1,0 +1,84 @@
+package dev.allot.gateway.job;
+
+import java.util.ArrayList;
+import dev.allot.shard.job.DeclaredTask;
+import java.util.HashSet;
+import dev.allot.shard.job.JobRef;
+import dev.allot.shard.job.JobTally;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.allot.api.OpenPart;
+import dev.allot.shard.record.Opening;
+import java.util.Set;
+import dev.allot.shard.record.Settlement;
+import dev.allot.api.Submission;
+import java.util.TreeMap;
+/** What one request sends of one job, and what becomes of it. */
+final class JobEntry {
+  final JobRef name;
+
+  /** By their places in the request. */
+  final Map<Integer, DeclaredTask> tasks = new LinkedHashMap<>();
+
+  final List<OpenPart> parts = new ArrayList<>();
+  final Set<JobRef> awaited = new LinkedHashSet<>();
+  final Map<Integer, JobTally> tallies = new TreeMap<>();
+  List<JobRef> siblings = List.of();
+  long size;
+
+  /** Null until its home has answered. */
+  Opening.@Nullable Answer opened;
+
+  /** Whether its home may have entered the request, though it never said so. */
+  boolean mayBeOpen;
+
+  JobEntry(JobRef name) {
+    this.name = name;
+  }
+
+  JobRef job() {
+    return opened == null ? name.withId(JobRef.UNRECORDED) : opened.job();
+  }
+
+  boolean needsSettling() {
+    return !tasks.isEmpty() && (mayBeOpen || job().id() != JobRef.UNRECORDED);
+  }
+
+  Opening opening(Opening.@Nullable Rerun rerun) {
+    return new Opening(name, declared(), size, parts, siblings, List.copyOf(awaited), rerun);
+  }
+
+  private List<DeclaredTask> declared() {
+    Set<String> keys = new HashSet<>();
+    return tasks.values().stream().filter(task -> keys.add(task.key())).toList();
+  }
+
+  /** Whether the job has, or may have, a task that it did not have before. */
+  boolean grew(List<Submission> answers) {
+    return !with(answers, Submission.Status.ACCEPTED).isEmpty()
+        || !with(answers, Submission.Status.UNKNOWN).isEmpty();
+  }
+
+  /** A sender that gives a smaller size keeps the right to drop what is refused. */
+  Settlement settlement(List<Submission> answers, boolean counts) {
+    boolean mayDrop = size > 0 && size < declared().size() && parts.isEmpty();
+    return new Settlement(
+        job(),
+        tallies,
+        with(answers, Submission.Status.ACCEPTED),
+        with(answers, Submission.Status.DUPLICATE),
+        with(answers, Submission.Status.CONFLICT),
+        counts && (!mayDrop || !with(answers, Submission.Status.UNKNOWN).isEmpty()),
+        List.copyOf(awaited));
+  }
+
+  private List<DeclaredTask> with(List<Submission> answers, Submission.Status status) {
+    return tasks.entrySet().stream()
+        .filter(task -> answers.get(task.getKey()).status() == status)
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+}

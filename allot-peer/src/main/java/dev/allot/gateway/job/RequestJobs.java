@@ -1,0 +1,398 @@
+package dev.allot.gateway.job;
+
+import dev.allot.gateway.submit.Admissibility;
+import dev.allot.shard.queue.Admitted;
+import dev.allot.api.ApiError;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import java.util.function.Consumer;
+import dev.allot.shard.job.DeclaredTask;
+import dev.allot.shard.job.Dependency;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.stream.IntStream;
+import dev.allot.shard.job.JobRef;
+import dev.allot.shard.job.JobTally;
+import dev.allot.lane.Lane;
+import dev.allot.shard.store.LaneKey;
+import dev.allot.lane.LaneTree;
+import java.util.LinkedHashMap;
+import com.google.common.collect.LinkedHashMultimap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import com.google.common.collect.ListMultimap;
+import dev.allot.env.Loop;
+import java.util.Map;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import dev.allot.shard.queue.NewTask;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.allot.api.OpenPart;
+import dev.allot.shard.record.Opening;
+import java.util.function.Predicate;
+import dev.allot.api.Reply;
+import dev.allot.rpc.Request;
+import dev.allot.rpc.Response;
+import dev.allot.rpc.RpcClient;
+import java.util.Set;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import dev.allot.shard.record.Settlement;
+import java.util.stream.Stream;
+import dev.allot.workload.load.Streams;
+import dev.allot.api.Submission;
+import dev.allot.spec.TaskDigest;
+import dev.allot.spec.TaskSpec;
+import com.google.common.graph.Traverser;
+import java.util.TreeSet;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+/**
+ * One request's dealings with the records of jobs. It finds the jobs that its tasks wait for, opens
+ * its own at their homes before any task is stored, and settles with them afterwards.
+ */
+public final class RequestJobs {
+  private static final int SETTLE_TRIES = 5;
+  private static final long SETTLE_AGAIN_MS = 2_000;
+
+  private final Loop loop;
+  private final RpcClient rpc;
+  private final Homes homes;
+  private final LaneTree lanes;
+  private final long number;
+  private final Opening.@Nullable Rerun rerun;
+  private final List<Member> members = new ArrayList<>();
+  private final Map<JobRef, JobEntry> entries = new LinkedHashMap<>();
+
+  /** By name, why a job's tasks are not sent in any lane. */
+  private final Map<String, ApiError> unopened = new HashMap<>();
+
+  private final Map<JobRef, JobRef> awaitedElsewhere = new HashMap<>();
+  private Set<JobRef> stuck = Set.of();
+
+  /** One of the request's tasks. Its jobs are names until they are opened. */
+  private static final class Member {
+    final TaskSpec spec;
+    final Lane lane;
+    @Nullable JobEntry entry;
+    List<JobRef> awaited = List.of();
+    @Nullable String problem;
+
+    Member(TaskSpec spec, Lane lane) {
+      this.spec = spec;
+      this.lane = lane;
+    }
+
+    List<JobRef> names() {
+      return spec.job().afterOrDefault().stream().map(name -> JobRef.named(lane, name)).toList();
+    }
+  }
+
+  /** {@code number} tells the request from all others. */
+  public RequestJobs(
+      Loop loop, RpcClient rpc, LaneTree lanes, long number, Opening.@Nullable Rerun rerun) {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.lanes = lanes;
+    this.number = number;
+    this.rerun = rerun;
+    homes = new Homes(rpc);
+  }
+
+  /** Call it for each task in turn. It must have a key, and its lane must be a leaf. */
+  public void add(TaskSpec task, @Nullable Integer jobSize) {
+    Member member = new Member(task, requireNonNull(lanes.leaf(task.lane())));
+    if (task.job().name() != null) {
+      JobEntry entry = entryOf(member.lane, task.job().name());
+      entry.tasks.put(members.size(), new DeclaredTask(task.key(), TaskDigest.of(task)));
+      entry.size = Math.max(entry.size, requireNonNullElse(jobSize, 0));
+      member.entry = entry;
+    }
+    members.add(member);
+  }
+
+  public void add(OpenPart part) {
+    entryOf(requireNonNull(lanes.leaf(part.lane())), part.job()).parts.add(part);
+  }
+
+  private JobEntry entryOf(Lane lane, String job) {
+    return entries.computeIfAbsent(JobRef.named(lane, job), JobEntry::new);
+  }
+
+  /**
+   * After {@code then}, the tasks may be sent, and {@link #settle} must follow. After an error,
+   * nothing may. {@code visible} is the lane or group of the caller's token.
+   */
+  public void open(String visible, Runnable then, Consumer<ApiError> onError) {
+    ListMultimap<String, JobRef> byName = Multimaps.index(entries.keySet(), JobRef::job);
+    entries.forEach(
+        (name, entry) ->
+            entry.siblings =
+                byName.get(name.job()).stream().filter(other -> !other.equals(name)).toList());
+    AfterResolver resolver =
+        new AfterResolver(
+            homes, lanes, visible, Maps.transformValues(entries, entry -> entry.siblings));
+    Set<JobRef> names = new LinkedHashSet<>();
+    members.forEach(member -> names.addAll(member.names()));
+    resolver.resolve(
+        names,
+        () -> {
+          members.forEach(member -> findWaits(member, resolver));
+          SetMultimap<JobRef, JobRef> waits = LinkedHashMultimap.create();
+          entries.forEach((name, entry) -> waits.putAll(name, entry.awaited));
+          stuck = Cycles.stuckIn(waits);
+          unlessInvalid(() -> openRecords(then, onError), onError);
+        },
+        onError);
+  }
+
+  private void findWaits(Member member, AfterResolver resolver) {
+    Set<JobRef> awaited = new TreeSet<>(JobRef.ORDER);
+    for (JobRef name : member.names()) {
+      List<JobRef> meaning = resolver.meaningOf(name);
+      if (meaning.isEmpty()) {
+        member.problem =
+            "after: there is no job '%s', or its results have expired; send that job first"
+                .formatted(name.job());
+      }
+      meaning.stream().filter(job -> !resolver.isDone(job)).forEach(awaited::add);
+    }
+    member.awaited = List.copyOf(awaited);
+    awaited.stream()
+        .filter(job -> !entries.containsKey(job))
+        .forEach(job -> awaitedElsewhere.put(job, resolver.recordOf(job).ref));
+    if (member.entry != null) {
+      member.entry.awaited.addAll(awaited);
+    }
+  }
+
+  /** Why the task's waits are invalid, starting with the field, or null. */
+  public @Nullable String problemOf(int place) {
+    Member member = members.get(place);
+    if (member.problem != null || stuck.isEmpty()) {
+      return member.problem;
+    }
+    return member.awaited.stream()
+        .filter(stuck::contains)
+        .map(
+            job ->
+                "after: job '%s' would never end, as jobs would wait for each other in a cycle"
+                    .formatted(job.job()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A resend must get its id, even if the job that it waited for has expired since. */
+  private void unlessInvalid(Runnable then, Consumer<ApiError> onError) {
+    List<Integer> places =
+        IntStream.range(0, members.size()).filter(i -> problemOf(i) != null).boxed().toList();
+    Admissibility.mayHoldAny(
+        rpc,
+        lanes,
+        places.stream()
+            .map(members::get)
+            .map(member -> new LaneKey(member.lane.id(), requireNonNull(member.spec.key())))
+            .toList(),
+        resent -> {
+          if (places.isEmpty() || resent) {
+            then.run();
+          } else {
+            int first = places.getFirst();
+            onError.accept(
+                new ApiError(ApiError.Code.INVALID, "tasks[" + first + "]." + problemOf(first)));
+          }
+        });
+  }
+
+  private void openRecords(Runnable then, Consumer<ApiError> onError) {
+    homes.call(
+        lanes,
+        entries.values(),
+        new Homes.Errand<>(
+            entry -> entry.name,
+            some ->
+                new Request.OpenJobs(
+                    lanes.version(),
+                    number,
+                    some.stream().map(entry -> entry.opening(rerun)).toList()),
+            Response.JobsOpened.class,
+            (some, answer) ->
+                Streams.forEachPair(
+                    some.stream(), answer.jobs().stream(), (entry, one) -> entry.opened = one),
+            (some, failure) ->
+                some.forEach(
+                    entry -> {
+                      entry.mayBeOpen = failure.mayHaveActed();
+                      unopened.put(entry.name.job(), failure.toError());
+                    })),
+        () -> {
+          refuseSiblings();
+          seekCycles(then, error -> withdraw(() -> onError.accept(error)));
+        });
+  }
+
+  /** A lane that has not noted the job's tasks could not hold its followers back. */
+  private void refuseSiblings() {
+    for (JobEntry entry : entries.values()) {
+      ApiError refusal = entry.opened == null ? null : entry.opened.refusal();
+      boolean noteMatters = !entry.siblings.isEmpty() || entry.tasks.isEmpty();
+      if (refusal != null && noteMatters && lanes.get(entry.name.lane()).open()) {
+        unopened.putIfAbsent(entry.name.job(), refusal);
+      }
+    }
+  }
+
+  private void seekCycles(Runnable then, Consumer<ApiError> onError) {
+    Set<JobRef> from = new LinkedHashSet<>();
+    entries.values().stream()
+        .filter(entry -> entry.opened != null && entry.opened.mayCloseCycle())
+        .forEach(entry -> from.add(entry.name));
+    if (from.isEmpty()) {
+      then.run();
+      return;
+    }
+    Cycles.follow(
+        homes,
+        lanes,
+        from,
+        Reply.of(
+            waits -> {
+              stuck = Sets.union(stuck, Cycles.stuckIn(waits));
+              unlessInvalid(then, onError);
+            },
+            onError));
+  }
+
+  /** Why a part that no task goes with could not be opened or closed, or null. */
+  public @Nullable ApiError errorOfParts() {
+    return entries.values().stream()
+        .filter(entry -> entry.tasks.isEmpty())
+        .map(entry -> unopened.get(entry.name.job()))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Why the task must not be sent at all, or null. */
+  public @Nullable ApiError obstacleOf(int place) {
+    Member member = members.get(place);
+    return unopened.isEmpty()
+        ? null
+        : Stream.concat(
+                Stream.ofNullable(member.spec.job().name()),
+                member.awaited.stream().filter(entries::containsKey).map(JobRef::job))
+            .map(unopened::get)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** Whether the task waits for a job that this request adds to. */
+  public boolean follows(int place) {
+    return members.get(place).awaited.stream().anyMatch(entries::containsKey);
+  }
+
+  /** The places of the tasks that wait for the jobs of these tasks, however remotely. */
+  public Set<Integer> followersOf(List<Integer> places) {
+    SetMultimap<JobRef, JobRef> followers = LinkedHashMultimap.create();
+    entries.forEach((name, entry) -> entry.awaited.forEach(job -> followers.put(job, name)));
+    List<JobRef> roots =
+        places.stream()
+            .map(place -> members.get(place).entry)
+            .filter(Objects::nonNull)
+            .map(entry -> entry.name)
+            .toList();
+    Set<JobRef> jobs = Sets.newHashSet(Traverser.<JobRef>forGraph(followers::get).breadthFirst(roots));
+    return IntStream.range(0, members.size())
+        .filter(place -> members.get(place).awaited.stream().anyMatch(jobs::contains))
+        .boxed()
+        .collect(Collectors.toSet());
+  }
+
+  /** The task as it goes to this shard. {@code invalid} is its lane's or its waits' objection. */
+  public NewTask taskFor(int place, int shard, long origin, @Nullable ApiError invalid) {
+    Member member = members.get(place);
+    Opening.Answer opened = member.entry == null ? null : member.entry.opened;
+    List<Dependency> after = new ArrayList<>(member.awaited.size());
+    for (JobRef name : member.awaited) {
+      JobEntry own = entries.get(name);
+      JobRef job = own != null ? own.job() : requireNonNull(awaitedElsewhere.get(name));
+      after.add(Dependency.on(job, Dependency.Kind.SUCCESS));
+    }
+    return new NewTask(
+        member.lane.id(),
+        origin,
+        member.spec,
+        opened == null ? JobRef.UNNUMBERED : opened.job().id(),
+        opened == null ? 0 : opened.tallies().getOrDefault(shard, JobTally.NONE).tasks(),
+        after,
+        invalid != null || opened == null ? invalid : opened.refusal());
+  }
+
+  /** Takes a shard's answer for a task. Gives the id of its job, if that has a record. */
+  public @Nullable Long admitted(int place, int shard, Admitted answer) {
+    JobEntry entry = members.get(place).entry;
+    if (entry == null || answer.tally() == null) {
+      return null;
+    }
+    entry.tallies.merge(shard, answer.tally(), JobTally::merge);
+    return requireNonNull(entry.opened).id();
+  }
+
+  /**
+   * Tells the homes what was stored. A request that adds nothing under a name leaves those jobs as
+   * they were, unless it has a part of them or a task that waits for them.
+   */
+  public void settle(List<Submission> answers, Runnable then) {
+    Set<String> counted = new HashSet<>();
+    entries.values().stream()
+        .filter(entry -> entry.grew(answers) || !entry.parts.isEmpty())
+        .forEach(entry -> counted.add(entry.name.job()));
+    for (int place = 0; place < members.size(); place++) {
+      Submission.Status status = answers.get(place).status();
+      if (status == Submission.Status.ACCEPTED || status == Submission.Status.UNKNOWN) {
+        members.get(place).awaited.forEach(job -> counted.add(job.job()));
+      }
+    }
+    settle(answers, entry -> counted.contains(entry.name.job()), then);
+  }
+
+  /** For a request that sends no task after all. */
+ public void withdraw(Runnable then) {
+    Submission refused = new Submission(null, null, Submission.Status.REFUSED, null);
+    settle(Collections.nCopies(members.size(), refused), entry -> !entry.parts.isEmpty(), then);
+  }
+
+  /** A home that has just failed to answer is not waited for again. */
+  private void settle(List<Submission> answers, Predicate<JobEntry> counts, Runnable then) {
+    List<Settlement> waited = new ArrayList<>();
+    List<Settlement> later = new ArrayList<>();
+    for (JobEntry entry : entries.values()) {
+      if (entry.needsSettling()) {
+        (entry.opened != null ? waited : later).add(entry.settlement(answers, counts.test(entry)));
+      }
+    }
+    send(later, SETTLE_TRIES, () -> {});
+    send(waited, SETTLE_TRIES, then);
+  }
+
+  /** If this fails, the homes look for the tasks themselves, and the jobs lack the refused ones. */
+  private void send(List<Settlement> settlements, int tries, Runnable then) {
+    homes.call(
+        lanes,
+        settlements,
+        new Homes.Errand<>(
+            Settlement::job,
+            some -> new Request.SettleJobs(number, some),
+            Response.Noted.class,
+            (_, _) -> {},
+            (some, _) -> {
+              if (tries > 1) {
+                loop.afterMs(SETTLE_AGAIN_MS, () -> send(some, tries - 1, () -> {}));
+              }
+            }),
+        then);
+  }
+}

@@ -1,0 +1,268 @@
+package dev.allot.gateway.job;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import java.util.Base64;
+import dev.allot.codec.Codec;
+import java.util.function.Consumer;
+import dev.allot.api.FirstSender;
+import dev.allot.api.Job;
+import dev.allot.shard.record.JobRecord;
+import dev.allot.shard.job.JobRef;
+import dev.allot.api.JobRerun;
+import dev.allot.lane.Lane;
+import java.util.List;
+import dev.allot.env.Loop;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.allot.api.OpenPart;
+import dev.allot.shard.record.Opening;
+import dev.allot.api.Outage;
+import dev.allot.gateway.lane.Precondition;
+import dev.allot.api.Reply;
+import dev.allot.api.RerunProgress;
+import dev.allot.task.Reruns;
+import dev.allot.routing.Router;
+import dev.allot.rpc.RpcClient;
+import dev.allot.api.Sender;
+import java.util.Set;
+import dev.allot.api.Submission;
+import dev.allot.gateway.submit.Submitter;
+import dev.allot.api.Task;
+import dev.allot.api.TaskBatch;
+import dev.allot.gateway.task.TaskLister;
+import dev.allot.api.TaskPage;
+import dev.allot.api.TaskQuery;
+import dev.allot.api.TaskRequest;
+import dev.allot.task.TaskRules;
+import java.io.UncheckedIOException;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static com.google.common.base.Preconditions.checkArgument;
+/**
+ * Sends an ended job's tasks again, as a new job. One call does a few seconds of that and gives a
+ * cursor. The new tasks' keys follow from the old ones' ids, so any step is safe to repeat.
+ */
+public final class Rerunner {
+  private static final long WORK_MS = 5_000;
+  private static final Set<Task.State> UNSUCCESSFUL =
+      Set.of(Task.State.FAILED, Task.State.CANCELLED, Task.State.LOST);
+
+  private final Loop loop;
+  private final Router router;
+  private final Homes homes;
+  private final JobCalls jobs;
+  private final TaskLister lister;
+  private final Submitter submitter;
+
+  /**
+   * The tasks are counted before any is sent, so that none is if some have expired.
+   *
+   * @param listing the cursor of the tasks' listing
+   * @param seen how many this pass has found
+   * @param wanted how many it must find
+   */
+  record Cursor(boolean sending, @Nullable String listing, long seen, long wanted) {}
+
+  public Rerunner(
+      Loop loop,
+      Router router,
+      RpcClient rpc,
+      JobCalls jobs,
+      TaskLister lister,
+      Submitter submitter) {
+    this.loop = loop;
+    this.router = router;
+    this.jobs = jobs;
+    this.lister = lister;
+    this.submitter = submitter;
+    homes = new Homes(rpc);
+  }
+
+  /** The caller must have seen the latest view. */
+  public void rerun(
+      JobRerun request, @Nullable Sender caller, Precondition condition, Reply<RerunProgress> reply) {
+    Set<Task.State> states = requireNonNullElse(request.states(), Set.of(Task.State.FAILED));
+    if (states.isEmpty() || !states.stream().allMatch(s -> s != null && UNSUCCESSFUL.contains(s))) {
+      throw ApiException.invalid("states: takes failed, cancelled and lost");
+    }
+    if (request.job().equals(request.as())) {
+      throw ApiException.invalid("as: must differ from the job's own name");
+    }
+    JobRef origin = jobs.nameOf(request.lane(), request.job());
+    TaskRules.checkName("as", requireNonNullElse(request.as(), Reruns.nameAfter(request.job())));
+    Cursor cursor = request.cursor() == null ? null : parse(request.cursor());
+    Call call = new Call(request, states, caller, condition, reply);
+    jobs.countOne(
+        origin,
+        Reply.of(
+            counted ->
+                homes.find(
+                    router.view().charter().lanes(),
+                    List.of(origin),
+                    Reply.of(found -> call.begin(counted, found.get(origin), cursor), reply::fail)),
+            reply::fail));
+  }
+
+  private static Cursor parse(String text) {
+    try {
+      Cursor cursor = Codec.PLAIN.decode(Base64.getUrlDecoder().decode(text), Cursor.class);
+      checkArgument(cursor != null);
+      return cursor;
+    } catch (IllegalArgumentException | UncheckedIOException e) {
+      throw ApiException.invalid("cursor: not a cursor of a rerun");
+    }
+  }
+
+  private final class Call {
+    private final JobRerun request;
+    private final Set<Task.State> states;
+    private final String name;
+    private final @Nullable Sender caller;
+    private final Precondition condition;
+    private final Reply<RerunProgress> reply;
+    private final long untilMs = loop.nowMs() + WORK_MS;
+    private Opening.@Nullable Rerun link;
+
+    Call(
+        JobRerun request,
+        Set<Task.State> states,
+        @Nullable Sender caller,
+        Precondition condition,
+        Reply<RerunProgress> reply) {
+      this.request = request;
+      this.states = states;
+      this.caller = caller;
+      this.condition = condition;
+      this.reply = reply;
+      name = requireNonNullElse(request.as(), Reruns.nameAfter(request.job()));
+    }
+
+    /** A rerun stands for its job, so it must not miss a failure that is still to come. */
+    void begin(List<Job> counted, @Nullable JobRecord record, @Nullable Cursor cursor) {
+      if (counted.isEmpty()) {
+        reply.fail(
+            new ApiError(
+                ApiError.Code.NOT_FOUND,
+                "job: there is no job '%s' in lane %s".formatted(request.job(), request.lane())));
+        return;
+      }
+      Job job = counted.getFirst();
+      long wanted = states.stream().mapToLong(job::count).sum();
+      if (job.unfinished() > 0) {
+        conflict("the job has not ended; wait for it, or cancel it");
+      } else if (record == null || record.total().damaged()) {
+        conflict("the job lost tasks or its record in a recovery; submit the work under a new name");
+      } else if (!record.whole()) {
+        conflict("the job is not whole; send it again under its name first, or close it");
+      } else if (wanted == 0) {
+        reply.ok(new RerunProgress(name, 0, null));
+      } else {
+        boolean own = name.equals(Reruns.nameAfter(request.job()));
+        boolean all = wanted == job.total() - job.succeeded();
+        link = new Opening.Rerun(record.ref, own, own && all ? wanted : 0);
+        // If the job has changed since the last call, the listing must begin again.
+        read(cursor != null && cursor.wanted() == wanted ? cursor : new Cursor(false, null, 0, wanted));
+      }
+    }
+
+    private void conflict(String why) {
+      reply.fail(new ApiError(ApiError.Code.CONFLICT, "job: " + why));
+    }
+
+    private void read(Cursor at) {
+      TaskQuery query = new TaskQuery(request.lane(), request.job(), states, null, null);
+      try {
+        lister.list(
+            query, at.listing(), TaskQuery.MAX_LIMIT, Reply.of(page -> take(at, page), reply::fail));
+      } catch (ApiException e) {
+        reply.fail(e.error());
+      }
+    }
+
+    private void take(Cursor at, TaskPage page) {
+      if (page.unreachableShards() != null) {
+        reply.fail(
+            new ApiError(ApiError.Code.UNAVAILABLE, Outage.ofShards(page.unreachableShards())));
+        return;
+      }
+      // A lane that was once a group also lists its former children's tasks.
+      String sentTo = router.view().charter().lanes().get(requireNonNull(link).origin().lane()).sentTo();
+      List<Task> tasks = page.tasks().stream().filter(task -> task.lane().equals(sentTo)).toList();
+      long seen = at.seen() + tasks.size();
+      boolean last = page.next() == null;
+      if (last && seen < at.wanted()) {
+        conflict(
+            "%d of the %d tasks to run again have expired; submit the work under a new name"
+                .formatted(at.wanted() - seen, at.wanted()));
+      } else if (at.sending() || (last && at.listing() == null)) {
+        send(tasks, new Cursor(true, page.next(), seen, at.wanted()));
+      } else {
+        goOn(last ? new Cursor(true, null, 0, at.wanted()) : new Cursor(false, page.next(), seen, at.wanted()));
+      }
+    }
+
+    private void send(List<Task> tasks, Cursor next) {
+      boolean last = next.listing() == null;
+      OpenPart part =
+          new OpenPart(
+              request.lane(),
+              name,
+              "rerun/" + next.wanted(),
+              Math.max(0, next.wanted() - next.seen()),
+              last);
+      Consumer<List<Submission>> onAnswers =
+          answers -> {
+            ApiError error =
+                answers.stream().map(Submission::error).filter(Objects::nonNull).findFirst().orElse(null);
+            if (error != null) {
+              reply.fail(error);
+            } else if (last) {
+              reply.ok(new RerunProgress(name, next.wanted(), null));
+            } else {
+              goOn(next);
+            }
+          };
+      try {
+        submitter.submit(
+            new TaskBatch(tasks.stream().map(this::again).toList(), List.of(part)),
+            link,
+            condition,
+            Reply.of(onAnswers, reply::fail));
+      } catch (ApiException e) {
+        reply.fail(e.error());
+      }
+    }
+
+    private void goOn(Cursor next) {
+      if (loop.nowMs() < untilMs) {
+        read(next);
+      } else {
+        String text = Base64.getUrlEncoder().withoutPadding().encodeToString(Codec.PLAIN.encode(next));
+        reply.ok(new RerunProgress(name, next.wanted(), text));
+      }
+    }
+
+    private TaskRequest again(Task task) {
+      TaskRequest first = requireNonNull(task.request());
+      // Results of data format 3 have only the token's name, and older ones nothing.
+      FirstSender sender =
+          requireNonNullElse(
+              first.firstSender(),
+              new FirstSender(
+                  requireNonNullElse(task.submitter(), ""),
+                  null,
+                  Lane.isFormer(request.lane()) ? null : FirstSender.PRESENT_LANE));
+      // A task that has started is past its wait, for jobs that may have expired since.
+      boolean keepsWaits = request.after() == null && task.attempts() == 0;
+      return first.toBuilder()
+          .job(name)
+          .key(Reruns.keyOf(name, task.id()))
+          .after(keepsWaits ? first.after() : request.after())
+          .position(task.item())
+          .firstSender(sender)
+          .build()
+          .sentBy(caller);
+    }
+  }
+}

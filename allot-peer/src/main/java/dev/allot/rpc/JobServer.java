@@ -1,0 +1,80 @@
+package dev.allot.rpc;
+
+import java.util.stream.IntStream;
+import dev.allot.shard.job.JobRef;
+import dev.allot.lane.LaneTree;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.allot.shard.Shard;
+import dev.allot.shard.ShardJobs;
+import java.util.stream.Stream;
+/** Answers the calls about jobs' records. Every answer waits for a commit. */
+final class JobServer {
+  private JobServer() {}
+
+  /** Why the shard cannot serve the call yet, or null. */
+  static @Nullable String obstacle(Shard shard, CallMessage.Call call) {
+    ShardJobs jobs = shard.jobs();
+    IntStream lanes =
+        switch (call.request()) {
+          case Request.OpenJobs open -> open.jobs().stream().mapToInt(job -> job.name().lane());
+          case Request.CloseJob close -> IntStream.of(close.name().lane());
+          case Request.CancelJob cancel -> IntStream.of(cancel.lane());
+          case Request.FindJobs find -> find.names().stream().mapToInt(JobRef::lane);
+          case Request.ReadWaits read -> read.names().stream().mapToInt(JobRef::lane);
+          case Request.CountJobs count -> count.lanes().stream().mapToInt(Integer::intValue);
+          default -> IntStream.empty();
+        };
+    if (!lanes.allMatch(jobs::hasRecordsOf)) {
+      return "shard " + shard.id() + " is still reading the jobs of an earlier release";
+    }
+    // It could be a late copy of one that an earlier owner has seen settled.
+    if (call.request() instanceof Request.OpenJobs && call.epoch() < shard.openedInEpoch()) {
+      return "shard " + shard.id() + " has just moved";
+    }
+    return call.request() instanceof Request.Deliver mail && !jobs.canTake(mail.letters())
+        ? "shard " + shard.id() + " cannot take letters now"
+        : null;
+  }
+
+  static Response open(ShardJobs jobs, Request.OpenJobs open) {
+    return new Response.JobsOpened(
+        open.jobs().stream().map(job -> jobs.home.registry.open(open.request(), job)).toList());
+  }
+
+  static Response settle(ShardJobs jobs, Request.SettleJobs settle) {
+    settle.jobs().forEach(job -> jobs.home.registry.settle(settle.request(), job));
+    return new Response.Noted();
+  }
+
+  static Response close(ShardJobs jobs, Request.CloseJob close) {
+    jobs.home.registry.close(close.name(), close.part(), close.abandon());
+    return new Response.Noted();
+  }
+
+  static Response find(ShardJobs jobs, Request.FindJobs find) {
+    return new Response.Records(
+        Stream.concat(
+                find.names().stream().map(jobs.home.records::rowNamed),
+                find.ids().stream().map(jobs.home.records::rowWithId))
+            .filter(Objects::nonNull)
+            .toList());
+  }
+
+  static Response readWaits(ShardJobs jobs, Request.ReadWaits read) {
+    return new Response.WaitsRead(read.names().stream().map(jobs.home.waits::awaitedBy).toList());
+  }
+
+  static Response deliver(ShardJobs jobs, Request.Deliver mail) {
+    mail.letters().forEach(letter -> jobs.receive(mail.from(), letter));
+    return new Response.Noted();
+  }
+
+  static Response export(ShardJobs jobs, LaneTree lanes, Request.ExportJobs export) {
+    return new Response.Exported(
+        export.job() != null
+            ? jobs.oldRows.named(export.lanes(), export.job())
+            : jobs.oldRows.page(
+                lanes.get(export.lanes().getFirst()), export.from(), export.home()));
+  }
+}

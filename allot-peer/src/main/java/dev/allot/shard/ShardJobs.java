@@ -1,0 +1,189 @@
+package dev.allot.shard;
+
+import dev.allot.shard.claim.Cancellations;
+import dev.allot.env.Context;
+import dev.allot.shard.job.Gates;
+import dev.allot.shard.job.JobCounts;
+import dev.allot.shard.record.JobHome;
+import dev.allot.shard.job.JobMail;
+import dev.allot.shard.job.JobReports;
+import dev.allot.shard.job.JobRows;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.shard.job.Letter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.allot.shard.upgrade.OldRows;
+import dev.allot.shard.queue.Parking;
+import java.util.random.RandomGenerator;
+import dev.allot.shard.result.Results;
+import dev.allot.env.Room;
+import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.ShardBatch;
+/** Joins a shard's two sides of jobs: it has tasks of some, and is the home of some. */
+public final class ShardJobs {
+  /** Verdicts wait while this many jobs are being cancelled, as each holds its queues in memory. */
+  private static final int MOST_CANCELS = 1_000;
+
+  private static final long NEVER = -1;
+
+  /**
+   * A shard that has a journal and no mark is from before data format 5.
+   *
+   * @param era the last one in which it has asked again for all that a forced recovery may lose
+   * @param toImport the lanes whose older jobs are still to get their records here
+   */
+  private record Mark(long era, List<Integer> toImport) {}
+
+  public final JobMail mail;
+  public final JobHome home;
+  public final JobCounts counts;
+  public final OldRows oldRows;
+  final JobReports reports;
+  final Gates gates;
+
+  private final ShardState state;
+  private final ShardBatch batch;
+  private final JobRows rows;
+  private final Cancellations cancellations;
+  private final RandomGenerator random;
+  private Mark mark;
+  private @Nullable Recovery recovery;
+
+  ShardJobs(
+      ShardState state,
+      ShardBatch batch,
+      JobRows rows,
+      Parking parking,
+      Results results,
+      Cancellations cancellations,
+      long term,
+      int shardCount,
+      Runnable flush,
+      Context context) {
+    this.state = state;
+    this.batch = batch;
+    this.rows = rows;
+    this.cancellations = cancellations;
+    random = context.random();
+    mail = new JobMail(term, batch, context.loop());
+    home = new JobHome(state, batch, mail, shardCount, flush, context.loop());
+    counts = new JobCounts(state, batch, rows, home.records, results, context.loop());
+    oldRows = new OldRows(state, batch, rows, flush);
+    reports = new JobReports(state, batch, rows, mail);
+    gates = new Gates(state, parking, mail, cancellations);
+    results.onFinish(
+        (queue, ending) -> {
+          reports.finished(queue, ending);
+          gates.finished(queue);
+        });
+    Mark stored = batch.get(RowKeys.jobsMark(), Mark.class);
+    mark = stored != null ? stored : firstMark();
+    if (stored == null) {
+      batch.insert(RowKeys.jobsMark(), mark);
+    }
+    if (state.restarted) {
+      home.records.skipIds(random);
+    }
+  }
+
+  private Mark firstMark() {
+    long era = LaneTree.eraOf(state.lanes.version());
+    if (era > 0) {
+      home.records.drawIds(random);
+    }
+    List<Integer> lanes =
+        state.lanes.leavesWithin("").stream()
+            .filter(lane -> lane.firstShards().contains(state.shard))
+            .map(Lane::id)
+            .toList();
+    return state.isNew ? new Mark(era, List.of()) : new Mark(NEVER, lanes);
+  }
+
+  public List<Integer> lanesToImport() {
+    return mark.toImport();
+  }
+
+  public void imported(int lane) {
+    setMark(mark.era(), mark.toImport().stream().filter(each -> each != lane).toList());
+  }
+
+  private void setMark(long era, List<Integer> toImport) {
+    mark = new Mark(era, toImport);
+    batch.put(RowKeys.jobsMark(), mark);
+  }
+
+  /** Whether it could handle these now. Until a lane is imported, its records may be missing. */
+  public boolean canTake(List<Letter> letters) {
+    return batch.room().atLeast(Room.SCARCE)
+        && letters.stream()
+            .allMatch(
+                letter ->
+                    switch (letter) {
+                      case Letter.Report report -> hasRecordsOf(report.job().lane());
+                      case Letter.Follow follow -> hasRecordsOf(follow.on().lane());
+                      case Letter.Verdict _ -> cancellations.jobsUnderWay() < MOST_CANCELS;
+                      default -> true;
+                    });
+  }
+
+  public boolean hasRecordsOf(int lane) {
+    return !mark.toImport().contains(lane);
+  }
+
+  public void receive(int from, Letter letter) {
+    switch (letter) {
+      case Letter.Report report -> home.receive(from, report);
+      case Letter.Follow follow -> home.receive(from, follow);
+      case Letter.Unfollow unfollow -> home.receive(from, unfollow);
+      case Letter.Notify notify -> home.receive(notify);
+      case Letter.FindTasks question -> reports.receive(question);
+      case Letter.Forget forget -> rows.forget(forget.job());
+      case Letter.Verdict verdict -> gates.receive(verdict);
+    }
+  }
+
+  /** Runs once all that the shard now knows is committed, and it is still the owner. */
+  public void afterCommit(Runnable answer) {
+    batch.afterCommit(answer);
+  }
+
+  void viewChanged() {
+    if (state.era() > mark.era() && (recovery == null || recovery.era < state.era())) {
+      recovery = new Recovery();
+      if (state.era() > 0) {
+        home.records.skipIds(random);
+      }
+    }
+  }
+
+  void tick(long retentionMs) {
+    home.tick(retentionMs);
+    if (recovery != null && recovery.step()) {
+      setMark(recovery.era, mark.toImport());
+      recovery = null;
+    }
+  }
+
+  void seal() {
+    reports.seal();
+    mail.seal();
+  }
+
+  /** Any shard may have lost tasks, records or letters, so all is asked for again. */
+  private final class Recovery {
+    final long era = state.era();
+    private @Nullable Long nextQueue = 0L;
+    private byte @Nullable [] nextRecord;
+
+    /** Answers whether it has ended. */
+    boolean step() {
+      if (nextQueue != null) {
+        nextQueue = gates.followAgain(nextQueue);
+        return false;
+      }
+      nextRecord = era == 0 ? null : home.recount(nextRecord);
+      return nextRecord == null;
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package dev.allot.shard.queue;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import dev.allot.shard.store.QueueRow;
+import dev.allot.task.Shape;
+/** Sums up a lane's queues on one shard that {@link Parking} has moved out of memory. */
+public final class ParkedCounts {
+  private final Map<Shape, Line> lines = new LinkedHashMap<>();
+  private long tasks;
+  private long bytes;
+  private long awaitingJobs;
+
+  /**
+   * The parked queues of one shape.
+   *
+   * @param number stands for the shape in the keys of rows
+   * @param readyQueues those that wait only for their turn
+   * @param startableTasks how many of their tasks could start, given slots
+   */
+  record Line(Shape shape, long number, long queues, long readyQueues, long startableTasks) {}
+
+  record Row(long tasks, long bytes, long awaitingJobs, List<Line> lines) {}
+
+  void restore(Row row) {
+    tasks = row.tasks();
+    bytes = row.bytes();
+    awaitingJobs = row.awaitingJobs();
+    row.lines().forEach(line -> lines.put(line.shape(), line));
+  }
+
+  Row row() {
+    return new Row(tasks, bytes, awaitingJobs, List.copyOf(lines.values()));
+  }
+
+  public boolean isEmpty() {
+    return lines.isEmpty();
+  }
+
+  long tasks() {
+    return tasks;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  long awaitingJobs() {
+    return awaitingJobs;
+  }
+
+  Map<Shape, Line> lines() {
+    return lines;
+  }
+
+  public long startableTasks(Shape shape) {
+    Line line = lines.get(shape);
+    return line == null ? 0 : line.startableTasks();
+  }
+
+  /** Counts a queue in or, with -1, out. Gives the number of its line. */
+  long count(QueueRow queue, int sign) {
+    long waiting = queue.unfinished();
+    int limit = queue.key().maxRunning();
+    long startable = queue.awaitsJobs() ? 0 : limit == 0 ? waiting : Math.min(waiting, limit);
+    tasks += sign * waiting;
+    bytes += sign * queue.waitingBytes();
+    awaitingJobs += queue.awaitsJobs() ? sign * waiting : 0;
+    Shape shape = queue.key().shape();
+    Line before = lines.getOrDefault(shape, new Line(shape, queue.id(), 0, 0, 0));
+    if (before.queues() + sign == 0) {
+      lines.remove(shape);
+    } else {
+      lines.put(
+          shape,
+          new Line(
+              shape,
+              before.number(),
+              before.queues() + sign,
+              before.readyQueues() + (queue.awaitsJobs() ? 0 : sign),
+              before.startableTasks() + sign * startable));
+    }
+    return before.number();
+  }
+}
