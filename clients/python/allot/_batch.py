@@ -8,73 +8,92 @@ from itertools import chain
 from typing import NamedTuple
 
 from allot import _unsent
-from allot._earlier import EarlierTasks
-from allot._job_sizes import with_job_sizes
-from allot._last_tasks import LastTasks
+from allot._parts import MADE_UP, Part, Parts
 from allot._peer import Request
-from allot._shortfalls import Shortfalls
 from allot._transport import Attempts, Transport
-from allot.model import AllotError, Status, Submission, TaskRequest
+from allot.model import TRANSIENT, AllotError, Status, Submission, TaskRequest
 
 _KEY_BYTES = 16
 _MAX_TASKS = 10_000
 # Far below a peer's limit on a request, so that one batch never holds a peer up for long.
 _MAX_BYTES = 1 << 20
+_NOT_SENT = AllotError("unavailable", "not sent")
 
 
 def submit(
     transport: Transport,
     tasks: Iterable[TaskRequest],
-    earlier: EarlierTasks,
-    shortfalls: Shortfalls,
+    unclosed: dict[str, list[Part]],
+    taken_keys: dict[tuple[str, str | None], str],
 ) -> list[Submission]:
-    outcomes: dict[int, Submission] = {}
-    parts: set[tuple[str, str | None]] = set()
-    spoilt: set[str] = set()
-    failed: list[tuple[TaskRequest, Submission]] = []
-    lasts = LastTasks()
-    for bodies in _requests(tasks, earlier, shortfalls, lasts):
-        batch = _Batch(sorted(bodies, key=lambda body: body.place), earlier.outage)
-        outcomes.update(zip(batch.places, batch.outcomes, strict=True))
-        later = lasts.after((body.given for body in bodies), outcomes)
-        batch.refuse_followers_of(spoilt)
+    """`taken_keys` gets a key that was in conflict, for each lane and job that had one."""
+    call = _Call(transport, Parts(unclosed))
+    try:
+        if isinstance(tasks, Collection):
+            requests = _split(enumerate(tasks))
+            first = next(requests, [])
+            if len(first) < len(tasks) or unclosed:
+                call.parts.expect(tasks)
+            requests = chain([first], requests)
+        else:
+            requests = _split(call.parts.stream(tasks))
+        for bodies in requests:
+            call.close_ended()
+            call.send(bodies)
+        call.close_ended()
+    finally:
+        call.parts.leave()
+    for job, key in call.taken_keys.items():
+        if key is None:
+            taken_keys.pop(job, None)
+        else:
+            taken_keys[job] = key
+    return [call.outcomes[place] for place in range(len(call.outcomes))]
+
+
+class _Call:
+    """Once a request has used up the patience, it sends no more."""
+
+    def __init__(self, transport: Transport, parts: Parts) -> None:
+        self._transport = transport
+        self.parts = parts
+        self.outcomes: dict[int, Submission] = {}
+        self.taken_keys: dict[tuple[str, str | None], str | None] = {}
+        self._spoilt: set[str] = set()
+        self._pool_serves = True
+
+    def send(self, bodies: list["_Body"]) -> None:
+        bodies.sort(key=lambda body: body.place)
+        batch = _Batch(bodies)
+        batch.refuse_followers_of(self._spoilt)
         awaited = {job for body in bodies for job in body.given.after or ()}
-        if earlier.outage is None and not _unsent.wait_for(awaited, transport.patience_s):
-            earlier.outage = AllotError("unavailable", "not sent")
-        if earlier.outage is None and not batch.send(transport, later):
-            earlier.outage = AllotError("unavailable", "not sent")
-        outcomes.update(zip(batch.places, batch.outcomes, strict=True))
-        spoilt |= batch.spoilt_jobs()
-        parts.update((body.given.lane, body.given.job) for body in bodies)
-        failed += ((b.given, outcomes[b.place]) for b in bodies if not outcomes[b.place].stored)
-    shortfalls.note(parts, failed)
-    return [outcomes[place] for place in range(len(outcomes))]
+        self._pool_serves = (
+            self._pool_serves
+            and _unsent.wait_for(awaited, self._transport.patience_s)
+            and batch.send(self._transport, self.parts)
+        )
+        self._spoilt |= batch.spoilt_jobs()
+        for body, outcome in zip(bodies, batch.outcomes, strict=True):
+            self.outcomes[body.place] = outcome
+            self.taken_keys.setdefault((body.given.lane, body.given.job), None)
+            if outcome.status == "conflict" and body.given.job:
+                self.taken_keys[body.given.lane, body.given.job] = outcome.key
 
-
-def _requests(
-    tasks: Iterable[TaskRequest], earlier: EarlierTasks, shortfalls: Shortfalls, lasts: LastTasks
-) -> Iterable[list["_Body"]]:
-    """Only a call of several requests pays for listing its jobs' earlier tasks."""
-
-    def split(placed: Iterable[tuple[int, TaskRequest]]) -> Iterator[list[_Body]]:
-        return _split((place, shortfalls.restore(task)) for place, task in placed)
-
-    if isinstance(tasks, Collection):
-        first = next(split(with_job_sizes(tasks)), [])
-        count = len(tasks)
-    else:
-        rest, seen = iter(tasks), list[TaskRequest]()
-        first = next(split(with_job_sizes(_recorded(rest, seen))), [])
-        count, tasks = len(seen), chain(seen, rest)
-    if len(first) < count:
-        return split(with_job_sizes(tasks, earlier.keys, lasts))
-    return [first] if first else []
-
-
-def _recorded(tasks: Iterator[TaskRequest], seen: list[TaskRequest]) -> Iterator[TaskRequest]:
-    for task in tasks:
-        seen.append(task)
-        yield task
+    def close_ended(self) -> None:
+        """If this fails, each job's latest task is "unknown", and sending it again closes it."""
+        while parts := self.parts.take_ended(_MAX_TASKS):
+            body = {"tasks": [], "parts": [entry for part in parts for entry in part.declare({})]}
+            error = _NOT_SENT
+            if self._pool_serves:
+                try:
+                    self._transport.call("POST", "/v1/tasks", body, harmless_if_late=True)
+                    continue
+                except AllotError as failure:
+                    if failure.code not in TRANSIENT:
+                        raise
+                    self._pool_serves, error = False, failure
+            for place in map(Part.owe_latest, parts):
+                self.outcomes[place] = Submission(self.outcomes[place].key, "unknown", error=error)
 
 
 def conflicts(transport: Transport, tasks: Iterable[TaskRequest]) -> list[int]:
@@ -96,7 +115,7 @@ class _Body(NamedTuple):
 
     @staticmethod
     def of(place: int, task: TaskRequest) -> "_Body":
-        key = secrets.token_hex(_KEY_BYTES) if task.key is None else task.key
+        key = MADE_UP + secrets.token_hex(_KEY_BYTES) if task.key is None else task.key
         return _Body(place, task, key, json.dumps(task.to_json() | {"key": key}))
 
 
@@ -129,11 +148,10 @@ def _is_final(outcome: Submission) -> bool:
 
 
 class _Batch:
-    def __init__(self, bodies: list[_Body], outage: AllotError | None) -> None:
+    def __init__(self, bodies: list[_Body]) -> None:
         self.places = [body.place for body in bodies]
         self._bodies = bodies
-        unsent = outage or AllotError("unavailable", "not sent")
-        self.outcomes = [Submission(body.key, "refused", error=unsent) for body in bodies]
+        self.outcomes = [Submission(body.key, "refused", error=_NOT_SENT) for body in bodies]
 
     def spoilt_jobs(self) -> set[str]:
         """Those with a task that is in conflict, or follows one."""
@@ -155,12 +173,20 @@ class _Batch:
             seen |= jobs
             jobs = self.spoilt_jobs() - seen
 
-    def send(self, transport: Transport, later: list[str]) -> bool:
+    def send(self, transport: Transport, parts: Parts) -> bool:
         """Returns whether every task got a final status."""
         unsettled = [i for i, outcome in enumerate(self.outcomes) if not _is_final(outcome)]
         if not unsettled:
             return True
-        shown = f',"later":[{",".join(later)}]' if later else ""
+        sent = {index: self._bodies[index].given for index in unsettled}
+        declared = parts.declare(sent.values())
+        shown = f',"parts":{json.dumps(declared)}' if declared else ""
+        try:
+            return self._resend(transport, unsettled, shown)
+        finally:
+            parts.settle(task for index, task in sent.items() if _is_final(self.outcomes[index]))
+
+    def _resend(self, transport: Transport, unsettled: list[int], shown: str) -> bool:
         attempts = Attempts(transport)
         for _ in attempts:
             tasks = ",".join(self._bodies[index].json for index in unsettled)

@@ -1,6 +1,6 @@
 """Takes an executor's futures through the pool: sends their calls, and collects the outcomes."""
 
-import sys
+import logging
 import threading
 import time
 from collections.abc import Callable
@@ -21,6 +21,7 @@ if TYPE_CHECKING:
     from allot._caller import Call, Caller
 
 _T = TypeVar("_T")
+_log = logging.getLogger("allot")
 
 _BATCH = 1_000
 _POLL_S = 1.0
@@ -88,6 +89,7 @@ class Tracker:
         self._cancels_all = False
         self._inherited = False
         self._has_failed_job = False
+        self._must_abandon = False
         # By their tasks' keys. An entry is open until its future is done.
         self._open: dict[str, _Entry] = {}
         self._unsent: dict[str, _Entry] = {}
@@ -96,6 +98,7 @@ class Tracker:
         self._settling = threading.RLock()
         self._lock = lock = threading.Condition()
         self._sender = Crew(lock, self._take_batch, self._send)
+        self._abandoner = Crew(lock, lambda: self._must_abandon, self._abandon)
         self._collector = Crew(lock, lambda: bool(self._open), self._collect)
         self._fetchers = Crew(lock, lambda: first_of(self._to_fetch), self._finish, _FETCH_THREADS)
         self._canceller = Canceller(client, lane, job, lock, self._wants_none)
@@ -107,26 +110,32 @@ class Tracker:
         try:
             packed, request = self._caller.pack(f"{self.job}:{next(self._numbers)}", name, call)
         except (AllotError, OSError) as error:
-            self._fail_job(name, error)
+            self._fail_job()
             future.set_exception(error)
             return future
-        self._admit(_Entry(future, packed, request))
-        return future
-
-    def _admit(self, entry: _Entry) -> None:
-        entry.future.add_done_callback(lambda _: self._on_done(entry))
+        entry = _Entry(future, packed, request)
+        future.add_done_callback(lambda _: self._on_done(entry))
         with self._lock:
             self._check_open()
             self._enqueue(entry)
+        return future
 
-    def _fail_job(self, name: str, error: Exception) -> None:
-        """A task fails in place of a call that cannot be sent, so that no follower runs."""
-        if not self._has_failed_job:
-            with suppress(AllotError, OSError):
-                key = f"{self.job}:{next(self._numbers)}"
-                packed, request = self._caller.pack(key, name, (sys.exit, (str(error),), {}))
-                self._admit(_Entry(TaskFuture(self._client), packed, request))
-                self._has_failed_job = True
+    def _fail_job(self) -> None:
+        """The pool will never have one of the calls, so no follower of the job may run."""
+        with self._lock:
+            if not self._has_failed_job:
+                self._has_failed_job = self._must_abandon = True
+                self._abandoner.wake()
+
+    def _abandon(self, _: bool) -> None:
+        try:
+            self._hasty._abandon_job(self._lane, self.job)
+        except Exception as error:
+            # After Ctrl-C, a program that has sent nothing need not outwait an outage.
+            if not self._cancels_all and wait_out(self.job, error):
+                return
+            _log.warning("job %s lacks a call, and could not be failed: %s", self.job, error)
+        self._must_abandon = False
 
     def close(self, *, wait: bool, cancel: bool) -> None:
         with self._lock:
@@ -147,10 +156,12 @@ class Tracker:
         deadline = time.monotonic() + timeout_s
         with self._lock:
             keys = list(self._unsent)
-        for key in reversed(keys):
-            while key in self._unsent:
-                if time.monotonic() >= deadline:
-                    return False
+        while keys or self._must_abandon:
+            if keys and keys[-1] not in self._unsent:
+                keys.pop()
+            elif time.monotonic() >= deadline:
+                return False
+            else:
                 time.sleep(_FLUSH_POLL_S)
         return True
 
@@ -159,7 +170,8 @@ class Tracker:
         self._inherited = True
 
     def _threads(self) -> set[threading.Thread]:
-        crews: list[Any] = [self._sender, self._collector, self._fetchers, *self._canceller.crews]
+        crews: list[Any] = [self._sender, self._abandoner, self._collector, self._fetchers]
+        crews += self._canceller.crews
         return {thread for crew in crews for thread in crew.threads}
 
     def _wants_none(self) -> bool:
@@ -187,6 +199,8 @@ class Tracker:
         """Ends what is left of a call whose future is done."""
         if entry.id is None and entry.may_be_stored:
             return  # It is sent again, to learn the id.
+        if entry.id is None:
+            self._fail_job()
         self._unsent.pop(entry.key, None)
         self._to_fetch.pop(entry.key, None)
         if entry.id is not None and not entry.ended:

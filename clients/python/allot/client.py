@@ -15,8 +15,7 @@ from typing import IO, Literal
 from urllib.parse import quote, urlencode
 
 from allot import _batch, _follow
-from allot._earlier import EarlierTasks
-from allot._shortfalls import Shortfalls
+from allot._parts import Part
 from allot._transport import Transport
 from allot.model import (
     AllotError,
@@ -38,6 +37,7 @@ _LONG_POLL_S = 5.0
 _TASKS_PER_PAGE = 1000
 _POLL_INTERVAL_S = 0.2
 _CANCEL_HOLD_S = 20.0
+_RERUN_HOLD_S = 20.0
 # A peer gives each shard this long to read its charges.
 _CHARGES_HOLD_S = 15.0
 
@@ -67,7 +67,8 @@ class Client:
             token = os.environ.get("ALLOT_TOKEN", "")
         ca_file = ca_file or os.environ.get("ALLOT_CA") or None
         self._transport = Transport(urls, token.strip(), ca_file, patience_s)
-        self._shortfalls = Shortfalls()
+        self._unclosed: dict[str, list[Part]] = {}
+        self._taken_keys: dict[tuple[str, str | None], str] = {}
 
     def submit(self, tasks: Iterable[TaskRequest]) -> list[Submission]:
         """Submits any number of tasks, and returns their statuses in the same order.
@@ -75,8 +76,10 @@ class Client:
         A task with no key gets a random one, so no resend runs it twice. A task is left "refused"
         or "unknown" only when patience ends; send it again with the key in its status. An invalid
         task raises: its request stored nothing, but the earlier requests of a long list stand.
+        A job that the call leaves half sent stays open until this client has sent the rest, or
+        the whole call is repeated with the same keys, or `close_job` is called.
         """
-        return _batch.submit(self._transport, tasks, EarlierTasks(self), self._shortfalls)
+        return _batch.submit(self._transport, tasks, self._unclosed, self._taken_keys)
 
     def conflicts(self, tasks: Iterable[TaskRequest]) -> list[int]:
         """The places of the tasks whose keys belong to different tasks. It stores nothing."""
@@ -234,23 +237,27 @@ class Client:
         jobs: list[Job] = []
         after = None
         while True:
-            page = self._get("/v1/jobs", lane=lane, job=job, paged="true", after=after)
+            page = self._get("/v1/jobs", lane=lane, job=job, after=after)
             jobs += _jobs(page)
             if (after := page.get("next")) is None:
                 return jobs
 
+    def job(self, job_id: int) -> Job:
+        return Job(**known_fields(Job, self._get(f"/v1/jobs/{job_id:d}")))
+
     def wait_for_job(self, lane: str, job: str) -> list[Job]:
         """Waits until the job has ended, which needs all the tasks that were declared.
 
-        It has succeeded if each part's `state` says so. Returns nothing if it has no tasks.
-        It raises "conflict" if the job lacks a task that this client could not add.
+        It has succeeded if its `state` says so in each lane.
+        It returns nothing if there is no such job, and raises "conflict" if the job lacks a task
+        that this client could not add.
         """
         while True:
             parts = self.jobs(lane, job)
             if all(part.ended for part in parts):
                 return parts
             for part in parts:
-                key = self._shortfalls.conflict_in(part.lane, job)
+                key = self._taken_keys.get((part.lane, job))
                 if key is not None and part.state == "incomplete":
                     cause = f"job {job!r} lacks a task whose key, {key!r}, belongs to another"
                     raise AllotError("conflict", f"{cause}; send it with a new key, or cancel")
@@ -259,6 +266,34 @@ class Client:
     def cancel_job(self, lane: str, job: str) -> list[Job]:
         body = {"lane": lane, "job": job}
         return _jobs(self._transport.call("POST", "/v1/jobs/cancel", body, _CANCEL_HOLD_S))
+
+    def close_job(self, lane: str, job: str) -> list[Job]:
+        """Declares a job whole as it is, though its sender meant to send more."""
+        return _jobs(self._transport.call("POST", "/v1/jobs/close", {"lane": lane, "job": job}))
+
+    def rerun_job(
+        self,
+        lane: str,
+        job: str,
+        state: State | Iterable[State] = "failed",
+        *,
+        name: str | None = None,
+        after: Sequence[str] | None = None,
+    ) -> str | None:
+        """Runs an ended job's tasks in these states again, and returns the new job's name.
+
+        It returns None if there are none. `after` replaces the jobs that they waited for.
+        """
+        states = [state] if isinstance(state, str) else list(state)
+        body: Json = {"lane": lane, "job": job, "states": states, "as": name, "after": after}
+        while True:
+            given = {field: value for field, value in body.items() if value is not None}
+            reply = self._transport.call(
+                "POST", "/v1/jobs/rerun", given, _RERUN_HOLD_S, harmless_if_late=True
+            )
+            if reply.get("next") is None:
+                return reply["job"] if reply["tasks"] else None
+            body["cursor"] = reply["next"]
 
     def usage(self, since_s: float = 3600, steps: int = 1) -> Json:
         return self._get("/v1/usage", since=f"{round(since_s * 1000)}ms", steps=steps)
@@ -347,6 +382,10 @@ class Client:
         client._transport = copy.copy(self._transport)
         client._transport.patience_s = patience_s
         return client
+
+    def _abandon_job(self, lane: str, job: str) -> None:
+        body = {"lane": lane, "job": job, "abandon": True}
+        self._transport.call("POST", "/v1/jobs/close", body, harmless_if_late=True)
 
     def _ask_to_cancel(self, task_id: str) -> Task:
         path = _task_path(task_id) + "/cancel"

@@ -61,8 +61,7 @@ class Executor(futures.Executor):
 
         def new_tracker() -> Tracker:
             job = f"{template.job or 'python'}-{secrets.token_hex(6)}"
-            # Left to the client, a batch would declare calls that may be cancelled unsent.
-            request = replace(template, job=job, job_size=template.job_size or 1)
+            request = replace(template, job=job)
             return Tracker(client, template.lane, job, Caller(client, request, python, folder))
 
         self._new_tracker = new_tracker

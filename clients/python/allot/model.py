@@ -38,7 +38,7 @@ class TaskRequest:
     `script` is the text of a file to run by its #! line; `command` then holds its arguments.
     `stdout` and `stderr` name files on the peer. `after` names jobs that must succeed first.
     `max_running` limits the task's job. `job_size` says how many tasks the job has in this lane,
-    and `job_last_key` which comes last. They are needed only if several calls of `submit` send it.
+    which is needed only if several calls of `submit` send it.
     """
 
     lane: str
@@ -68,9 +68,9 @@ class TaskRequest:
     after: Sequence[str] | None = None
     max_running: int | None = None
     job_size: int | None = None
-    job_lanes: int | None = None
     first_sender: Mapping[str, str] | None = None
-    job_last_key: str | None = None
+    kill_leftovers: bool | None = None
+    append: bool | None = None
 
     @staticmethod
     def from_json(body: Json) -> "TaskRequest":
@@ -100,6 +100,7 @@ class Submission:
     status: Status
     id: str | None = None
     error: AllotError | None = None
+    job_id: int | None = None
 
     @property
     def stored(self) -> bool:
@@ -109,7 +110,7 @@ class Submission:
     def from_json(body: Json) -> "Submission":
         cause = body.get("error")
         error = AllotError(cause["code"], cause["message"]) if cause else None
-        return Submission(body["key"], body["status"], body.get("id"), error)
+        return Submission(body["key"], body["status"], body.get("id"), error, body.get("job_id"))
 
 
 @dataclass(frozen=True)
@@ -228,7 +229,8 @@ class Job:
 
     `suspended` and `slowed` are among the `running`. `expected_finish_at_ms` is when it will likely
     end if no new work comes, or None if that cannot be told. `state` says whether it has ended, and
-    how, counting its `rerun` and the `missing` tasks that were declared and have not arrived.
+    how. It counts its `rerun`, the `missing` tasks that were declared and have not arrived, and the
+    `open_parts` of senders that have not finished. `id` is its number in the pool.
     """
 
     lane: str
@@ -247,8 +249,10 @@ class Job:
     expected_finish_at_ms: int | None = None
     state: Literal["unfinished", "incomplete", "failed", "unknown", "succeeded"] = "unknown"
     missing: int = 0
-    missing_lanes: int = 0
     rerun: str | None = None
+    id: int = 0
+    open_parts: Sequence[str] = ()
+    rerun_of: str | None = None
 
     @property
     def ended(self) -> bool:
