@@ -8,6 +8,9 @@ import dev.allot.env.PeerConfig;
 import dev.allot.exec.ExecConfig;
 import dev.allot.exec.TaskLimits;
 import dev.allot.exec.account.TaskUsers;
+import dev.allot.exec.isolation.Exposure;
+import dev.allot.exec.isolation.HidingRules;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -59,6 +62,15 @@ public record NodeConfig(
         && (listen.host().equals(http.host()) || isWildcard(listen) || isWildcard(http))) {
       throw new MisconfiguredException("--listen and --http need different ports");
     }
+  }
+
+  /** Call it once the data folder exists. */
+  void checkHiddenPaths() throws IOException {
+    String objection = HidingRules.objection(execConfig());
+    if (objection != null) {
+      throw new MisconfiguredException(objection);
+    }
+    Exposure.requireHidden(data);
   }
 
   private static boolean isWildcard(Address address) {
