@@ -8,6 +8,10 @@ import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.JobPage;
+import dev.allot.api.JobClose;
+import dev.allot.api.JobRerun;
+import dev.allot.api.RerunProgress;
+import dev.allot.api.TaskBatch;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Output;
@@ -31,6 +35,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -51,6 +57,7 @@ public final class AllotClient {
   private static final Duration LONG_POLL = Duration.ofSeconds(5);
 
   private static final Duration CANCEL_HOLD = Duration.ofSeconds(20);
+  private static final Duration RERUN_HOLD = Duration.ofSeconds(20);
 
   /** A peer gives each shard this long to read its charges. */
   private static final Duration CHARGES_HOLD = Duration.ofSeconds(15);
@@ -59,7 +66,7 @@ public final class AllotClient {
 
   private final ClientConfig config;
   private final Failover failover;
-  private final Shortfalls shortfalls = new Shortfalls();
+  private final ConcurrentMap<String, List<JobPart>> unclosed = new ConcurrentHashMap<>();
 
   public AllotClient(ClientConfig config) {
     this(config, null);
@@ -91,36 +98,43 @@ public final class AllotClient {
    * gets a random one, so no resend runs it twice. A task is left {@code REFUSED} or {@code
    * UNKNOWN} only when patience ends; send it again with the key in its status.
    *
+   * <p>A job that the call leaves half sent stays open until this client has sent the rest, or the
+   * whole call is repeated with the same keys, or {@link #closeJob} is called.
+   *
    * @throws ApiException if a task is invalid. Its request stored nothing, but a long list takes
    *     several requests, and the earlier ones stand.
    */
-  public List<Submission> submit(List<TaskRequest> given) {
-    List<TaskRequest> tasks = shortfalls.restore(given);
+  public List<Submission> submit(List<TaskRequest> tasks) {
     var outcomes = new ArrayList<Submission>(tasks.size());
     List<SubmissionBatch> batches = SubmissionBatch.split(tasks);
-    boolean poolServes = true;
-    // Only a call of several requests pays for listing its jobs' earlier tasks.
-    if (batches.size() > 1
-        && tasks.stream().anyMatch(t -> t.job() != null && t.jobSize() == null)) {
-      try {
-        batches = SubmissionBatch.split(tasks, new EarlierTasks(this)::keys);
-      } catch (ApiException e) {
-        if (e.error().code() == ApiError.Code.UNAUTHORIZED) {
-          throw e;
-        }
-        batches.forEach(batch -> batch.refuse(e.error()));
-        poolServes = false;
+    try (var parts = new JobParts(unclosed)) {
+      if (batches.size() > 1 || !unclosed.isEmpty()) {
+        parts.expect(tasks);
+      }
+      Set<String> spoilt = new HashSet<>();
+      boolean poolServes = true;
+      for (SubmissionBatch batch : batches) {
+        batch.refuseFollowersOf(spoilt);
+        poolServes = poolServes && batch.send(failover, parts);
+        spoilt.addAll(batch.spoiltJobs());
+        outcomes.addAll(batch.outcomes());
       }
     }
-    Set<String> spoilt = new HashSet<>();
-    for (SubmissionBatch batch : batches) {
-      batch.refuseFollowersOf(spoilt);
-      poolServes = poolServes && batch.send(failover);
-      spoilt.addAll(batch.spoiltJobs());
-      outcomes.addAll(batch.outcomes());
-    }
-    shortfalls.note(batches.stream().flatMap(SubmissionBatch::tasks).toList(), outcomes);
     return outcomes;
+  }
+
+  /**
+   * Sends one request, for a caller that names a job's parts itself, as when the job does not fit in
+   * memory. One that has no tasks throws if the pool cannot serve it.
+   */
+  public List<Submission> submit(TaskBatch request) {
+    if (request.tasks().isEmpty()) {
+      var _ = failover.send(Call.idempotentPost("/v1/tasks", request));
+      return List.of();
+    }
+    SubmissionBatch batch = SubmissionBatch.of(request.tasks());
+    var _ = batch.send(failover, request.partsOrDefault());
+    return batch.outcomes();
   }
 
   public Submission submit(TaskRequest task) {
@@ -331,7 +345,7 @@ public final class AllotClient {
 
   /** The counts of one job or of all, in each lane under {@code lane}. */
   public List<Job> jobs(@Nullable String lane, @Nullable String job) {
-    Call call = Call.get("/v1/jobs").with("lane", lane).with("job", job).with("paged", true);
+    Call call = Call.get("/v1/jobs").with("lane", lane).with("job", job);
     List<Job> jobs = new ArrayList<>();
     String after = null;
     do {
@@ -342,9 +356,30 @@ public final class AllotClient {
     return jobs;
   }
 
+  public Job job(long id) {
+    return failover.send(Call.get("/v1/jobs/" + id)).as(Job.class);
+  }
+
+  /** Declares a job whole as it is, though its sender meant to send more. */
+  public List<Job> closeJob(String lane, String job) {
+    Call call = Call.post("/v1/jobs/close", Map.of("lane", lane, "job", job));
+    return failover.send(call).as(JobPage.class).jobs();
+  }
+
+  /** Runs some of an ended job's tasks again, as a new job. It is safe to repeat. */
+  public RerunProgress rerunJob(JobRerun rerun) {
+    RerunProgress progress;
+    do {
+      Call call = Call.idempotentPost("/v1/jobs/rerun", rerun).taking(RERUN_HOLD);
+      progress = failover.send(call).as(RerunProgress.class);
+      rerun = rerun.from(progress.next());
+    } while (progress.next() != null);
+    return progress;
+  }
+
   /**
-   * Cancels what is unfinished of a job in one lane. Returns its counts, or none if it has no
-   * tasks. Tasks with a long grace period may still be running.
+   * Cancels what is unfinished of a job in one lane. Returns its counts, or none if there is no
+   * such job. Tasks with a long grace period may still be running.
    */
   public List<Job> cancelJob(String lane, String job) {
     Call call = Call.post("/v1/jobs/cancel", Map.of("lane", lane, "job", job)).taking(CANCEL_HOLD);

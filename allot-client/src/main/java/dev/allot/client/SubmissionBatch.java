@@ -5,7 +5,8 @@ import static java.util.Objects.requireNonNullElseGet;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
-import dev.allot.api.LaterTask;
+import dev.allot.api.OpenPart;
+import dev.allot.api.TaskBatch;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
@@ -29,16 +30,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Tasks that go out in one request, and again until each has a final status or patience ends. */
 final class SubmissionBatch {
+  /** The pool knows a task that has such a key by its content, so the key may be drawn again. */
+  static final String MADE_UP = "auto-";
+
   private static final int MAX_TASKS = 10_000;
 
   /** Far below a peer's limit on a request, so that one batch never holds a peer up for long. */
   private static final int MAX_BYTES = 1 << 20;
 
-  private static final int MAX_LATER_BYTES = 8 << 20;
-
   private static final Pattern TASK_INDEX = Pattern.compile("^tasks\\[(\\d+)]");
-
-  private record Request(List<TaskRequest> tasks, @Nullable List<LaterTask> later) {}
 
   private record Reply(List<Submission> tasks) {}
 
@@ -53,11 +53,8 @@ final class SubmissionBatch {
   private final List<TaskRequest> tasks;
 
   private final List<Submission> outcomes = new ArrayList<>();
-  private final LastTasks lasts;
 
-  private SubmissionBatch(
-      List<TaskRequest> callersList, int firstIndex, List<TaskRequest> tasks, LastTasks lasts) {
-    this.lasts = lasts;
+  private SubmissionBatch(List<TaskRequest> callersList, int firstIndex, List<TaskRequest> tasks) {
     this.firstIndex = firstIndex;
     this.given = callersList.subList(firstIndex, firstIndex + tasks.size());
     this.tasks = new ArrayList<>(tasks);
@@ -65,16 +62,12 @@ final class SubmissionBatch {
     tasks.forEach(task -> outcomes.add(withoutId(task, Submission.Status.REFUSED, unsent)));
   }
 
-  /** Gives every task a key, and cuts the list into requests. */
-  static List<SubmissionBatch> split(List<TaskRequest> given) {
-    return split(given, (_, _) -> List.of());
+  static SubmissionBatch of(List<TaskRequest> given) {
+    return new SubmissionBatch(given, 0, given.stream().map(SubmissionBatch::keyed).toList());
   }
 
-  /** {@code earlier} gives the keys that a lane's job has already. */
-  static List<SubmissionBatch> split(
-      List<TaskRequest> given, BiFunction<String, String, List<String>> earlier) {
-    LastTasks lasts = new LastTasks();
-    List<TaskRequest> tasks = withJobSizes(given, earlier, lasts);
+  /** Gives every task a key, and cuts the list into requests. */
+  static List<SubmissionBatch> split(List<TaskRequest> tasks) {
     var batches = new ArrayList<SubmissionBatch>();
     var open = new ArrayList<TaskRequest>();
     int openBytes = 0;
@@ -83,7 +76,7 @@ final class SubmissionBatch {
       TaskRequest keyed = keyed(task);
       int bytes = sizeOf(keyed);
       if (!open.isEmpty() && (open.size() == MAX_TASKS || openBytes + bytes > MAX_BYTES)) {
-        batches.add(new SubmissionBatch(tasks, firstIndex, open, lasts));
+        batches.add(new SubmissionBatch(tasks, firstIndex, open));
         firstIndex += open.size();
         open.clear();
         openBytes = 0;
@@ -92,69 +85,15 @@ final class SubmissionBatch {
       openBytes += bytes;
     }
     if (!open.isEmpty()) {
-      batches.add(new SubmissionBatch(tasks, firstIndex, open, lasts));
+      batches.add(new SubmissionBatch(tasks, firstIndex, open));
     }
     return batches;
   }
 
-  /** A job may take several requests, and nothing is to start after it before the last. */
-  private static List<TaskRequest> withJobSizes(
-      List<TaskRequest> tasks, BiFunction<String, String, List<String>> earlier, LastTasks lasts) {
-    Set<List<String>> listed = new HashSet<>();
-    Map<List<String>, Set<Object>> members = new HashMap<>();
-    Map<List<String>, String> lastNewKeys = new HashMap<>();
-    for (int place = 0; place < tasks.size(); place++) {
-      TaskRequest task = tasks.get(place);
-      if (task.job() != null) {
-        List<String> part = Arrays.asList(task.lane(), task.job());
-        Set<Object> keys = members.computeIfAbsent(part, _ -> new HashSet<>());
-        if (task.jobSize() == null && listed.add(part)) {
-          keys.addAll(earlier.apply(task.lane(), task.job()));
-        }
-        boolean isNew = keys.add(requireNonNullElseGet(task.key(), Object::new));
-        if (isNew && task.key() != null) {
-          lastNewKeys.put(part, task.key());
-        }
-        if (isNew && task.jobSize() == null) {
-          lasts.add(place, task);
-        }
-      }
-    }
-    Map<String, Integer> lanes = new HashMap<>();
-    members.keySet().forEach(part -> lanes.merge(part.getLast(), 1, Integer::sum));
-    return tasks.stream()
-        .map(
-            task ->
-                lanes.getOrDefault(task.job(), 1) == 1 || task.jobLanes() != null
-                    ? task
-                    : task.toBuilder().jobLanes(lanes.get(task.job())).build())
-        .map(
-            task -> {
-              List<String> part = Arrays.asList(task.lane(), task.job());
-              Set<Object> job = members.get(part);
-              if (job == null || job.size() == 1 || task.jobSize() != null) {
-                return task;
-              }
-              TaskRequest.Builder sized = task.toBuilder().jobSize(job.size());
-              // A key that this client makes up may yet be replaced.
-              if (task.key() != null && task.jobLastKey() == null) {
-                sized.jobLastKey(lastNewKeys.get(part));
-              }
-              return sized.build();
-            })
-        .toList();
-  }
-
   static void prepareJson() {
-    Stream.of(TaskRequest.class, Request.class).forEach(type -> PeerReply.JSON.writerFor(type));
+    Stream.of(TaskRequest.class, TaskBatch.class).forEach(type -> PeerReply.JSON.writerFor(type));
     Stream.of(JsonNode.class, Reply.class, Task.class)
         .forEach(type -> PeerReply.JSON.readerFor(type));
-  }
-
-  void refuse(ApiError cause) {
-    unsettled()
-        .forEach(
-            index -> record(index, withoutId(tasks.get(index), Submission.Status.REFUSED, cause)));
   }
 
   /** Those with a task that is in conflict, or follows one. */
@@ -181,10 +120,6 @@ final class SubmissionBatch {
     } while (jobs.addAll(spoiltJobs()));
   }
 
-  Stream<TaskRequest> tasks() {
-    return tasks.stream();
-  }
-
   List<Submission> outcomes() {
     return outcomes;
   }
@@ -193,7 +128,7 @@ final class SubmissionBatch {
   Stream<Integer> conflicts(Failover failover) {
     try {
       PeerReply response =
-          failover.send(Call.idempotentPost("/v1/conflicts", new Request(tasks, null)));
+          failover.send(Call.idempotentPost("/v1/conflicts", TaskBatch.of(tasks)));
       return response.as(Conflicts.class).conflicts().stream().map(place -> firstIndex + place);
     } catch (ApiException e) {
       throw renumber(e, unsettled());
@@ -201,16 +136,25 @@ final class SubmissionBatch {
   }
 
   /** Returns whether every task got a final status. */
-  boolean send(Failover failover) {
+  boolean send(Failover failover, JobParts parts) {
+    List<Integer> sent = unsettled();
+    try {
+      return send(failover, parts.declare(sent.stream().map(given::get).toList()));
+    } finally {
+      parts.settle(
+          sent.stream().filter(index -> isFinal(outcomes.get(index))).map(given::get).toList());
+    }
+  }
+
+  boolean send(Failover failover, List<OpenPart> parts) {
     Failover.Attempts attempts = failover.begin();
     List<Integer> open = unsettled();
     if (open.isEmpty()) {
       return true;
     }
-    List<LaterTask> later = later();
     do {
       var request =
-          new Request(open.stream().map(tasks::get).toList(), later.isEmpty() ? null : later);
+          new TaskBatch(open.stream().map(tasks::get).toList(), parts.isEmpty() ? null : parts);
       Call call = Call.idempotentPost("/v1/tasks", request);
       PeerReply response =
           tasks.size() == 1 ? attempts.submit(call, tasks.getFirst()) : attempts.send(call);
@@ -231,19 +175,6 @@ final class SubmissionBatch {
       open.forEach(this::redrawKeyIfRefused);
     } while (!open.isEmpty() && attempts.prepareNext());
     return open.isEmpty();
-  }
-
-  private List<LaterTask> later() {
-    List<LaterTask> later = new ArrayList<>();
-    int bytes = 0;
-    for (LaterTask each : lasts.after(given, firstIndex + given.size())) {
-      bytes += sizeOf(each.task());
-      if (bytes > MAX_LATER_BYTES) {
-        break;
-      }
-      later.add(each);
-    }
-    return later;
   }
 
   /**
@@ -286,7 +217,7 @@ final class SubmissionBatch {
   }
 
   private static TaskRequest keyed(TaskRequest task) {
-    return task.key() == null ? task.withKey(UUID.randomUUID().toString()) : task;
+    return task.key() == null ? task.withKey(MADE_UP + UUID.randomUUID().toString()) : task;
   }
 
   private List<Integer> unsettled() {

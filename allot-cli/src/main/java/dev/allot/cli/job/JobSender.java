@@ -1,6 +1,5 @@
 package dev.allot.cli.job;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -8,55 +7,67 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
+import dev.allot.api.Job;
 import dev.allot.api.Json;
+import dev.allot.api.OpenPart;
 import dev.allot.api.Submission;
+import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskRequest;
 import dev.allot.cli.command.ExitGuard;
 import dev.allot.cli.output.ProgressBar;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
-import dev.allot.client.EarlierTasks;
 import dev.allot.task.TaskRules;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a whole job first, and then sends it in batches. */
 public final class JobSender {
   private static final int BATCH_TASKS = 5_000;
-  private static final long BATCH_BYTES = 4 << 20;
+  private static final long BATCH_BYTES = 1 << 20;
   private static final int NAME_DIGITS = 12;
   private static final String UNNAMED = "(this job)";
   private static final Pattern TASK_INDEX = Pattern.compile("^tasks\\[(\\d+)][.:] ?");
   private static final ObjectMapper JSON = Json.builder().build();
 
+  /** What only a submission checks. The first has each, so that a bad one stores nothing. */
+  private record Kind(String lane, @Nullable Long timeLimitMs, List<String> after) {}
+
   private final AllotClient client;
   private final JobSource source;
   private final Hasher fingerprint = Hashing.sha256().newHasher();
-  private final Map<String, Integer> sizeByLane = new TreeMap<>();
-  private final SendOrder order = new SendOrder();
-  private boolean limited;
-  private boolean sized;
-  private @Nullable String oversized;
+  private final LongStream.Builder keyHashes = LongStream.builder();
+  private final Map<String, Long> unsentByLane = new TreeMap<>();
+  private final Map<Kind, JobSource.Item> firstOfKind = new LinkedHashMap<>();
   private final List<JobSource.Item> batch = new ArrayList<>();
+  private final AtomicLong stored = new AtomicLong();
+  private boolean limited;
   private long total;
   private long withOwnKeys;
   private long largestBytes = 1;
-  private final AtomicLong stored = new AtomicLong();
   private long known;
+
+  /** It keeps the job open until all is sent. A single request needs none. */
+  private @Nullable String part;
+
+  /** The open parts of earlier submissions, for which this one's now stands. */
+  private final List<OpenPart> superseded = new ArrayList<>();
 
   private JobSender(AllotClient client, JobSource source) {
     this.client = client;
@@ -74,86 +85,83 @@ public final class JobSender {
   }
 
   private SentJob send(@Nullable String name, PrintWriter err) throws IOException {
-    JobSizes sizes = new JobSizes();
-    source.forEach(
-        item -> {
-          survey(item, name);
-          String key =
-              Templates.keyIn(item.task(), requireNonNullElse(name, UNNAMED), item.number());
-          sizes.add(item.task().lane(), key);
-          order.add(item, key, batchTasks());
-        });
-    EarlierTasks earlier = new EarlierTasks(client);
-    List<String> resumed =
-        name == null
-            ? List.of()
-            : sizes.lanes().stream().filter(lane -> earlier.exists(lane, name)).toList();
-    // Only the pool knows whether a job that it has already has that task.
-    if (oversized != null && resumed.isEmpty()) {
-      throw ApiException.invalid(oversized);
-    }
-    sizeByLane.putAll(sizes.byLane());
-    if (!resumed.isEmpty()) {
-      takeInEarlierTasks(requireNonNull(name), resumed, sizes);
-    }
+    source.forEach(item -> survey(item, requireNonNullElse(name, UNNAMED)));
     if (total == 0) {
       throw ApiException.invalid("the job has no tasks");
     }
-    checkRepeats(sizes, requireNonNullElse(name, UNNAMED));
-    if (limited && sizeByLane.size() > 1) {
+    var keys = new JobKeys(keyHashes.build().toArray());
+    checkRepeats(keys, requireNonNullElse(name, UNNAMED));
+    if (limited && unsentByLane.size() > 1) {
       throw ApiException.invalid("max_running: a job that has a limit must be in one lane");
     }
     String job = name != null ? name : newName();
+    List<Job> earlier =
+        name == null && withOwnKeys < total
+            ? List.of()
+            : unsentByLane.keySet().stream()
+                .flatMap(lane -> JobWatcher.inLane(client, lane, job).stream())
+                .toList();
     if (total > 1
-        && (withOwnKeys > 0 || !resumed.isEmpty() || (name != null && total <= BATCH_TASKS))) {
+        && (withOwnKeys > 0 || !earlier.isEmpty() || (name != null && total <= BATCH_TASKS))) {
       inBatches(source, () -> check(job));
     }
+    boolean othersAreOpen = choosePart(keys, earlier);
     try (var _ = new ExitGuard(() -> err.println("\nallot: " + standing(job) + howToResume(job)));
         var progress = new ProgressBar(err, "accepted", total)) {
       sendAll(
-          job,
-          name != null || total > batchTasks(),
           () -> {
-            flush(job);
+            flush(job, false);
             progress.show(stored.get());
           });
+      if (part != null) {
+        flush(job, true);
+      }
     }
-    return new SentJob(job, sizeByLane.keySet(), stored.get(), known);
+    if (othersAreOpen) {
+      err.println(
+          "allot: another submission of the job has not finished. If it has stopped, repeat it, or"
+              + " give up its rest with `allot job close`.");
+    }
+    return new SentJob(job, unsentByLane.keySet(), stored.get(), known);
   }
 
-  private void takeInEarlierTasks(String job, List<String> lanes, JobSizes sizes)
-      throws IOException {
-    Map<String, JobSizes.Overlap> overlaps = new HashMap<>();
-    lanes.forEach(
-        lane -> overlaps.put(lane, new KnownJob(client, lane, job).overlapWith(sizes, sized)));
-    overlaps.forEach((lane, keys) -> sizeByLane.put(lane, keys.all()));
-    source.forEach(
-        item -> {
-          String key = Templates.keyIn(item.task(), job, item.number());
-          JobSizes.Overlap keys = overlaps.get(item.task().lane());
-          if (keys != null && !keys.isOther().test(key)) {
-            order.endWith(item, key);
-          }
-        });
+  /** Returns whether the job has open parts besides, whose tasks this submission may lack. */
+  private boolean choosePart(JobKeys keys, List<Job> earlier) {
+    boolean others = false;
+    for (Job job : earlier) {
+      for (String open : job.openParts()) {
+        if (keys.areThoseOf(open)) {
+          part = open;
+        } else if (keys.include(open)) {
+          superseded.add(new OpenPart(job.lane(), job.job(), open, 0L, true));
+        } else {
+          others = true;
+        }
+      }
+    }
+    if (part == null && (total > batchTasks() || !superseded.isEmpty())) {
+      part = keys.newPart();
+    }
+    return others;
   }
 
   /** The pool would take the first of two different tasks with one key, and all the others. */
-  private void checkRepeats(JobSizes sizes, String job) throws IOException {
+  private void checkRepeats(JobKeys keys, String job) throws IOException {
     if (withOwnKeys == 0) {
       return;
     }
-    Map<List<String>, Long> digests = new HashMap<>();
+    LongPredicate isRepeated = keys.repeated();
+    Map<Long, Long> digests = new HashMap<>();
     source.forEach(
         item -> {
-          String lane = item.task().lane();
-          String key = Templates.keyIn(item.task(), job, item.number());
-          if (sizes.isRepeated(lane, key)) {
+          long key = JobKeys.hash(item, job);
+          if (isRepeated.test(key)) {
             long digest = TaskRules.digest(item.task());
-            if (digests.computeIfAbsent(List.of(lane, key), _ -> digest) != digest) {
+            if (digests.computeIfAbsent(key, _ -> digest) != digest) {
               throw ApiException.invalid(
                   item.origin().get()
                       + ": an earlier line has a different task under the key "
-                      + key);
+                      + Templates.keyIn(item.task(), job, item.number()));
             }
           }
         });
@@ -166,10 +174,23 @@ public final class JobSender {
     return "job-" + fingerprint.hash().toString().substring(0, NAME_DIGITS);
   }
 
-  private void sendAll(String job, boolean staged, Runnable onBatch) throws IOException {
-    for (JobSource stage : staged ? order.stages(source, job) : List.of(source)) {
-      inBatches(stage, onBatch);
+  private void sendAll(Runnable onBatch) throws IOException {
+    if (total <= batchTasks() || firstOfKind.size() == 1) {
+      inBatches(source, onBatch);
+      return;
     }
+    inBatches(firstOfKind.values()::forEach, onBatch);
+    Set<Long> sent =
+        firstOfKind.values().stream().map(JobSource.Item::number).collect(Collectors.toSet());
+    inBatches(
+        action ->
+            source.forEach(
+                item -> {
+                  if (!sent.contains(item.number())) {
+                    action.accept(item);
+                  }
+                }),
+        onBatch);
   }
 
   private void inBatches(JobSource items, Runnable onBatch) throws IOException {
@@ -189,36 +210,20 @@ public final class JobSender {
   }
 
   private void endBatch(Runnable onBatch) {
-    onBatch.run();
-    batch.clear();
+    if (!batch.isEmpty()) {
+      onBatch.run();
+      batch.clear();
+    }
   }
 
   private List<TaskRequest> batchIn(String job) {
     return batch.stream().map(item -> inJob(item, job)).toList();
   }
 
-  /** Each task says how large the job is and how it ends, so that nothing starts after a part. */
-  private TaskRequest inJob(JobSource.Item item, String job) {
-    int spanned = Math.max(sizeByLane.size(), requireNonNullElse(item.task().jobLanes(), 0));
-    TaskRequest task = Templates.inJob(item.task(), job, item.number());
-    String lastKey =
-        task.jobLastKey() != null ? task.jobLastKey() : order.lastKey(task.lane(), job);
-    return task.toBuilder()
-        .jobLastKey(lastKey)
-        .position(item.task().key() == null ? null : positionOf(item))
-        .jobSize(
-            Math.max(
-                sizeByLane.getOrDefault(item.task().lane(), 1),
-                requireNonNullElse(item.task().jobSize(), 0)))
-        .jobLanes(spanned > 1 ? spanned : null)
+  private static TaskRequest inJob(JobSource.Item item, String job) {
+    return Templates.inJob(item.task(), job, item.number()).toBuilder()
+        .position(item.task().key() == null ? null : item.number())
         .build();
-  }
-
-  /**
-   * A rerun's tasks have no numbers of their own, and keep the places of those that they repeat.
-   */
-  private static @Nullable Long positionOf(JobSource.Item item) {
-    return item.number() == 0 ? item.task().position() : Long.valueOf(item.number());
   }
 
   /**
@@ -239,43 +244,47 @@ public final class JobSender {
               + ": conflict: the lane has a different task, or another account's, under its key, "
               + batchIn(job).get(conflicts.getFirst()).key()
               + "\nNothing was sent. A job's tasks cannot change, and new lines go at the end of"
-              + " its file. To run these as a new job, give another name with "
-              + source.nameOption()
-              + ".");
+              + " its file. To run these as a new job, give another name with --job.");
     }
   }
 
-  private void survey(JobSource.Item item, @Nullable String name) {
-    String problem =
-        TaskRules.problemEvenIfStored(
-            item.task().toBuilder()
-                .job(requireNonNullElse(name, UNNAMED))
-                .jobLastKey(null)
-                .build());
+  private void survey(JobSource.Item item, String job) {
+    TaskRequest task = item.task();
+    String problem = TaskRules.problem(task.toBuilder().job(job).build());
     if (problem != null) {
       throw ApiException.invalid(item.origin().get() + ": " + problem);
     }
-    String ifNew = TaskRules.problemIfNew(item.task());
-    if (ifNew != null && oversized == null) {
-      oversized = item.origin().get() + ": " + ifNew;
-    }
-    withOwnKeys += item.task().key() == null ? 0 : 1;
     try {
-      byte[] json = JSON.writeValueAsBytes(item.task());
+      byte[] json = JSON.writeValueAsBytes(task);
       fingerprint.putLong(item.number()).putBytes(json);
       largestBytes = Math.max(largestBytes, json.length);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    limited |= item.task().maxRunning() != null;
-    sized |= item.task().jobSize() != null;
+    if (firstOfKind.size() < batchTasks()) {
+      firstOfKind.putIfAbsent(
+          new Kind(task.lane(), task.timeLimitMs(), task.afterOrDefault()), item);
+    }
+    keyHashes.add(JobKeys.hash(item, job));
+    unsentByLane.merge(task.lane(), 1L, Long::sum);
+    withOwnKeys += task.key() == null ? 0 : 1;
+    limited |= task.maxRunning() != null;
     total++;
   }
 
-  private void flush(String job) {
+  /** The part closes only once every task is known to be stored, and to be this sender's. */
+  private void flush(String job, boolean closing) {
+    batch.forEach(item -> unsentByLane.merge(item.task().lane(), -1L, Long::sum));
+    List<OpenPart> parts = new ArrayList<>();
+    String own = part;
+    if (own != null) {
+      unsentByLane.forEach((lane, left) -> parts.add(new OpenPart(lane, job, own, left, closing)));
+      parts.addAll(superseded);
+      superseded.clear();
+    }
     List<Submission> outcomes;
     try {
-      outcomes = client.submit(withCopies(batchIn(job), job)).subList(0, batch.size());
+      outcomes = client.submit(new TaskBatch(batchIn(job), parts));
     } catch (ApiException e) {
       throw stopped(e.error().code(), withOrigin(e.error().message()), job);
     }
@@ -292,25 +301,6 @@ public final class JobSender {
     }
   }
 
-  /**
-   * A task names only one that is to come. So that the first, small request names several, a lane's
-   * task is repeated in it, which stores nothing more.
-   */
-  private List<TaskRequest> withCopies(List<TaskRequest> tasks, String job) {
-    if (stored.get() > 0 || tasks.size() == total) {
-      return tasks;
-    }
-    Set<String> lanes = new HashSet<>();
-    Stream<TaskRequest> copies =
-        tasks.stream()
-            .filter(task -> lanes.add(task.lane()))
-            .flatMap(
-                task ->
-                    order.laterKeys(task.lane(), job).stream()
-                        .map(key -> task.toBuilder().jobLastKey(key).build()));
-    return Stream.concat(tasks.stream(), copies.limit(batchTasks() - tasks.size())).toList();
-  }
-
   private String withOrigin(String message) {
     Matcher index = TASK_INDEX.matcher(message);
     if (!index.find()) {
@@ -324,8 +314,7 @@ public final class JobSender {
   private ApiException stopped(ApiError.Code code, String cause, String job) {
     String advice =
         switch (code) {
-          case CONFLICT ->
-              " The name is taken by other tasks; give another with " + source.nameOption() + ".";
+          case CONFLICT -> " The name is taken by other tasks; give another with --job.";
           case UNAVAILABLE, LANE_FULL -> howToResume(job);
           default -> stored.get() == 0 ? "" : howToResume(job);
         };

@@ -18,10 +18,5 @@ public interface JobSource {
    */
   record Item(long number, Supplier<String> origin, TaskRequest task) {}
 
-  /** The option by which the user gives the job another name. */
-  default String nameOption() {
-    return "--job";
-  }
-
   void forEach(Consumer<Item> action) throws IOException;
 }

@@ -30,9 +30,12 @@ public final class JobWatcher {
 
   private JobWatcher() {}
 
-  /** The job's counts in each lane that has some of it. */
+  /** The jobs of this name in each lane under {@code lane}, or else the job that has this id. */
   public static List<Job> find(AllotClient client, @Nullable String lane, String name) {
     List<Job> parts = client.jobs(lane, name);
+    if (parts.isEmpty() && lane == null && name.matches("[1-9]\\d{0,15}")) {
+      parts = withId(client, Long.parseLong(name));
+    }
     if (parts.isEmpty()) {
       String where = lane == null ? "" : " in lane " + lane;
       throw new ApiException(
@@ -40,6 +43,30 @@ public final class JobWatcher {
           "there is no job '" + name + "'" + where + "; `allot job list` shows them");
     }
     return parts;
+  }
+
+  private static List<Job> withId(AllotClient client, long id) {
+    try {
+      return List.of(client.job(id));
+    } catch (ApiException e) {
+      if (e.error().code() == ApiError.Code.NOT_FOUND) {
+        return List.of();
+      }
+      throw e;
+    }
+  }
+
+  /** A lane that cannot be used has none, as it is for a submission to refuse it. */
+  static Optional<Job> inLane(AllotClient client, String lane, String name) {
+    try {
+      // A lane that was once a group also lists its former children's jobs.
+      return client.jobs(lane, name).stream().filter(job -> job.lane().equals(lane)).findAny();
+    } catch (ApiException e) {
+      if (Set.of(ApiError.Code.INVALID, ApiError.Code.FORBIDDEN).contains(e.error().code())) {
+        return Optional.empty();
+      }
+      throw e;
+    }
   }
 
   public static Job sum(List<Job> parts) {
@@ -133,6 +160,8 @@ public final class JobWatcher {
       }
     } else if (ended.state() == Job.State.UNKNOWN) {
       err.println("allot: " + JobText.IN_DOUBT);
+    } else if (JobText.isAbandoned(ended)) {
+      err.println("allot: the job failed, as its sender gave up on some of its tasks");
     } else if (ended.failed() > 0) {
       tellOfSlowing(client, ended.job(), parts.get().stream().map(Job::lane).toList(), err);
     }
@@ -161,7 +190,7 @@ public final class JobWatcher {
       if (stalled && !told && !JobText.gaps(job).isEmpty()) {
         told = true;
         err.println(
-            "allot: waiting, with %s. If the job's sender has stopped, send it again under its name, or cancel it."
+            "allot: waiting, with %s. If the job's sender has stopped, send it again under its name, or close or cancel it."
                 .formatted(JobText.gaps(job)));
       }
     }

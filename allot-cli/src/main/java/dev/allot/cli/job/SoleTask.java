@@ -14,7 +14,6 @@ import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Times;
 import dev.allot.client.AllotClient;
-import dev.allot.client.EarlierTasks;
 import dev.allot.task.TaskRules;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -32,10 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class SoleTask {
   private static final int MOST_KEYS_TRIED_AT_ONCE = 256;
   private static final int MOST_CHARS_TRIED_AT_ONCE = 1 << 20;
-
-  /** What release 0.5.0 gave a single task. */
-  private static final Pattern RANDOM_KEY =
-      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
   private SoleTask() {}
 
@@ -67,10 +62,10 @@ public final class SoleTask {
 
   /**
    * A number below the task's own is free again once its task has expired. Until that can have
-   * happened, a search finds only random keys, which is not worth listing a large job each time.
+   * happened, a search would find nothing new.
    */
   private static boolean mustSearch(AllotClient client, TaskRequest task) {
-    Job job = jobOf(client, task);
+    Job job = JobWatcher.inLane(client, task.lane(), requireNonNull(task.job())).orElse(null);
     if (job == null || job.total() <= TaskQuery.MAX_LIMIT) {
       return job != null;
     }
@@ -82,30 +77,17 @@ public final class SoleTask {
         >= retention.toMillis() / 2;
   }
 
-  private static @Nullable Job jobOf(AllotClient client, TaskRequest task) {
-    try {
-      return client.jobs(task.lane(), task.job()).stream()
-          .filter(part -> part.lane().equals(task.lane()))
-          .findAny()
-          .orElse(null);
-    } catch (ApiException e) {
-      // Those are for the submission to refuse, which names the task.
-      if (e.error().code() == ApiError.Code.INVALID
-          || e.error().code() == ApiError.Code.FORBIDDEN) {
-        return null;
-      }
-      throw e;
-    }
-  }
-
   /** The key under which the job has this very task. */
   private static Optional<String> knownKey(
       AllotClient client, TaskRequest task, String stem, int atOnce) {
-    List<String> keys =
-        EarlierTasks.keysOf(client, task.lane(), requireNonNull(task.job()))
-            .filter(key -> key.startsWith(stem) || RANDOM_KEY.matcher(key).matches())
-            .toList();
     TaskQuery inJob = TaskQuery.ALL.inLane(task.lane()).ofJob(task.job());
+    List<String> keys =
+        client
+            .allTasks(inJob)
+            .filter(each -> each.lane().equals(task.lane()))
+            .map(each -> requireNonNull(each.key()))
+            .filter(key -> key.startsWith(stem))
+            .toList();
     for (List<String> some : Lists.partition(keys, atOnce)) {
       List<Integer> taken = client.conflicts(some.stream().map(task::withKey).toList());
       for (int i = 0; i < some.size(); i++) {

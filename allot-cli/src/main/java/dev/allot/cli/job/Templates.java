@@ -82,8 +82,6 @@ public final class Templates {
         .graceMs(either(task.graceMs(), defaults.graceMs()))
         .after(either(task.after(), defaults.after()))
         .jobSize(task.jobSize())
-        .jobLanes(task.jobLanes())
-        .jobLastKey(task.jobLastKey())
         .firstSender(task.firstSender())
         .maxRunning(either(task.maxRunning(), defaults.maxRunning()))
         .build();

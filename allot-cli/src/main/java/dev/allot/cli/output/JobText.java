@@ -20,8 +20,8 @@ public final class JobText {
           .thenComparingLong(job -> -requireNonNullElse(job.acceptedAtMs(), 0L));
 
   public static final String IN_DOUBT =
-      "the job took tasks after others had expired, so the pool cannot tell whether it has them"
-          + " all; send it under a new name";
+      "the pool cannot tell whether all of the job's tasks succeeded, as some were lost in a"
+          + " recovery, or expired before the rest came; send it under a new name";
 
   private JobText() {}
 
@@ -39,6 +39,7 @@ public final class JobText {
             ">SLOWED",
             ">SUSPENDED",
             ">TIME LEFT",
+            ">ID",
             "STATE");
     for (Job job : jobs.stream().sorted(UNFINISHED_THEN_LATEST).toList()) {
       Stream<String> counts =
@@ -48,6 +49,7 @@ public final class JobText {
               Text.count(job.slowed()),
               Text.count(job.suspended()),
               requireNonNullElse(timeLeft(job), "-"),
+              job.id() == 0 ? "-" : Long.toString(job.id()),
               stateOf(job));
       table.add(Streams.concat(Stream.of(job.job(), job.lane()), counts, rest).toArray());
     }
@@ -61,14 +63,15 @@ public final class JobText {
 
   /** What its sender has declared and not sent. Empty if it is all there. */
   public static String gaps(Job job) {
-    List<String> gaps = new ArrayList<>();
     if (job.missing() > 0) {
-      gaps.add(Text.count(job.missing(), "task"));
+      return Text.count(job.missing(), "task") + " not sent";
     }
-    if (!job.openParts().isEmpty()) {
-      gaps.add("the rest of " + Text.count(job.openParts().size(), "submission"));
-    }
-    return gaps.isEmpty() ? "" : String.join(" and ", gaps) + " not sent";
+    return job.openParts().isEmpty() ? "" : "the rest not sent";
+  }
+
+  /** Whether it has failed though neither its counts nor its gaps show why. */
+  public static boolean isAbandoned(Job job) {
+    return job.state() == Job.State.FAILED && job.succeeded() == job.total() && gaps(job).isEmpty();
   }
 
   /** The counts that are not zero. */
@@ -88,7 +91,7 @@ public final class JobText {
     if (!gaps(job).isEmpty()) {
       parts.add(gaps(job));
     }
-    return String.join(", ", parts);
+    return parts.isEmpty() ? "no tasks" : String.join(", ", parts);
   }
 
   /**

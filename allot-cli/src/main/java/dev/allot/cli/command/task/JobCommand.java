@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "job",
-    description = "List, read, wait for, watch, cancel and rerun jobs.",
+    description = "List, read, wait for, watch, cancel, close and rerun jobs.",
     subcommands = {
       JobCommand.Listing.class,
       JobTasksCommand.class,
@@ -28,12 +28,13 @@ import picocli.CommandLine.Parameters;
       JobCommand.Wait.class,
       JobCommand.Watch.class,
       JobCommand.Cancel.class,
+      JobCommand.Close.class,
       JobRerunCommand.class
     })
 public final class JobCommand extends Subcommand {
   @Override
   public Integer call() {
-    throw usage("say what to do: list, tasks, logs, wait, watch, cancel or rerun");
+    throw usage("say what to do: list, tasks, logs, wait, watch, cancel, close or rerun");
   }
 
   @Command(
@@ -101,6 +102,25 @@ public final class JobCommand extends Subcommand {
                     + (left == null ? "" : "; about " + left + " left"));
         out().flush();
       }
+    }
+  }
+
+  @Command(
+      name = "close",
+      description = "Declare a half-sent job whole as it is, so that it can end without the rest.")
+  static final class Close extends ReportCommand<List<Job>> {
+    @Mixin final NamedJob job = new NamedJob();
+
+    @Override
+    public List<Job> fetch(AllotClient client) {
+      return job.partsToChange(client).stream()
+          .flatMap(part -> client.closeJob(part.lane(), part.job()).stream())
+          .toList();
+    }
+
+    @Override
+    public void print(List<Job> jobs, AllotClient client) {
+      JobText.print(jobs, out());
     }
   }
 

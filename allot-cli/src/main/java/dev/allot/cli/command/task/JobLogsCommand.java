@@ -114,7 +114,7 @@ final class JobLogsCommand extends Subcommand {
     String rerun = Reruns.nameAfter(name);
     if (places.isEmpty()
         || TaskRules.nameProblem("job", rerun) != null
-        || client.jobs(lane, rerun).isEmpty()) {
+        || client.jobs(lane, rerun).stream().noneMatch(each -> name.equals(each.rerunOf()))) {
       return;
     }
     Map<ItemOrder, Listed> repeats = new HashMap<>();

@@ -10,7 +10,11 @@ import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.job.JobSender;
 import dev.allot.cli.job.JobWatcher;
-import dev.allot.cli.job.Rerun;
+import dev.allot.api.JobRerun;
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.cli.command.ExitGuard;
+import java.util.TreeSet;
 import dev.allot.cli.job.SentJob;
 import dev.allot.cli.output.JobText;
 import dev.allot.cli.output.Text;
@@ -32,6 +36,8 @@ import picocli.CommandLine.Option;
     name = "rerun",
     description = "Submit a job's failed tasks again, as a new job, and print its name.")
 final class JobRerunCommand extends Subcommand {
+  private static final String HOW_TO_RESUME = "Run the command again to send the rest.";
+
   @Mixin final NamedJob job = new NamedJob();
 
   @Option(
@@ -76,12 +82,6 @@ final class JobRerunCommand extends Subcommand {
       return !wait || counts.state() == Job.State.SUCCEEDED ? OK : FAILED;
     }
     String name = requireNonNullElse(newName, Reruns.nameAfter(job.name));
-    // Naming the lane spares the pool a reading of every other lane's results.
-    String lane = parts.size() == 1 ? parts.getFirst().lane() : job.lane;
-    checkKept(client, lane, wanted);
-    if (newName == null) {
-      checkFree(client, lane, name);
-    }
     long others = counts.total() - counts.succeeded() - wanted;
     if (others > 0) {
       err()
@@ -89,13 +89,32 @@ final class JobRerunCommand extends Subcommand {
               "allot: this leaves out %s that did not succeed; --state failed,cancelled,lost takes all"
                   .formatted(Text.count(others, "task")));
     }
-    boolean present = parts.stream().map(Job::lane).noneMatch(Lane::isFormer);
-    var source = new Rerun(() -> client.finished(lane, job.name), states, name, after, present);
-    SentJob sent = JobSender.send(client, source, name, err());
-    return sent.report(client, wait, out(), err()) ? OK : FAILED;
+    Set<String> lanes = new TreeSet<>();
+    long tasks = 0;
+    long known = 0;
+    for (Job part : parts) {
+      if (states.stream().anyMatch(state -> part.count(state) > 0)) {
+        known += client.jobs(part.lane(), name).stream().mapToLong(Job::total).sum();
+        var rerun = new JobRerun(part.lane(), part.job(), states, newName, after, null);
+        tasks += send(client, rerun);
+        lanes.add(part.lane());
+      }
+    }
+    return new SentJob(name, lanes, tasks, known).report(client, wait, out(), err()) ? OK : FAILED;
   }
 
-  /** A rerun stands for the job, so it must not miss a failure that is still to come. */
+  private long send(AllotClient client, JobRerun rerun) {
+    try (var _ = new ExitGuard(() -> err().println("\nallot: " + HOW_TO_RESUME))) {
+      return client.rerunJob(rerun).tasks();
+    } catch (ApiException e) {
+      ApiError error = e.error();
+      throw error.code() == ApiError.Code.UNAVAILABLE || error.code() == ApiError.Code.LANE_FULL
+          ? new ApiException(error.code(), error.message() + "\n" + HOW_TO_RESUME)
+          : e;
+    }
+  }
+
+  /** The pool checks each lane's job by itself, and none is to be rerun unless all can be. */
   private static void checkEnded(Job counts) {
     if (counts.unfinished() > 0) {
       throw new CommandException(
@@ -104,38 +123,8 @@ final class JobRerunCommand extends Subcommand {
     }
     if (!JobText.gaps(counts).isEmpty()) {
       throw new CommandException(
-          "the job is not whole (%s); send it again under its name first"
+          "the job is not whole (%s); send it again under its name first, or close it"
               .formatted(JobText.summary(counts)));
-    }
-  }
-
-  private void checkKept(AllotClient client, @Nullable String lane, long wanted) {
-    long kept =
-        client.finished(lane, job.name).filter(task -> states.contains(task.state())).count();
-    if (kept < wanted) {
-      throw new CommandException(
-          "%s of the %s to run again had expired, so nothing was sent; submit the work under a new name"
-              .formatted(Text.count(wanted - kept), Text.count(wanted, "task")));
-    }
-  }
-
-  /** An earlier job of this name may have expired, and its rerun not yet. */
-  private void checkFree(AllotClient client, @Nullable String lane, String rerun) {
-    if (client.jobs(lane, rerun).isEmpty()) {
-      return;
-    }
-    Set<String> unsuccessful =
-        client
-            .finished(lane, job.name)
-            .filter(task -> task.state() != Task.State.SUCCEEDED)
-            .map(Task::id)
-            .collect(Collectors.toCollection(HashSet::new));
-    if (!client
-        .allTasks(TaskQuery.ALL.inLane(lane).ofJob(rerun))
-        .allMatch(task -> unsuccessful.contains(Reruns.repeatedBy(task.job(), task.key())))) {
-      throw new CommandException(
-          "the job '%s' has other tasks, perhaps of an earlier '%s'; give another name with --as"
-              .formatted(rerun, job.name));
     }
   }
 }

@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
 final class NamedJob {
   private static final int LANES_NAMED = 5;
 
-  @Parameters(paramLabel = "NAME", description = "What `allot submit` printed.")
+  @Parameters(paramLabel = "NAME", description = "What `allot submit` printed, or the job's id.")
   String name;
 
   @Option(
@@ -26,8 +26,14 @@ final class NamedJob {
   @Option(names = "--all-lanes", description = "Every lane that has a job of this name.")
   boolean allLanes;
 
+  /** If the job was given by its id, this sets its name and lane. */
   List<Job> parts(AllotClient client) {
-    return JobWatcher.find(client, lane, name);
+    List<Job> parts = JobWatcher.find(client, lane, name);
+    if (!parts.getFirst().job().equals(name)) {
+      name = parts.getFirst().job();
+      lane = parts.getFirst().lane();
+    }
+    return parts;
   }
 
   /** The narrowest lane to ask for its tasks. Throws if there is no such job. */

@@ -1,0 +1,96 @@
+package dev.allot.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.allot.api.OpenPart;
+import dev.allot.api.TaskRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** What one call has yet to send of the jobs of one name. The pool keeps them open until then. */
+final class JobPart {
+  /** A task is known by its lane and key, or by all of it if its sender gave it no key. */
+  private record Identity(String lane, Object keyOrTask) {
+    static Identity of(TaskRequest task) {
+      String key = task.key();
+      return key == null || key.startsWith(SubmissionBatch.MADE_UP)
+          ? new Identity(task.lane(), task.toBuilder().key(null).build())
+          : new Identity(task.lane(), key);
+    }
+  }
+
+  private final String job;
+  private final Map<Identity, Integer> owed;
+  private final Map<String, Long> owedByLane = new TreeMap<>();
+
+  /** Null until a request has declared it. */
+  private @Nullable String name;
+
+  JobPart(String job, List<TaskRequest> tasks) {
+    this.job = job;
+    owed = count(tasks);
+    tasks.forEach(task -> owedByLane.merge(task.lane(), 1L, Long::sum));
+  }
+
+  /** For a request that has these of its tasks. One that has them all needs no part. */
+  List<OpenPart> declare(List<TaskRequest> sent) {
+    Map<String, Long> left = new TreeMap<>(owedByLane);
+    among(sent).forEach((task, count) -> left.merge(task.lane(), (long) -count, Long::sum));
+    boolean last = left.values().stream().allMatch(count -> count == 0);
+    if (name == null && last) {
+      return List.of();
+    }
+    String part = name = name != null ? name : newName();
+    return left.entrySet().stream()
+        .map(lane -> new OpenPart(lane.getKey(), job, part, lane.getValue(), last))
+        .toList();
+  }
+
+  void settle(List<TaskRequest> answered) {
+    among(answered)
+        .forEach(
+            (task, count) -> {
+              owed.computeIfPresent(task, (_, had) -> had > count ? had - count : null);
+              owedByLane.merge(task.lane(), (long) -count, Long::sum);
+            });
+  }
+
+  boolean isOpen() {
+    return name != null && !owed.isEmpty();
+  }
+
+  boolean holds(JobPart other) {
+    return other.owed.entrySet().stream()
+        .allMatch(task -> task.getValue() <= owed.getOrDefault(task.getKey(), 0));
+  }
+
+  /** Closing X/n closes every X/*, so a program that repeats its call ends the job. */
+  private String newName() {
+    long digest = 0;
+    for (Identity task : owed.keySet()) {
+      if (!(task.keyOrTask() instanceof String key)) {
+        return UUID.randomUUID().toString();
+      }
+      byte[] text = (task.lane() + "\0" + key).getBytes(UTF_8);
+      digest += UUID.nameUUIDFromBytes(text).getMostSignificantBits();
+    }
+    return Long.toHexString(digest) + "/" + UUID.randomUUID();
+  }
+
+  private Map<Identity, Integer> among(List<TaskRequest> tasks) {
+    Map<Identity, Integer> counts = count(tasks);
+    counts.replaceAll((task, count) -> Math.min(count, owed.getOrDefault(task, 0)));
+    counts.values().removeIf(count -> count == 0);
+    return counts;
+  }
+
+  private static Map<Identity, Integer> count(List<TaskRequest> tasks) {
+    Map<Identity, Integer> counts = new HashMap<>();
+    tasks.forEach(task -> counts.merge(Identity.of(task), 1, Integer::sum));
+    return counts;
+  }
+}

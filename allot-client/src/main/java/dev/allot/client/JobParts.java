@@ -1,0 +1,75 @@
+package dev.allot.client;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.allot.api.OpenPart;
+import dev.allot.api.TaskRequest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/** The parts of one call, by their jobs' names. */
+final class JobParts implements AutoCloseable {
+  private final ConcurrentMap<String, List<JobPart>> unclosed;
+  private final Map<String, List<JobPart>> byJob = new HashMap<>();
+
+  /** {@code unclosed} has the parts that the client's earlier calls left open. */
+  JobParts(ConcurrentMap<String, List<JobPart>> unclosed) {
+    this.unclosed = unclosed;
+  }
+
+  /** Takes all of a call's tasks, before any is sent. */
+  void expect(List<TaskRequest> tasks) {
+    // A task that has no lane is for the pool to refuse, which names it.
+    byName(tasks.stream().filter(task -> task.jobSize() == null && task.lane() != null))
+        .forEach(
+            (job, its) -> {
+              var own = new JobPart(job, its);
+              var parts = new ArrayList<>(requireNonNullElse(unclosed.remove(job), List.of()));
+              if (parts.stream().noneMatch(earlier -> earlier.holds(own))) {
+                parts.add(own);
+              }
+              byJob.put(job, parts);
+            });
+  }
+
+  /** The parts to name in a request that has these tasks. */
+  List<OpenPart> declare(List<TaskRequest> tasks) {
+    List<OpenPart> declared = new ArrayList<>();
+    forEachPart(tasks, (part, its) -> declared.addAll(part.declare(its)));
+    return declared;
+  }
+
+  void settle(List<TaskRequest> answered) {
+    forEachPart(answered, JobPart::settle);
+  }
+
+  /** A later call of this client closes each part that is still open, by sending the rest. */
+  @Override
+  public void close() {
+    byJob.forEach(
+        (job, parts) -> {
+          List<JobPart> open = parts.stream().filter(JobPart::isOpen).toList();
+          if (!open.isEmpty()) {
+            unclosed.merge(job, open, (a, b) -> Stream.concat(a.stream(), b.stream()).toList());
+          }
+        });
+  }
+
+  private void forEachPart(List<TaskRequest> tasks, BiConsumer<JobPart, List<TaskRequest>> action) {
+    byName(tasks.stream().filter(task -> byJob.containsKey(task.job())))
+        .forEach((job, its) -> requireNonNull(byJob.get(job)).forEach(p -> action.accept(p, its)));
+  }
+
+  private static Map<String, List<TaskRequest>> byName(Stream<TaskRequest> tasks) {
+    return tasks
+        .filter(task -> task.job() != null)
+        .collect(groupingBy(task -> requireNonNull(task.job())));
+  }
+}
