@@ -13,6 +13,7 @@ import dev.allot.env.Runner;
 import dev.allot.env.StateFile;
 import dev.allot.env.Store;
 import dev.allot.env.Trace;
+import dev.allot.spec.TaskSpec;
 import dev.allot.task.Assignment;
 import dev.allot.task.Outcome;
 import dev.allot.task.Standing;
@@ -210,7 +211,7 @@ class TaskRunTest {
             new TaskRef(0, 0),
             1,
             1,
-            request,
+            TaskSpec.of(request),
             new Assignment.Team(1, 1, 1, null, null, true),
             1,
             60_000,
