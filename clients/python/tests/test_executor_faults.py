@@ -5,7 +5,6 @@ import signal
 import tempfile
 import threading
 import time
-import unittest
 from collections.abc import Iterable
 from dataclasses import replace
 from pathlib import Path
@@ -74,7 +73,6 @@ class ExecutorFaultsTest(PoolTestCase):
         follower = self.client.run(TaskRequest("batch", sleep_ms=1, after=[executor.job]))
         self.assertEqual(follower.state, "cancelled")
 
-    @unittest.expectedFailure  # desk-8: the pool keeps no trace of a call that it refuses.
     def test_so_does_a_call_that_the_pool_refuses(self) -> None:
         submit = Client.submit
 

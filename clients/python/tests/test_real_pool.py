@@ -54,11 +54,34 @@ class RealPoolTest(PoolTestCase):
                     self.client.submit(stopping(tasks))
                 self.client.submit([TaskRequest("batch", sleep_ms=2, job=job)] * 10)
                 [part] = self.client.jobs("batch", job)
-                self.assertEqual(part.missing, 1)
+                self.assertEqual(len(part.open_parts), 1)
+                self.wait_until_only_unsent_tasks_are_left(job)
 
-                self.client.submit(tasks[5:])
-                [part] = self.client.jobs("batch", job)
-                self.assertEqual(part.missing, 0)
+                self.client.close_job("batch", job)
+                self.assertEqual(self.client.wait_for_job("batch", job)[0].state, "succeeded")
+
+    def test_a_program_that_repeats_a_stopped_call_ends_its_job(self) -> None:
+        for job, given in (("listed", list), ("generated", iter)):
+            step = TaskRequest("batch", sleep_ms=1, job=job, stdin="x" * 200_000)
+            tasks = [replace(step, key=f"{job}-{n}") for n in range(12)]
+            with self.assertRaisesRegex(AllotError, "slots"):
+                self.client.submit(given([*tasks[:-1], replace(tasks[-1], slots=0)]))
+            self.wait_until_only_unsent_tasks_are_left(job)
+
+            Client(self.urls, self.token).submit(given(tasks))
+            [counts] = self.client.wait_for_job("batch", job)
+            self.assertEqual((counts.state, counts.succeeded), ("succeeded", 12))
+
+    def test_a_job_has_an_id_and_is_mended_by_its_rerun(self) -> None:
+        script = "case $ALLOT_TASK_KEY in *rerun*) exit 0;; esac; exit 1"
+        [sent] = self.client.submit([TaskRequest("batch", ["sh", "-c", script], job="again")])
+        assert sent.job_id is not None
+        self.client.wait_for_job("batch", "again")
+        self.assertEqual(self.client.job(sent.job_id).state, "failed")
+
+        self.assertEqual(self.client.rerun_job("batch", "again"), "again.rerun-1")
+        self.assertEqual(self.client.wait_for_job("batch", "again")[0].state, "succeeded")
+        self.assertIsNone(self.client.rerun_job("batch", "again.rerun-1"))
 
     def test_submits_more_than_one_request_takes(self) -> None:
         tasks = (TaskRequest("bulk", key=str(i), sleep_ms=1, needs=["none"]) for i in range(10_500))
@@ -71,12 +94,13 @@ class RealPoolTest(PoolTestCase):
     def wait_until_only_unsent_tasks_are_left(self, job: str) -> None:
         while (counts := self.client.jobs("batch", job)[0]).unfinished:
             time.sleep(0.05)
-        self.assertEqual((counts.state, counts.missing, counts.ended), ("incomplete", 1, False))
+        self.assertEqual((counts.state, counts.ended), ("incomplete", False))
 
     def test_a_link_waits_for_a_limited_job_until_all_of_it_is_sent(self) -> None:
         step = TaskRequest("batch", sleep_ms=50, job="steps", max_running=1, job_size=4)
         self.client.submit([step] * 3)
         self.wait_until_only_unsent_tasks_are_left("steps")
+        self.assertEqual(self.client.jobs("batch", "steps")[0].missing, 1)
         [link] = self.client.submit([TaskRequest("batch", sleep_ms=1, after=["steps"])])
         assert link.id is not None
         self.assertEqual(self.client.task(link.id, wait_s=1).state, "waiting")
@@ -146,8 +170,12 @@ class RealPoolTest(PoolTestCase):
         self.client.submit([TaskRequest("wide", sleep_ms=1, key="used")])
         parts = [TaskRequest(lane, sleep_ms=1, job="two", key="used") for lane in ("batch", "wide")]
         self.client.submit(parts)
-        self.client.submit([replace(parts[1], key="free")])
-        self.assertEqual([part.missing_lanes for part in self.client.jobs(job="two")], [0, 0])
+        [link] = self.client.submit([TaskRequest("batch", sleep_ms=1, after=["two"])])
+        assert link.id is not None
+        self.assertEqual(self.client.task(link.id, wait_s=1).state, "waiting")
+
+        Client(self.urls, self.token).submit([replace(parts[1], key="free")])
+        self.assertEqual(self.client.wait(link.id).state, "succeeded")
 
     def test_a_job_is_counted_and_its_failures_keep_their_requests(self) -> None:
         self.client.submit(TaskRequest("batch", [word], job="mixed") for word in ("true", "false"))

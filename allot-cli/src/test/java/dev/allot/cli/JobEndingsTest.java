@@ -20,7 +20,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -34,19 +33,22 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When the command line calls a job a success, against real peers. */
 @Timeout(180)
 class JobEndingsTest {
   private static final String ONE_OF_THREE = "{\"command\": [\"true\"], \"job_size\": 3}\n";
 
+  private static final String FILLING = "x".repeat(200_000);
+
   @TempDir static Path home;
+  private static String largeTasks;
   private static Shell shell;
 
   @BeforeAll
   static void up() throws IOException {
     shell = new Shell(home);
+    largeTasks = "submit --lane a --sleep 1ms --stdin " + shell.write("filling.txt", FILLING);
     shell.ok(
         "up --peers 3 --slots 4 --lanes", shell.write("lanes.yaml", "lanes: {a: {weight: 1}}"));
   }
@@ -71,10 +73,10 @@ class JobEndingsTest {
     AllotClient client = client();
     assertThatThrownBy(() -> client.submit(withABadOne)).isInstanceOf(ApiException.class);
     client.submit(Collections.nCopies(10, step));
-    assertThat(client.jobs("a", texts)).map(Job::missing).containsExactly(1L);
+    assertThat(client.jobs("a", texts)).map(Job::missing).containsExactly(5L);
 
     client.submit(tasks.subList(5, 10));
-    assertThat(client.jobs("a", texts)).map(Job::missing).containsExactly(0L);
+    assertThat(shell.run("job wait", texts).err()).endsWith("20 succeeded\n");
   }
 
   @Test
@@ -95,16 +97,44 @@ class JobEndingsTest {
 
   @Test
   void aLaterPartDoesNotHideTasksThatWereNeverSent() {
-    shell.ok("submit --lane a --job frames --array 1-2 -- true");
-    String third = "{\"key\": \"frames:3\", \"job_size\": 5, \"env\": {\"ALLOT_ITEM\": \"3\"}}";
-    shell.typing(third).ok("submit --lane a --job frames --json-lines - -- true");
+    sendUntilInterrupted("frames");
 
-    assertThat(shell.fails("submit --lane a --job frames --array 6-7 -- true"))
-        .contains("lacks 2 tasks of an earlier submission");
-    shell.ok("submit --lane a --job frames --array 1-2 -- true");
-    shell.ok("submit --lane a --job frames --array 3-5 -- true");
-    assertThat(shell.run("submit --lane a --job frames --array 6-7 --wait -- true").err())
-        .endsWith("7 succeeded\n");
+    assertThat(shell.run(largeTasks + " --job frames --array 20-40").err())
+        .contains("another submission of the job has not finished");
+    assertThat(shell.ok("job list frames")).contains("(5 tasks not sent)");
+    shell.ok(largeTasks + " --job frames --array 1-2");
+    assertThat(shell.ok("job list frames")).contains("(5 tasks not sent)");
+    assertThat(shell.run(largeTasks + " --job frames --array 0-12 --wait").err())
+        .endsWith("34 succeeded\n");
+  }
+
+  @Test
+  void aHalfSentJobEndsOnceItIsClosed() {
+    sendUntilInterrupted("enough");
+    String id = Long.toString(client().jobs("a", "enough").getFirst().id());
+
+    assertThat(shell.ok("job close", id)).contains("enough", id);
+    assertThat(shell.run("job wait", id).err()).endsWith("5 succeeded\n");
+  }
+
+  /** Five of ten tasks, as five fill a request. */
+  private static void sendUntilInterrupted(String job) {
+    AtomicInteger readings = new AtomicInteger();
+    TaskRequest frame = TaskRequest.builder("a").sleepMs(1L).stdin(FILLING).build();
+    JobSource source =
+        action -> {
+          // The first two readings count and check the tasks.
+          boolean sending = readings.incrementAndGet() == 3;
+          for (int n = 1; n <= 10; n++) {
+            if (sending && n == 7) {
+              throw new IOException("interrupted");
+            }
+            action.accept(new JobSource.Item(n, () -> "a line", frame));
+          }
+        };
+    assertThatThrownBy(
+            () -> JobSender.send(client(), source, job, new PrintWriter(Writer.nullWriter())))
+        .hasMessage("interrupted");
   }
 
   @Test
@@ -116,29 +146,15 @@ class JobEndingsTest {
   }
 
   @Test
-  void noOtherTaskTakesThePlaceOfOneThatAnInterruptedSubmissionLeft() throws IOException {
-    AtomicInteger readings = new AtomicInteger();
-    TaskRequest frame = TaskRequest.sleep("a", null, 1);
-    JobSource source =
-        action -> {
-          // The first two readings count and check the tasks.
-          if (readings.incrementAndGet() == 3) {
-            throw new IOException("interrupted");
-          }
-          IntStream.rangeClosed(1, 5)
-              .forEach(n -> action.accept(new JobSource.Item(n, () -> "line " + n, frame)));
-        };
-    assertThatThrownBy(
-            () -> JobSender.send(client(), source, "cut", new PrintWriter(Writer.nullWriter())))
-        .hasMessage("interrupted");
-    shell.ok("submit --lane a --job cut --sleep 1ms --array 1-11:2");
-    assertThat(shell.fails("submit --lane a --job cut --sleep 1ms --array 1,20-30"))
-        .contains("of an earlier submission");
-    client().submit(Collections.nCopies(5, frame.toBuilder().job("cut").build()));
+  void noOtherTaskTakesThePlaceOfOneThatAnInterruptedSubmissionLeft() {
+    sendUntilInterrupted("cut");
+    shell.ok(largeTasks + " --job cut --array 2-20:2");
+    TaskRequest same = TaskRequest.builder("a").job("cut").sleepMs(1L).stdin(FILLING).build();
+    client().submit(Collections.nCopies(5, same));
 
-    assertThat(client().jobs("a", "cut")).map(Job::missing).containsExactly(2L);
-    assertThat(shell.run("submit --lane a --job cut --array 1-11 --sleep 1ms --wait").err())
-        .endsWith("16 succeeded\n");
+    assertThat(client().jobs("a", "cut")).noneMatch(job -> job.openParts().isEmpty());
+    assertThat(shell.run(largeTasks + " --job cut --array 1-10 --wait").err())
+        .endsWith("20 succeeded\n");
   }
 
   private static AllotClient client() {
@@ -323,15 +339,6 @@ class JobEndingsTest {
   }
 
   @Test
-  void aLineCanSayThatItsJobSpansLanes() {
-    shell
-        .typing("{\"sleep_ms\": 1, \"job_lanes\": 2}\n")
-        .ok("submit --lane a --job wide --json-lines -");
-
-    assertThat(shell.ok("job list wide")).contains("the tasks of 1 lane not sent");
-  }
-
-  @Test
   void aNamedJobsSingleTasksAreEachAddedOnce() {
     String submit = "submit --lane a --job sole --sleep 1ms --env";
     List<String> ids = Stream.of("N=1", "N=2", "N=3").map(n -> shell.ok(submit, n)).toList();
@@ -340,29 +347,10 @@ class JobEndingsTest {
     assertThat(shell.run("job wait sole").err()).isEqualTo("3 succeeded\n");
   }
 
-  @Test
-  void aSingleTaskThatHasARandomKeyIsNotAddedAgain() {
-    String submit = "submit --lane a --job upgraded --sleep 1ms";
-    String first = shell.ok(submit + " --key", UUID.randomUUID().toString());
-
-    assertThat(shell.ok(submit)).isEqualTo(first);
-  }
-
-  @Test
-  @ExpectedToFail("keeper-2: a large job is not searched while it is young")
-  void norIsItInALargeJob() {
-    shell.ok("submit --lane a --job grown --array 1-1000 --needs nothing --sleep 1ms");
-    String submit = "submit --lane a --job grown --sleep 1ms";
-    String first = shell.ok(submit + " --key", UUID.randomUUID().toString());
-    String second = shell.ok(submit);
-    shell.ok("job cancel grown");
-
-    assertThat(second).isEqualTo(first);
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {1, 1_000})
-  void norIsOneWhoseEarlierSiblingHasExpired(int others, @TempDir Path other) throws IOException {
+  void norIsOneAddedAgainWhoseEarlierSiblingHasExpired(int others, @TempDir Path other)
+      throws IOException {
     Shell brief = new Shell(other);
     String lanes = brief.write("lanes.yaml", "retention: 10s\nlanes: {a: {weight: 1}}");
     brief.ok("up --peers 3 --slots 4 --lanes", lanes);

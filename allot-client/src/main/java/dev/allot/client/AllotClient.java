@@ -2,25 +2,23 @@ package dev.allot.client;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.JobPage;
-import dev.allot.api.JobClose;
 import dev.allot.api.JobRerun;
-import dev.allot.api.RerunProgress;
-import dev.allot.api.TaskBatch;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
+import dev.allot.api.RerunProgress;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
+import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
@@ -124,8 +122,8 @@ public final class AllotClient {
   }
 
   /**
-   * Sends one request, for a caller that names a job's parts itself, as when the job does not fit in
-   * memory. One that has no tasks throws if the pool cannot serve it.
+   * Sends one request, for a caller that names a job's parts itself, as when the job does not fit
+   * in memory. One that has no tasks throws if the pool cannot serve it.
    */
   public List<Submission> submit(TaskBatch request) {
     if (request.tasks().isEmpty()) {

@@ -44,7 +44,8 @@ final class JobPart {
     if (name == null && last) {
       return List.of();
     }
-    String part = name = name != null ? name : newName();
+    String part = name != null ? name : newName();
+    name = part;
     return left.entrySet().stream()
         .map(lane -> new OpenPart(lane.getKey(), job, part, lane.getValue(), last))
         .toList();

@@ -1,27 +1,21 @@
 package dev.allot.client;
 
-import static java.util.Objects.requireNonNullElseGet;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.OpenPart;
-import dev.allot.api.TaskBatch;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
+import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -127,8 +121,7 @@ final class SubmissionBatch {
   /** The places, in the caller's list, of the tasks that would conflict. */
   Stream<Integer> conflicts(Failover failover) {
     try {
-      PeerReply response =
-          failover.send(Call.idempotentPost("/v1/conflicts", TaskBatch.of(tasks)));
+      PeerReply response = failover.send(Call.idempotentPost("/v1/conflicts", TaskBatch.of(tasks)));
       return response.as(Conflicts.class).conflicts().stream().map(place -> firstIndex + place);
     } catch (ApiException e) {
       throw renumber(e, unsettled());

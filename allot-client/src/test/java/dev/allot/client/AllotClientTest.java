@@ -14,13 +14,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -38,47 +39,6 @@ class AllotClientTest {
 
       assertThat(outcome.status()).isEqualTo(DUPLICATE);
       assertThat(peer.keys()).hasSize(3).containsOnly(List.of(outcome.key()));
-    }
-  }
-
-  @Test
-  void eachRequestOfAJobSaysHowLargeTheWholeIs() throws IOException {
-    TaskRequest step = UNKEYED.toBuilder().job("j").build();
-    var tasks = new ArrayList<>(Collections.nCopies(10_000, step));
-    tasks.addAll(Collections.nCopies(2, step.withKey("twice")));
-    try (var peer = new ScriptedPeer(all(ACCEPTED))) {
-      patient(peer).submit(tasks);
-
-      assertThat(peer.requests).hasSizeGreaterThan(1);
-      assertThat(peer.requests.stream().flatMap(List::stream).map(TaskRequest::jobSize))
-          .containsOnly(10_001);
-    }
-  }
-
-  @Test
-  void theEarlierTasksOfAnExtendedJobCountOnceTowardItsSize() throws IOException {
-    TaskRequest step = UNKEYED.toBuilder().job("j").build();
-    var tasks = new ArrayList<>(Collections.nCopies(10_000, step));
-    tasks.add(step.withKey("resent"));
-    try (var peer = new ScriptedPeer(all(ACCEPTED))) {
-      peer.earlierKeys = List.of("resent", "one", "two");
-      patient(peer).submit(tasks);
-
-      assertThat(peer.requests.stream().flatMap(List::stream).map(TaskRequest::jobSize))
-          .containsOnly(10_003);
-    }
-  }
-
-  @Test
-  void aResentTaskKeepsItsJobsLanes() throws IOException {
-    TaskRequest one = TaskRequest.builder("a").sleepMs(1L).job("j").key("1").build();
-    TaskRequest two = one.toBuilder().lane("b").build();
-    try (var peer = new ScriptedPeer(each(task -> task.lane().equals("a") ? ACCEPTED : REFUSED))) {
-      AllotClient client = impatient(peer);
-      client.submit(List.of(one, two));
-      client.submit(two);
-
-      assertThat(peer.requests.getLast()).map(TaskRequest::jobLanes).containsExactly(2);
     }
   }
 
@@ -107,7 +67,9 @@ class AllotClientTest {
       peer.earlierKeys = List.of("k");
       peer.listingsWithAGap.set(2);
 
-      assertThat(EarlierTasks.keysOf(patient(peer), "batch", "j")).containsExactly("k");
+      assertThat(patient(peer).allTasks(TaskQuery.ALL.ofJob("j")))
+          .map(Task::key)
+          .containsExactly("k");
     }
   }
 

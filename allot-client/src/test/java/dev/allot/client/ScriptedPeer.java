@@ -3,7 +3,9 @@ package dev.allot.client;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.allot.api.ApiError;
+import dev.allot.api.OpenPart;
 import dev.allot.api.Submission;
+import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskRequest;
 import java.io.IOException;
@@ -26,11 +28,11 @@ final class ScriptedPeer implements AutoCloseable {
   /** One reply to a request's tasks; null hangs up. */
   interface Step extends Function<List<TaskRequest>, Answer> {}
 
-  record Request(List<TaskRequest> tasks) {}
-
   static final Step HANG_UP = _ -> null;
 
   final List<List<TaskRequest>> requests = new CopyOnWriteArrayList<>();
+
+  final List<List<OpenPart>> parts = new CopyOnWriteArrayList<>();
 
   /** Gets a permit for each probe that is answered. */
   final Semaphore probes = new Semaphore(0);
@@ -52,7 +54,6 @@ final class ScriptedPeer implements AutoCloseable {
     this.script = List.of(script);
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/v1/tasks", this::answer);
-    server.createContext("/v1/jobs", this::answerListing);
     server.createContext("/healthz", this::answerProbe);
     server.createContext("/v1/revision", this::answerProbe);
     server.setExecutor(threads);
@@ -107,8 +108,6 @@ final class ScriptedPeer implements AutoCloseable {
       PeerReply.JSON.writeValue(
           exchange.getResponseBody(),
           Map.of(
-              "jobs",
-              earlierKeys.isEmpty() ? List.of() : List.of(Map.of("lane", "batch", "job", "j")),
               "tasks",
               earlierKeys.stream().map(key -> Map.of("lane", "batch", "key", key)).toList()));
     }
@@ -120,8 +119,9 @@ final class ScriptedPeer implements AutoCloseable {
       return;
     }
     try (exchange) {
-      List<TaskRequest> tasks =
-          PeerReply.JSON.readValue(exchange.getRequestBody(), Request.class).tasks();
+      TaskBatch request = PeerReply.JSON.readValue(exchange.getRequestBody(), TaskBatch.class);
+      List<TaskRequest> tasks = request.tasks();
+      parts.add(request.partsOrDefault());
       Step step = script.get(Math.min(requests.size(), script.size() - 1));
       requests.add(tasks);
       Answer answer = step.apply(tasks);

@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import dev.allot.api.ApiError;
-import dev.allot.api.ApiException;
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
 import dev.allot.api.Submission;
@@ -20,9 +18,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a single task of a named job, so that sending it again adds nothing, while a different task

@@ -1,0 +1,85 @@
+package dev.allot.client;
+
+import static dev.allot.api.Submission.Status.ACCEPTED;
+import static dev.allot.api.Submission.Status.REFUSED;
+import static dev.allot.client.ScriptedPeer.all;
+import static dev.allot.client.ScriptedPeer.each;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.OpenPart;
+import dev.allot.api.Submission;
+import dev.allot.api.TaskRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the client tells the pool of a job that takes several requests. */
+class JobPartsTest {
+  private static final TaskRequest STEP = TaskRequest.builder("a").sleepMs(1L).job("j").build();
+
+  /** Each fills a request. */
+  private static final TaskRequest LARGE = STEP.toBuilder().stdin("x".repeat(1 << 20)).build();
+
+  @Test
+  void aJobIsOpenInAllItsLanesUntilItsLastRequest() throws IOException {
+    try (var peer = new ScriptedPeer(all(ACCEPTED))) {
+      TaskRequest alone = LARGE.toBuilder().job("fits").build();
+      client(peer).submit(List.of(LARGE, alone, LARGE, LARGE.toBuilder().lane("b").build()));
+
+      assertThat(peer.parts)
+          .map(parts -> parts.stream().map(p -> p.lane() + p.remaining() + p.last()).toList())
+          .containsExactly(
+              List.of("a1false", "b1false"),
+              List.of(),
+              List.of("a0false", "b1false"),
+              List.of("a0true", "b0true"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itStaysOpenUntilTheClientHasSentAllTheRest(boolean keyed) throws IOException {
+    List<TaskRequest> tasks =
+        Stream.of("a", "b", "c", "d").map(key -> keyed ? LARGE.withKey(key) : LARGE).toList();
+    var room = new AtomicInteger(1);
+    try (var peer = new ScriptedPeer(each(_ -> room.getAndDecrement() > 0 ? ACCEPTED : REFUSED))) {
+      AllotClient client = client(peer);
+      List<Submission> outcomes = client.submit(tasks);
+      room.set(100);
+      client.submit(List.of(STEP, STEP, STEP));
+      client.submit(List.of(tasks.get(3), tasks.get(2).withKey(outcomes.get(2).key())));
+      assertThat(peer.parts.stream().flatMap(List::stream)).noneMatch(OpenPart::last);
+
+      client.submit(tasks.get(1));
+      String name = peer.parts.getFirst().getFirst().part();
+      assertThat(peer.parts.getLast()).containsExactly(new OpenPart("a", "j", name, 0L, true));
+    }
+  }
+
+  @Test
+  void onlyCallsWithTheSameKeysCloseEachOthersParts() throws IOException {
+    String name = partOf("a", "b");
+    String stem = name.substring(0, name.indexOf('/') + 1);
+
+    assertThat(partOf("b", "a")).startsWith(stem).isNotEqualTo(name);
+    assertThat(partOf("a", "c")).contains("/").doesNotStartWith(stem);
+    assertThat(partOf("a", null)).doesNotContain("/");
+  }
+
+  private static String partOf(String... keys) throws IOException {
+    try (var peer = new ScriptedPeer(all(ACCEPTED))) {
+      client(peer).submit(Stream.of(keys).map(key -> LARGE.toBuilder().key(key).build()).toList());
+      return peer.parts.getFirst().getFirst().part();
+    }
+  }
+
+  private static AllotClient client(ScriptedPeer peer) {
+    return new AllotClient(
+        new ClientConfig(List.of(peer.url()), "token", null, Duration.ofMillis(200)));
+  }
+}

@@ -1,0 +1,115 @@
+"""What the client tells the pool of a job that takes several requests."""
+
+import json
+import unittest
+from collections.abc import Iterator
+from dataclasses import replace
+from typing import Any
+
+from allot import Client, TaskRequest
+from allot._parts import Parts
+from tests.fake_peer import FakePeer
+
+STEP = TaskRequest("a", sleep_ms=1, job="j")
+# Each fills a request.
+LARGE = replace(STEP, stdin="x" * (1 << 20))
+
+
+class PartsTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.requests: list[dict[str, Any]] = []
+        self.served = 1_000
+        test = self
+
+        class Peer(FakePeer):
+            protocol_version = "HTTP/1.0"
+
+            def do_POST(self) -> None:
+                body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+                if len(test.requests) >= test.served:
+                    self.reply({"error": {"code": "unavailable", "message": "away"}}, 503)
+                    return
+                test.requests.append(body)
+                replies = [{"key": task["key"], "status": "accepted"} for task in body["tasks"]]
+                self.reply({"tasks": replies})
+
+        self.client = Client(f"http://{Peer.serve(self)}", "token", patience_s=0.2)
+
+    def open_after_each_request(self) -> list[list[str]]:
+        """As LANE/JOB, for each open part."""
+        open_parts: dict[tuple[str, str, str], bool] = {}
+        states = []
+        for request in self.requests:
+            for part in request.get("parts", []):
+                open_parts[part["lane"], part["job"], part["part"]] = not part["last"]
+            states.append(sorted(f"{at[0]}/{at[1]}" for at, still in open_parts.items() if still))
+        return states
+
+    def test_a_job_that_fits_a_request_needs_no_part(self) -> None:
+        self.client.submit(iter([STEP, replace(STEP, lane="b")]))
+        self.client.submit([LARGE, replace(LARGE, job="k")])
+        self.assertEqual(["parts" in request for request in self.requests], [False] * 3)
+
+    def test_a_lists_job_is_open_in_all_its_lanes_until_its_last_request(self) -> None:
+        self.client.submit([LARGE, LARGE, replace(LARGE, lane="b"), replace(LARGE, job=None)])
+        self.assertEqual(self.open_after_each_request(), [["a/j", "b/j"]] * 2 + [[]] * 2)
+        self.assertEqual([part["remaining"] for part in self.requests[0]["parts"]], [1, 1])
+
+    def test_a_generators_jobs_are_open_until_it_ends(self) -> None:
+        tasks = [replace(LARGE, job="early"), LARGE, replace(LARGE, lane="b")]
+        self.client.submit(iter(tasks))
+        expected = [["a/early"], ["a/early", "a/j", "b/j"], ["a/j", "b/j"], []]
+        self.assertEqual(self.open_after_each_request(), expected)
+
+    def test_a_job_stays_open_until_the_client_has_sent_all_the_rest(self) -> None:
+        for tasks in ([LARGE] * 4, [replace(LARGE, key=key) for key in "abcd"]):
+            self.requests.clear()
+            self.served = 1
+            outcomes = self.client.submit(tasks)
+            self.served = 1_000
+            self.client.submit([STEP] * 3)
+            self.client.submit([tasks[3], replace(tasks[2], key=outcomes[2].key)])
+            self.client.submit([tasks[1]])
+            self.assertEqual(self.open_after_each_request(), [["a/j"]] * 4 + [[]])
+
+    def test_a_close_that_fails_shows_in_a_status_and_a_resend_makes_it(self) -> None:
+        self.served = 1
+        first, _ = self.client.submit(iter([LARGE, replace(LARGE, job=None)]))
+        self.assertEqual(first.status, "unknown")
+        self.served = 1_000
+        self.client.submit([replace(LARGE, key=first.key)])
+        self.assertEqual(self.open_after_each_request(), [["a/j"], []])
+
+    def test_only_calls_with_the_same_keys_close_each_others_parts(self) -> None:
+        for keys in ("ab", "ba", "ac"):
+            self.client.submit([replace(LARGE, key=key) for key in keys])
+        self.client.submit([LARGE] * 2)
+        names = [request["parts"][0]["part"] for request in self.requests[::2]]
+        stems = [name.rpartition("/")[0] for name in names]
+        self.assertEqual((len(set(names)), stems[0], stems[3]), (4, stems[1], ""))
+        self.assertNotIn(stems[2], (stems[0], ""))
+
+    def test_a_generators_followers_go_after_all_of_their_job(self) -> None:
+        follower = replace(LARGE, job="next", after=["j"])
+        self.client.submit(iter([LARGE, follower, replace(LARGE, lane="b")]))
+        jobs = [task["job"] for request in self.requests for task in request["tasks"]]
+        self.assertEqual(jobs, ["j", "j", "next"])
+
+    def test_a_short_generator_keeps_its_order(self) -> None:
+        jobs = ["x", "y", None, "y", "x"]
+        self.client.submit(replace(STEP, job=job) for job in jobs)
+        self.assertEqual([[t.get("job") for t in each["tasks"]] for each in self.requests], [jobs])
+
+    def test_an_endless_generator_of_jobs_is_sent_and_none_grows_afterwards(self) -> None:
+        sent: list[int] = []
+
+        def jobs() -> Iterator[TaskRequest]:
+            for n in range(200_001):
+                after = [f"j{n - 1}"] if n % 2 else None
+                yield TaskRequest("a", job=f"j{n}", key="k", after=after)
+            self.assertLessEqual(set(range(100_000)), set(sent))
+            yield TaskRequest("a", job="j0")
+
+        with self.assertRaisesRegex(ValueError, "'j0' was sent as whole"):
+            for place, _ in Parts({}).stream(jobs()):
+                sent.append(place)
