@@ -31,7 +31,12 @@ def _implied(job: Json) -> Json:
     """Earlier releases lack these fields, which must be true of their jobs."""
     ended = "failed" if job["failed"] + job["cancelled"] + job["lost"] else "succeeded"
     state = "unfinished" if job["waiting"] + job["running"] else ended
-    return {"suspended": 0, "slowed": 0, "missing": 0, "missing_lanes": 0, "state": state}
+    return {"suspended": 0, "slowed": 0, "missing": 0, "open_parts": [], "state": state}
+
+
+def _lasting(job: Json) -> Json:
+    """An upgrade may give a job its id, and drops a field that 0.6.0 had."""
+    return {name: value for name, value in job.items() if name not in ("id", "missing_lanes")}
 
 
 def _books(stage: Stage, printed: str) -> Json:
@@ -42,7 +47,7 @@ def _books(stage: Stage, printed: str) -> Json:
     return {
         "lanes": stage.ask("GET", "/v1/lanes").reply,
         "tokens": stage.ask("GET", "/v1/tokens").reply,
-        "jobs": [_implied(job) | job for reply in jobs for job in reply["jobs"]],
+        "jobs": [_implied(job) | _lasting(job) for reply in jobs for job in reply["jobs"]],
         "usage": {u["lane"]: sum(u["received_ms"]) for u in usage if u["lane"].startswith("web")},
         "spent": stage.ask("GET", "/v1/ledger").reply["lanes"]["web"],
         "output": base64.b64decode(output.get("bytes", "")).decode(),

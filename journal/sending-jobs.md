@@ -1,0 +1,31 @@
+# What a client does to send a job
+
+**The problem.** In 0.6.0 a job had no record, so each client worked out what the pool could not know. It listed the job's earlier tasks to compute a size, held back a last task, named that task's key or showed it whole, and remembered how many lanes a failed call had had. The command line also sent in three stages, and built reruns from the results that it read. Another task could still fill a gap.
+
+With a record, every request is a part of the job by itself, and the pool remembers the tasks that it refused. What is left for a client is a call of several requests. It names a part in each, and closes it with the last.
+
+## Who closes the part of a sender that stopped
+
+This was the one hard question. A part that only its opener can close is safe, but 0.6.0 promised that a job ends when its sender is run again, or resends what was refused. Only the chosen rows were built.
+
+| Option | For and against |
+| --- | --- |
+| The pool closes it at a count, or when a last key comes | This is 0.6.0's guess, and its false successes. |
+| A fixed name from the keys | A repeated call closes it. But a closed name never opens again, so that late copies of requests are harmless, and a repeat after some keys had expired would go unguarded. |
+| The sender hands over the keys that it did not send | Any client could finish. But the commonest cause is an outage, in which that call fails too. It stores a row for each unsent task, and a keyless task that is resent gets another key. |
+| Each request gives a digest of the keys still to come | It is exact, for any client. But every call, of one task too, would have to ask for the job's open parts first. |
+| **A name of `DIGEST/RANDOM`, where closing one closes all with that digest** | Chosen, for a program that is run again. It costs no call. |
+| **The client keeps what its part still owes** | Chosen, for a resend of the refused tasks, in any grouping. The same code decides which request is a call's last. |
+
+A call with a keyless task gets no digest. Two such calls with equal tasks are different work, and one must not close the other. A generator cannot know its keys, so its digest is that of its job's first key. A run that begins alike and ends sooner therefore closes the part of one that died.
+
+The command line knows all its keys, and reads the job first anyway. Its parts are named `COUNT-DIGEST/RANDOM`, with a digest that is a sum. One pass with a sliding sum then tells whether an open part's keys are a stretch of the new submission, so `--array 0-1999` finishes a half-sent `--array 0-999`.
+
+**What users lose.** Another process can no longer finish a call of several requests by sending only its rest. The job then stays `incomplete`, which is never a wrong answer, and `job close` ends it.
+
+## Smaller choices
+
+- A generator's followers are still held back until their job is closed. Otherwise they could fill a lane while the job that they wait for can take no more tasks.
+- If the request that closes a generator's job fails, all its tasks may be stored, and `submit` does not throw. So the job's latest task is reported as `unknown`, and sending it again closes the part.
+- The command line closes with a request of its own, after every task is known to be its own. It still sends one task of each lane, time limit and `after` first, as only a submission checks those.
+- The `Executor` sent a task that fails in place of a call that could not travel. That did not work for a call that the pool refused. It now abandons the job, and does so for a call that is cancelled before it is sent too. Whether a cancel failed the job used to depend on which came first.
