@@ -17,6 +17,7 @@ import dev.allot.exec.limit.Capacity;
 import dev.allot.exec.limit.Cgroups;
 import dev.allot.exec.limit.CpuPriority;
 import dev.allot.exec.limit.Leftovers;
+import dev.allot.exec.limit.WeightScale;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Kernel;
@@ -52,6 +53,7 @@ public final class CellMaker implements AutoCloseable {
   private final Cgroups groups;
   private final CpuPriority priority;
   private final Leftovers leftovers;
+  private final WeightScale weights = new WeightScale();
   private final long marginBytes;
   private final int slots;
   private final Janitor janitor;
@@ -222,7 +224,7 @@ public final class CellMaker implements AutoCloseable {
               new Landlock(plan, List.of(HiddenPaths.REGISTRY, LANDLOCK_CELLS), onHost);
           case NONE -> Confinement.NONE;
         };
-    Cell cell = new Cell(zygote, isolation, plan, files, groups.cell(name), confinement);
+    Cell cell = new Cell(zygote, isolation, plan, files, groups.cell(name), weights, confinement);
     try {
       cell.setUp();
       return cell;

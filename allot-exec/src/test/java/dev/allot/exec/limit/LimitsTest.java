@@ -142,14 +142,17 @@ public class LimitsTest extends RunnerCase {
     await(() -> sleepers(seconds).size() == 1);
     Path memberships = Path.of("/proc/" + sleepers(seconds).getFirst().pid(), "cgroup");
     Cgroup group = Cgroup.of("pids", Files.readAllLines(memberships), Path.of("/sys/fs/cgroup"));
-    assumeTrue(!group.unified() && group.has("pids.peak"));
-    group.parent().write("pids.max", "10");
+    assumeTrue(group.has("pids.peak"));
+    while (!group.folder().getFileName().toString().startsWith("allot-")) {
+      group = group.parent();
+    }
+    group.write("pids.max", "10");
 
     TestRunner.Started task = peer.start(shell("b", "for i in $(seq 20); do sleep 9 & done; wait"));
 
-    assertThat(task.exit().join().peerFault())
-        .startsWith("killed because its peer ran out of proc");
+    assertThat(task.exit().join().peerFault()).contains("ed because its peer ran out of processes");
     assertThat(task.run().evicted()).isTrue();
+    assertEnded(peer.sh("exit 3"), 3, "");
   }
 
   @Test
@@ -278,6 +281,17 @@ public class LimitsTest extends RunnerCase {
 
       assertThat(exit.reason()).isEqualTo("over its scratch space limit of 4 MiB");
       assertThat(sparse.exit()).isNotDone();
+    }
+  }
+
+  @Test
+  void filesInAVeryDeepFolderCountAsScratch() throws IOException {
+    String descend = "perl -e 'mkdir($_) && chdir($_) || die for (q(d) x 200) x shift; exec @ARGV'";
+    try (TestRunner tight = open(folder, new TaskLimits(null, 4, null))) {
+      assertThat(tight.sh(descend + " 25 sh -c 'head -c 8M /dev/zero >a; sleep 5'").reason())
+          .isEqualTo("over its scratch space limit of 4 MiB");
+      assertThat(tight.sh(descend + " 200 sleep 5").reason())
+          .startsWith("its scratch space cannot be measured");
     }
   }
 
