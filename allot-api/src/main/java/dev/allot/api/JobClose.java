@@ -1,6 +1,5 @@
 package dev.allot.api;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,9 +8,4 @@ import org.jspecify.annotations.Nullable;
  * @param part the part to close. With none, the job is whole as it is, unless it is abandoned.
  * @param abandon whether the sender has lost tasks for good, which fails the job
  */
-public record JobClose(
-    String lane,
-    String job,
-    @Nullable String part,
-    
-    @Nullable Boolean abandon) {}
+public record JobClose(String lane, String job, @Nullable String part, @Nullable Boolean abandon) {}

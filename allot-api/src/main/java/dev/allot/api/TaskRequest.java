@@ -118,13 +118,10 @@ public record TaskRequest(
         .after(after)
         .maxRunning(maxRunning)
         .jobSize(jobSize)
-        
         .firstSender(firstSender)
         .position(position)
-        
         .killLeftovers(killLeftovers)
         .append(append)
-        
         .followed(followed)
         .sender(sender);
   }
@@ -346,8 +343,6 @@ public record TaskRequest(
       return this;
     }
 
-
-
     public Builder firstSender(@Nullable FirstSender firstSender) {
       this.firstSender = firstSender;
       return this;
@@ -357,10 +352,6 @@ public record TaskRequest(
       this.position = position;
       return this;
     }
-
-
-
-
 
     public Builder killLeftovers(@Nullable Boolean killLeftovers) {
       this.killLeftovers = killLeftovers;

@@ -2,7 +2,6 @@ package dev.allot.task;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.allot.api.TaskRequest;
 import dev.allot.spec.Resources;
 import dev.allot.spec.TaskSpec;
 import dev.allot.view.Member;
@@ -36,8 +35,6 @@ public record Shape(
   public Shape {
     devices = requireNonNullElse(devices, Map.of());
   }
-
-
 
   public static Shape of(TaskSpec task) {
     Resources asked = task.resources();

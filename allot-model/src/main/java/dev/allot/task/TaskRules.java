@@ -104,7 +104,6 @@ public final class TaskRules {
         afterProblem(task),
         jobCountProblem("max_running", task.maxRunning(), task),
         jobCountProblem("job_size", task.jobSize(), task),
-        
         retriesProblem(task));
   }
 
@@ -143,8 +142,6 @@ public final class TaskRules {
         ? field + ": is for the tasks of a job, and this one names none"
         : rangeProblem(field, count, 1, Integer.MAX_VALUE);
   }
-
-
 
   private static @Nullable String firstOf(@Nullable String... problems) {
     for (String problem : problems) {

@@ -1,16 +1,12 @@
 package dev.allot.gateway;
 
-import dev.allot.api.JobClose;
-import dev.allot.api.JobRerun;
-import dev.allot.api.RerunProgress;
-import dev.allot.gateway.job.Rerunner;
-import dev.allot.api.Sender;
-import dev.allot.api.TaskBatch;
 import dev.allot.api.ApiException;
 import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
+import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
+import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Output;
@@ -18,9 +14,12 @@ import dev.allot.api.OutputQuery;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
+import dev.allot.api.RerunProgress;
 import dev.allot.api.ResultPage;
+import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
+import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
@@ -31,6 +30,7 @@ import dev.allot.env.Context;
 import dev.allot.env.Loop;
 import dev.allot.gateway.forecast.Forecasts;
 import dev.allot.gateway.job.JobCalls;
+import dev.allot.gateway.job.Rerunner;
 import dev.allot.gateway.lane.CharterEditor;
 import dev.allot.gateway.lane.LaneCalls;
 import dev.allot.gateway.lane.LaneReaper;
@@ -76,7 +76,7 @@ public final class Gateway {
   private final ChargeReader charges;
   private final JobCalls jobs;
   private final Rerunner rerunner;
-private final Forecasts forecasts;
+  private final Forecasts forecasts;
   private final Auditor auditor;
   private final UsageReader usage;
   private final WaitsReader waits;
@@ -106,7 +106,7 @@ private final Forecasts forecasts;
     jobs = new JobCalls(context.loop(), router, rpc, fresh);
     forecasts = new Forecasts(context.loop(), router, rpc);
     submitter = new Submitter(context, router, rpc, fresh);
- rerunner = new Rerunner(context.loop(), router, rpc, jobs, lister, submitter);
+    rerunner = new Rerunner(context.loop(), router, rpc, jobs, lister, submitter);
     auditor = new Auditor(context.loop(), router, rpc, fresh);
     usage = new UsageReader(context.loop(), router, rpc);
     waits = new WaitsReader(context.loop(), router, rpc);
@@ -126,8 +126,8 @@ private final Forecasts forecasts;
     spreader.viewChanged();
   }
 
-  public void submit(
-      TaskBatch batch, Precondition condition, Reply<List<Submission>> reply) { submitter.submit(batch, null, condition, reply);
+  public void submit(TaskBatch batch, Precondition condition, Reply<List<Submission>> reply) {
+    submitter.submit(batch, null, condition, reply);
   }
 
   public void conflicts(List<TaskRequest> tasks, Reply<List<Integer>> reply) {
@@ -191,7 +191,10 @@ private final Forecasts forecasts;
   }
 
   public void job(long id, Reply<Job> reply) {
-    jobs.withId(id, Reply.of(job -> forecasts.addTo(List.of(job), all -> reply.ok(all.getFirst())), reply::fail));
+    jobs.withId(
+        id,
+        Reply.of(
+            job -> forecasts.addTo(List.of(job), all -> reply.ok(all.getFirst())), reply::fail));
   }
 
   public void cancelJob(String lane, String job, Precondition condition, Reply<List<Job>> reply) {
@@ -202,7 +205,8 @@ private final Forecasts forecasts;
     inLatestView(condition, reply, () -> jobs.close(close, reply));
   }
 
-  public void rerunJob(JobRerun rerun, @Nullable Sender caller, Precondition condition, Reply<RerunProgress> reply) {
+  public void rerunJob(
+      JobRerun rerun, @Nullable Sender caller, Precondition condition, Reply<RerunProgress> reply) {
     inLatestView(condition, reply, () -> rerunner.rerun(rerun, caller, condition, reply));
   }
 

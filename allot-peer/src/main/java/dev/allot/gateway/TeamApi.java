@@ -1,11 +1,5 @@
 package dev.allot.gateway;
 
-import java.util.stream.IntStream;
-import dev.allot.api.JobClose;
-import dev.allot.api.JobRerun;
-import dev.allot.api.OpenPart;
-import dev.allot.api.RerunProgress;
-import dev.allot.api.TaskBatch;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
@@ -13,18 +7,23 @@ import dev.allot.api.ApiError;
 import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
+import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
+import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
+import dev.allot.api.OpenPart;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
+import dev.allot.api.RerunProgress;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
+import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
@@ -40,6 +39,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,8 +65,11 @@ public final class TeamApi implements PoolApi {
     List<OpenPart> parts = batch.partsOrDefault();
     if (mayChange(reply)
         && allAllowed(batch.tasks(), reply)
-        && IntStream.range(0, parts.size()).allMatch(i -> allowed(parts.get(i).lane(), "parts[" + i + "].lane", reply))) {
-      pool.submit(new TaskBatch(batch.tasks().stream().map(task -> task.sentBy(sender)).toList(), parts), reply);
+        && IntStream.range(0, parts.size())
+            .allMatch(i -> allowed(parts.get(i).lane(), "parts[" + i + "].lane", reply))) {
+      pool.submit(
+          new TaskBatch(batch.tasks().stream().map(task -> task.sentBy(sender)).toList(), parts),
+          reply);
     }
   }
 
@@ -178,11 +181,13 @@ public final class TeamApi implements PoolApi {
 
   @Override
   public void job(long id, Reply<Job> reply) {
-    Consumer<Job> ifOwn = job -> {
+    Consumer<Job> ifOwn =
+        job -> {
           if (Lane.within(job.lane(), subtree)) {
             reply.ok(job);
           } else {
-            forbid(reply, "id: this token is for lane " + subtree + ", and the job is another team's");
+            forbid(
+                reply, "id: this token is for lane " + subtree + ", and the job is another team's");
           }
         };
     pool.job(id, Reply.of(ifOwn, reply::fail));
@@ -190,12 +195,16 @@ public final class TeamApi implements PoolApi {
 
   @Override
   public void closeJob(JobClose close, Reply<List<Job>> reply) {
-    if (mayChange(reply) && allowed(close.lane(), "lane", reply)) { pool.closeJob(close, reply); }
+    if (mayChange(reply) && allowed(close.lane(), "lane", reply)) {
+      pool.closeJob(close, reply);
+    }
   }
 
   @Override
   public void rerunJob(JobRerun rerun, @Nullable Sender caller, Reply<RerunProgress> reply) {
-    if (mayChange(reply) && allowed(rerun.lane(), "lane", reply)) { pool.rerunJob(rerun, sender, reply); }
+    if (mayChange(reply) && allowed(rerun.lane(), "lane", reply)) {
+      pool.rerunJob(rerun, sender, reply);
+    }
   }
 
   @Override

@@ -1,17 +1,14 @@
 package dev.allot.peer;
 
-import dev.allot.api.JobClose;
-import dev.allot.api.JobRerun;
-import dev.allot.api.RerunProgress;
-import dev.allot.api.Sender;
-import dev.allot.api.TaskBatch;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
+import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
+import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Output;
@@ -19,9 +16,12 @@ import dev.allot.api.OutputQuery;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
+import dev.allot.api.RerunProgress;
 import dev.allot.api.ResultPage;
+import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
+import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
@@ -88,8 +88,11 @@ final class PeerApi implements PoolApi {
 
   @Override
   public void submit(TaskBatch batch, Reply<List<Submission>> reply) {
- List<TaskRequest> tasks = batch.tasks();
- if (tasks.isEmpty() && !batch.partsOrDefault().isEmpty()) { serve(reply, (gateway, once) -> gateway.submit(batch, condition, once)); return; }
+    List<TaskRequest> tasks = batch.tasks();
+    if (tasks.isEmpty() && !batch.partsOrDefault().isEmpty()) {
+      serve(reply, (gateway, once) -> gateway.submit(batch, condition, once));
+      return;
+    }
     Duties duties = present.get().duties();
     if (duties == null) {
       reply.ok(all(tasks, Submission.Status.REFUSED, NOT_READY));
@@ -183,13 +186,19 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
-  public void job(long id, Reply<Job> reply) { serve(reply, (gateway, once) -> gateway.job(id, once)); }
+  public void job(long id, Reply<Job> reply) {
+    serve(reply, (gateway, once) -> gateway.job(id, once));
+  }
 
   @Override
-  public void closeJob(JobClose close, Reply<List<Job>> reply) { serve(reply, (gateway, once) -> gateway.closeJob(close, condition, once)); }
+  public void closeJob(JobClose close, Reply<List<Job>> reply) {
+    serve(reply, (gateway, once) -> gateway.closeJob(close, condition, once));
+  }
 
   @Override
-  public void rerunJob(JobRerun rerun, @Nullable Sender caller, Reply<RerunProgress> reply) { serve(reply, (gateway, once) -> gateway.rerunJob(rerun, caller, condition, once)); }
+  public void rerunJob(JobRerun rerun, @Nullable Sender caller, Reply<RerunProgress> reply) {
+    serve(reply, (gateway, once) -> gateway.rerunJob(rerun, caller, condition, once));
+  }
 
   @Override
   public void lanes(Reply<Lanes> reply) {

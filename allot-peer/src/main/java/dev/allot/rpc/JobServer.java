@@ -1,13 +1,14 @@
 package dev.allot.rpc;
 
-import java.util.stream.IntStream;
-import dev.allot.shard.job.JobRef;
 import dev.allot.lane.LaneTree;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.allot.shard.Shard;
 import dev.allot.shard.ShardJobs;
+import dev.allot.shard.job.JobRef;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** Answers the calls about jobs' records. Every answer waits for a commit. */
 final class JobServer {
   private JobServer() {}

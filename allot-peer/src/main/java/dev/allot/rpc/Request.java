@@ -1,13 +1,13 @@
 package dev.allot.rpc;
 
-import dev.allot.shard.job.Letter;
-import dev.allot.shard.record.Opening;
-import dev.allot.shard.record.Settlement;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.allot.api.TaskQuery;
 import dev.allot.shard.job.JobRef;
+import dev.allot.shard.job.Letter;
 import dev.allot.shard.job.PermitReport;
 import dev.allot.shard.queue.NewTask;
+import dev.allot.shard.record.Opening;
+import dev.allot.shard.record.Settlement;
 import dev.allot.shard.result.Bookmark;
 import dev.allot.shard.store.LaneKey;
 import dev.allot.shard.usage.ChargeHistory;
@@ -21,10 +21,7 @@ public sealed interface Request {
   /** Answered with {@link Response.Admissions}. */
   record Submit(List<NewTask> tasks) implements Request {}
 
-  /**
-   * Answered with {@link Response.KeysFound}, by an owner that knows this version of the tree.
-   
-   */
+  /** Answered with {@link Response.KeysFound}, by an owner that knows this version of the tree. */
   record FindKeys(long laneVersion, List<LaneKey> keys) implements Request {}
 
   /** Each key comes with a task's digest and account. Answered with {@link Response.Conflicts}. */
@@ -53,16 +50,6 @@ public sealed interface Request {
 
   /** Answered with {@link Response.Jobs}. */
   record CancelJob(int lane, String job) implements Request {}
-
-
-
-
-
-
-
-
-
-
 
   /** Answered with {@link Response.Permits}. */
   record ReportPermits(PermitReport report) implements Request {}
@@ -96,10 +83,6 @@ public sealed interface Request {
   /** Answered with {@link Response.WorkLeft}. */
   record ReadWork(int mostQueues) implements Request {}
 
-
-
-
-
   // The calls to a job's home. One with a version of the tree needs an owner that knows it.
 
   /** Answered with {@link Response.JobsOpened}. */
@@ -109,7 +92,8 @@ public sealed interface Request {
   record SettleJobs(long request, List<Settlement> jobs) implements Request {}
 
   /** Answered with {@link Response.Noted}. */
-  record CloseJob(long laneVersion, JobRef name, @Nullable String part, boolean abandon) implements Request {}
+  record CloseJob(long laneVersion, JobRef name, @Nullable String part, boolean abandon)
+      implements Request {}
 
   /** Answered with {@link Response.Records}. */
   record FindJobs(long laneVersion, List<JobRef> names, List<Long> ids) implements Request {}
@@ -124,5 +108,7 @@ public sealed interface Request {
    * Asks for jobs from before data format 5: one in several lanes, or else a page of one lane's
    * that have this home. Answered with {@link Response.Exported}.
    */
-  record ExportJobs(long laneVersion, List<Integer> lanes, @Nullable String job, String from, int home) implements Request {}
+  record ExportJobs(
+      long laneVersion, List<Integer> lanes, @Nullable String job, String from, int home)
+      implements Request {}
 }

@@ -1,9 +1,5 @@
 package dev.allot.rpc;
 
-import dev.allot.shard.job.JobCounts;
-import dev.allot.shard.upgrade.OldRows;
-import dev.allot.shard.record.Opening;
-import dev.allot.shard.record.RecordRow;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
@@ -12,12 +8,16 @@ import dev.allot.api.Task;
 import dev.allot.dispatch.SilentShard;
 import dev.allot.env.Runner;
 import dev.allot.shard.ShardAudit;
+import dev.allot.shard.job.JobCounts;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.queue.Admitted;
 import dev.allot.shard.queue.QueueWork;
 import dev.allot.shard.queue.Unfinished;
+import dev.allot.shard.record.Opening;
+import dev.allot.shard.record.RecordRow;
 import dev.allot.shard.result.FeedPart;
 import dev.allot.shard.result.ListedPart;
+import dev.allot.shard.upgrade.OldRows;
 import dev.allot.shard.usage.LaneCount;
 import dev.allot.shard.usage.LaneUsage;
 import dev.allot.shard.usage.LaneWaits;
@@ -56,7 +56,7 @@ public sealed interface Response {
   record Found(@Nullable Task task) implements Response {}
 
   /** Null if the task does not exist. {@code awaited} are the jobs that it waits for. */
- record Explained(@Nullable Explanation explanation, List<JobRef> awaited) implements Response {}
+  record Explained(@Nullable Explanation explanation, List<JobRef> awaited) implements Response {}
 
   /** One step of a listing. */
   record Listed(ListedPart part) implements Response {}
@@ -77,15 +77,7 @@ public sealed interface Response {
 
   record Exported(OldRows.Shares shares) implements Response {}
 
-
-
-
-
-
-
   record Noted() implements Response {}
-
-
 
   /** For each part of the report, the permits that are added to those that it keeps. */
   record Permits(List<Integer> more) implements Response {}

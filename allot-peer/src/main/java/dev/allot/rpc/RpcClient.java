@@ -215,7 +215,8 @@ public final class RpcClient {
       } else if ((request instanceof Request.Submit
               || request instanceof Request.FindKeys
               || request instanceof Request.ReadCharges
-              || request instanceof Request.OpenJobs || request instanceof Request.FindJobs)
+              || request instanceof Request.OpenJobs
+              || request instanceof Request.FindJobs)
           && set.waiting() != null) {
         // That can last for minutes, and answers from the lane's other shards wait for this one.
         fail("shard " + shard + " " + set.waiting());

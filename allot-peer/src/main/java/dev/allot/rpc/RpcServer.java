@@ -1,7 +1,5 @@
 package dev.allot.rpc;
 
-import dev.allot.shard.job.JobRef;
-import dev.allot.shard.ShardJobs;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Explanation;
@@ -14,7 +12,9 @@ import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
 import dev.allot.shard.Shard;
+import dev.allot.shard.ShardJobs;
 import dev.allot.shard.Tasks;
+import dev.allot.shard.job.JobRef;
 import dev.allot.shard.queue.NewTask;
 import dev.allot.task.TaskRef;
 import dev.allot.view.View;
@@ -72,7 +72,11 @@ public final class RpcServer {
               "the peer that serves shard " + call.shard() + " has not heard of the lane yet"));
     } else {
       String obstacle = JobServer.obstacle(shard, call);
-      if (obstacle == null) { shard.guarded(() -> serve(shard, from, call, reply)); } else { reply.accept(new Response.NotServed(obstacle)); }
+      if (obstacle == null) {
+        shard.guarded(() -> serve(shard, from, call, reply));
+      } else {
+        reply.accept(new Response.NotServed(obstacle));
+      }
     }
   }
 
@@ -137,22 +141,20 @@ public final class RpcServer {
               .allMatch(task -> task.lane() < known && meant(lanes.get(task.lane()), task, call));
       case Request.FindKeys find -> find.laneVersion() <= lanes.version();
       case Request.OpenJobs open -> open.laneVersion() <= lanes.version();
-case Request.CloseJob close -> close.laneVersion() <= lanes.version();
-case Request.FindJobs find -> find.laneVersion() <= lanes.version();
-case Request.ReadWaits read -> read.laneVersion() <= lanes.version();
-case Request.Deliver mail -> mail.laneVersion() <= lanes.version();
-case Request.ExportJobs export -> export.laneVersion() <= lanes.version();
+      case Request.CloseJob close -> close.laneVersion() <= lanes.version();
+      case Request.FindJobs find -> find.laneVersion() <= lanes.version();
+      case Request.ReadWaits read -> read.laneVersion() <= lanes.version();
+      case Request.Deliver mail -> mail.laneVersion() <= lanes.version();
+      case Request.ExportJobs export -> export.laneVersion() <= lanes.version();
       case Request.Retire retire -> retire.laneVersion() <= lanes.version();
       case Request.ListTasks list -> list.epoch() <= router.view().epoch();
       case Request.ReadCharges read -> read.laneVersion() <= lanes.version();
       case Request.CountJobs count -> count.lanes().stream().allMatch(lane -> lane < known);
       case Request.CancelJob cancel -> cancel.lane() < known;
-      
+
       default -> true;
     };
   }
-
-
 
   /** Whether this is the lane that the caller means by its id, which a later lane may have got. */
   private boolean meant(Lane lane, NewTask task, CallMessage.Call call) {
@@ -172,16 +174,13 @@ case Request.ExportJobs export -> export.laneVersion() <= lanes.version();
 
   private void serve(Shard shard, PeerId from, CallMessage.Call call, Consumer<Response> reply) {
     Tasks tasks = shard.tasks();
- ShardJobs jobs = shard.jobs();
- Consumer<Response> onceCommitted = answer -> jobs.afterCommit(() -> reply.accept(answer));
+    ShardJobs jobs = shard.jobs();
+    Consumer<Response> onceCommitted = answer -> jobs.afterCommit(() -> reply.accept(answer));
     switch (call.request()) {
       case Request.Submit submit ->
           intake.submit(new IntakeLine.CallId(from, call.id()), shard, submit.tasks(), reply);
       case Request.FindKeys find ->
-          tasks.findKeys(
-              find.keys(),
-              places ->
-                  reply.accept(new Response.KeysFound(places)));
+          tasks.findKeys(find.keys(), places -> reply.accept(new Response.KeysFound(places)));
       case Request.CompareKeys compare ->
           tasks.compareKeys(
               compare.keys(),
@@ -204,10 +203,19 @@ case Request.ExportJobs export -> export.laneVersion() <= lanes.version();
       case Request.ReadCharges read ->
           shard.charges().read(read.query(), rows -> reply.accept(new Response.Charged(rows)));
       case Request.CountJobs count ->
-          jobs.counts.count(count.lanes(), count.job(), count.from(), counted -> reply.accept(new Response.Jobs(counted)));
+          jobs.counts.count(
+              count.lanes(),
+              count.job(),
+              count.from(),
+              counted -> reply.accept(new Response.Jobs(counted)));
       case Request.CancelJob(int lane, String job) -> {
         jobs.home.registry.cancel(JobRef.named(router.view().charter().lanes().get(lane), job));
-        tasks.cancelJob(lane, job, () -> jobs.counts.count(List.of(lane), job, "", counted -> reply.accept(new Response.Jobs(counted))));
+        tasks.cancelJob(
+            lane,
+            job,
+            () ->
+                jobs.counts.count(
+                    List.of(lane), job, "", counted -> reply.accept(new Response.Jobs(counted))));
       }
       case Request.OpenJobs open -> onceCommitted.accept(JobServer.open(jobs, open));
       case Request.SettleJobs settle -> onceCommitted.accept(JobServer.settle(jobs, settle));
@@ -215,7 +223,8 @@ case Request.ExportJobs export -> export.laneVersion() <= lanes.version();
       case Request.FindJobs find -> onceCommitted.accept(JobServer.find(jobs, find));
       case Request.ReadWaits read -> onceCommitted.accept(JobServer.readWaits(jobs, read));
       case Request.Deliver mail -> onceCommitted.accept(JobServer.deliver(jobs, mail));
-      case Request.ExportJobs export -> onceCommitted.accept(JobServer.export(jobs, router.view().charter().lanes(), export));
+      case Request.ExportJobs export ->
+          onceCommitted.accept(JobServer.export(jobs, router.view().charter().lanes(), export));
       case Request.ReportPermits permits ->
           shard
               .issuer()
@@ -243,7 +252,10 @@ case Request.ExportJobs export -> export.laneVersion() <= lanes.version();
           reply.accept(new Response.LanesCounted(shard.id(), shard.metrics().countLanes()));
       case Request.Why why -> {
         Explanation explanation = explain(shard, why.task());
- List<JobRef> awaited = explanation != null && explanation.cause() == Explanation.Cause.AFTER_JOB ? tasks.awaitedBy(why.task()) : List.of();
+        List<JobRef> awaited =
+            explanation != null && explanation.cause() == Explanation.Cause.AFTER_JOB
+                ? tasks.awaitedBy(why.task())
+                : List.of();
         tasks.read(
             why.task(),
             0,

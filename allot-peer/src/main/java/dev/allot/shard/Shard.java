@@ -1,7 +1,5 @@
 package dev.allot.shard;
 
-import dev.allot.shard.claim.Cancellations;
-import dev.allot.shard.queue.Parking;
 import dev.allot.api.Task;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
@@ -13,16 +11,17 @@ import dev.allot.ledger.Currency;
 import dev.allot.ledger.Ledger;
 import dev.allot.replication.ShardLog;
 import dev.allot.routing.Router;
+import dev.allot.shard.claim.Cancellations;
 import dev.allot.shard.claim.Claims;
 import dev.allot.shard.claim.WorkerOrders;
 import dev.allot.shard.cleanup.DeadLanes;
 import dev.allot.shard.cleanup.Expiry;
-import dev.allot.shard.cleanup.JobSweep;
 import dev.allot.shard.cleanup.Pace;
 import dev.allot.shard.job.JobLimits;
 import dev.allot.shard.job.JobRows;
 import dev.allot.shard.job.PermitIssuer;
 import dev.allot.shard.queue.LaneBacklog;
+import dev.allot.shard.queue.Parking;
 import dev.allot.shard.queue.ShardBacklog;
 import dev.allot.shard.queue.TaskCache;
 import dev.allot.shard.result.Results;
@@ -75,9 +74,9 @@ public final class Shard {
   private final DeadLanes deadLanes;
   private final ShardMetrics metrics;
   private final Parking parking;
- private final ShardJobs jobs;
- private final Runnable onChange;
- private final long openedInEpoch;
+  private final ShardJobs jobs;
+  private final Runnable onChange;
+  private final long openedInEpoch;
   private final PermitIssuer issuer;
   private final Ageing ageing;
   private final long openedAtAgeMs;
@@ -100,10 +99,10 @@ public final class Shard {
             id, log.term(), router.view().charter().lanes(), new TaskCache(batch), loop, records);
     state.openOn(router.view().shards().set(id).replicas(), context.random());
     this.onChange = onChange;
- openedInEpoch = router.view().epoch();
- JobRows rows = new JobRows(state, batch, this::flush);
- parking = new Parking(state, batch, rows);
- backlog = new ShardBacklog(state, batch, rows);
+    openedInEpoch = router.view().epoch();
+    JobRows rows = new JobRows(state, batch, this::flush);
+    parking = new Parking(state, batch, rows);
+    backlog = new ShardBacklog(state, batch, rows);
     tally = new ChargeTally(state, batch, loop);
     charges = new ChargeHistory(state, batch, tally, this::flush, loop);
     results =
@@ -112,14 +111,26 @@ public final class Shard {
     outbox = new WorkerOrders(id, batch, router, onChange, this::takeBack, loop);
     history = new UsageHistory(state, batch, loop.wallMs());
     claims = new Claims(state, backlog, results, history, outbox, router, onChange, loop);
-    Cancellations cancellations = new Cancellations(state, batch, backlog, claims, results, pace, loop);
-    jobs = new ShardJobs(state, batch, rows, parking, results, cancellations, log.term(), router.view().shards().count(), this::flush, context.on(loop));
+    Cancellations cancellations =
+        new Cancellations(state, batch, backlog, claims, results, pace, loop);
+    jobs =
+        new ShardJobs(
+            state,
+            batch,
+            rows,
+            parking,
+            results,
+            cancellations,
+            log.term(),
+            router.view().shards().count(),
+            this::flush,
+            context.on(loop));
     tasks = new Tasks(state, batch, backlog, rows, parking, jobs, cancellations, results, loop);
     listing = new TaskListing(state, batch, rows, parking, tasks, results, this::flush);
     expiry = new Expiry(state, batch, results, rows, jobs.reports, jobs.oldRows, pace);
     deadLanes = new DeadLanes(state, batch, rows, parking, tasks, results);
     metrics = new ShardMetrics(state, () -> writable() && log.room() == Room.AMPLE, loop);
-    
+
     issuer = new PermitIssuer(state, batch, loop);
     ageing = new Ageing(state, batch, log, loop);
     openedAtAgeMs = state.ageMs;
@@ -158,9 +169,13 @@ public final class Shard {
     return metrics;
   }
 
-  public ShardJobs jobs() { return jobs; }
+  public ShardJobs jobs() {
+    return jobs;
+  }
 
-  public long openedInEpoch() { return openedInEpoch; }
+  public long openedInEpoch() {
+    return openedInEpoch;
+  }
 
   public JobLimits limits() {
     return state.limits;
@@ -214,8 +229,8 @@ public final class Shard {
         () -> {
           state.follow(view.charter());
           deadLanes.find();
- state.placeBy(view);
- jobs.viewChanged();
+          state.placeBy(view);
+          jobs.viewChanged();
           state.suspectAllBut(router::answers);
           if (claims.fence(view)) {
             batch.use();
@@ -325,7 +340,7 @@ public final class Shard {
       history.expire(loop.wallMs(), retentionMs);
       if (!batch.withheld()) {
         expiry.tick(retentionMs);
- jobs.tick(retentionMs);
+        jobs.tick(retentionMs);
       } else if (!expiry.stepping()) {
         deadLanes.tick();
       }
@@ -340,11 +355,11 @@ public final class Shard {
       history.sampleUsage(loop.wallMs());
     }
     outbox.tick();
-    
+
     state.limits.tick();
     issuer.tick();
     backlog.shelveIdleQueues(retentionMs);
- balance();
+    balance();
     if (roomForChores && ageUnsaved()) {
       batch.use();
     }
@@ -371,8 +386,8 @@ public final class Shard {
       return;
     }
     List<Task> finished = results.seal();
- jobs.seal();
- parking.seal();
+    jobs.seal();
+    parking.seal();
     if (state.hasChanges()) {
       history.seal();
     }

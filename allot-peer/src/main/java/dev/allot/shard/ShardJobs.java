@@ -1,25 +1,26 @@
 package dev.allot.shard;
 
-import dev.allot.shard.claim.Cancellations;
 import dev.allot.env.Context;
+import dev.allot.env.Room;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.shard.claim.Cancellations;
 import dev.allot.shard.job.Gates;
 import dev.allot.shard.job.JobCounts;
-import dev.allot.shard.record.JobHome;
 import dev.allot.shard.job.JobMail;
 import dev.allot.shard.job.JobReports;
 import dev.allot.shard.job.JobRows;
-import dev.allot.lane.Lane;
-import dev.allot.lane.LaneTree;
 import dev.allot.shard.job.Letter;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.allot.shard.upgrade.OldRows;
 import dev.allot.shard.queue.Parking;
-import java.util.random.RandomGenerator;
+import dev.allot.shard.record.JobHome;
 import dev.allot.shard.result.Results;
-import dev.allot.env.Room;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
+import dev.allot.shard.upgrade.OldRows;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
 /** Joins a shard's two sides of jobs: it has tasks of some, and is the home of some. */
 public final class ShardJobs {
   /** Verdicts wait while this many jobs are being cancelled, as each holds its queues in memory. */

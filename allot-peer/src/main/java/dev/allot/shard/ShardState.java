@@ -1,14 +1,11 @@
 package dev.allot.shard;
 
-import dev.allot.shard.store.RowKeys;
-import dev.allot.view.View;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
-import dev.allot.env.SharedSpace;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Currency;
 import dev.allot.ledger.Purse;
@@ -21,8 +18,10 @@ import dev.allot.shard.queue.TaskCache;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.result.ResultBlock;
 import dev.allot.shard.store.QueueRow;
+import dev.allot.shard.store.RowKeys;
 import dev.allot.task.TaskRef;
 import dev.allot.view.Charter;
+import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -39,8 +38,6 @@ import org.jspecify.annotations.Nullable;
 public final class ShardState {
   /** Claim numbers restart above this many bits of the term, so no two terms share one. */
   private static final int CLAIM_BITS_IN_TERM = 32;
-
-
 
   private static final long FORMAT_1_DEPOSIT_MS = 5_000;
 
@@ -66,9 +63,9 @@ public final class ShardState {
   private @Nullable List<PeerId> replicas;
 
   /** Whether it had no journal when it opened. */
- final boolean isNew;
+  final boolean isNew;
 
- /** Whether all its replicas have restarted since its last term. */
+  /** Whether all its replicas have restarted since its last term. */
   public boolean restarted;
 
   public long fencedEpoch;
@@ -102,7 +99,7 @@ public final class ShardState {
     ledgers = new ShardLedgers(shard);
     limits = new JobLimits(shard, term, () -> era, cache.batch, loop);
     isNew = journal.isEmpty();
- restore(journal);
+    restore(journal);
     nextClaim = Math.max(nextClaim, term << CLAIM_BITS_IN_TERM);
   }
 
@@ -127,7 +124,8 @@ public final class ShardState {
 
   /** Says which shapes some peer could run now. Limited jobs ask no permits for the others. */
   void placeBy(View view) {
-    limits.placeBy(shape -> view.members().stream().anyMatch(peer -> peer.takesTasks() && shape.fits(peer)));
+    limits.placeBy(
+        shape -> view.members().stream().anyMatch(peer -> peer.takesTasks() && shape.fits(peer)));
   }
 
   public long era() {
@@ -234,7 +232,7 @@ public final class ShardState {
     }
     limits.add(queue, lanes.get(row.key().lane()));
     queue.lanePart.waiting().add(queue);
-    
+
     cache.countQueues(1);
     changed(queue);
     return queue;
@@ -245,7 +243,7 @@ public final class ShardState {
     queuesByKey.remove(queue.key(), queue);
     limits.remove(queue);
     queue.lanePart.waiting().remove(queue);
-    
+
     cache.countQueues(-1);
     changedQueues.remove(queue);
     shelvedQueues.add(queue.id);
@@ -273,7 +271,7 @@ public final class ShardState {
   }
 
   private void reindex(TaskQueue queue) {
- checkState(queues.containsKey(queue.id), "only a queue that is in memory changes");
+    checkState(queues.containsKey(queue.id), "only a queue that is in memory changes");
     if (queue.limit == null) {
       queue.lanePart.waiting().update(queue);
     } else {

@@ -1,31 +1,25 @@
 package dev.allot.shard;
 
-import dev.allot.shard.job.Dependency;
-import java.util.HashMap;
-import dev.allot.shard.job.JobTally;
-import java.util.Map;
-import dev.allot.shard.queue.Parking;
-import dev.allot.api.Submission;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Explanation;
+import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.codec.Codec;
 import dev.allot.env.Loop;
 import dev.allot.shard.claim.Cancellations;
 import dev.allot.shard.claim.Claim;
-import dev.allot.shard.claim.Claims;
-import dev.allot.shard.cleanup.Pace;
 import dev.allot.shard.cleanup.Retirement;
+import dev.allot.shard.job.Dependency;
 import dev.allot.shard.job.Gates;
-import dev.allot.shard.job.JobCounts;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.JobRows;
+import dev.allot.shard.job.JobTally;
 import dev.allot.shard.queue.Admitted;
 import dev.allot.shard.queue.NewTask;
 import dev.allot.shard.queue.OpenTask;
-import dev.allot.shard.queue.QueueKey;
+import dev.allot.shard.queue.Parking;
 import dev.allot.shard.queue.ShardBacklog;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.queue.Unfinished;
@@ -38,7 +32,9 @@ import dev.allot.shard.store.ShardBatch;
 import dev.allot.shard.store.TaskRow;
 import dev.allot.task.TaskRef;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -49,16 +45,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Tasks {
 
-
   private final ShardState state;
   private final ShardBatch batch;
   private final ShardBacklog backlog;
   private final CommitWindow window;
   private final Parking parking;
- private final ShardJobs jobs;
+  private final ShardJobs jobs;
   private final Cancellations cancellations;
   private final Retirement retirement;
-  
+
   private final Results results;
   private final Loop loop;
   private long committedUnderLaneVersion = -1;
@@ -84,10 +79,6 @@ public final class Tasks {
     window = new CommitWindow(batch);
     retirement = new Retirement(state, batch, rows, parking, cancellations);
   }
-
-
-
-
 
   public CommitWindow window() {
     return window;
@@ -142,7 +133,8 @@ public final class Tasks {
       JobRef job = tasks.get(i).jobIn(state.lanes);
       if (job != null && !answers.get(i).equals(Admitted.MOVED)) {
         JobTally tally =
-            tallies.computeIfAbsent(job, _ -> jobs.reports.tallyOf(job, requireNonNull(damaged.get(job))));
+            tallies.computeIfAbsent(
+                job, _ -> jobs.reports.tallyOf(job, requireNonNull(damaged.get(job))));
         answers.set(i, answers.get(i).with(tally));
       }
     }
@@ -171,7 +163,7 @@ public final class Tasks {
     if (task != null && task.result() == null) {
       new Watcher(ref, Cancellations.WORKER_PATIENCE_MS, reply).watch();
       parking.load(ref.queue());
- cancellations.cancel(backlog.load(ref));
+      cancellations.cancel(backlog.load(ref));
     } else {
       batch.afterCommit(() -> reply.accept(task));
     }
@@ -200,8 +192,6 @@ public final class Tasks {
         });
   }
 
-
-
   /** Answers with the places of the keys that were accepted with other digests or accounts. */
   public void compareKeys(
       List<LaneKey> keys,
@@ -217,8 +207,6 @@ public final class Tasks {
     }
     batch.afterCommit(() -> reply.accept(places));
   }
-
-
 
   /** Runs {@code then} as {@link Cancellations#cancelJob} does, also for the parked queues. */
   public void cancelJob(int lane, String job, Runnable then) {
@@ -313,7 +301,9 @@ public final class Tasks {
     TaskQueue queue = state.queueOf(task);
     long ahead = Math.clamp(task.index() - queue.head(), 0, queue.waiting() - 1);
     long turns = ahead;
- if (!state.queues.containsKey(queue.id)) { ahead += queue.lanePart.waiting().parked().startableTasks(queue.key().shape()) / 2; }
+    if (!state.queues.containsKey(queue.id)) {
+      ahead += queue.lanePart.waiting().parked().startableTasks(queue.key().shape()) / 2;
+    }
     for (TaskQueue other : queue.lanePart.waiting().all()) {
       if (other.key().priority() > queue.key().priority()) {
         ahead += other.startableTasks();

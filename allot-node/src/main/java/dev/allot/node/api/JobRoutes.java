@@ -1,23 +1,24 @@
 package dev.allot.node.api;
 
-import dev.allot.node.http.Access;
+import com.google.common.primitives.Longs;
 import dev.allot.api.ApiException;
-import dev.allot.node.http.ApiRequest;
-import dev.allot.node.http.ApiResponse;
-import java.util.function.BiConsumer;
-import java.util.concurrent.CompletableFuture;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import dev.allot.api.Job;
 import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
 import dev.allot.api.JobRerun;
-import java.util.List;
-import com.google.common.primitives.Longs;
-import dev.allot.gateway.PoolApi;
 import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
-import dev.allot.node.http.Route;
 import dev.allot.api.Sender;
+import dev.allot.gateway.PoolApi;
+import dev.allot.node.http.Access;
+import dev.allot.node.http.ApiRequest;
+import dev.allot.node.http.ApiResponse;
+import dev.allot.node.http.Route;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
 /** Reading, closing, cancelling and rerunning jobs. */
 final class JobRoutes {
   private record JobName(String lane, String job) {}
@@ -69,7 +70,9 @@ final class JobRoutes {
     JobRerun rerun = request.json(JobRerun.class);
     ApiRequest.required(rerun.lane(), "lane");
     ApiRequest.required(rerun.job(), "job");
-    return request.pool().<RerunProgress>json((api, reply) -> api.rerunJob(rerun, Sender.ADMIN, reply));
+    return request
+        .pool()
+        .<RerunProgress>json((api, reply) -> api.rerunJob(rerun, Sender.ADMIN, reply));
   }
 
   private static Reply<List<Job>> asOnlyPage(Reply<JobPage> reply) {
@@ -79,6 +82,9 @@ final class JobRoutes {
   private static CompletableFuture<ApiResponse> list(
       ApiRequest request, BiConsumer<PoolApi, Reply<JobPage>> call) {
     int ok = HttpResponseStatus.OK.code();
-    return request.pool().call(call).thenApply(page -> ApiResponse.json(ok, page, page.jobs().size()));
+    return request
+        .pool()
+        .call(call)
+        .thenApply(page -> ApiResponse.json(ok, page, page.jobs().size()));
   }
 }

@@ -37,7 +37,7 @@ public final class Routes {
     routes.addAll(new ListingRoutes(secrets).routes());
     routes.addAll(new PoolRoutes(drain).routes());
     routes.addAll(JobRoutes.routes());
-routes.addAll(TokenRoutes.routes());
+    routes.addAll(TokenRoutes.routes());
     routes.add(
         Route.get(
             "/v1/keys",

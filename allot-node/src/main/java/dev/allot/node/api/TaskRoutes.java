@@ -1,15 +1,12 @@
 package dev.allot.node.api;
 
-import dev.allot.api.OpenPart;
-import dev.allot.api.TaskBatch;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Explanation;
-import dev.allot.api.Job;
-import dev.allot.api.JobPage;
+import dev.allot.api.OpenPart;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Reply;
@@ -17,6 +14,7 @@ import dev.allot.api.ResultPage;
 import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
+import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskRequest;
 import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.task.PageResults;
@@ -26,9 +24,7 @@ import dev.allot.node.http.ApiResponse;
 import dev.allot.node.http.Route;
 import dev.allot.task.TaskRules;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -42,16 +38,10 @@ final class TaskRoutes {
   /** A longer wait is cut to this, so that calls whose clients have gone do not pile up. */
   private static final long MAX_WAIT_MS = TimeUnit.MINUTES.toMillis(5);
 
-
-
-
-
   /** The error is that of the task which decides the HTTP status. */
   private record Outcomes(List<Submission> tasks, @Nullable ApiError error) {}
 
   private record Conflicts(List<Integer> conflicts) {}
-
-
 
   private final Secrets secrets;
   private final BiFunction<String, String, @Nullable String> ownerHint;
@@ -75,7 +65,8 @@ final class TaskRoutes {
             .withQuery("attempt", "stream", "offset", "wait", "reader"));
   }
 
-  private TaskBatch batchOf(ApiRequest request) { TaskBatch batch = request.json(TaskBatch.class);
+  private TaskBatch batchOf(ApiRequest request) {
+    TaskBatch batch = request.json(TaskBatch.class);
     List<TaskRequest> tasks = ApiRequest.required(batch.tasks(), "tasks");
     TaskRules.checkCount(tasks.size());
 
@@ -86,7 +77,6 @@ final class TaskRoutes {
       if (tasks.get(i).sender() != null) {
         throw ApiException.invalid("tasks[" + i + "].sender: the pool sets it, from the token");
       }
-      
     }
     for (int i = 0; i < batch.partsOrDefault().size(); i++) {
       OpenPart part = batch.partsOrDefault().get(i);
@@ -95,16 +85,18 @@ final class TaskRoutes {
       ApiRequest.required(part.part(), "parts[" + i + "].part");
     }
     // A team's calls put their token's sender in the admin's place.
-    return new TaskBatch(IntStream.range(0, tasks.size()).mapToObj(i -> secrets.open(tasks.get(i), i).sentBy(Sender.ADMIN)).toList(), batch.parts());
+    return new TaskBatch(
+        IntStream.range(0, tasks.size())
+            .mapToObj(i -> secrets.open(tasks.get(i), i).sentBy(Sender.ADMIN))
+            .toList(),
+        batch.parts());
   }
-
-
 
   private CompletableFuture<ApiResponse> submit(ApiRequest request) {
     flooded.check(request);
     TaskBatch batch = batchOf(request);
- List<TaskRequest> tasks = batch.tasks();
- return request
+    List<TaskRequest> tasks = batch.tasks();
+    return request
         .pool()
         .<List<Submission>>change((api, reply) -> api.submit(batch, reply))
         .thenApply(
@@ -215,14 +207,6 @@ final class TaskRoutes {
     List<Task> tasks = Lists.transform(page.tasks(), secrets::seal);
     return new ResultPage(tasks, page.next(), page.unreachableShards(), page.more());
   }
-
-
-
-
-
-
-
-
 
   private static long waitMs(ApiRequest request) {
     return Math.min(request.durationMs("wait", 0), MAX_WAIT_MS);

@@ -1,23 +1,25 @@
 package dev.allot.gateway.job;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import dev.allot.api.ApiError;
-import java.util.Collection;
-import java.util.function.Consumer;
-import java.util.HashMap;
-import java.util.HashSet;
 import dev.allot.api.Job;
-import dev.allot.shard.record.JobRecord;
-import dev.allot.shard.job.JobRef;
+import dev.allot.api.Reply;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
+import dev.allot.shard.job.JobRef;
+import dev.allot.shard.record.JobRecord;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import dev.allot.api.Reply;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
-import dev.allot.workload.load.Streams;
-import com.google.common.graph.Traverser;
-import static java.util.Objects.requireNonNull;
+
 /**
  * Finds the jobs that one request's tasks name in {@code after}. A name means the job in the task's
  * own lane, with its siblings. If there is none, it means the jobs of that name in all lanes that
@@ -82,7 +84,8 @@ final class AfterResolver {
         Reply.of(
             found -> {
               records.putAll(found);
-              List<JobRef> next = unknown.stream().flatMap(job -> siblingsOf(job).stream()).toList();
+              List<JobRef> next =
+                  unknown.stream().flatMap(job -> siblingsOf(job).stream()).toList();
               learn(next, then, onError);
             },
             onError));
@@ -106,7 +109,9 @@ final class AfterResolver {
         name,
         _ -> {
           List<JobRef> roots =
-              exists(name) ? List.of(name) : inAll(lanes.leavesWithin(visible), name.job()).toList();
+              exists(name)
+                  ? List.of(name)
+                  : inAll(lanes.leavesWithin(visible), name.job()).toList();
           return Streams.stream(Traverser.forGraph(this::siblingsOf).breadthFirst(roots))
               .filter(this::exists)
               .toList();

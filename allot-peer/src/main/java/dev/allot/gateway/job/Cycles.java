@@ -1,24 +1,25 @@
 package dev.allot.gateway.job;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import dev.allot.api.ApiError;
+import dev.allot.api.Reply;
+import dev.allot.lane.LaneTree;
+import dev.allot.rpc.Request;
+import dev.allot.rpc.Response;
+import dev.allot.shard.job.JobRef;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
-import com.google.common.collect.HashMultimap;
 import java.util.HashSet;
-import dev.allot.shard.job.JobRef;
-import dev.allot.lane.LaneTree;
-import com.google.common.collect.LinkedHashMultimap;
 import java.util.List;
-import com.google.common.collect.Multimaps;
-import dev.allot.api.Reply;
-import dev.allot.rpc.Request;
-import dev.allot.rpc.Response;
 import java.util.Set;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
-import dev.allot.workload.load.Streams;
+
 /** Finds jobs that wait for each other. */
 final class Cycles {
   private Cycles() {}

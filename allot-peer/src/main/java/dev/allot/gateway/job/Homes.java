@@ -1,22 +1,23 @@
 package dev.allot.gateway.job;
 
 import dev.allot.api.ApiError;
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import java.util.Collection;
-import dev.allot.env.Countdown;
-import java.util.function.Function;
-import java.util.HashMap;
-import dev.allot.shard.record.JobRecord;
-import dev.allot.shard.job.JobRef;
-import dev.allot.lane.LaneTree;
-import java.util.List;
-import java.util.Map;
 import dev.allot.api.Reply;
+import dev.allot.env.Countdown;
+import dev.allot.lane.LaneTree;
 import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
+import dev.allot.shard.job.JobRef;
+import dev.allot.shard.record.JobRecord;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
 /** Makes calls about many jobs, each to its home. */
 public final class Homes {
   /** A shard handles all of a call in one turn of its loop. */

@@ -1,36 +1,38 @@
 package dev.allot.gateway.job;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
-import java.util.ArrayList;
-import java.util.function.Consumer;
 import dev.allot.api.Explanation;
+import dev.allot.api.Job;
+import dev.allot.api.JobClose;
+import dev.allot.api.JobPage;
+import dev.allot.api.Outage;
+import dev.allot.api.Reply;
+import dev.allot.env.Loop;
 import dev.allot.gateway.FairGate;
 import dev.allot.gateway.FreshViews;
 import dev.allot.gateway.Gather;
-import dev.allot.api.Job;
-import dev.allot.api.JobClose;
-import dev.allot.shard.job.JobCounts;
-import dev.allot.api.JobPage;
-import dev.allot.shard.job.JobRange;
-import dev.allot.shard.record.JobRecord;
-import dev.allot.shard.job.JobRef;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
-import java.util.List;
-import dev.allot.env.Loop;
-import org.jspecify.annotations.Nullable;
-import dev.allot.api.Outage;
-import dev.allot.shard.record.RecordRow;
-import dev.allot.shard.record.RecordStore;
-import dev.allot.api.Reply;
+import dev.allot.routing.Router;
 import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
-import dev.allot.routing.Router;
 import dev.allot.rpc.RpcClient;
+import dev.allot.shard.job.JobCounts;
+import dev.allot.shard.job.JobRange;
+import dev.allot.shard.job.JobRef;
+import dev.allot.shard.record.JobRecord;
+import dev.allot.shard.record.RecordRow;
+import dev.allot.shard.record.RecordStore;
 import dev.allot.task.TaskRules;
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Reads, closes and cancels jobs. */
 public final class JobCalls {
   private static final long CANCEL_HOLD_MS = 20_000;

@@ -1,21 +1,22 @@
 package dev.allot.gateway.job;
 
-import java.util.ArrayList;
+import dev.allot.api.OpenPart;
+import dev.allot.api.Submission;
 import dev.allot.shard.job.DeclaredTask;
-import java.util.HashSet;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.JobTally;
+import dev.allot.shard.record.Opening;
+import dev.allot.shard.record.Settlement;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.allot.api.OpenPart;
-import dev.allot.shard.record.Opening;
 import java.util.Set;
-import dev.allot.shard.record.Settlement;
-import dev.allot.api.Submission;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /** What one request sends of one job, and what becomes of it. */
 final class JobEntry {
   final JobRef name;

@@ -1,21 +1,22 @@
 package dev.allot.gateway.job;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
 import dev.allot.env.Countdown;
 import dev.allot.gateway.Gather;
 import dev.allot.lane.Lane;
-import dev.allot.shard.upgrade.LaneImport;
 import dev.allot.lane.LaneTree;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.allot.shard.upgrade.OldRows;
+import dev.allot.routing.Router;
 import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
-import dev.allot.routing.Router;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.Shard;
+import dev.allot.shard.upgrade.LaneImport;
+import dev.allot.shard.upgrade.OldRows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Makes the calls to other shards that a shard needs for its jobs, for as long as it is open. */
 public final class JobErrands {
   private static final long ASK_AGAIN_MS = 250;

@@ -1,25 +1,26 @@
 package dev.allot.gateway.job;
 
-import java.util.Comparator;
-import java.util.HashMap;
+import com.google.common.collect.Table;
+import com.google.common.collect.Tables;
 import dev.allot.api.Job;
+import dev.allot.api.JobPage;
+import dev.allot.lane.LaneTree;
 import dev.allot.shard.job.JobCount;
 import dev.allot.shard.job.JobCounts;
-import dev.allot.api.JobPage;
 import dev.allot.shard.job.JobRange;
-import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.JobTally;
-import dev.allot.lane.LaneTree;
+import dev.allot.shard.queue.QueueTimes;
+import dev.allot.shard.record.JobRecord;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.allot.shard.queue.QueueTimes;
-import java.util.stream.Stream;
-import dev.allot.cli.output.Table;
-import com.google.common.collect.Tables;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** Joins the shards' counts of jobs with their records. */
 final class JobSums {
   private final LaneTree lanes;

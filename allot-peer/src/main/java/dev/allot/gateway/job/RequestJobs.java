@@ -1,54 +1,56 @@
 package dev.allot.gateway.job;
 
-import dev.allot.gateway.submit.Admissibility;
-import dev.allot.shard.queue.Admitted;
-import dev.allot.api.ApiError;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import dev.allot.shard.job.DeclaredTask;
-import dev.allot.shard.job.Dependency;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import dev.allot.shard.job.JobRef;
-import dev.allot.shard.job.JobTally;
-import dev.allot.lane.Lane;
-import dev.allot.shard.store.LaneKey;
-import dev.allot.lane.LaneTree;
-import java.util.LinkedHashMap;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.LinkedHashMultimap;
-import java.util.LinkedHashSet;
-import java.util.List;
 import com.google.common.collect.ListMultimap;
-import dev.allot.env.Loop;
-import java.util.Map;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
-import dev.allot.shard.queue.NewTask;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
+import dev.allot.api.ApiError;
 import dev.allot.api.OpenPart;
-import dev.allot.shard.record.Opening;
-import java.util.function.Predicate;
 import dev.allot.api.Reply;
+import dev.allot.api.Submission;
+import dev.allot.env.Loop;
+import dev.allot.gateway.submit.Admissibility;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
 import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
-import java.util.Set;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
+import dev.allot.shard.job.DeclaredTask;
+import dev.allot.shard.job.Dependency;
+import dev.allot.shard.job.JobRef;
+import dev.allot.shard.job.JobTally;
+import dev.allot.shard.queue.Admitted;
+import dev.allot.shard.queue.NewTask;
+import dev.allot.shard.record.Opening;
 import dev.allot.shard.record.Settlement;
-import java.util.stream.Stream;
-import dev.allot.workload.load.Streams;
-import dev.allot.api.Submission;
+import dev.allot.shard.store.LaneKey;
 import dev.allot.spec.TaskDigest;
 import dev.allot.spec.TaskSpec;
-import com.google.common.graph.Traverser;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One request's dealings with the records of jobs. It finds the jobs that its tasks wait for, opens
  * its own at their homes before any task is stored, and settles with them afterwards.
@@ -304,7 +306,8 @@ public final class RequestJobs {
             .filter(Objects::nonNull)
             .map(entry -> entry.name)
             .toList();
-    Set<JobRef> jobs = Sets.newHashSet(Traverser.<JobRef>forGraph(followers::get).breadthFirst(roots));
+    Set<JobRef> jobs =
+        Sets.newHashSet(Traverser.<JobRef>forGraph(followers::get).breadthFirst(roots));
     return IntStream.range(0, members.size())
         .filter(place -> members.get(place).awaited.stream().anyMatch(jobs::contains))
         .boxed()
@@ -360,7 +363,7 @@ public final class RequestJobs {
   }
 
   /** For a request that sends no task after all. */
- public void withdraw(Runnable then) {
+  public void withdraw(Runnable then) {
     Submission refused = new Submission(null, null, Submission.Status.REFUSED, null);
     settle(Collections.nCopies(members.size(), refused), entry -> !entry.parts.isEmpty(), then);
   }

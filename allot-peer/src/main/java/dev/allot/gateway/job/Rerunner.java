@@ -1,44 +1,46 @@
 package dev.allot.gateway.job;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
-import java.util.Base64;
-import dev.allot.codec.Codec;
-import java.util.function.Consumer;
 import dev.allot.api.FirstSender;
 import dev.allot.api.Job;
-import dev.allot.shard.record.JobRecord;
-import dev.allot.shard.job.JobRef;
 import dev.allot.api.JobRerun;
-import dev.allot.lane.Lane;
-import java.util.List;
-import dev.allot.env.Loop;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.allot.api.OpenPart;
-import dev.allot.shard.record.Opening;
 import dev.allot.api.Outage;
-import dev.allot.gateway.lane.Precondition;
 import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
-import dev.allot.task.Reruns;
-import dev.allot.routing.Router;
-import dev.allot.rpc.RpcClient;
 import dev.allot.api.Sender;
-import java.util.Set;
 import dev.allot.api.Submission;
-import dev.allot.gateway.submit.Submitter;
 import dev.allot.api.Task;
 import dev.allot.api.TaskBatch;
-import dev.allot.gateway.task.TaskLister;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
+import dev.allot.codec.Codec;
+import dev.allot.env.Loop;
+import dev.allot.gateway.lane.Precondition;
+import dev.allot.gateway.submit.Submitter;
+import dev.allot.gateway.task.TaskLister;
+import dev.allot.lane.Lane;
+import dev.allot.routing.Router;
+import dev.allot.rpc.RpcClient;
+import dev.allot.shard.job.JobRef;
+import dev.allot.shard.record.JobRecord;
+import dev.allot.shard.record.Opening;
+import dev.allot.task.Reruns;
 import dev.allot.task.TaskRules;
 import java.io.UncheckedIOException;
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
-import static com.google.common.base.Preconditions.checkArgument;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Sends an ended job's tasks again, as a new job. One call does a few seconds of that and gives a
  * cursor. The new tasks' keys follow from the old ones' ids, so any step is safe to repeat.
@@ -81,7 +83,10 @@ public final class Rerunner {
 
   /** The caller must have seen the latest view. */
   public void rerun(
-      JobRerun request, @Nullable Sender caller, Precondition condition, Reply<RerunProgress> reply) {
+      JobRerun request,
+      @Nullable Sender caller,
+      Precondition condition,
+      Reply<RerunProgress> reply) {
     Set<Task.State> states = requireNonNullElse(request.states(), Set.of(Task.State.FAILED));
     if (states.isEmpty() || !states.stream().allMatch(s -> s != null && UNSUCCESSFUL.contains(s))) {
       throw ApiException.invalid("states: takes failed, cancelled and lost");
@@ -152,7 +157,8 @@ public final class Rerunner {
       if (job.unfinished() > 0) {
         conflict("the job has not ended; wait for it, or cancel it");
       } else if (record == null || record.total().damaged()) {
-        conflict("the job lost tasks or its record in a recovery; submit the work under a new name");
+        conflict(
+            "the job lost tasks or its record in a recovery; submit the work under a new name");
       } else if (!record.whole()) {
         conflict("the job is not whole; send it again under its name first, or close it");
       } else if (wanted == 0) {
@@ -162,7 +168,10 @@ public final class Rerunner {
         boolean all = wanted == job.total() - job.succeeded();
         link = new Opening.Rerun(record.ref, own, own && all ? wanted : 0);
         // If the job has changed since the last call, the listing must begin again.
-        read(cursor != null && cursor.wanted() == wanted ? cursor : new Cursor(false, null, 0, wanted));
+        read(
+            cursor != null && cursor.wanted() == wanted
+                ? cursor
+                : new Cursor(false, null, 0, wanted));
       }
     }
 
@@ -174,7 +183,10 @@ public final class Rerunner {
       TaskQuery query = new TaskQuery(request.lane(), request.job(), states, null, null);
       try {
         lister.list(
-            query, at.listing(), TaskQuery.MAX_LIMIT, Reply.of(page -> take(at, page), reply::fail));
+            query,
+            at.listing(),
+            TaskQuery.MAX_LIMIT,
+            Reply.of(page -> take(at, page), reply::fail));
       } catch (ApiException e) {
         reply.fail(e.error());
       }
@@ -187,7 +199,8 @@ public final class Rerunner {
         return;
       }
       // A lane that was once a group also lists its former children's tasks.
-      String sentTo = router.view().charter().lanes().get(requireNonNull(link).origin().lane()).sentTo();
+      String sentTo =
+          router.view().charter().lanes().get(requireNonNull(link).origin().lane()).sentTo();
       List<Task> tasks = page.tasks().stream().filter(task -> task.lane().equals(sentTo)).toList();
       long seen = at.seen() + tasks.size();
       boolean last = page.next() == null;
@@ -198,7 +211,10 @@ public final class Rerunner {
       } else if (at.sending() || (last && at.listing() == null)) {
         send(tasks, new Cursor(true, page.next(), seen, at.wanted()));
       } else {
-        goOn(last ? new Cursor(true, null, 0, at.wanted()) : new Cursor(false, page.next(), seen, at.wanted()));
+        goOn(
+            last
+                ? new Cursor(true, null, 0, at.wanted())
+                : new Cursor(false, page.next(), seen, at.wanted()));
       }
     }
 
@@ -214,7 +230,11 @@ public final class Rerunner {
       Consumer<List<Submission>> onAnswers =
           answers -> {
             ApiError error =
-                answers.stream().map(Submission::error).filter(Objects::nonNull).findFirst().orElse(null);
+                answers.stream()
+                    .map(Submission::error)
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(null);
             if (error != null) {
               reply.fail(error);
             } else if (last) {
@@ -238,7 +258,8 @@ public final class Rerunner {
       if (loop.nowMs() < untilMs) {
         read(next);
       } else {
-        String text = Base64.getUrlEncoder().withoutPadding().encodeToString(Codec.PLAIN.encode(next));
+        String text =
+            Base64.getUrlEncoder().withoutPadding().encodeToString(Codec.PLAIN.encode(next));
         reply.ok(new RerunProgress(name, next.wanted(), text));
       }
     }

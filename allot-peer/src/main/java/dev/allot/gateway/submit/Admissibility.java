@@ -1,8 +1,9 @@
 package dev.allot.gateway.submit;
 
-import dev.allot.api.OpenPart;
 import static java.util.Objects.requireNonNull;
+
 import dev.allot.api.ApiError;
+import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Times;
@@ -27,9 +28,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Admissibility {
   private static final int MOST_PARTS = 100_000;
- private static final long MOST_REMAINING = 1_000_000_000_000L;
+  private static final long MOST_REMAINING = 1_000_000_000_000L;
 
-private Admissibility() {}
+  private Admissibility() {}
 
   /** Why the task's lane takes no such task now, starting with the field at fault, or null. */
   static @Nullable String problem(TaskRequest task, LaneTree lanes) {
@@ -80,8 +81,16 @@ private Admissibility() {}
         rpc,
         lanes,
         tasks.stream()
-  .filter(task -> problem(task, lanes) != null && task.key() != null && lanes.leaf(task.lane()) != null)
-  .map(task -> new LaneKey(requireNonNull(lanes.leaf(task.lane())).id(), requireNonNull(task.key()))).toList(),
+            .filter(
+                task ->
+                    problem(task, lanes) != null
+                        && task.key() != null
+                        && lanes.leaf(task.lane()) != null)
+            .map(
+                task ->
+                    new LaneKey(
+                        requireNonNull(lanes.leaf(task.lane())).id(), requireNonNull(task.key())))
+            .toList(),
         resent -> {
           for (int i = 0; i < tasks.size(); i++) {
             String problem = problem(tasks.get(i), lanes);
@@ -106,9 +115,7 @@ private Admissibility() {}
     List<Gather.Question> questions = new ArrayList<>();
     keysByShard.forEach(
         (shard, keys) ->
-            questions.add(
-                new Gather.Question(
-                    shard, new Request.FindKeys(lanes.version(), keys))));
+            questions.add(new Gather.Question(shard, new Request.FindKeys(lanes.version(), keys))));
     List<Boolean> found = new ArrayList<>();
     new Gather<>(rpc, Response.KeysFound.class, keys -> found.add(!keys.places().isEmpty()))
         .atOnce(

@@ -8,20 +8,14 @@ import dev.allot.lane.LaneTree;
 import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
-import dev.allot.shard.job.JobRef;
 import dev.allot.shard.store.LaneKey;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the shard for each of some keys of lanes that have spread: a former one that holds the key,
@@ -33,13 +27,13 @@ final class KeySearch<T> {
   private final RpcClient rpc;
   private final LaneTree lanes;
   private final Function<T, LaneKey> keyOf;
-  
+
   private final Consumer<ListMultimap<Integer, T>> onPlaced;
   private final BiConsumer<List<T>, ApiError> onFailure;
 
   private final class Sought {
     final T item;
- final int presentShard;
+    final int presentShard;
 
     /** Zero once the item has been handed on, either way. */
     int awaited;
@@ -55,13 +49,12 @@ final class KeySearch<T> {
       RpcClient rpc,
       LaneTree lanes,
       Function<T, LaneKey> keyOf,
-      
       Consumer<ListMultimap<Integer, T>> onPlaced,
       BiConsumer<List<T>, ApiError> onFailure) {
     this.rpc = rpc;
     this.lanes = lanes;
     this.keyOf = keyOf;
-    
+
     this.onPlaced = onPlaced;
     this.onFailure = onFailure;
   }
@@ -95,8 +88,7 @@ final class KeySearch<T> {
     rpc.call(
         shard,
         new Request.FindKeys(
-            lanes.version(),
-            asked.stream().map(each -> keyOf.apply(each.item)).toList()),
+            lanes.version(), asked.stream().map(each -> keyOf.apply(each.item)).toList()),
         0,
         Response.KeysFound.class,
         found -> take(shard, asked, found.places()),
@@ -106,8 +98,6 @@ final class KeySearch<T> {
           fail(open.stream().map(each -> each.item).toList(), failure.toError());
         });
   }
-
-
 
   private void take(int shard, List<Sought> asked, List<Integer> found) {
     ListMultimap<Integer, T> placed = byShard();

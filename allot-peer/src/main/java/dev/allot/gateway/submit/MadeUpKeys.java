@@ -1,10 +1,10 @@
 package dev.allot.gateway.submit;
 
-import dev.allot.shard.job.DeclaredTask;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.routing.Router;
+import dev.allot.shard.job.DeclaredTask;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;

@@ -10,7 +10,6 @@ import dev.allot.api.TaskRequest;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneRules;
 import dev.allot.lane.LaneTree;
-import dev.allot.task.Reruns;
 import dev.allot.task.TaskRules;
 import dev.allot.view.Charter;
 import java.util.List;
@@ -47,7 +46,7 @@ final class Senders {
 
   private static TaskRequest settle(TaskRequest task, String field, Charter charter) {
     FirstSender first = task.firstSender();
-    
+
     if (first == null) {
       return task;
     }
@@ -84,8 +83,6 @@ final class Senders {
     }
     return again;
   }
-
-
 
   /** A new lane of the same name may be another team's, and has another identity. */
   private static boolean isLaterLane(String path, @Nullable String firstSerial, LaneTree lanes) {

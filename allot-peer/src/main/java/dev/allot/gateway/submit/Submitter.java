@@ -1,26 +1,18 @@
 package dev.allot.gateway.submit;
 
-import dev.allot.view.Charter;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import dev.allot.api.OpenPart;
-import dev.allot.shard.record.Opening;
-import dev.allot.gateway.job.RequestJobs;
-import java.util.Set;
-import dev.allot.api.TaskBatch;
-import dev.allot.spec.TaskSpec;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
+import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
-import dev.allot.api.Sender;
 import dev.allot.api.Submission;
+import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Context;
 import dev.allot.gateway.FreshViews;
+import dev.allot.gateway.job.RequestJobs;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -28,19 +20,22 @@ import dev.allot.routing.Router;
 import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
-import dev.allot.shard.job.JobRef;
 import dev.allot.shard.queue.Admitted;
 import dev.allot.shard.queue.NewTask;
+import dev.allot.shard.record.Opening;
 import dev.allot.shard.store.LaneKey;
+import dev.allot.spec.TaskSpec;
 import dev.allot.task.TaskId;
 import dev.allot.task.TaskRules;
+import dev.allot.view.Charter;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,10 +53,8 @@ public final class Submitter {
   private final RpcClient rpc;
   private final FreshViews fresh;
   private final SendWindows windows;
-  
 
-  public Submitter(
-      Context context, Router router, RpcClient rpc, FreshViews fresh) {
+  public Submitter(Context context, Router router, RpcClient rpc, FreshViews fresh) {
     this.context = context;
     this.router = router;
     this.rpc = rpc;
@@ -74,7 +67,10 @@ public final class Submitter {
    * {@code rerun} is given if its tasks repeat another job's.
    */
   public void submit(
-      TaskBatch batch, Opening.@Nullable Rerun rerun, Precondition condition, Reply<List<Submission>> reply) {
+      TaskBatch batch,
+      Opening.@Nullable Rerun rerun,
+      Precondition condition,
+      Reply<List<Submission>> reply) {
     List<TaskRequest> tasks = batch.tasks();
     TaskRules.checkCount(tasks.size());
     if (tasks.isEmpty() && batch.partsOrDefault().isEmpty()) {
@@ -83,7 +79,9 @@ public final class Submitter {
       new Sending(batch, rerun, condition, reply).check(0, true);
     } else {
       ApiError error = RpcClient.Failure.OVERLOADED.toError();
-      reply.ok(Lists.transform(tasks, task -> new Submission(null, task.key(), Submission.Status.REFUSED, error)));
+      reply.ok(
+          Lists.transform(
+              tasks, task -> new Submission(null, task.key(), Submission.Status.REFUSED, error)));
     }
   }
 
@@ -91,8 +89,8 @@ public final class Submitter {
   private final class Sending {
     private final List<TaskRequest> tasks;
     private final List<OpenPart> parts;
- private final Opening.@Nullable Rerun rerun;
- private final String visible;
+    private final Opening.@Nullable Rerun rerun;
+    private final String visible;
     private final Reply<List<Submission>> reply;
     private final Precondition condition;
     private final String window;
@@ -101,7 +99,7 @@ public final class Submitter {
     private final Map<Integer, Piece> pieces = new LinkedHashMap<>();
     private final List<Item> toSearchFor = new ArrayList<>();
     private final long firstOrigin = context.random().nextLong();
-    
+
     private LaneTree lanes = router.view().charter().lanes();
     private int unanswered;
     private @Nullable RequestJobs jobs;
@@ -109,7 +107,11 @@ public final class Submitter {
     /** The tasks that wait for the request's own jobs, until the others have been answered. */
     private List<Integer> followers = List.of();
 
-    Sending(TaskBatch batch, Opening.@Nullable Rerun rerun, Precondition condition, Reply<List<Submission>> reply) {
+    Sending(
+        TaskBatch batch,
+        Opening.@Nullable Rerun rerun,
+        Precondition condition,
+        Reply<List<Submission>> reply) {
       Charter charter = router.view().charter();
       this.condition = condition;
       this.rerun = rerun;
@@ -147,7 +149,8 @@ public final class Submitter {
       }
       if (next < tasks.size()) {
         checkLater(next, viewWillDo);
-      } else if (viewWillDo && Admissibility.problem(parts, lanes) == null) { plan();
+      } else if (viewWillDo && Admissibility.problem(parts, lanes) == null) {
+        plan();
       } else {
         fresh.then(reply, view -> sendUnlessInvalid(view.charter().lanes()));
       }
@@ -183,9 +186,11 @@ public final class Submitter {
         TaskRequest task = tasks.get(next);
         Lane lane = requireNonNull(lanes.leaf(task.lane()));
         // Every task has a key, as that is what makes this peer's own retries harmless.
-        TaskSpec spec = TaskSpec.of(task.key() != null ? task : withMadeUpKey(task, lane, firstOrigin + next));
+        TaskSpec spec =
+            TaskSpec.of(task.key() != null ? task : withMadeUpKey(task, lane, firstOrigin + next));
         jobs().add(spec, task.jobSize());
-        items[next] = new Item(next, new LaneKey(lane.id(), requireNonNull(spec.key())), NewTask.cost(spec));
+        items[next] =
+            new Item(next, new LaneKey(lane.id(), requireNonNull(spec.key())), NewTask.cost(spec));
         cost += items[next].cost();
       }
       if (next < tasks.size()) {
@@ -212,7 +217,9 @@ public final class Submitter {
         reply.fail(error);
       } else {
         windows.answered(window, tasks.size(), false);
-        reply.ok(Lists.transform(tasks, task -> new Submission(null, task.key(), Submission.Status.REFUSED, error)));
+        reply.ok(
+            Lists.transform(
+                tasks, task -> new Submission(null, task.key(), Submission.Status.REFUSED, error)));
       }
     }
 
@@ -223,7 +230,9 @@ public final class Submitter {
         withdraw.accept(ofParts);
       } else if (tokenHolds(withdraw)) {
         Map<Boolean, List<Integer>> byWait =
-            IntStream.range(0, tasks.size()).boxed().collect(Collectors.partitioningBy(jobs()::follows));
+            IntStream.range(0, tasks.size())
+                .boxed()
+                .collect(Collectors.partitioningBy(jobs()::follows));
         followers = requireNonNull(byWait.get(true));
         send(requireNonNull(byWait.get(false)), 0);
       }
@@ -244,16 +253,20 @@ public final class Submitter {
       }
       // Those that follow a conflict, however remotely, must not be sent again as they are.
       List<Integer> conflicts =
-          unstored.stream().filter(place -> answers[place].status() == Submission.Status.CONFLICT).toList();
+          unstored.stream()
+              .filter(place -> answers[place].status() == Submission.Status.CONFLICT)
+              .toList();
       Set<Integer> forGood = jobs().followersOf(conflicts);
       for (int place : places) {
         boolean conflict = forGood.contains(place);
-        ApiError cause = requireNonNull(answers[(conflict ? conflicts : unstored).getFirst()].error());
+        ApiError cause =
+            requireNonNull(answers[(conflict ? conflicts : unstored).getFirst()].error());
         refuse(
             place,
             new ApiError(
                 conflict ? ApiError.Code.CONFLICT : ApiError.Code.UNAVAILABLE,
-                "it waits for a job, and an earlier task of its request was not accepted: " + cause.message()));
+                "it waits for a job, and an earlier task of its request was not accepted: "
+                    + cause.message()));
       }
       answered(places.size(), false);
     }
@@ -309,7 +322,10 @@ public final class Submitter {
     private NewTask taskFor(int place, int shard) {
       String problem = Admissibility.problem(tasks.get(place), lanes);
       problem = problem != null ? problem : jobs().problemOf(place);
-      ApiError invalid = problem == null ? null : new ApiError(ApiError.Code.INVALID, "tasks[" + place + "]." + problem);
+      ApiError invalid =
+          problem == null
+              ? null
+              : new ApiError(ApiError.Code.INVALID, "tasks[" + place + "]." + problem);
       return jobs().taskFor(place, shard, firstOrigin + place, invalid);
     }
 
@@ -329,7 +345,6 @@ public final class Submitter {
               rpc,
               tree,
               Item::laneKey,
-              
               byShard -> {
                 Map<Integer, Piece> unsent = new LinkedHashMap<>();
                 byShard.forEach((shard, item) -> add(unsent, shard, item));
@@ -349,8 +364,8 @@ public final class Submitter {
 
     private void call(int shard, Piece piece) {
       List<Item> items = piece.items;
- List<NewTask> sent = items.stream().map(item -> taskFor(item.index(), shard)).toList();
- rpc.call(
+      List<NewTask> sent = items.stream().map(item -> taskFor(item.index(), shard)).toList();
+      rpc.call(
           shard,
           new Request.Submit(sent),
           0,
@@ -363,8 +378,9 @@ public final class Submitter {
                 moved.add(items.get(i));
               } else {
                 Item item = items.get(i);
- Long jobId = jobs().admitted(item.index(), shard, admitted);
- answers[item.index()] = answer(shard, item, sent.get(i), admitted, jobId); }
+                Long jobId = jobs().admitted(item.index(), shard, admitted);
+                answers[item.index()] = answer(shard, item, sent.get(i), admitted, jobId);
+              }
             }
             answered(items.size() - moved.size(), false);
             if (!moved.isEmpty()) {
@@ -415,11 +431,13 @@ public final class Submitter {
     return keyed;
   }
 
-  private static Submission answer(int shard, Item item, NewTask task, Admitted admitted, @Nullable Long jobId) {
+  private static Submission answer(
+      int shard, Item item, NewTask task, Admitted admitted, @Nullable Long jobId) {
     if (admitted.task() == null) {
-      
+
       ApiError error =
-          task.refusalIfNew() != null ? task.refusalIfNew()
+          task.refusalIfNew() != null
+              ? task.refusalIfNew()
               : new ApiError(ApiError.Code.LANE_FULL, requireNonNull(admitted.refusal()));
       return new Submission(null, item.key(), admitted.status(), error);
     }
@@ -438,6 +456,8 @@ public final class Submitter {
   }
 
   private record Item(int index, LaneKey laneKey, int cost) {
- String key() { return laneKey.key(); }
- }
+    String key() {
+      return laneKey.key();
+    }
+  }
 }

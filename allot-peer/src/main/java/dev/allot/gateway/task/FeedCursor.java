@@ -8,7 +8,6 @@ import dev.allot.codec.Codec;
 import dev.allot.shard.result.FeedPart;
 import dev.allot.shard.result.FeedPosition;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -40,17 +39,16 @@ record FeedCursor(List<FeedPosition> positions, long sinceMs) {
     return Base64.getUrlEncoder().withoutPadding().encodeToString(Codec.PLAIN.encode(numbers));
   }
 
-  
   static FeedCursor parse(String text, int shards) {
     try {
       long[] numbers = Codec.PLAIN.decode(Base64.getUrlDecoder().decode(text), long[].class);
       checkArgument(numbers != null && numbers.length == 2 * shards + 1);
- checkArgument(Longs.min(numbers) >= 0);
- return new FeedCursor(
+      checkArgument(Longs.min(numbers) >= 0);
+      return new FeedCursor(
           IntStream.range(0, shards)
               .mapToObj(shard -> position(shard, numbers[shard], numbers[shards + shard]))
               .toList(),
-           numbers[2 * shards]);
+          numbers[2 * shards]);
     } catch (IllegalArgumentException | UncheckedIOException e) {
       throw ApiException.invalid("after: not a cursor of this pool");
     }

@@ -1,6 +1,5 @@
 package dev.allot.gateway.task;
 
-import dev.allot.gateway.job.JobCalls;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Explanation;
@@ -8,6 +7,7 @@ import dev.allot.api.Reply;
 import dev.allot.api.Task;
 import dev.allot.env.Loop;
 import dev.allot.gateway.OwnerGates;
+import dev.allot.gateway.job.JobCalls;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
 import dev.allot.rpc.Request;

@@ -67,10 +67,9 @@ public final class Cancellations {
 
   private boolean sweeping;
 
- // What is left of the open batch's part of the work.
- private int cancelsLeft;
- private int bytesLeft;
-
+  // What is left of the open batch's part of the work.
+  private int cancelsLeft;
+  private int bytesLeft;
 
   private long restUntilMs = Long.MIN_VALUE;
 
@@ -247,7 +246,7 @@ public final class Cancellations {
     void hold(TaskQueue queue) {
       if (held.add(queue)) {
         state.hold(queue, 1);
- claimsListed &= queue.claims == 0;
+        claimsListed &= queue.claims == 0;
       }
     }
 
@@ -268,7 +267,7 @@ public final class Cancellations {
           bytes += cancelClaimed(claimed.removeFirst());
         } else if (held.isEmpty()) {
           bytesLeft -= bytes;
- answerOnceCommitted();
+          answerOnceCommitted();
           return true;
         } else if (held.getFirst().waiting() == 0) {
           mark(held.getFirst(), false);
@@ -282,7 +281,7 @@ public final class Cancellations {
         }
       }
       bytesLeft -= bytes;
- if (large && bytes > 0) {
+      if (large && bytes > 0) {
         restUntilMs = loop.nowMs() + pace.restMsAfter(bytes, batch.room());
       }
       boolean slow =

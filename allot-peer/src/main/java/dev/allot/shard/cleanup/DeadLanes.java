@@ -1,7 +1,5 @@
 package dev.allot.shard.cleanup;
 
-import dev.allot.shard.upgrade.OldRows;
-import dev.allot.shard.queue.Parking;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.codec.Codec;
@@ -10,12 +8,14 @@ import dev.allot.shard.LanePart;
 import dev.allot.shard.ShardState;
 import dev.allot.shard.Tasks;
 import dev.allot.shard.job.JobRows;
+import dev.allot.shard.queue.Parking;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.result.ResultBlock;
 import dev.allot.shard.result.Results;
 import dev.allot.shard.store.QueueRow;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
+import dev.allot.shard.upgrade.OldRows;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -34,17 +34,24 @@ public final class DeadLanes {
   private final ShardBatch batch;
   private final JobRows jobs;
   private final Parking parking;
-private final Tasks tasks;
+  private final Tasks tasks;
   private final Results results;
   private List<LanePart> dead = List.of();
 
   /** Null until the first dead lane has no queue left in memory. */
   private @Nullable Purge purge;
 
-  public DeadLanes(ShardState state, ShardBatch batch, JobRows jobs, Parking parking, Tasks tasks, Results results) {
+  public DeadLanes(
+      ShardState state,
+      ShardBatch batch,
+      JobRows jobs,
+      Parking parking,
+      Tasks tasks,
+      Results results) {
     this.state = state;
     this.batch = batch;
-    this.jobs = jobs; this.parking = parking;
+    this.jobs = jobs;
+    this.parking = parking;
     this.tasks = tasks;
     this.results = results;
   }
@@ -75,7 +82,9 @@ private final Tasks tasks;
       return;
     }
     LanePart lanePart = dead.getFirst();
- if (lanePart.waiting().all().isEmpty()) { parking.loadSome(lanePart, null); }
+    if (lanePart.waiting().all().isEmpty()) {
+      parking.loadSome(lanePart, null);
+    }
     for (TaskQueue queue : List.copyOf(lanePart.waiting().all())) {
       if (queue.idle()) {
         jobs.shelve(queue);
@@ -83,7 +92,8 @@ private final Tasks tasks;
         tasks.cancelJob(lanePart.lane(), queue.key().job(), () -> {});
       }
     }
-    if (lanePart.waiting().all().isEmpty() && lanePart.waiting().parked().isEmpty()) { purge = new Purge(lanePart.lane());
+    if (lanePart.waiting().all().isEmpty() && lanePart.waiting().parked().isEmpty()) {
+      purge = new Purge(lanePart.lane());
       batch.afterCommit(purge::step);
     }
   }

@@ -1,7 +1,5 @@
 package dev.allot.shard.cleanup;
 
-import dev.allot.shard.job.JobReports;
-import dev.allot.shard.upgrade.OldRows;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Task;
@@ -9,11 +7,13 @@ import dev.allot.codec.Codec;
 import dev.allot.env.Room;
 import dev.allot.env.Store;
 import dev.allot.shard.ShardState;
+import dev.allot.shard.job.JobReports;
 import dev.allot.shard.job.JobRows;
 import dev.allot.shard.result.ResultBlock;
 import dev.allot.shard.result.Results;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
+import dev.allot.shard.upgrade.OldRows;
 import dev.allot.task.TaskId;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +38,7 @@ public final class Expiry {
   private final ShardState state;
   private final ShardBatch batch;
   private final Results results;
-  
+
   private final JobSweep sweep;
   private final Pace pace;
   private long keepMs;
@@ -51,20 +51,25 @@ public final class Expiry {
 
   private long restUntilAgeMs;
 
-  public Expiry(ShardState state, ShardBatch batch, Results results, JobRows jobs, JobReports reports, OldRows oldRows, Pace pace) {
- sweep = new JobSweep(state, batch, jobs, reports, oldRows);
+  public Expiry(
+      ShardState state,
+      ShardBatch batch,
+      Results results,
+      JobRows jobs,
+      JobReports reports,
+      OldRows oldRows,
+      Pace pace) {
+    sweep = new JobSweep(state, batch, jobs, reports, oldRows);
     this.pace = pace;
     this.state = state;
     this.batch = batch;
     this.results = results;
   }
 
-
-
   /** Call it with an empty batch, as it scans. */
   public void tick(long retentionMs) {
     keepMs = retentionMs;
-    
+
     long earned = CREDIT_PER_BYTE * (results.bytesRecorded() - creditedBytes);
     creditedBytes = results.bytesRecorded();
     // Credit that was saved up while nothing was due would be spent in a burst.

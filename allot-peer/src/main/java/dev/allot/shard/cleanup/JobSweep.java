@@ -1,16 +1,17 @@
 package dev.allot.shard.cleanup;
 
 import dev.allot.codec.Codec;
+import dev.allot.env.Store;
+import dev.allot.shard.ShardState;
 import dev.allot.shard.job.JobReports;
 import dev.allot.shard.job.JobRows;
 import dev.allot.shard.job.JobTally;
-import java.util.List;
-import dev.allot.shard.upgrade.OldRows;
 import dev.allot.shard.store.QueueRow;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
-import dev.allot.shard.ShardState;
-import dev.allot.env.Store;
+import dev.allot.shard.upgrade.OldRows;
+import java.util.List;
+
 /**
  * Looks for counts whose tasks have all expired. A shard's part of a job may have ended long before
  * the rest, so it only tells the job's home, which says when the counts may go.

@@ -1,11 +1,11 @@
 package dev.allot.shard.cleanup;
 
-import dev.allot.shard.queue.Parking;
 import dev.allot.lane.Lane;
 import dev.allot.shard.LanePart;
 import dev.allot.shard.ShardState;
 import dev.allot.shard.claim.Cancellations;
 import dev.allot.shard.job.JobRows;
+import dev.allot.shard.queue.Parking;
 import dev.allot.shard.queue.Unfinished;
 import dev.allot.shard.store.ShardBatch;
 import java.util.List;
@@ -23,12 +23,18 @@ public final class Retirement {
   private final ShardBatch batch;
   private final JobRows jobs;
   private final Parking parking;
-private final Cancellations cancellations;
+  private final Cancellations cancellations;
 
-  public Retirement(ShardState state, ShardBatch batch, JobRows jobs, Parking parking, Cancellations cancellations) {
+  public Retirement(
+      ShardState state,
+      ShardBatch batch,
+      JobRows jobs,
+      Parking parking,
+      Cancellations cancellations) {
     this.state = state;
     this.batch = batch;
-    this.jobs = jobs; this.parking = parking;
+    this.jobs = jobs;
+    this.parking = parking;
     this.cancellations = cancellations;
   }
 
@@ -51,7 +57,7 @@ private final Cancellations cancellations;
   private void cancelWaiting(int lane) {
     LanePart lanePart = state.laneParts.get(lane);
     if (lanePart != null && Unfinished.of(lanePart).running() == 0) {
- parking.loadSome(lanePart, null);
+      parking.loadSome(lanePart, null);
       lanePart.waiting().all().stream()
           .filter(queue -> queue.waiting() > 0)
           .map(queue -> queue.key().job())

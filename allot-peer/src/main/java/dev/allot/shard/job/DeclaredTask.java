@@ -1,3 +1,7 @@
+package dev.allot.shard.job;
+
+import org.jspecify.annotations.Nullable;
+
 /**
  * A task that a sender has for a job.
  *

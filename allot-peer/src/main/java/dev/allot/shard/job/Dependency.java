@@ -1,3 +1,7 @@
+package dev.allot.shard.job;
+
+import static java.util.Objects.requireNonNullElse;
+
 /** A job that a task waits for. The first four components are those of its {@link JobRef}. */
 public record Dependency(int lane, long serial, String job, long id, Kind kind) {
   /** What lets the task start. The job's record judges that. */

@@ -1,3 +1,10 @@
+package dev.allot.shard.job;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * How far a queue's wait for other jobs has got. Once it is decided the queue takes no more tasks,
  * since those jobs may have grown by the time that a later one is sent.

@@ -1,3 +1,17 @@
+package dev.allot.shard.job;
+
+import dev.allot.shard.ShardState;
+import dev.allot.shard.claim.Cancellations;
+import dev.allot.shard.queue.Parking;
+import dev.allot.shard.queue.TaskQueue;
+import dev.allot.shard.store.QueueRow;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Holds back the queues that wait for other jobs. Each follows those jobs at their homes, which
  * send their verdicts, so a queue that waits costs nothing meanwhile.

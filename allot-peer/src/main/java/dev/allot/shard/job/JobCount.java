@@ -1,3 +1,8 @@
+package dev.allot.shard.job;
+
+import dev.allot.api.Job;
+import dev.allot.shard.queue.QueueTimes;
+
 /**
  * Some of a job's tasks, as a listing shows them.
  *
@@ -10,7 +15,9 @@ public record JobCount(
     return new JobCount(
         job,
         counts.plus(other.counts),
-        tally.tasks() == 0 ? other.times : other.tally.tasks() == 0 ? times : times.plus(other.times),
+        tally.tasks() == 0
+            ? other.times
+            : other.tally.tasks() == 0 ? times : times.plus(other.times),
         suspended + other.suspended,
         slowed + other.slowed,
         tally.plus(other.tally));

@@ -1,3 +1,28 @@
+package dev.allot.shard.job;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.allot.env.Loop;
+import dev.allot.lane.Lane;
+import dev.allot.shard.ShardState;
+import dev.allot.shard.claim.Claim;
+import dev.allot.shard.record.RecordRow;
+import dev.allot.shard.record.RecordStore;
+import dev.allot.shard.result.Results;
+import dev.allot.shard.store.QueueRow;
+import dev.allot.shard.store.ShardBatch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Reads the records of jobs, and counts their tasks. Those who ask take turns, and each turn of the
  * loop reads one page.

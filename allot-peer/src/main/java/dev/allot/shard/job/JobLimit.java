@@ -1,9 +1,9 @@
 package dev.allot.shard.job;
 
-import java.util.function.Predicate;
 import dev.allot.shard.queue.TaskQueue;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * A shard's part of a job that may run only so many tasks at once. It has no more tasks with
@@ -24,11 +24,11 @@ public final class JobLimit {
   public int inUse;
 
   private final Predicate<TaskQueue> placeable;
- private int permits;
+  private int permits;
   private long turnEndsAtMs = Long.MIN_VALUE;
 
   JobLimit(JobRef job, int home, Predicate<TaskQueue> placeable) {
- this.placeable = placeable;
+    this.placeable = placeable;
     this.job = job;
     this.home = home;
   }
@@ -55,7 +55,8 @@ public final class JobLimit {
   }
 
   /** A task that no peer can take would only keep its permit from the job's other shards. */
- private int wanted() { long ready = queues.stream().filter(placeable).mapToLong(TaskQueue::ready).sum();
+  private int wanted() {
+    long ready = queues.stream().filter(placeable).mapToLong(TaskQueue::ready).sum();
     return Math.clamp(inUse + ready, inUse, Math.max(inUse, limit()));
   }
 

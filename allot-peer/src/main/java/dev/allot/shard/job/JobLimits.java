@@ -1,19 +1,19 @@
 package dev.allot.shard.job;
 
-import java.util.HashMap;
-import java.util.function.Predicate;
-import dev.allot.task.Shape;
 import dev.allot.env.Loop;
 import dev.allot.lane.Lane;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.store.ShardBatch;
+import dev.allot.task.Shape;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's limited jobs, and its reports to the shards that issue their permits. */
@@ -23,7 +23,7 @@ public final class JobLimits {
 
   private static final int SHAPES_REMEMBERED = 1_000;
 
-private final int shard;
+  private final int shard;
   private final long term;
   private final LongSupplier era;
   private final ShardBatch batch;
@@ -31,8 +31,8 @@ private final int shard;
   private final Map<Integer, Issuer> issuers = new TreeMap<>();
   private Post post = (_, _, _) -> {};
   private Predicate<Shape> anyPeerFits = _ -> true;
- private final Map<Shape, Boolean> fitting = new HashMap<>();
- private long reports;
+  private final Map<Shape, Boolean> fitting = new HashMap<>();
+  private long reports;
 
   /** Takes a report to a shard, and brings back its answer, or null if there is none. */
   public interface Post {
@@ -86,7 +86,9 @@ private final int shard;
       JobLimit limit =
           issuer(home)
               .limits
-              .computeIfAbsent(JobRef.named(lane, queue.key().job()), job -> new JobLimit(job, home, this::placeable));
+              .computeIfAbsent(
+                  JobRef.named(lane, queue.key().job()),
+                  job -> new JobLimit(job, home, this::placeable));
       limit.queues.add(queue);
       queue.limit = limit;
     }
@@ -96,7 +98,7 @@ private final int shard;
     JobLimit limit = queue.limit;
     if (limit != null && limit.queues.remove(queue) && limit.queues.isEmpty()) {
       issuer(limit.home).limits.remove(limit.job);
- issuer(limit.home).reportSoon();
+      issuer(limit.home).reportSoon();
     }
   }
 

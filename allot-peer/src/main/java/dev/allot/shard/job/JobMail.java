@@ -1,3 +1,19 @@
+package dev.allot.shard.job;
+
+import com.google.common.collect.Lists;
+import dev.allot.codec.Codec;
+import dev.allot.env.Loop;
+import dev.allot.env.Room;
+import dev.allot.env.Store;
+import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.ShardBatch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
 /**
  * A shard's outbox. A letter is stored in the batch that causes it, and sent until its receiver has
  * committed it, by this owner or a later one.

@@ -1,11 +1,12 @@
 package dev.allot.shard.job;
 
-import java.util.Comparator;
 import dev.allot.api.KeyPlaces;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
-import java.util.List;
 import dev.allot.task.Reruns;
+import java.util.Comparator;
+import java.util.List;
+
 /**
  * A job in one lane.
  *
@@ -32,7 +33,9 @@ public record JobRef(int lane, long serial, String job, long id) {
   }
 
   /** As in a search by name. */
- public JobRef name() { return withId(UNNUMBERED); }
+  public JobRef name() {
+    return withId(UNNUMBERED);
+  }
 
   /** Whether its lane is in this tree. */
   public boolean livesIn(LaneTree lanes) {
@@ -45,7 +48,7 @@ public record JobRef(int lane, long serial, String job, long id) {
    */
   public int homeIn(LaneTree lanes) {
     List<Integer> shards = lanes.get(lane).firstShards();
- return shards.get(KeyPlaces.of(Reruns.firstOf(job), shards.size()));
+    return shards.get(KeyPlaces.of(Reruns.firstOf(job), shards.size()));
   }
 
   public String describe(LaneTree lanes) {

@@ -1,3 +1,17 @@
+package dev.allot.shard.job;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.Task;
+import dev.allot.shard.ShardState;
+import dev.allot.shard.queue.TaskQueue;
+import dev.allot.shard.store.KeyRow;
+import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.ShardBatch;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
 /** Tells the homes of jobs how far this shard's tasks of them have got. */
 public final class JobReports {
   private final ShardState state;

@@ -2,22 +2,17 @@ package dev.allot.shard.job;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.hash.Hashing;
-import dev.allot.api.TaskRequest;
 import dev.allot.codec.Codec;
 import dev.allot.env.Store;
 import dev.allot.lane.Lane;
 import dev.allot.shard.LanePart;
 import dev.allot.shard.ShardState;
-import dev.allot.shard.queue.NewTask;
 import dev.allot.shard.queue.QueueKey;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.result.FeedPart;
 import dev.allot.shard.store.QueueRow;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
-import dev.allot.task.Reruns;
-import dev.allot.task.Shape;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -38,21 +33,12 @@ public final class JobRows {
   /** Looking at a lane costs about as much as reading this many rows. */
   private static final int ROWS_PER_LANE = 8;
 
-
-
-
   private final ShardState state;
   private final ShardBatch batch;
   private final Runnable flush;
 
-
-
   /** Whether the shelf may have counts that were kept past their results, and are yet to go. */
   public boolean anyOutlastResults;
-
-
-
-
 
   /**
    * Where a job's results are: from one block up to another, in some lanes.
@@ -94,12 +80,6 @@ public final class JobRows {
     }
   }
 
-
-
-
-
-
-
   /** The counts that this shard has of a job. */
   public List<QueueRow> countsOf(JobRef job) {
     if (!job.livesIn(state.lanes)) {
@@ -134,34 +114,6 @@ public final class JobRows {
         .filter(queue -> queue.key().jobId() == job.id())
         .toList();
   }
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
 
   /** Those of one job, or of all if it is null. */
   public Collection<TaskQueue> openQueuesOf(int lane, @Nullable String job) {

@@ -1,3 +1,10 @@
+package dev.allot.shard.job;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.shard.result.FeedPart;
+import dev.allot.shard.store.QueueRow;
+
 /**
  * How many of a job's tasks one shard has. Every count only rises, so tallies merge in any order.
  *

@@ -1,3 +1,9 @@
+package dev.allot.shard.job;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** What shards tell each other of jobs, through {@link JobMail}. Each may come twice, or late. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface Letter {

@@ -1,9 +1,10 @@
 package dev.allot.shard.queue;
 
-import dev.allot.shard.job.JobTally;
-import org.jspecify.annotations.Nullable;
 import dev.allot.api.Submission;
+import dev.allot.shard.job.JobTally;
 import dev.allot.task.TaskRef;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A shard's answer to one {@link NewTask}.
  *

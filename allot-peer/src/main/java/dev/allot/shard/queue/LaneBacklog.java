@@ -58,7 +58,7 @@ public final class LaneBacklog implements Backlog {
       TaskQueue first = group.first();
       if (first != null) {
         long parked = lanePart.waiting().parked().startableTasks(group.shape());
- lines.add(new Head(first, group.startableTasks() + parked));
+        lines.add(new Head(first, group.startableTasks() + parked));
       }
     }
     lines.sort(ORDER);

@@ -32,7 +32,7 @@ public final class LaneQueues {
 
   private final ParkedCounts parked = new ParkedCounts();
 
-private long waitingTasks;
+  private long waitingTasks;
   private long waitingSlots;
   private long waitingBytes;
   private long awaitingJobs;

@@ -1,13 +1,14 @@
 package dev.allot.shard.queue;
 
 import dev.allot.api.ApiError;
+import dev.allot.lane.LaneTree;
 import dev.allot.shard.job.Dependency;
 import dev.allot.shard.job.JobRef;
-import dev.allot.lane.LaneTree;
+import dev.allot.spec.TaskSpec;
+import dev.allot.task.TaskRules;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.allot.task.TaskRules;
-import dev.allot.spec.TaskSpec;
+
 /**
  * A valid task, with a key, on its way to its shard.
  *

@@ -1,10 +1,11 @@
 package dev.allot.shard.queue;
 
+import dev.allot.shard.store.QueueRow;
+import dev.allot.task.Shape;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.allot.shard.store.QueueRow;
-import dev.allot.task.Shape;
+
 /** Sums up a lane's queues on one shard that {@link Parking} has moved out of memory. */
 public final class ParkedCounts {
   private final Map<Shape, Line> lines = new LinkedHashMap<>();

@@ -1,32 +1,34 @@
 package dev.allot.shard.queue;
 
-import java.util.ArrayList;
-import dev.allot.codec.Codec;
-import java.util.Comparator;
-import com.google.common.collect.Comparators;
-import java.util.HashMap;
-import java.util.function.IntPredicate;
-import dev.allot.shard.job.JobRows;
-import dev.allot.shard.LanePart;
-import java.util.LinkedHashSet;
-import java.util.List;
-import com.google.common.collect.ListMultimap;
-import java.util.Map;
-import com.google.common.collect.MultimapBuilder;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.allot.shard.store.QueueRow;
-import dev.allot.env.Room;
-import dev.allot.shard.store.RowKeys;
-import java.util.Set;
-import com.google.common.collect.Sets;
-import dev.allot.task.Shape;
-import dev.allot.shard.store.ShardBatch;
-import dev.allot.shard.ShardState;
-import dev.allot.env.Store;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Sets;
+import dev.allot.codec.Codec;
+import dev.allot.env.Room;
+import dev.allot.env.Store;
+import dev.allot.shard.LanePart;
+import dev.allot.shard.ShardState;
+import dev.allot.shard.job.JobRows;
+import dev.allot.shard.store.QueueRow;
+import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.ShardBatch;
+import dev.allot.task.Shape;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Keeps only some of a lane's queues in memory, so that it can hold any number of jobs. The others
  * are parked in rows. They come back when a verdict or a cancel reaches them, or when their turn is
@@ -252,7 +254,6 @@ public final class Parking {
       fronts.put(line.number(), new Place(entry.priority(), entry.queue() + 1));
       TaskQueue queue = load(entry.queue());
       bytes += queue == null ? 0 : queue.key().heapBytes();
-      
     }
     return !rows.isEmpty();
   }

@@ -1,14 +1,13 @@
 package dev.allot.shard.queue;
 
-import dev.allot.shard.job.Dependency;
-import java.util.stream.Stream;
-import dev.allot.spec.TaskSpec;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.allot.api.TaskRequest;
+import dev.allot.shard.job.Dependency;
 import dev.allot.shard.job.JobRef;
+import dev.allot.spec.TaskSpec;
 import dev.allot.task.Shape;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What the tasks of one queue have in common. Tasks that need different peers are in different
@@ -29,7 +28,8 @@ public record QueueKey(
     List<Dependency> after,
     int maxRunning,
     List<Dependency> mended,
-    List<Integer> lanesAwaited, long jobId) {
+    List<Integer> lanesAwaited,
+    long jobId) {
   private static final int BYTES_PER_QUEUE = 800;
   private static final int BYTES_PER_AWAITED_JOB = 100;
   private static final int BYTES_PER_LABEL = 50;
@@ -43,7 +43,9 @@ public record QueueKey(
 
   /** Every job whose end its tasks wait for. */
   public List<Dependency> dependencies() {
-    return mended.isEmpty() ? after : Stream.concat(after.stream(), mended.stream()).distinct().toList();
+    return mended.isEmpty()
+        ? after
+        : Stream.concat(after.stream(), mended.stream()).distinct().toList();
   }
 
   public JobRef jobIn(long laneSerial) {

@@ -1,12 +1,10 @@
 package dev.allot.shard.queue;
 
-import java.util.Set;
-import dev.allot.workload.load.Streams;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import com.google.common.math.LongMath;
 import dev.allot.api.Submission;
-import dev.allot.api.TaskRequest;
 import dev.allot.lane.Lane;
 import dev.allot.shard.LanePart;
 import dev.allot.shard.ShardState;
@@ -19,12 +17,12 @@ import dev.allot.spec.TaskDigest;
 import dev.allot.spec.TaskSpec;
 import dev.allot.task.Shape;
 import dev.allot.task.TaskRef;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes tasks in, once for each key, and keeps the queues that hold them. */
 public final class ShardBacklog {
-  
 
   /** Each shape that waits is looked at for every start. */
   private static final int MAX_SHAPES_PER_LANE = 100;
@@ -39,13 +37,11 @@ public final class ShardBacklog {
   private final ShardState state;
   private final ShardBatch batch;
   private final JobRows jobs;
-  
 
   public ShardBacklog(ShardState state, ShardBatch batch, JobRows jobs) {
     this.state = state;
     this.batch = batch;
     this.jobs = jobs;
-    
   }
 
   public Admitted admit(NewTask task, long nowMs) {
@@ -79,8 +75,6 @@ public final class ShardBacklog {
     return new Admitted(Submission.Status.ACCEPTED, ref, null, task.jobId(), null);
   }
 
-
-
   /** Reads a task that must have no result yet. */
   public OpenTask load(TaskRef task) {
     return OpenTask.load(task, batch);
@@ -113,8 +107,8 @@ public final class ShardBacklog {
 
   /** Moves some of the queues that have long been empty out of memory. */
   public void shelveIdleQueues(long retentionMs) {
- // Counts expire only from the shelf.
- long idleMs = Math.min(SHELVE_AFTER_MS, retentionMs / 2);
+    // Counts expire only from the shelf.
+    long idleMs = Math.min(SHELVE_AFTER_MS, retentionMs / 2);
     int left = MAX_SHELVED_PER_TICK;
     for (LanePart lanePart : state.laneParts.values()) {
       while (left > 0 && shelveOne(lanePart.waiting(), idleMs)) {
@@ -182,7 +176,7 @@ public final class ShardBacklog {
     if (queues.of(key.shape()) == null && hasTooManyShapes(queues, key.shape())) {
       return MAX_SHAPES_PER_LANE + " different sizes and needs among its waiting tasks";
     }
-    
+
     return null;
   }
 
@@ -191,7 +185,10 @@ public final class ShardBacklog {
     Set<Shape> parked = queues.parked().lines().keySet();
     return queues.shapes().size() + parked.size() >= MAX_SHAPES_PER_LANE
         && !parked.contains(more)
-        && Streams.concat(Stream.of(more), parked.stream(), queues.shapes().stream().map(LaneQueues.OfShape::shape))
+        && Streams.concat(
+                    Stream.of(more),
+                    parked.stream(),
+                    queues.shapes().stream().map(LaneQueues.OfShape::shape))
                 .map(shape -> shape.as(null))
                 .distinct()
                 .count()

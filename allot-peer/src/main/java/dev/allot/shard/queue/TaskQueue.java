@@ -1,15 +1,15 @@
 package dev.allot.shard.queue;
 
-import dev.allot.shard.upgrade.JobNotes;
-import dev.allot.shard.job.JobRef;
 import dev.allot.api.Task;
 import dev.allot.shard.LanePart;
 import dev.allot.shard.ShardState;
 import dev.allot.shard.claim.FailingPeers;
 import dev.allot.shard.job.Gate;
 import dev.allot.shard.job.JobLimit;
+import dev.allot.shard.job.JobRef;
 import dev.allot.shard.store.QueueRow;
 import dev.allot.shard.store.ShardBatch;
+import dev.allot.shard.upgrade.JobNotes;
 import dev.allot.spec.TaskSpec;
 import dev.allot.task.TaskRef;
 import java.util.Comparator;

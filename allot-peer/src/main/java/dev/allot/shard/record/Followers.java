@@ -1,3 +1,19 @@
+package dev.allot.shard.record;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.codec.Codec;
+import dev.allot.env.Store;
+import dev.allot.shard.ShardState;
+import dev.allot.shard.job.Gates;
+import dev.allot.shard.job.JobMail;
+import dev.allot.shard.job.JobRef;
+import dev.allot.shard.job.Letter;
+import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.ShardBatch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The queues, on any shard, that wait for this shard's jobs. Each gets one verdict. */
 final class Followers {
   private static final int PER_PAGE = 200;

@@ -1,3 +1,25 @@
+package dev.allot.shard.record;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.MultimapBuilder;
+import dev.allot.codec.Codec;
+import dev.allot.env.Loop;
+import dev.allot.env.Store;
+import dev.allot.lane.Lane;
+import dev.allot.shard.ShardState;
+import dev.allot.shard.job.DeclaredTask;
+import dev.allot.shard.job.JobMail;
+import dev.allot.shard.job.JobRef;
+import dev.allot.shard.job.Letter;
+import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.ShardBatch;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
 /**
  * Looks for the tasks of requests that were opened and never settled. Their peer may have died
  * after it stored them, and their sender need not send them again.

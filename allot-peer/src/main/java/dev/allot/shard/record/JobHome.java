@@ -1,3 +1,19 @@
+package dev.allot.shard.record;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.codec.Codec;
+import dev.allot.env.Loop;
+import dev.allot.env.Store;
+import dev.allot.shard.ShardState;
+import dev.allot.shard.job.JobMail;
+import dev.allot.shard.job.Letter;
+import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.ShardBatch;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** A shard as the home of jobs. It takes their letters, and deletes their records in the end. */
 public final class JobHome {
   private static final int RECORDS_PER_STEP = 250;

@@ -1,20 +1,21 @@
 package dev.allot.shard.record;
 
-import java.util.ArrayList;
-import dev.allot.shard.job.Gates;
 import com.google.common.hash.Hashing;
 import dev.allot.api.Job;
+import dev.allot.shard.job.Gates;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.JobTally;
 import dev.allot.shard.job.Letter;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What the pool knows of a job. Every request is entered here before it stores a task, so the
  * record alone says whether the job is whole. The shards' tallies say how its tasks have ended.
@@ -120,11 +121,17 @@ public final class JobRecord {
         sentAtAgeMs);
   }
 
-  public List<JobRef> siblings() { return List.copyOf(siblings); }
+  public List<JobRef> siblings() {
+    return List.copyOf(siblings);
+  }
 
-  public List<String> openParts() { return List.copyOf(openParts.keySet()); }
+  public List<String> openParts() {
+    return List.copyOf(openParts.keySet());
+  }
 
-  public @Nullable JobRef origin() { return origin; }
+  public @Nullable JobRef origin() {
+    return origin;
+  }
 
   /** Takes in a shard's tally. */
   public void count(int shard, JobTally tally) {
@@ -159,7 +166,8 @@ public final class JobRecord {
   /** Names that differ only after their last slash are tries at sending the same tasks. */
   void closePart(String name) {
     String stem = stemOf(name);
-    List<String> tries = openParts.keySet().stream().filter(part -> stemOf(part).equals(stem)).toList();
+    List<String> tries =
+        openParts.keySet().stream().filter(part -> stemOf(part).equals(stem)).toList();
     Stream.concat(tries.stream(), Stream.of(name)).forEach(this::closeOne);
   }
 

@@ -1,3 +1,14 @@
+package dev.allot.shard.record;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.OpenPart;
+import dev.allot.shard.job.DeclaredTask;
+import dev.allot.shard.job.JobRef;
+import dev.allot.shard.job.JobTally;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a request is about to store of one job.
  *

@@ -1,11 +1,13 @@
 package dev.allot.shard.record;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.shard.job.DeclaredTask;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.JobTally;
 import java.util.List;
 import java.util.Map;
-import static java.util.Objects.requireNonNull;
+
 /** Makes the record of a job from before data format 5. */
 public final class RecordImport {
   /** Names the part that stands for the lanes which a job was to span, and has not reached. */

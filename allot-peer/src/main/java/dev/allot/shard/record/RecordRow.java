@@ -1,3 +1,12 @@
+package dev.allot.shard.record;
+
+import dev.allot.api.Job;
+import dev.allot.shard.job.JobRef;
+import dev.allot.shard.job.JobTally;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** A {@link JobRecord} as it is stored and sent. That class describes the components. */
 public record RecordRow(
     JobRef ref,

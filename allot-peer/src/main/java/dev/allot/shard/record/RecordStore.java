@@ -1,3 +1,24 @@
+package dev.allot.shard.record;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.Job;
+import dev.allot.codec.Codec;
+import dev.allot.env.Store;
+import dev.allot.shard.ShardState;
+import dev.allot.shard.job.DeclaredTask;
+import dev.allot.shard.job.JobMail;
+import dev.allot.shard.job.JobRange;
+import dev.allot.shard.job.JobRef;
+import dev.allot.shard.job.Letter;
+import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.ShardBatch;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Reads and writes job records, and the rows that belong to them. Every change goes through {@link
  * #save}, which tells whoever depends on the job.

@@ -1,30 +1,32 @@
 package dev.allot.shard.record;
 
-import dev.allot.api.ApiError;
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import dev.allot.shard.job.DeclaredTask;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.HashMultiset;
-import java.util.HashSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import dev.allot.api.ApiError;
+import dev.allot.api.OpenPart;
+import dev.allot.shard.ShardState;
+import dev.allot.shard.job.DeclaredTask;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.Letter;
+import dev.allot.shard.store.ShardBatch;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import com.google.common.collect.Multiset;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import dev.allot.api.OpenPart;
 import java.util.SequencedSet;
 import java.util.Set;
-import com.google.common.collect.Sets;
-import dev.allot.shard.store.ShardBatch;
-import dev.allot.shard.ShardState;
-import dev.allot.workload.load.Streams;
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Enters requests in the records of their jobs. A request is opened with its tasks as a gap, which
  * closes as they are found to be stored. So a peer may die at any step, and the job is never taken
@@ -74,10 +76,14 @@ public final class Registry {
     }
     JobRecord record = known != null ? known : records.create(opening.name(), true);
     boolean older =
- record.total().tasks() > 0 || !record.openParts.isEmpty() || record.gaps.keySet().stream().anyMatch(gap -> gap != request);
+        record.total().tasks() > 0
+            || !record.openParts.isEmpty()
+            || record.gaps.keySet().stream().anyMatch(gap -> gap != request);
     record.sentAtAgeMs = state.ageMs;
     record.siblings.addAll(opening.siblings());
- if (!opening.siblings().isEmpty()) { record.openParts.remove(RecordImport.OTHER_LANES); }
+    if (!opening.siblings().isEmpty()) {
+      record.openParts.remove(RecordImport.OTHER_LANES);
+    }
     if (!record.gaps.containsKey(request)) {
       records.setGap(record, request, RecordRow.Stage.UNDER_WAY, opening.size(), opening.tasks());
       checks.expect(record, request);
@@ -100,8 +106,6 @@ public final class Registry {
     }
     return new Opening.Answer(record.ref, record.id, record.tallies, older && newWaits, null);
   }
-
-  
 
   private static boolean onlyCloses(Opening opening) {
     return opening.tasks().isEmpty()
@@ -263,8 +267,6 @@ public final class Registry {
       saveUnlessEmpty(record);
     }
   }
-
-
 
   /** Ends the wait for tasks that were never sent. */
   public void cancel(JobRef name) {

@@ -1,3 +1,11 @@
+package dev.allot.shard.record;
+
+import dev.allot.shard.job.DeclaredTask;
+import dev.allot.shard.job.JobRef;
+import dev.allot.shard.job.JobTally;
+import java.util.List;
+import java.util.Map;
+
 /**
  * What a request has stored of one job.
  *

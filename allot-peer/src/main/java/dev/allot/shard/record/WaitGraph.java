@@ -1,13 +1,14 @@
 package dev.allot.shard.record;
 
 import dev.allot.codec.Codec;
+import dev.allot.env.Store;
 import dev.allot.shard.job.JobRef;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
-import dev.allot.env.Store;
+import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Which jobs each job waits for. A request enters its waits before it looks for a cycle, so of two
  * that close one at the same moment, at least one sees it.

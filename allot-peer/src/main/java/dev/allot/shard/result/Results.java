@@ -1,6 +1,5 @@
 package dev.allot.shard.result;
 
-import java.util.function.BiConsumer;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.FirstSender;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,7 @@ public final class Results {
   private final NavigableMap<Long, ResultBlock> recent = new TreeMap<>();
   private List<Task> unreported = new ArrayList<>();
   private BiConsumer<TaskQueue, Task.State> onFinish = (_, _) -> {};
-private int openTasks;
+  private int openTasks;
   private int openChars;
   private int recentBytes;
   private long committedUpTo;
@@ -69,9 +69,11 @@ private int openTasks;
   }
 
   /** The action is told of each result, once its queue has counted it. */
- public void onFinish(BiConsumer<TaskQueue, Task.State> action) { onFinish = action; }
+  public void onFinish(BiConsumer<TaskQueue, Task.State> action) {
+    onFinish = action;
+  }
 
-/** The task as users see it. */
+  /** The task as users see it. */
   public Task describe(OpenTask task, Task.State taskState, Claim claim, @Nullable Result result) {
     TaskSpec spec = task.spec();
     List<PeerId> attempts = claim.attempts();

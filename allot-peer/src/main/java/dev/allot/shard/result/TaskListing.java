@@ -1,6 +1,5 @@
 package dev.allot.shard.result;
 
-import dev.allot.shard.queue.Parking;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -18,6 +17,7 @@ import dev.allot.shard.Tasks;
 import dev.allot.shard.claim.Claim;
 import dev.allot.shard.job.JobRows;
 import dev.allot.shard.queue.OpenTask;
+import dev.allot.shard.queue.Parking;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.store.KeyRow;
 import dev.allot.shard.store.QueueRow;
@@ -60,7 +60,7 @@ public final class TaskListing {
   private final ShardBatch batch;
   private final JobRows jobs;
   private final Parking parking;
-private final Tasks tasks;
+  private final Tasks tasks;
   private final Results results;
   private final Runnable flush;
 
@@ -68,12 +68,15 @@ private final Tasks tasks;
   public TaskListing(
       ShardState state,
       ShardBatch batch,
-      JobRows jobs, Parking parking, Tasks tasks,
+      JobRows jobs,
+      Parking parking,
+      Tasks tasks,
       Results results,
       Runnable flush) {
     this.state = state;
     this.batch = batch;
-    this.jobs = jobs; this.parking = parking;
+    this.jobs = jobs;
+    this.parking = parking;
     this.tasks = tasks;
     this.results = results;
     this.flush = flush;
@@ -157,8 +160,9 @@ private final Tasks tasks;
 
     /** Null once it has passed them all. */
     private @Nullable Bookmark unfinished(Bookmark from) {
-      Parking.Page page = parking.page(from.at(), lane -> wantsWaiting() && within(lane), query.job());
- List<TaskQueue> queues = page.queues().stream().filter(this::wanted).toList();
+      Parking.Page page =
+          parking.page(from.at(), lane -> wantsWaiting() && within(lane), query.job());
+      List<TaskQueue> queues = page.queues().stream().filter(this::wanted).toList();
       PeekingIterator<TaskRef> claimed =
           Iterators.peekingIterator(claimed(queues, from).iterator());
       for (TaskQueue queue : queues) {
@@ -171,10 +175,14 @@ private final Tasks tasks;
         }
         long index = Math.max(queue.head(), queue.id == from.at() ? from.passed() : 0);
         Bookmark next = wantsWaiting() && queue.waiting() > 0 ? neverClaimed(queue, index) : null;
-        if (next != null) { return next; } }
- return page.next() == null ? null : Bookmark.unfinished(page.next(), 0); }
+        if (next != null) {
+          return next;
+        }
+      }
+      return page.next() == null ? null : Bookmark.unfinished(page.next(), 0);
+    }
 
- /** The first that have left their places in these queues, which is before each one's head. */
+    /** The first that have left their places in these queues, which is before each one's head. */
     private List<TaskRef> claimed(List<TaskQueue> queues, Bookmark from) {
       Set<Long> ids = queues.stream().map(queue -> queue.id).collect(Collectors.toSet());
       TaskRef first = new TaskRef(from.at(), from.passed());

@@ -1,7 +1,8 @@
 package dev.allot.shard.store;
 
-import org.jspecify.annotations.Nullable;
 import dev.allot.task.TaskRef;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a key was first used for.
  *

@@ -1,13 +1,12 @@
 package dev.allot.shard.store;
 
-import dev.allot.shard.upgrade.JobNotes;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Job;
 import dev.allot.shard.job.Gate;
 import dev.allot.shard.queue.QueueKey;
 import dev.allot.shard.queue.QueueTimes;
+import dev.allot.shard.upgrade.JobNotes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,33 +35,19 @@ public record QueueRow(
     long waitingBytes,
     boolean cancelling,
     QueueTimes times,
-    @Nullable JobNotes notes, Gate gate) {
+    @Nullable JobNotes notes,
+    Gate gate) {
 
   /** Data formats 1 and 2 have no times or gate. */
   public QueueRow {
     times = requireNonNullElse(times, QueueTimes.NONE);
-    
+
     gate = requireNonNullElse(gate, Gate.UNDECIDED);
   }
 
   public static QueueRow empty(long id, QueueKey key) {
     return new QueueRow(
-        id,
-        key,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0,
-        null,
-        0,
-        false,
-        QueueTimes.NONE,
-        null,
-        Gate.UNDECIDED);
+        id, key, 0, 0, 0, 0, 0, 0, 0, 0, null, 0, false, QueueTimes.NONE, null, Gate.UNDECIDED);
   }
 
   /** The counts of two of a job's queues, in which no task runs. */
@@ -110,10 +95,6 @@ public record QueueRow(
   public boolean awaitsJobs() {
     return !key.after().isEmpty() && !gate.decided();
   }
-
-
-
-
 
   public Job toJob(String lane) {
     long waiting = unfinished() - running;

@@ -1,44 +1,44 @@
 package dev.allot.shard.store;
 
-import java.util.Arrays;
-import com.google.common.primitives.Ints;
-import dev.allot.shard.job.JobRef;
-import com.google.common.primitives.Longs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import dev.allot.shard.job.JobRef;
 import dev.allot.task.TaskRef;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** The keys of a shard's rows. Numbers are big-endian, so that rows sort by them. */
 public final class RowKeys {
   private static final byte JOB_RECORD = 'A';
-private static final byte CHARGES_MARK = 'B';
+  private static final byte CHARGES_MARK = 'B';
   private static final byte CHARGES = 'C';
   private static final byte CLAIM_PAGES = 'D';
   private static final byte CLAIM_PAGE = 'E';
   private static final byte FOLLOWER = 'F';
-private static final byte DIGEST = 'G';
-private static final byte GAP = 'H';
-private static final byte JOB_ID = 'I';
+  private static final byte DIGEST = 'G';
+  private static final byte GAP = 'H';
+  private static final byte JOB_ID = 'I';
   private static final byte JOURNAL = 'J';
   private static final byte KEY = 'K';
   private static final byte LOST_RUNS = 'L';
   private static final byte MAIL = 'M';
-private static final byte JOB_COUNTER = 'N';
-private static final byte OPEN_USAGE = 'O';
+  private static final byte JOB_COUNTER = 'N';
+  private static final byte OPEN_USAGE = 'O';
   private static final byte PERMITS = 'P';
   private static final byte QUEUE = 'Q';
   private static final byte RESULTS = 'R';
   private static final byte JOBS_MARK = 'S';
-private static final byte TASK = 'T';
+  private static final byte TASK = 'T';
   private static final byte USAGE = 'U';
   private static final byte EDGE = 'W';
-private static final byte EXPECTED = 'X';
-private static final byte PARKED_COUNTS = 'c';
-private static final byte PARKED_OF_JOB = 'j';
-private static final byte PARKED_IN_LINE = 'l';
-private static final byte PARKED = 'q';
+  private static final byte EXPECTED = 'X';
+  private static final byte PARKED_COUNTS = 'c';
+  private static final byte PARKED_OF_JOB = 'j';
+  private static final byte PARKED_IN_LINE = 'l';
+  private static final byte PARKED = 'q';
 
   /** No UTF-8 text has this byte, so it sorts after every name. */
   private static final byte AFTER_TEXT = (byte) 0xff;
@@ -115,16 +115,12 @@ private static final byte PARKED = 'q';
     return Bytes.concat(named(DIGEST, lane, "", Long.BYTES).putLong(digest).array(), task(task));
   }
 
-
-
-
-
   public static boolean isOfKey(byte[] row) {
     return row[0] == KEY;
   }
 
   /** The lane of a key's row, or the receiver of a row of mail. */
- public static int firstIntOf(byte[] row) {
+  public static int firstIntOf(byte[] row) {
     return ByteBuffer.wrap(row).getInt(1);
   }
 
@@ -214,7 +210,10 @@ private static final byte PARKED = 'q';
   }
 
   private static byte[] ofJob(byte kind, JobRef job) {
-    return named(kind, job.lane(), job.job(), 1 + Long.BYTES).put((byte) 0).putLong(job.id()).array();
+    return named(kind, job.lane(), job.job(), 1 + Long.BYTES)
+        .put((byte) 0)
+        .putLong(job.id())
+        .array();
   }
 
   private static byte[] numbered(byte kind, long number) {

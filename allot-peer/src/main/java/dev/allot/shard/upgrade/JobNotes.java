@@ -1,11 +1,13 @@
 package dev.allot.shard.upgrade;
 
-import java.util.stream.Collectors;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import com.google.common.base.Splitter;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Splitter;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What data formats 3 and 4 kept of a job beside its counts. It is only read, and its components
  * never change.

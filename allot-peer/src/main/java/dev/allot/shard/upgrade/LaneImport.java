@@ -1,20 +1,21 @@
 package dev.allot.shard.upgrade;
 
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
 import dev.allot.env.Countdown;
-import dev.allot.shard.record.JobHome;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
 import dev.allot.shard.job.JobRange;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.JobTally;
-import dev.allot.lane.Lane;
-import dev.allot.lane.LaneTree;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import dev.allot.shard.record.JobHome;
 import dev.allot.shard.record.RecordImport;
 import dev.allot.task.Reruns;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Gives records to one lane's jobs from before data format 5, at their home. It reads all the
  * lane's shards, and judges each job as the release that stored it did. A new owner begins again.

@@ -1,8 +1,9 @@
 package dev.allot.shard.upgrade;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import dev.allot.codec.Codec;
+import dev.allot.env.Store;
+import dev.allot.lane.Lane;
+import dev.allot.shard.ShardState;
 import dev.allot.shard.job.DeclaredTask;
 import dev.allot.shard.job.Dependency;
 import dev.allot.shard.job.Gates;
@@ -10,20 +11,20 @@ import dev.allot.shard.job.JobRange;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.JobRows;
 import dev.allot.shard.job.JobTally;
-import dev.allot.shard.store.KeyRow;
-import dev.allot.lane.Lane;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
 import dev.allot.shard.queue.QueueKey;
+import dev.allot.shard.queue.TaskQueue;
+import dev.allot.shard.store.KeyRow;
 import dev.allot.shard.store.QueueRow;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
-import dev.allot.shard.ShardState;
-import dev.allot.env.Store;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
-import dev.allot.shard.queue.TaskQueue;
+import org.jspecify.annotations.Nullable;
+
 /** Reads and deletes the rows of jobs from before data format 5. */
 public final class OldRows {
   private static final int ROWS_PER_PAGE = 500;
@@ -66,7 +67,8 @@ public final class OldRows {
   /** Deletes a finished task's row of any kind, and with that of its key, any row of the index. */
   public static void deleteWith(ShardBatch batch, Store.Row row) {
     batch.delete(row);
-    KeyRow known = RowKeys.isOfKey(row.key()) ? Codec.PLAIN.decode(row.value(), KeyRow.class) : null;
+    KeyRow known =
+        RowKeys.isOfKey(row.key()) ? Codec.PLAIN.decode(row.value(), KeyRow.class) : null;
     if (known != null && known.twins() > 0) {
       byte[] key = RowKeys.digest(RowKeys.firstIntOf(row.key()), known.digest(), known.task());
       batch.delete(new Store.Row(key, Codec.PLAIN.encode(new Twins(known.twins()))));
@@ -133,7 +135,10 @@ public final class OldRows {
       return Optional.empty();
     }
     JobNotes notes =
-        rows.stream().map(QueueRow::notes).filter(Objects::nonNull).reduce(JobNotes.NONE, JobNotes::plus);
+        rows.stream()
+            .map(QueueRow::notes)
+            .filter(Objects::nonNull)
+            .reduce(JobNotes.NONE, JobNotes::plus);
     return Optional.of(
         new Share(
             state.shard,
