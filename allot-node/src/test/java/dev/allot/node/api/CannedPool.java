@@ -4,7 +4,9 @@ import dev.allot.api.ApiError;
 import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
+import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
+import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Output;
@@ -12,11 +14,13 @@ import dev.allot.api.OutputQuery;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
+import dev.allot.api.RerunProgress;
 import dev.allot.api.Result;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
+import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
@@ -94,7 +98,8 @@ final class CannedPool implements PoolApi {
 
   /** A task's key names the outcome that it gets; "slow" gets none. */
   @Override
-  public void submit(List<TaskRequest> tasks, Reply<List<Submission>> reply) {
+  public void submit(TaskBatch batch, Reply<List<Submission>> reply) {
+    List<TaskRequest> tasks = batch.tasks();
     asked.add(tasks);
     if (tasks.stream().noneMatch(task -> "slow".equals(task.key()))) {
       reply.ok(tasks.stream().map(task -> outcome(task.key())).toList());
@@ -250,6 +255,23 @@ final class CannedPool implements PoolApi {
   @Override
   public void jobPage(String lane, String after, Reply<JobPage> reply) {
     jobs(lane, null, reply.mapping(jobs -> new JobPage(jobs, after == null ? "k" : null)));
+  }
+
+  @Override
+  public void job(long id, Reply<Job> reply) {
+    reply.ok(new Job("a", "j", 1, 2, 3, 4, 5, 6));
+  }
+
+  @Override
+  public void closeJob(JobClose close, Reply<List<Job>> reply) {
+    asked.add(close);
+    reply.ok(List.of());
+  }
+
+  @Override
+  public void rerunJob(JobRerun rerun, Sender caller, Reply<RerunProgress> reply) {
+    asked.add(rerun);
+    reply.ok(new RerunProgress("j.rerun-1", 1, "next"));
   }
 
   @Override

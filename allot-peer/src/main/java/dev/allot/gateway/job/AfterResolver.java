@@ -95,11 +95,12 @@ final class AfterResolver {
     return sent.containsKey(name) || records.containsKey(name);
   }
 
-  private List<JobRef> siblingsOf(JobRef name) {
+  List<JobRef> siblingsOf(JobRef name) {
     JobRecord record = records.get(name);
     return Stream.concat(
             sent.getOrDefault(name, List.of()).stream(),
             record == null ? Stream.empty() : record.siblings().stream())
+        .distinct()
         .toList();
   }
 

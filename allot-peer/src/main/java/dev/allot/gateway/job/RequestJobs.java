@@ -72,6 +72,7 @@ public final class RequestJobs {
   private final Map<String, ApiError> unopened = new HashMap<>();
 
   private final Map<JobRef, JobRef> awaitedElsewhere = new HashMap<>();
+  private final Map<JobRef, Integer> siblingsKnown = new HashMap<>();
   private Set<JobRef> stuck = Set.of();
 
   /** One of the request's tasks. Its jobs are names until they are opened. */
@@ -162,6 +163,8 @@ public final class RequestJobs {
       meaning.stream().filter(job -> !resolver.isDone(job)).forEach(awaited::add);
     }
     member.awaited = List.copyOf(awaited);
+    awaited.forEach(
+        job -> siblingsKnown.computeIfAbsent(job, _ -> resolver.siblingsOf(job).size()));
     awaited.stream()
         .filter(job -> !entries.containsKey(job))
         .forEach(job -> awaitedElsewhere.put(job, resolver.recordOf(job).ref));
@@ -322,7 +325,8 @@ public final class RequestJobs {
     for (JobRef name : member.awaited) {
       JobEntry own = entries.get(name);
       JobRef job = own != null ? own.job() : requireNonNull(awaitedElsewhere.get(name));
-      after.add(Dependency.on(job, Dependency.Kind.SUCCESS));
+      after.add(
+          Dependency.on(job, Dependency.Kind.SUCCESS, requireNonNull(siblingsKnown.get(name))));
     }
     return new NewTask(
         member.lane.id(),

@@ -2,8 +2,15 @@ package dev.allot.shard.job;
 
 import static java.util.Objects.requireNonNullElse;
 
-/** A job that a task waits for. The first four components are those of its {@link JobRef}. */
-public record Dependency(int lane, long serial, String job, long id, Kind kind) {
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job that a task waits for. The first four components are those of its {@link JobRef}.
+ *
+ * @param siblings how many the job had when the task was sent; null before data format 5
+ */
+public record Dependency(
+    int lane, long serial, String job, long id, Kind kind, @Nullable Integer siblings) {
   /** What lets the task start. The job's record judges that. */
   public enum Kind {
     SUCCESS
@@ -14,8 +21,8 @@ public record Dependency(int lane, long serial, String job, long id, Kind kind) 
     kind = requireNonNullElse(kind, Kind.SUCCESS);
   }
 
-  public static Dependency on(JobRef job, Kind kind) {
-    return new Dependency(job.lane(), job.serial(), job.job(), job.id(), kind);
+  public static Dependency on(JobRef job, Kind kind, int siblings) {
+    return new Dependency(job.lane(), job.serial(), job.job(), job.id(), kind, siblings);
   }
 
   public JobRef ref() {

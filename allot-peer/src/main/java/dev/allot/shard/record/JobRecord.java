@@ -265,6 +265,11 @@ public final class JobRecord {
 
   /** The answer to a follower, or null while it must wait. */
   public Letter.@Nullable Verdict verdictOn(Letter.Follow follower) {
+    Integer known = follower.on().siblings();
+    if (known != null && siblings.size() > known) {
+      return new Letter.Verdict(
+          follower, "which has gained a lane since; rerun this task to wait for all of it");
+    }
     return switch (follower.on().kind()) {
       case SUCCESS ->
           failure() != null || state() == Job.State.SUCCEEDED

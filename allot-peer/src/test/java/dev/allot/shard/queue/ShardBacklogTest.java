@@ -10,14 +10,13 @@ import dev.allot.api.TaskRequest;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.MemoryLog;
 import dev.allot.shard.ShardState;
-import dev.allot.shard.job.After;
 import dev.allot.shard.job.Gate;
-import dev.allot.shard.job.JobNotes;
 import dev.allot.shard.job.JobRows;
 import dev.allot.shard.store.QueueRow;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.shard.store.TaskRow;
+import dev.allot.spec.TaskSpec;
 import dev.allot.task.Shape;
 import dev.allot.task.TaskId;
 import dev.allot.task.TaskRef;
@@ -39,6 +38,7 @@ class ShardBacklogTest {
       new ShardState(0, 1, lanes, new TaskCache(batch), new ManualLoop(), List.of());
   private final JobRows jobs = new JobRows(state, batch, batch::append);
   private final ShardBacklog backlog = new ShardBacklog(state, batch, jobs);
+  private final Parking parking = new Parking(state, batch, jobs);
   private final LaneQueues queues = state.lanePart(lane).waiting();
   private int keys;
 
@@ -108,11 +108,12 @@ class ShardBacklogTest {
       log.rowsRead = 0;
       accept(task("deadlines").priority(priority));
       runNext();
+      parking.balance();
       batch.append();
       assertThat(log.rowsRead).isLessThan(5);
     }
     List<QueueRow> rows = jobs.of(List.of(lane), "deadlines").nextPage();
-    assertThat(rows).hasSize(1_001);
+    assertThat(rows).hasSizeLessThan(1_500);
     assertThat(rows.stream().mapToLong(QueueRow::succeeded).sum()).isEqualTo(20_000);
   }
 
@@ -128,7 +129,7 @@ class ShardBacklogTest {
       log.rowsRead = 0;
       succeeded += cursor.nextPage().stream().mapToLong(QueueRow::succeeded).sum();
       assertThat(log.rowsRead).isLessThan(1_100);
-      backlog.shelveIdleQueues();
+      backlog.shelveIdleQueues(Long.MAX_VALUE);
     }
     assertThat(succeeded).isEqualTo(3_000);
   }
@@ -185,7 +186,7 @@ class ShardBacklogTest {
             limit - 1_000,
             false,
             QueueTimes.NONE,
-            JobNotes.NONE,
+            null,
             Gate.UNDECIDED));
     accept(task("j").stdin("x".repeat(1_000)));
 
@@ -218,7 +219,7 @@ class ShardBacklogTest {
   }
 
   private NewTask newTask(TaskRequest.Builder task) {
-    return new NewTask(lane, keys, task.build(), JobNotes.NONE, After.NOTHING, null);
+    return new NewTask(lane, keys, TaskSpec.of(task.build()), 1, 0, List.of(), null);
   }
 
   private TaskRef accept(TaskRequest.Builder task) {

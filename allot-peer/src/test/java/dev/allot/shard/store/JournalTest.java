@@ -42,7 +42,8 @@ class JournalTest {
                 List.of(),
                 0,
                 List.of(),
-                List.of())));
+                List.of(),
+                0)));
     failEveryTask("first");
     journal.write(state);
     batch.append();

@@ -5,6 +5,7 @@ import static dev.allot.sim.check.Promise.PLACEMENT;
 import dev.allot.api.ApiError;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
+import dev.allot.api.JobPage;
 import dev.allot.api.Reply;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
@@ -151,8 +152,8 @@ final class Teams {
     this.<Usage>call(
         (api, reply) -> api.usage(600_000, steps, reply), _ -> {}, Teams::expectUnavailable);
     call(PoolApi::waits, _ -> {}, Teams::expectUnavailable);
-    this.<List<Job>>call(
-        (api, reply) -> api.jobs(null, null, reply), _ -> {}, Teams::expectUnavailable);
+    this.<JobPage>call(
+        (api, reply) -> api.jobPage(null, null, reply), _ -> {}, Teams::expectUnavailable);
   }
 
   private void followUp(TaskStory story) {

@@ -22,7 +22,6 @@ import dev.allot.env.Envelope;
 import dev.allot.gateway.PoolApi;
 import dev.allot.lane.Lane;
 import dev.allot.rpc.CallMessage;
-import dev.allot.rpc.Request;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import java.util.ArrayList;
@@ -164,19 +163,6 @@ class AfterStoriesTest {
   }
 
   @Test
-  void aJobThatSpansLanesIsWaitedForInAll() {
-    stage.submit(1, task("a", "compile", 10).jobLanes(2).build());
-    stage.world.runForMs(1_000);
-    List<TaskRequest> link = List.of(link("a", "compile").build());
-    assertThat(send(link)).map(Submission::status).containsExactly(Submission.Status.REFUSED);
-
-    stage.submit(1, task("b", "compile", 5_000).jobLanes(2).build());
-    stage.submit(link);
-    stage.world.runForMs(10_000);
-    assertThat(startOf("link")).isGreaterThanOrEqualTo(endOf("compile"));
-  }
-
-  @Test
   void aCycleIsRefusedAndStoresNothing() {
     TaskRequest first = task("a", "x", 10).after(List.of("y")).build();
     assertFails(
@@ -222,19 +208,6 @@ class AfterStoriesTest {
     stage.world.runForMs(120_000);
     submit(task("a", "compile", 10));
     assertThat(stage.jobs("compile")).map(Job::cancelled).containsExactly(0L);
-  }
-
-  @Test
-  void aLateLinkIsCancelledByAnExpiredFailureInAnotherLaneOfItsJob() {
-    keepResultsFor("10s");
-    cancel(List.of(submit(task("b", "compile", 600_000).jobLanes(2))));
-    submit(task("a", "compile", 900_000).jobLanes(2));
-    stage.world.runForMs(600_000);
-
-    assertThat(stage.jobs("compile")).map(Job::cancelled).containsExactly(0L, 1L);
-    String link = submit(link("a", "compile"));
-    stage.world.runForMs(2_000);
-    assertThat(stage.task(link).state()).isEqualTo(Task.State.CANCELLED);
   }
 
   private void cancel(List<String> ids) {
@@ -333,13 +306,12 @@ class AfterStoriesTest {
     stage.submit(items(0, 2, 4));
     String link = submit(link("a", "compile"));
     stage.world.runForMs(40_000);
+
     stage.submit(items(0, 2, 4));
     stage.world.runForMs(4_000);
-    assertThat(stage.task(link).state()).isEqualTo(Task.State.WAITING);
 
-    stage.submit(items(2, 4, 4));
-    stage.world.runForMs(4_000);
-    assertThat(stage.task(link).state()).isEqualTo(Task.State.SUCCEEDED);
+    assertThat(stage.jobs("compile")).map(Job::state).containsExactly(Job.State.UNKNOWN);
+    assertThat(resultOf(stage.task(link)).reason()).contains("cannot tell");
   }
 
   @Test
@@ -393,18 +365,6 @@ class AfterStoriesTest {
   }
 
   @Test
-  void anotherLanesJobIsNotTakenForAMissingPart() {
-    stage.forceLanes(Map.of("a", lane(1), "b", lane(1), "other", lane(1)));
-    submit(task("other", "compile", 10));
-    submit(task("b", "compile", 10).jobLanes(2));
-    stage.world.runForMs(1_000);
-
-    assertThat(send(List.of(link("a", "compile").build())))
-        .map(Submission::status)
-        .containsExactly(Submission.Status.REFUSED);
-  }
-
-  @Test
   void aRequestWithOneJobInTwoLanesIsWaitedForInBoth() {
     stage.submit(
         List.of(
@@ -424,28 +384,27 @@ class AfterStoriesTest {
   }
 
   @Test
-  void jobsThatComeToWaitForEachOtherAtOneMomentEndWithTheReason() {
+  void ofTwoRequestsThatCloseACycleAtOneMomentOneIsRefused() {
     submit(task("a", "x", 8_000));
     submit(task("a", "y", 8_000));
-    List<TaskRequest> second = List.of(task("a", "y", 10).after(List.of("x")).build());
-    List<Submission> answers = new ArrayList<>();
-    answers.addAll(
-        stage.<List<Submission>>call(
-            (api, reply) -> {
-              api.submit(second, Reply.of(answers::addAll, reply::fail));
-              api.submit(List.of(task("a", "x", 10).after(List.of("y")).build()), reply);
-            }));
+    List<ApiError> errors = new ArrayList<>();
+
+    for (List<String> pair : List.of(List.of("x", "y"), List.of("y", "x"))) {
+      TaskRequest task = task("a", pair.getFirst(), 10).after(List.of(pair.getLast())).build();
+      stage
+          .pool
+          .host(0)
+          .<List<Submission>>call(
+              (api, reply) -> api.submit(List.of(task), reply), Reply.of(_ -> {}, errors::add));
+    }
     stage.world.runForMs(20_000);
 
-    assertThat(answers)
-        .hasSize(2)
-        .map(answer -> stage.task(requireNonNull(answer.id())))
-        .allMatch(task -> task.state() == Task.State.CANCELLED)
-        .anyMatch(task -> String.valueOf(resultOf(task).reason()).contains("cycle"));
+    assertThat(errors).isNotEmpty().allMatch(error -> error.message().contains("cycle"));
+    assertThat(stage.jobs(null)).map(Job::state).containsOnly(Job.State.SUCCEEDED);
   }
 
   @Test
-  void manyListsOfAwaitedJobsShareTheirQuestions() {
+  void waitingForManyListsOfJobsCostsNoMessages() {
     List<String> maps = IntStream.range(0, 60).mapToObj(i -> "map" + i).toList();
     stage.submit(maps.stream().map(job -> task("a", job, 200_000).build()).toList());
     Random random = new Random(1);
@@ -458,7 +417,8 @@ class AfterStoriesTest {
     stage.submit(sums);
     stage.world.runForMs(30_000);
 
-    assertThat(jobsAskedAboutInMs(60_000)).isLessThan(40_000);
+    assertThat(callsInMs(60_000)).isZero();
+
     stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "map0", reply));
     stage.world.runForMs(5_000);
     long doomed = sums.stream().filter(sum -> sum.afterOrDefault().contains("map0")).count();
@@ -467,19 +427,18 @@ class AfterStoriesTest {
     assertThat(stage.jobs("sum")).map(Job::succeeded).containsExactly(sums.size() - doomed);
   }
 
-  private long jobsAskedAboutInMs(long ms) {
-    AtomicLong jobs = new AtomicLong();
+  private long callsInMs(long ms) {
+    AtomicLong calls = new AtomicLong();
     stage.world.watch(
         new Observer() {
           @Override
           public void sent(Machine from, Address to, Envelope envelope) {
-            if (envelope.body() instanceof CallMessage.Call call
-                && call.request() instanceof Request.AwaitJobs question) {
-              jobs.addAndGet(question.jobs().size());
+            if (envelope.body() instanceof CallMessage.Call) {
+              calls.incrementAndGet();
             }
           }
         });
     stage.world.runForMs(ms);
-    return jobs.get();
+    return calls.get();
   }
 }

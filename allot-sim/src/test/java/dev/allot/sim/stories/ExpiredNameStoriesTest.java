@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
+import dev.allot.api.OpenPart;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The counts that an expired job keeps for its followers do not answer to its name. */
+/** An expired job has no part in the next use of its name. */
 class ExpiredNameStoriesTest {
   private static final Map<String, Lanes.Node> LANES =
       Map.of("a", lane(1), "b", lane(1), "c", lane(1), "d", lane(1), "ship", lane(1));
@@ -61,22 +62,28 @@ class ExpiredNameStoriesTest {
   @Test
   void norDoesItStandForALaneThatTheNewOneLacks() {
     followUntilExpired(List.of(build("a"), build("b")));
-    stage.submit(1, build("c").toBuilder().jobLanes(2).build());
-    stage.world.runForMs(5_000);
 
-    assertThat(stage.jobs("build")).map(Job::state).containsExactly(Job.State.INCOMPLETE);
-  }
-
-  @Test
-  void aPartThatEndedJustBeforeTheOtherBeganStaysInItsJob() {
-    stage.submit(1, failing("a").toBuilder().jobLanes(2).build());
+    stage.send(List.of(build("c")), new OpenPart("b", "build", "p", 1L, null));
+    String follower = follow();
     stage.world.runForMs(5_000);
-    stage.submit(1, build("b").toBuilder().jobLanes(2).sleepMs(600_000L).build());
-    stage.world.runForMs(70_000);
 
     assertThat(stage.jobs("build"))
         .map(Job::state)
-        .containsExactly(Job.State.FAILED, Job.State.UNFINISHED);
+        .containsExactly(Job.State.INCOMPLETE, Job.State.SUCCEEDED);
+    assertThat(stage.task(follower).state()).isEqualTo(Task.State.WAITING);
+  }
+
+  @Test
+  void aHalfSentJobGoesOnceNothingWaitsForItAndLeavesNoRow() {
+    followUntilExpired(List.of(build("a").toBuilder().jobSize(2).build()));
+
+    stage.<List<Job>>call((api, reply) -> api.cancelJob("ship", "deploy", reply));
+    stage.world.runForMs(40_000);
+
+    assertThat(stage.jobs(null)).isEmpty();
+    assertThat(DiskImage.of(stage.pool.host(0).machine()).rows().keySet())
+        .map(key -> (char) Integer.parseInt(key, 4, 6, 16))
+        .doesNotContain('A', 'F', 'H', 'I', 'K', 'M', 'Q', 'W');
   }
 
   @Test

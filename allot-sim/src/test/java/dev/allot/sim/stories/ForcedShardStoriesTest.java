@@ -6,6 +6,7 @@ import static dev.allot.sim.stories.Stage.sleep;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.Job;
 import dev.allot.api.Lanes;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
@@ -49,6 +50,27 @@ class ForcedShardStoriesTest {
     recover(1);
 
     assertThat(stage.submit(40, sleep("a", 10))).doesNotContainAnyElementsOf(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobThatHasLostTasksOrItsRecordNeverReadsAsSucceeded(boolean record) {
+    TaskRequest task = Stage.inJob("a", "build");
+    long id = requireNonNull(stage.send(List.of(task)).getFirst().jobId());
+    List<TaskRequest> tasks = IntStream.range(0, 40).mapToObj(i -> task.withKey("b" + i)).toList();
+    stage.submit(tasks);
+    stage.submit(20, task.toBuilder().sleepMs(30_000L).build());
+    stage.submit(20, Stage.inJob("capped", "link").toBuilder().after(List.of("build")).build());
+    stage.world.runForMs(1_000);
+
+    recover((int) (id + (record ? 0 : 1)) % 4);
+    stage.world.runForMs(60_000);
+
+    assertThat(stage.jobs("build")).map(Job::state).containsExactly(Job.State.UNKNOWN);
+    assertThat(stage.jobs("link")).allMatch(job -> job.unfinished() + job.succeeded() == 0);
+    assertThat(stage.send(tasks)).map(Submission::jobId).allMatch(again -> (again == id) != record);
+    stage.world.runForMs(5_000);
+    assertThat(stage.jobs("build")).map(Job::state).containsExactly(Job.State.UNKNOWN);
   }
 
   @Test

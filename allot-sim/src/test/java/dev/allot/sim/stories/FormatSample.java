@@ -84,15 +84,14 @@ record FormatSample(
           .sleepMs(1L)
           .job("first")
           .maxRunning(2)
-          .jobLanes(1)
           .devices(Map.of("gpu", 1))
           .graceMs(1L)
           .build();
 
   private static final TaskRequest LINK =
-      TaskRequest.builder("held").sleepMs(1L).after(List.of("first")).build();
+      TaskRequest.builder("held").sleepMs(1L).job("link").after(List.of("first")).build();
 
-  /** Their lane refuses most of them, which leaves the notes of a large gap that format 4 added. */
+  /** Their lane refuses most of them, which leaves a gap in their job. */
   private static final List<TaskRequest> TOO_MANY =
       IntStream.range(0, 140)
           .mapToObj(i -> TaskRequest.sleep("held", "gap" + i, 1 + i).toBuilder().job("gap").build())

@@ -3,6 +3,7 @@ package dev.allot.sim.stories;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.Explanation;
 import dev.allot.api.FirstSender;
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
@@ -10,6 +11,8 @@ import dev.allot.api.ResultPage;
 import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
+import dev.allot.api.TaskPage;
+import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.codec.Codec;
 import dev.allot.gateway.PoolApi;
@@ -18,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every release must read the disks of every earlier format. */
 class FormatTest {
@@ -63,6 +67,27 @@ class FormatTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void anOldFollowerStillGoesByItsJob(int version) throws Exception {
+    Stage stage = new Stage(FormatSample.PEERS, FormatSample.of(version).disks());
+    Task link =
+        stage
+            .<TaskPage>call(
+                (api, reply) -> api.tasks(TaskQuery.ALL.inLane("held"), null, 100, reply))
+            .tasks()
+            .stream()
+            .filter(task -> task.cause() == Explanation.Cause.AFTER_JOB)
+            .findAny()
+            .orElseThrow();
+
+    stage.<List<Job>>call((api, reply) -> api.cancelJob("held", "first", reply));
+    stage.world.runForMs(1_000);
+
+    assertThat(Stage.resultOf(stage.task(link.id())).reason())
+        .contains("job first in lane held, a task of which did not succeed");
+  }
+
+  @ParameterizedTest
   @MethodSource("versions")
   void aPoolCarriesOnFromItsOldDisks(int version) throws Exception {
     FormatSample sample = FormatSample.of(version);
@@ -85,12 +110,11 @@ class FormatTest {
         .as("a job's charge, which formats before 3 do not sum")
         .isEqualTo(version < 3 ? null : Long.valueOf(chargedMs));
 
-    Task failed =
-        sample.finished().stream().filter(task -> "job".equals(task.job())).findAny().orElseThrow();
-    stage.submit(
-        List.of(Stage.inJob(failed.lane(), "job.rerun-1").withKey("job.rerun-1:" + failed.id())));
-    stage.world.runForMs(1_000);
-    assertThat(stage.jobs("job")).map(Job::state).containsExactly(Job.State.SUCCEEDED);
+    assertThat(stage.rerun("team/a", "job").tasks()).isEqualTo(1);
+    stage.world.runForMs(10_000);
+    assertThat(stage.jobs("job")).map(Job::rerun).containsExactly("job.rerun-1");
+    assertThat(stage.jobs("job.rerun-1")).map(Job::failed).containsExactly(1L);
+    assertThat(stage.jobs(null)).allMatch(job -> job.id() > 0);
 
     List<TaskRequest> again = List.of(FormatSample.FULL, FormatSample.ONCE);
     assertThat(stage.<List<Submission>>call((api, reply) -> api.submit(again, reply)))

@@ -8,12 +8,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.allot.api.Job;
+import dev.allot.api.JobClose;
 import dev.allot.api.Lanes;
+import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.Address;
+import dev.allot.env.Envelope;
 import dev.allot.lane.Lane;
+import dev.allot.rpc.CallMessage;
+import dev.allot.rpc.Request;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,7 +31,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No task takes the place of one that its job lacks, and a resend of any kind does. */
 class MissingTasksStoriesTest {
@@ -60,42 +67,44 @@ class MissingTasksStoriesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aRefusedTaskMayComeAgainUnderANewKey(boolean keyless) {
+  void aRefusedTaskWhoseKeyWasMadeUpMayComeAgainUnderAnother(boolean keyless) {
     List<TaskRequest> refused =
         sendToAFullLane(
-            keyless
-                ? frames(1, 20).stream().map(task -> task.toBuilder().key(null).build()).toList()
-                : frames(1, 20));
+            frames(1, 20).stream()
+                .map(task -> task.toBuilder().key(keyless ? null : "auto-" + task.key()).build())
+                .toList());
     stage.submit(40, OTHER);
     String follower = follow();
-
     assertLacks(refused.size(), follower);
+
     refused.forEach(task -> stage.submit(1, task));
+
     assertSucceeds(follower);
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aKeyThatAnotherJobHasIsNoTaskOfThisOne(boolean withLastKey) {
-    stage.submit(List.of(inJob("a", "yesterday").withKey("f1")));
-    send(
-        frames(1, 20).stream()
-            .map(task -> task.toBuilder().jobLastKey(withLastKey ? "f20" : null).build())
-            .toList());
+  @ValueSource(strings = {"yesterday", "frames"})
+  void aDifferentTaskUnderItsKeyIsNotTheOneThatWasSent(String holder) {
+    stage.submit(List.of(inJob("a", holder).withKey("f1")));
+    send(frames(1, 20));
     stage.submit(1, OTHER);
     String follower = follow();
-
     assertLacks(1, follower);
+
     stage.submit(1, frames(1, 1).getFirst());
+
     assertSucceeds(follower);
   }
 
   @Test
-  void butAChangedTaskOfItsOwnLeavesItWhole() {
+  void aRequestThatStoresNothingLeavesItsJobAsItWas() {
     stage.submit(List.of(OTHER.withKey("f1")));
-    send(frames(1, 20));
+
+    send(List.of(frames(1, 1).getFirst().toBuilder().jobSize(9).build()));
+    send(List.of(inJob("a", "new").withKey("f1")));
 
     assertSucceeds(follow());
+    assertThat(stage.jobs("new")).isEmpty();
   }
 
   @Test
@@ -110,17 +119,16 @@ class MissingTasksStoriesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"same keys", "new keys", "last key", "identical"})
+  @ValueSource(strings = {"same keys", "new keys", "identical"})
   void aLargeGapIsFilledByAllItsTasksAndNoFewer(String kind) {
     List<TaskRequest> tasks =
         IntStream.range(0, 3_000)
             .mapToObj(
                 i ->
                     OTHER.toBuilder()
-                        .key("f" + i)
+                        .key((kind.equals("new keys") ? "auto-" : "f") + i)
                         .sleepMs(2L)
                         .stdin(kind.equals("identical") ? null : "frame " + i)
-                        .jobLastKey(kind.equals("last key") ? "f2999" : null)
                         .build())
             .toList();
     List<TaskRequest> refused =
@@ -184,12 +192,12 @@ class MissingTasksStoriesTest {
   }
 
   @Test
-  void withALastKeyEvenAnIdenticalTaskTakesNoPlace() {
+  void evenAnIdenticalTaskDoesNotTakeThePlaceOfOneWithAKey() {
     TaskRequest same = inJob("a", "frames");
     List<TaskRequest> refused =
         sendToAFullLane(
             IntStream.rangeClosed(1, 20)
-                .mapToObj(i -> same.toBuilder().key("f" + i).jobLastKey("f20").build())
+                .mapToObj(i -> same.toBuilder().key("f" + i).build())
                 .toList());
     stage.submit(40, same);
 
@@ -197,7 +205,6 @@ class MissingTasksStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("users-3: a task that may get a new key is known only by what it is")
   void earlierIdenticalTasksDoNotMakeUpForMissingOnes() {
     stage.submit(40, OTHER);
     stage.world.runForMs(1_000);
@@ -207,31 +214,109 @@ class MissingTasksStoriesTest {
   }
 
   @Test
-  void aSenderThatDiesBetweenItsRequestsLeavesItsLastTaskMissing() {
-    stage.submit(
-        frames(1, 5).stream().map(task -> task.toBuilder().jobLastKey("f9").build()).toList());
+  void aSenderThatDiesBetweenItsRequestsLeavesItsPartOpen() {
+    stage.send(frames(1, 5), part("frames/1", 4, false));
     stage.submit(40, OTHER);
+    stage.submit(frames(9, 9));
     String follower = follow();
-
-    assertLacks(1, follower);
+    assertLacks(4, follower);
     stage.age(Duration.ofHours(1));
-    assertLacks(1, follower);
-    stage.submit(frames(6, 12));
+    assertLacks(4, follower);
+    assertThat(stage.jobs("frames")).flatMap(Job::openParts).containsExactly("frames/1");
+
+    stage.send(frames(1, 5), part("frames/2", 4, false));
+    stage.send(frames(6, 9), part("frames/2", 0, true));
+
     assertSucceeds(follower);
   }
 
   @Test
-  @ExpectedToFail("users-3: of the tasks that never reached the pool, only some are named")
-  void anotherTaskDoesNotMakeUpForOneThatWasNeverSentThoughTheLastWas() {
-    stage.submit(
-        frames(1, 5).stream()
-            .map(task -> task.toBuilder().jobSize(9).jobLastKey("f9").build())
-            .toList());
-    stage.submit(frames(9, 9));
-    stage.submit(3, OTHER);
-    stage.world.runForMs(5_000);
+  void aLateCopyOfARequestDoesNotOpenItsPartAgain() {
+    stage.send(frames(1, 5), part("p", 0, false));
+    stage.close("a", "frames", "p");
 
-    assertThat(stage.jobs("frames")).map(Job::state).containsExactly(Job.State.INCOMPLETE);
+    stage.send(frames(1, 5), part("p", 0, false));
+
+    assertSucceeds(follow());
+  }
+
+  @Test
+  void aJobThatIsClosedByHandIsWholeAsItIs() {
+    sendToAFullLane(frames(1, 20));
+    stage.send(List.of(OTHER.toBuilder().jobSize(99).build()), part("p", 5, false));
+    String follower = follow();
+
+    stage.close("a", "frames", null);
+
+    assertSucceeds(follower);
+  }
+
+  @Test
+  void aSenderThatHasLostATaskFailsItsJobAndLetsTheRestRun() {
+    String running = stage.submit(1, OTHER.toBuilder().sleepMs(5_000L).build()).getFirst();
+    String follower = follow();
+
+    stage.<List<Job>>call(
+        (api, reply) -> api.closeJob(new JobClose("a", "frames", null, true), reply));
+    stage.submit(1, OTHER);
+    stage.world.runForMs(6_000);
+
+    assertThat(stage.states(List.of(running, follower)))
+        .containsExactly(Task.State.SUCCEEDED, Task.State.CANCELLED);
+    assertThat(stage.jobs("frames")).map(Job::state).containsExactly(Job.State.FAILED);
+  }
+
+  @Test
+  void aPeerThatDiesAfterStoringARequestLeavesItsJobWhole() {
+    var gateway = stage.plainWorkers().getFirst();
+    stage.world.watch(
+        new Observer() {
+          @Override
+          public void sent(Machine from, Address to, Envelope envelope) {
+            if (envelope.body() instanceof CallMessage.Call call
+                && call.request() instanceof Request.Submit
+                && from.equals(gateway.machine())) {
+              stage.world.afterMs(1, gateway.machine()::crash);
+            }
+          }
+        });
+
+    gateway.<List<Submission>>call(
+        (api, reply) -> api.submit(frames(1, 20), reply), Reply.of(_ -> {}, _ -> {}));
+    stage.world.runForMs(3_000);
+    assertThat(stage.jobs("frames"))
+        .map(Job::state, Job::succeeded)
+        .containsExactly(tuple(Job.State.INCOMPLETE, 20L));
+
+    assertSucceeds(follow());
+  }
+
+  @Test
+  void refusedTasksAreListedOnlyUpToABound() {
+    for (int batch = 0; batch < 7; batch++) {
+      sendToAFullLane(frames(batch * 10_000, batch * 10_000 + 9_999));
+    }
+    stage.world.runForMs(10_000);
+
+    Job job = stage.jobs("frames").getFirst();
+    assertThat(job.missing() + job.total()).isEqualTo(70_000);
+    assertThat(
+            stage.world.machines().stream()
+                .mapToLong(MissingTasksStoriesTest::bytesOfGaps)
+                .max()
+                .orElseThrow())
+        .isBetween(1L, 50_000L * 20);
+  }
+
+  private static long bytesOfGaps(Machine machine) {
+    return DiskImage.of(machine).rows().entrySet().stream()
+        .filter(row -> row.getKey().startsWith("48", 4))
+        .mapToLong(row -> row.getValue().length)
+        .sum();
+  }
+
+  private static OpenPart part(String name, long remaining, boolean last) {
+    return new OpenPart("a", "frames", name, remaining, last);
   }
 
   @Test

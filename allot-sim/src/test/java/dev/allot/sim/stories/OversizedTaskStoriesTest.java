@@ -15,10 +15,9 @@ import dev.allot.lane.Lane;
 import dev.allot.peer.Peer;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Request;
-import dev.allot.shard.job.After;
-import dev.allot.shard.job.JobNotes;
 import dev.allot.shard.queue.NewTask;
 import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.spec.TaskSpec;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -75,7 +74,7 @@ class OversizedTaskStoriesTest {
     Lane lane = requireNonNull(stage.view().charter().lanes().leaf("a"));
     var submit =
         new Request.Submit(
-            List.of(new NewTask(lane.id(), 1, task, JobNotes.NONE, After.NOTHING, null)));
+            List.of(new NewTask(lane.id(), 1, TaskSpec.of(task), 0, 0, List.of(), null)));
     int shard = lane.shardOf(requireNonNull(task.key()));
     var call = new CallMessage.Call(-1, stage.view().epoch(), shard, submit);
     for (SimulatedHost host : stage.pool.hosts()) {

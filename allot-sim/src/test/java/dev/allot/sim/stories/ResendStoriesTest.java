@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tasks that are sent again, under their keys or as reruns. */
 class ResendStoriesTest {
@@ -57,36 +56,6 @@ class ResendStoriesTest {
     assertFails(() -> send("team", anns), ApiError.Code.FORBIDDEN);
     assertFails(() -> send("ann", teams), ApiError.Code.FORBIDDEN);
     assertThat(send("ann2", anns)).map(Submission::status).containsOnly(Submission.Status.ACCEPTED);
-  }
-
-  @Test
-  void aRerunThatDoesNotSayWhoSentTheTaskIsRefused() {
-    TaskRequest nameless =
-        cancelledTaskOf("ann").toBuilder()
-            .firstSender(null)
-            .job("job.rerun-1")
-            .key("job.rerun-1:0-0-0")
-            .build();
-
-    assertFails(() -> stage.submit(List.of(nameless.sentBy(Sender.ADMIN))), ApiError.Code.INVALID);
-    assertFails(() -> send("bob", nameless), ApiError.Code.INVALID);
-    assertThat(send("bob", nameless.toBuilder().job("dates").key("dates:1-2-3").build()))
-        .map(Submission::status)
-        .containsOnly(Submission.Status.ACCEPTED);
-  }
-
-  @Test
-  @ExpectedToFail("keeper-5: the key of 0.5.0's rerun with --as looks like any other job's")
-  void suchARerunIsRefusedUnderAnotherNameToo() {
-    String id = cancelledIdOf("ann");
-    TaskRequest nameless =
-        requireNonNull(stage.task(id).request()).toBuilder()
-            .firstSender(null)
-            .job("again")
-            .key("again:" + id)
-            .build();
-
-    assertFails(() -> stage.submit(List.of(nameless.sentBy(Sender.ADMIN))), ApiError.Code.INVALID);
   }
 
   @Test

@@ -8,12 +8,19 @@ import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
+import dev.allot.api.JobClose;
+import dev.allot.api.JobPage;
+import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
+import dev.allot.api.OpenPart;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
+import dev.allot.api.RerunProgress;
 import dev.allot.api.Result;
+import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
+import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.env.PeerId;
@@ -32,6 +39,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -184,8 +192,39 @@ final class Stage implements Observer {
     return this.<Explanation>call((api, reply) -> api.why(id, reply)).cause();
   }
 
+  /** Those of one name, or all if it is null. */
   List<Job> jobs(@Nullable String name) {
-    return call((api, reply) -> api.jobs(null, name, reply));
+    return name != null
+        ? call((api, reply) -> api.jobs(null, name, reply))
+        : jobPages().stream().flatMap(page -> page.jobs().stream()).toList();
+  }
+
+  List<JobPage> jobPages() {
+    List<JobPage> pages = new ArrayList<>();
+    do {
+      String after = pages.isEmpty() ? null : pages.getLast().next();
+      pages.add(call((api, reply) -> api.jobPage(null, after, reply)));
+    } while (pages.getLast().next() != null);
+    return pages;
+  }
+
+  List<Submission> send(List<TaskRequest> tasks, OpenPart... parts) {
+    return call((api, reply) -> api.submit(new TaskBatch(tasks, List.of(parts)), reply));
+  }
+
+  List<Job> close(String lane, String job, @Nullable String part) {
+    return call((api, reply) -> api.closeJob(new JobClose(lane, job, part, null), reply));
+  }
+
+  /** Repeats all of a job's tasks that did not succeed, as the admin. */
+  RerunProgress rerun(String lane, String job) {
+    Set<Task.State> states = Set.of(Task.State.FAILED, Task.State.CANCELLED, Task.State.LOST);
+    return rerun(new JobRerun(lane, job, states, null, null, null));
+  }
+
+  RerunProgress rerun(JobRerun rerun) {
+    RerunProgress done = call((api, reply) -> api.rerunJob(rerun, Sender.ADMIN, reply));
+    return done.next() == null ? done : rerun(rerun.from(done.next()));
   }
 
   View view() {

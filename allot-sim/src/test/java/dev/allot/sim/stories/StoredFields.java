@@ -1,5 +1,6 @@
 package dev.allot.sim.stories;
 
+import com.google.common.collect.Sets;
 import dev.allot.codec.Codec;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.result.FlatResult;
@@ -29,7 +30,7 @@ final class StoredFields {
           Map.entry("view", "view.AgreedView"),
           Map.entry("42", "shard.usage.ChargeTally$Mark"),
           Map.entry("43", "shard.usage.LaneCharges"),
-          Map.entry("47", "shard.store.DigestIndex$Twins"),
+          Map.entry("47", "shard.upgrade.OldRows$Twins"),
           Map.entry("4a", "shard.ShardRecord"),
           Map.entry("4b", "shard.store.KeyRow"),
           Map.entry("4c", "shard.usage.LostRuns$Row"),
@@ -39,13 +40,28 @@ final class StoredFields {
           Map.entry("52", "shard.result.ResultBlock"),
           Map.entry("54", "shard.store.TaskRow"),
           Map.entry("55", "shard.usage.UsageSample"),
-          Map.entry("58", "shard.job.ExpectedLists$Entry"),
+          Map.entry("58", "shard.upgrade.OldRows$Listed"),
+          Map.entry("41", "shard.record.RecordRow"),
+          Map.entry("46", "shard.record.Followers$Follower"),
+          Map.entry("48", "shard.record.RecordStore$GapRow"),
+          Map.entry("49", "shard.job.JobRef"),
+          Map.entry("4d", "shard.job.JobMail$Bundle"),
+          Map.entry("4e", "shard.record.RecordStore$Counter"),
+          Map.entry("53", "shard.ShardJobs$Mark"),
+          Map.entry("57", "shard.record.WaitGraph$Edge"),
+          Map.entry("63", "shard.queue.ParkedCounts$Row"),
+          Map.entry("6a", "shard.queue.Parking$Entry"),
+          Map.entry("6c", "shard.queue.Parking$Entry"),
+          Map.entry("71", "shard.store.QueueRow"),
           Map.entry("ffff50", "replication.storage.PoolMark$Origin"),
           Map.entry("ff00", "replication.storage.Replica$Header"),
           Map.entry("ff01", "replication.storage.UndoRecord"));
 
   /** What the released samples call the components that have been renamed since. */
   private static final Map<String, String> RELEASED_NAMES = Map.of("laneParts", "holders");
+
+  /** Rows of older formats, and those of a busy moment, which {@code JobRowFormatTest} pins. */
+  private static final Set<String> UNSAMPLED = Set.of("47", "58", "4d", "63", "6a", "6c", "71");
 
   private static final int SHARD_DIGITS = 4;
 
@@ -77,7 +93,7 @@ final class StoredFields {
   }
 
   boolean hasEveryType() {
-    return typesSeen.equals(TYPES.keySet());
+    return typesSeen.containsAll(Sets.difference(TYPES.keySet(), UNSAMPLED));
   }
 
   private void decode(String place, String kind, byte[] bytes) throws ReflectiveOperationException {

@@ -82,11 +82,11 @@ enum PlantedBug {
       Promise.CONSERVATION),
   SKIP_THE_MEMORY_CHECK("worker/RunQueue", "return Obstacle.MEMORY;", "", Promise.PLACEMENT),
   START_AFTER_A_PART_OF_A_JOB(
-      "gateway/job/RequestJobs", "Math.max(part.count, part.size)", "0", Promise.JOB_ORDER),
+      "shard/record/JobRecord", " && total().tasks() >= size;", ";", Promise.JOB_ORDER),
   TAKE_A_WHOLE_JOB_FOR_ONE_CUT_SHORT(
-      "shard/job/JobProgress",
-      "if (partial || unsuccessful > 0) {",
-      "if (partial || unsuccessful > 0 || notes.closed() > 0) {",
+      "shard/record/RecordStore",
+      "record.cancelled &= !record.whole();",
+      "record.abandoned |= record.cancelled;",
       Promise.JOB_ORDER),
   FORGET_PERMITS_AT_A_TAKEOVER(
       "shard/job/PermitIssuer",

@@ -1,0 +1,261 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.inJob;
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Job;
+import dev.allot.api.JobRerun;
+import dev.allot.api.Lanes;
+import dev.allot.api.Reply;
+import dev.allot.api.RerunProgress;
+import dev.allot.api.Sender;
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.api.Token;
+import dev.allot.gateway.PoolApi;
+import dev.allot.sim.pool.SimulatedHost;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Jobs that the pool runs again. */
+class RerunStoriesTest {
+  private static final Set<Task.State> CANCELLED = Set.of(Task.State.CANCELLED);
+
+  private final Stage stage = new Stage(4, Map.of("a", lane(1)), peers(3, 64));
+
+  @Test
+  void onlyTheOwnRerunOfAllThatDidNotSucceedMendsAJob() {
+    String cancelled = cancelOneOf("byHand", 10);
+    List.of("whole", "renamed", "partly").forEach(job -> cancelOneOf(job, 10));
+    stage.submit(1, TaskRequest.builder("a").job("partly").command(List.of("false")).build());
+    stage.world.runForMs(1_000);
+
+    stage.submit(List.of(inJob("a", "byHand.rerun-1").withKey("byHand.rerun-1:" + cancelled)));
+    stage.rerun("a", "whole");
+    stage.rerun(new JobRerun("a", "renamed", CANCELLED, "other", null, null));
+    stage.rerun(new JobRerun("a", "partly", CANCELLED, null, null, null));
+    stage.world.runForMs(45_000);
+
+    assertThat(stage.jobs(null))
+        .map(Job::job, Job::state, Job::rerun, Job::rerunOf)
+        .contains(
+            tuple("byHand", Job.State.FAILED, null, null),
+            tuple("whole", Job.State.SUCCEEDED, "whole.rerun-1", null),
+            tuple("whole.rerun-1", Job.State.SUCCEEDED, null, "whole"),
+            tuple("renamed", Job.State.FAILED, null, null),
+            tuple("other", Job.State.SUCCEEDED, null, "renamed"),
+            tuple("partly", Job.State.FAILED, null, null));
+    Stage.assertFails(() -> stage.rerun("a", "byHand"), ApiError.Code.CONFLICT);
+  }
+
+  @Test
+  void aRerunOfARerunMendsTheFirstJob() {
+    cancelOneOf("cc", 5_000);
+    stage.rerun("a", "cc");
+    stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "cc.rerun-1", reply));
+    stage.world.runForMs(1_000);
+    assertThat(stage.jobs("cc")).map(Job::state).containsExactly(Job.State.FAILED);
+
+    assertThat(stage.rerun("a", "cc.rerun-1").job()).isEqualTo("cc.rerun-2");
+    String link = follow("ld", "cc");
+    stage.world.runForMs(6_000);
+
+    assertThat(stage.jobs("cc")).map(Job::state).containsExactly(Job.State.SUCCEEDED);
+    assertThat(stage.task(link).state()).isEqualTo(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void aLargeRerunThatIsRepeatedThroughAnyPeerRunsEachTaskOnce() {
+    pause(true);
+    stage.submit(2_500, inJob("a", "cc"));
+    stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "cc", reply));
+    pause(false);
+    JobRerun rerun = new JobRerun("a", "cc", CANCELLED, null, null, null);
+    SimulatedHost first = stage.pool.host(1);
+
+    first.<RerunProgress>call(
+        (api, reply) -> api.rerunJob(rerun, Sender.ADMIN, reply), Reply.of(_ -> {}, _ -> {}));
+    stage.world.runUntil(() -> !stage.runs(_ -> true).isEmpty(), 10_000);
+    first.machine().crash();
+    stage.pool.start(first);
+    stage.world.runForMs(30_000);
+    assertThat(stage.jobs("cc")).map(Job::state).containsExactly(Job.State.INCOMPLETE);
+    stage.rerun(rerun);
+    stage.rerun(rerun);
+    stage.world.runForMs(5_000);
+
+    assertThat(stage.jobs("cc.rerun-1")).map(Job::total).containsExactly(2_500L);
+    assertThat(stage.jobs("cc")).map(Job::state).containsExactly(Job.State.SUCCEEDED);
+  }
+
+  @Test
+  void aJobMustHaveEndedAndBeWholeAndItsFailuresKept() {
+    cancelOneOf("running", 10);
+    stage.submit(1, lasting("running", 600_000));
+    cancelOneOf("short", 10);
+    stage.submit(1, inJob("a", "short").toBuilder().jobSize(9).build());
+    cancelOneOf("old", 10);
+    stage.submit(1, lasting("old", 100_000));
+    stage.world.runForMs(1_000);
+
+    assertThatThrownBy(() -> stage.rerun("a", "running")).hasMessageContaining("has not ended");
+    assertThatThrownBy(() -> stage.rerun("a", "short")).hasMessageContaining("not whole");
+    Stage.assertFails(() -> stage.rerun("a", "none"), ApiError.Code.NOT_FOUND);
+    keepResultsFor("60s");
+    stage.world.runForMs(105_000);
+    assertThatThrownBy(() -> stage.rerun("a", "old")).hasMessageContaining("have expired");
+    assertThat(stage.jobs("old.rerun-1")).isEmpty();
+  }
+
+  @Test
+  void theTasksKeepTheirAccountWhoeverAsks() {
+    stage.addToken(new Token("ann", "a", null, null, null, "ann"));
+    stage.addToken(new Token("bob", "a", null, null, null, "bob"));
+    stage.<List<Submission>>as(
+        "ann", (api, reply) -> api.submit(List.of(lasting("cc", 5_000)), reply));
+    stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "cc", reply));
+    JobRerun renamed = new JobRerun("a", "cc", CANCELLED, "again", null, null);
+
+    Stage.assertFails(
+        () ->
+            stage.<RerunProgress>as(
+                "bob", (api, reply) -> api.rerunJob(renamed, Sender.ADMIN, reply)),
+        ApiError.Code.FORBIDDEN);
+    assertThat(stage.jobs("again")).isEmpty();
+    stage.rerun(renamed);
+    stage.world.runForMs(1_000);
+
+    assertThat(stage.runs(run -> "again".equals(run.request().job())))
+        .map(run -> run.request().sender())
+        .containsExactly(new Sender("ann", "ann"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void whatFollowsAJobUnderRerunWaitsForTasksThatAreAddedToIt(boolean before, boolean succeeds) {
+    cancelOneOf("cc", 5_000);
+    stage.rerun("a", "cc");
+    TaskRequest more = lasting("cc", 20_000);
+    String early = before ? stage.submit(1, more).getFirst() : null;
+    String link = follow("ld", "cc");
+    String report = follow("report", "cc.rerun-1");
+    String added = early != null ? early : stage.submit(1, more).getFirst();
+
+    stage.world.runForMs(15_000);
+    assertThat(stage.task(link).state()).isEqualTo(Task.State.WAITING);
+    if (!succeeds) {
+      stage.<Task>call((api, reply) -> api.cancel(added, reply));
+    }
+    stage.world.runForMs(15_000);
+
+    assertThat(stage.states(List.of(link, report)))
+        .containsExactly(
+            succeeds ? Task.State.SUCCEEDED : Task.State.CANCELLED, Task.State.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void cancellingAJobCancelsItsRerun(int tasksAdded) {
+    cancelOneOf("cc", 600_000);
+    stage.rerun("a", "cc");
+    stage.submit(tasksAdded, lasting("cc", 600_000));
+
+    assertThat(stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "cc", reply)))
+        .map(Job::job, Job::state)
+        .containsExactly(tuple("cc", Job.State.FAILED));
+    assertThat(stage.jobs("cc.rerun-1")).map(Job::cancelled).containsExactly(1L);
+  }
+
+  @Test
+  void aFailureAfterTheRerunIsNotForgottenWhileAFollowerWaits() {
+    keepResultsFor("10s");
+    stage.submit(1, lasting("long", 120_000));
+    cancelOneOf("cc", 3_000);
+    stage.rerun("a", "cc");
+    String added = stage.submit(1, lasting("cc", 600_000)).getFirst();
+    stage.submit(1, inJob("a", "ld").toBuilder().after(List.of("cc", "long")).build());
+
+    stage.<Task>call((api, reply) -> api.cancel(added, reply));
+    stage.world.runForMs(1_000);
+
+    assertThat(stage.jobs("ld")).map(Job::cancelled).containsExactly(1L);
+  }
+
+  @Test
+  void aMendedJobThatHasGrownStaysMendedOnceItsRerunHasExpired() {
+    cancelOneOf("cc", 10);
+    stage.rerun("a", "cc");
+    stage.submit(1, lasting("cc", 200_000));
+    keepResultsFor("60s");
+
+    stage.world.runForMs(210_000);
+
+    assertThat(stage.jobs("cc.rerun-1")).isEmpty();
+    assertThat(stage.jobs("cc")).map(Job::state).containsExactly(Job.State.SUCCEEDED);
+  }
+
+  @Test
+  void aCycleThroughAJobUnderRerunIsRefused() {
+    cancelOneOf("cc", 5_000);
+    stage.rerun("a", "cc");
+    follow("ld", "cc");
+
+    Stage.assertFails(() -> follow("cc", "ld"), ApiError.Code.INVALID);
+    Stage.assertFails(() -> follow("cc.rerun-1", "ld"), ApiError.Code.INVALID);
+  }
+
+  @Test
+  void aFollowerThatWasCancelledWaitsForTheRerunOfItsJob() {
+    cancelOneOf("cc", 5_000);
+    follow("ld", "cc");
+    stage.world.runForMs(1_000);
+
+    stage.rerun("a", "cc");
+    stage.rerun("a", "ld");
+    stage.world.runForMs(4_000);
+    assertThat(stage.jobs("ld.rerun-1")).map(Job::waiting).containsExactly(1L);
+    stage.world.runForMs(2_000);
+
+    assertThat(stage.jobs(null)).hasSize(4).map(Job::state).containsOnly(Job.State.SUCCEEDED);
+  }
+
+  private String cancelOneOf(String job, long sleepMs) {
+    pause(true);
+    String id = stage.submit(1, lasting(job, sleepMs)).getFirst();
+    stage.<Task>call((api, reply) -> api.cancel(id, reply));
+    pause(false);
+    return id;
+  }
+
+  private void pause(boolean paused) {
+    Lanes now = stage.call(PoolApi::lanes);
+    Lanes next =
+        new Lanes(Map.of("a", new Lanes.Node(1, null, paused, null, null)), now.retention(), null);
+    stage.<Lanes>call((api, reply) -> api.setLanes(next, true, reply));
+    stage.world.runForMs(100);
+  }
+
+  private void keepResultsFor(String time) {
+    stage.<Lanes>call(
+        (api, reply) -> api.setLanes(new Lanes(Map.of("a", lane(1)), time, null), true, reply));
+  }
+
+  private static TaskRequest lasting(String job, long sleepMs) {
+    return inJob("a", job).toBuilder().sleepMs(sleepMs).build();
+  }
+
+  private String follow(String job, String earlier) {
+    return stage.submit(1, inJob("a", job).toBuilder().after(List.of(earlier)).build()).getFirst();
+  }
+}
