@@ -1,5 +1,6 @@
 package dev.allot.sim.stories;
 
+import dev.allot.spec.TaskSpec;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
@@ -24,7 +25,6 @@ import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Request;
 import dev.allot.shard.ShardFacts;
 import dev.allot.shard.queue.NewTask;
-import dev.allot.shard.upgrade.JobNotes;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
@@ -182,7 +182,7 @@ class QuarantineStoriesTest {
     List<RuntimeException> errors = expectErrors();
     var keyless =
         new Request.Submit(
-            List.of(new NewTask(1, 1, Stage.sleep("a", 1), JobNotes.NONE, After.NOTHING, null)));
+            List.of(new NewTask(1, 1, TaskSpec.of(Stage.sleep("a", 1)), 0, 0, List.of(), null)));
 
     for (int shard = 0; shard < 4; shard++) {
       var call = new CallMessage.Call(shard - 4, stage.view().epoch(), shard, keyless);
