@@ -22,7 +22,7 @@ public sealed interface Request {
   record Submit(List<NewTask> tasks) implements Request {}
 
   /** Answered with {@link Response.KeysFound}, by an owner that knows this version of the tree. */
-  record FindKeys(long laneVersion, List<LaneKey> keys) implements Request {}
+  record FindKeys(long laneVersion, List<LaneKey> keys, List<JobRef> jobs) implements Request {}
 
   /** Each key comes with a task's digest and account. Answered with {@link Response.Conflicts}. */
   record CompareKeys(List<LaneKey> keys, List<Long> digests, List<String> accounts)

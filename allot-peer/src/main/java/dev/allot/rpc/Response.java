@@ -10,6 +10,7 @@ import dev.allot.env.Runner;
 import dev.allot.shard.ShardAudit;
 import dev.allot.shard.job.JobCounts;
 import dev.allot.shard.job.JobRef;
+import dev.allot.shard.job.JobTally;
 import dev.allot.shard.queue.Admitted;
 import dev.allot.shard.queue.QueueWork;
 import dev.allot.shard.queue.Unfinished;
@@ -46,8 +47,8 @@ public sealed interface Response {
   /** In the order of the tasks. */
   record Admissions(List<Admitted> tasks) implements Response {}
 
-  /** The places of the keys that the shard may have accepted. */
-  record KeysFound(List<Integer> places) implements Response {}
+  /** The places of the keys that the shard may have accepted, and its tallies of the jobs. */
+  record KeysFound(List<Integer> places, List<JobTally> tallies) implements Response {}
 
   /** The places of the keys that were accepted with another digest. */
   record Conflicts(List<Integer> places) implements Response {}

@@ -180,7 +180,9 @@ public final class RpcServer {
       case Request.Submit submit ->
           intake.submit(new IntakeLine.CallId(from, call.id()), shard, submit.tasks(), reply);
       case Request.FindKeys find ->
-          tasks.findKeys(find.keys(), places -> reply.accept(new Response.KeysFound(places)));
+          tasks.findKeys(
+              find.keys(),
+              places -> reply.accept(new Response.KeysFound(places, jobs.talliesOf(find.jobs()))));
       case Request.CompareKeys compare ->
           tasks.compareKeys(
               compare.keys(),

@@ -8,8 +8,10 @@ import dev.allot.shard.claim.Cancellations;
 import dev.allot.shard.job.Gates;
 import dev.allot.shard.job.JobCounts;
 import dev.allot.shard.job.JobMail;
+import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.JobReports;
 import dev.allot.shard.job.JobRows;
+import dev.allot.shard.job.JobTally;
 import dev.allot.shard.job.Letter;
 import dev.allot.shard.queue.Parking;
 import dev.allot.shard.record.JobHome;
@@ -130,6 +132,10 @@ public final class ShardJobs {
 
   public boolean hasRecordsOf(int lane) {
     return !mark.toImport().contains(lane);
+  }
+
+  public List<JobTally> talliesOf(List<JobRef> jobs) {
+    return jobs.stream().map(rows::tallyOf).toList();
   }
 
   public void receive(int from, Letter letter) {

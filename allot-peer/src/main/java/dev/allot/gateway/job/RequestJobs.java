@@ -338,6 +338,19 @@ public final class RequestJobs {
         invalid != null || opened == null ? invalid : opened.refusal());
   }
 
+  public @Nullable JobRef jobOf(int place) {
+    JobEntry entry = members.get(place).entry;
+    return entry == null ? null : entry.job();
+  }
+
+  /** At most this many of the job's tasks have expired on a shard that it sends none to. */
+  public void noteExpiries(JobRef job, int shard, long tasks) {
+    if (tasks > 0) {
+      JobTally atLeast = new JobTally(1, 0, 0, tasks, false, false);
+      requireNonNull(entries.get(job.name())).tallies.merge(shard, atLeast, JobTally::merge);
+    }
+  }
+
   /** Takes a shard's answer for a task. Gives the id of its job, if that has a record. */
   public @Nullable Long admitted(int place, int shard, Admitted answer) {
     JobEntry entry = members.get(place).entry;

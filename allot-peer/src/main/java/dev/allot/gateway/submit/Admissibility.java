@@ -115,7 +115,9 @@ public final class Admissibility {
     List<Gather.Question> questions = new ArrayList<>();
     keysByShard.forEach(
         (shard, keys) ->
-            questions.add(new Gather.Question(shard, new Request.FindKeys(lanes.version(), keys))));
+            questions.add(
+                new Gather.Question(
+                    shard, new Request.FindKeys(lanes.version(), keys, List.of()))));
     List<Boolean> found = new ArrayList<>();
     new Gather<>(rpc, Response.KeysFound.class, keys -> found.add(!keys.places().isEmpty()))
         .atOnce(

@@ -2,20 +2,24 @@ package dev.allot.gateway.submit;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Streams;
 import dev.allot.api.ApiError;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
+import dev.allot.shard.job.JobRef;
 import dev.allot.shard.store.LaneKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the shard for each of some keys of lanes that have spread: a former one that holds the key,
@@ -28,8 +32,15 @@ final class KeySearch<T> {
   private final LaneTree lanes;
   private final Function<T, LaneKey> keyOf;
 
+  private final Function<T, @Nullable JobRef> jobOf;
+  private final Expiries onExpiries;
   private final Consumer<ListMultimap<Integer, T>> onPlaced;
   private final BiConsumer<List<T>, ApiError> onFailure;
+
+  /** Hears how many of a job's keys may have expired, which the present shard cannot know. */
+  interface Expiries {
+    void note(JobRef job, int shard, long tasks);
+  }
 
   private final class Sought {
     final T item;
@@ -49,11 +60,15 @@ final class KeySearch<T> {
       RpcClient rpc,
       LaneTree lanes,
       Function<T, LaneKey> keyOf,
+      Function<T, @Nullable JobRef> jobOf,
+      Expiries onExpiries,
       Consumer<ListMultimap<Integer, T>> onPlaced,
       BiConsumer<List<T>, ApiError> onFailure) {
     this.rpc = rpc;
     this.lanes = lanes;
     this.keyOf = keyOf;
+    this.jobOf = jobOf;
+    this.onExpiries = onExpiries;
 
     this.onPlaced = onPlaced;
     this.onFailure = onFailure;
@@ -85,13 +100,25 @@ final class KeySearch<T> {
   }
 
   private void ask(int shard, List<Sought> asked) {
+    List<JobRef> jobs =
+        asked.stream()
+            .map(each -> jobOf.apply(each.item))
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
     rpc.call(
         shard,
         new Request.FindKeys(
-            lanes.version(), asked.stream().map(each -> keyOf.apply(each.item)).toList()),
+            lanes.version(), asked.stream().map(each -> keyOf.apply(each.item)).toList(), jobs),
         0,
         Response.KeysFound.class,
-        found -> take(shard, asked, found.places()),
+        found -> {
+          Streams.forEachPair(
+              jobs.stream(),
+              found.tallies().stream(),
+              (job, tally) -> onExpiries.note(job, shard, tally.mayHaveExpired()));
+          take(shard, asked, found.places());
+        },
         failure -> {
           List<Sought> open = asked.stream().filter(each -> each.awaited > 0).toList();
           open.forEach(each -> each.awaited = 0);

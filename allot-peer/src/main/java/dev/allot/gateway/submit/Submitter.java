@@ -345,6 +345,8 @@ public final class Submitter {
               rpc,
               tree,
               Item::laneKey,
+              item -> jobs().jobOf(item.index()),
+              jobs()::noteExpiries,
               byShard -> {
                 Map<Integer, Piece> unsent = new LinkedHashMap<>();
                 byShard.forEach((shard, item) -> add(unsent, shard, item));

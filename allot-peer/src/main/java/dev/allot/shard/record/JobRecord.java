@@ -45,7 +45,7 @@ public final class JobRecord {
   long unlisted;
 
   /** How many of its tasks may be resends of expired ones, which count twice toward its size. */
-  private long doubtful;
+  long doubtful;
 
   /** Whether it was cancelled while it was not whole, and has taken no task since. */
   boolean cancelled;
@@ -135,18 +135,15 @@ public final class JobRecord {
 
   /** Takes in a shard's tally. */
   public void count(int shard, JobTally tally) {
-    long before = total().tasks();
+
     if (tally.tasks() > 0 || tally.damaged()) {
       tallies.merge(shard, tally, JobTally::merge);
     }
-    JobTally now = total();
-    if (before - doubtful < declaredSize()) {
-      doubt(Math.min(now.tasks() - before, now.mayHaveExpired() - doubtful));
-    }
   }
 
+  /** Call it for tasks that have just come, after {@link #count}. An expired key is taken again. */
   void doubt(long tasks) {
-    doubtful += Math.max(0, tasks);
+    doubtful += Math.clamp(total().mayHaveExpired() - doubtful, 0, tasks);
   }
 
   public JobTally total() {

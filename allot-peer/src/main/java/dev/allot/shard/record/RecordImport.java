@@ -41,7 +41,7 @@ public final class RecordImport {
     JobRecord record = home.records.create(old.name(), false);
     old.tallies().forEach(record::count);
     record.size = old.size();
-    record.doubt(old.doubtful());
+    record.doubtful = old.doubtful();
     record.cancelled = old.cancelled();
     record.siblings.addAll(old.siblings());
     if (old.lacksLanes()) {

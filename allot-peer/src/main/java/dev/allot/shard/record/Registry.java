@@ -158,6 +158,7 @@ public final class Registry {
       return;
     }
     outcome.tallies().forEach(record::count);
+    record.doubt(outcome.accepted().size());
     record.cancelled &= outcome.accepted().isEmpty() || isOvertaken(gap);
     checks.forget(record, request);
     Set<String> arrived = keysOf(outcome.accepted());
@@ -234,6 +235,7 @@ public final class Registry {
     JobRecord record = records.find(report.job());
     if (record != null) {
       record.count(shard, report.tally());
+      record.doubt(report.found().size());
       strikeOff(record, keysOf(report.found()), List.of());
       records.save(record);
     }

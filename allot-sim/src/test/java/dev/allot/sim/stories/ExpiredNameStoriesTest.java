@@ -10,6 +10,7 @@ import dev.allot.api.Lanes;
 import dev.allot.api.OpenPart;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.testkit.Machine;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -81,6 +82,7 @@ class ExpiredNameStoriesTest {
     stage.world.runForMs(40_000);
 
     assertThat(stage.jobs(null)).isEmpty();
+    stage.world.machines().forEach(Machine::crash);
     assertThat(DiskImage.of(stage.pool.host(0).machine()).rows().keySet())
         .map(key -> (char) Integer.parseInt(key, 4, 6, 16))
         .doesNotContain('A', 'F', 'H', 'I', 'K', 'M', 'Q', 'W');

@@ -33,7 +33,7 @@ class FormatTest {
   void thePresentSampleHoldsEveryKindOfRow() throws Exception {
     FormatSample sample = FormatSample.of(Codec.FORMAT_VERSION);
 
-    assertThat(new StoredFields(sample.disks().getFirst()).hasEveryType()).isTrue();
+    assertThat(new StoredFields(sample.disks().getFirst()).typesLacking()).isEmpty();
   }
 
   @ParameterizedTest

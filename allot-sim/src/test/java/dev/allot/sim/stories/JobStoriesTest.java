@@ -13,6 +13,7 @@ import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.testkit.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -166,7 +167,10 @@ class JobStoriesTest {
   void aJobIsFoundByAnIdThatNoOtherGetsEvenAfterARestore() {
     long first = requireNonNull(stage.send(List.of(Stage.inJob("a", "one"))).getFirst().jobId());
     stage.world.runForMs(1_000);
+    stage.world.machines().forEach(Machine::crash);
     List<DiskImage> backup = stage.world.machines().stream().map(DiskImage::of).toList();
+    stage.pool.hosts().forEach(stage.pool::start);
+    stage.world.runForMs(30_000);
     Long second = stage.send(List.of(Stage.inJob("a", "two"))).getFirst().jobId();
 
     Stage restored = new Stage(peers(3, 64), backup);

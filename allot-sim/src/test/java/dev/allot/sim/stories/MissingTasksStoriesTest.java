@@ -20,6 +20,7 @@ import dev.allot.env.Envelope;
 import dev.allot.lane.Lane;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Request;
+import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import java.time.Duration;
@@ -268,7 +269,15 @@ class MissingTasksStoriesTest {
 
   @Test
   void aPeerThatDiesAfterStoringARequestLeavesItsJobWhole() {
-    var gateway = stage.plainWorkers().getFirst();
+    SimulatedHost gateway =
+        stage.pool.hosts().stream()
+            .filter(host -> host.index() > 0)
+            .filter(
+                host ->
+                    IntStream.range(0, 4)
+                        .noneMatch(shard -> stage.replicas(shard).getFirst().equals(host)))
+            .findFirst()
+            .orElseThrow();
     stage.world.watch(
         new Observer() {
           @Override
@@ -294,12 +303,14 @@ class MissingTasksStoriesTest {
   @Test
   void refusedTasksAreListedOnlyUpToABound() {
     for (int batch = 0; batch < 7; batch++) {
-      sendToAFullLane(frames(batch * 10_000, batch * 10_000 + 9_999));
+      sendToAFullLane(
+          frames(batch * 10_000, batch * 10_000 + 9_999).stream()
+              .map(task -> task.toBuilder().sleepMs(1L).build())
+              .toList());
     }
-    stage.world.runForMs(10_000);
-
     Job job = stage.jobs("frames").getFirst();
     assertThat(job.missing() + job.total()).isEqualTo(70_000);
+    stage.world.machines().forEach(Machine::crash);
     assertThat(
             stage.world.machines().stream()
                 .mapToLong(MissingTasksStoriesTest::bytesOfGaps)

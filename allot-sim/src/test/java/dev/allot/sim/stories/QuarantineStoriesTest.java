@@ -1,6 +1,5 @@
 package dev.allot.sim.stories;
 
-import dev.allot.spec.TaskSpec;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
@@ -26,6 +25,7 @@ import dev.allot.rpc.Request;
 import dev.allot.shard.ShardFacts;
 import dev.allot.shard.queue.NewTask;
 import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.spec.TaskSpec;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import dev.allot.view.CharterAmendment;

@@ -92,8 +92,8 @@ final class StoredFields {
     return sample;
   }
 
-  boolean hasEveryType() {
-    return typesSeen.containsAll(Sets.difference(TYPES.keySet(), UNSAMPLED));
+  Set<String> typesLacking() {
+    return Sets.difference(TYPES.keySet(), Sets.union(typesSeen, UNSAMPLED));
   }
 
   private void decode(String place, String kind, byte[] bytes) throws ReflectiveOperationException {
