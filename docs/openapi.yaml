@@ -713,7 +713,7 @@ components:
         near: {type: string, description: Tasks with the same text prefer the same peers.}
         followed: {type: boolean, description: "Its sender reads the output with `reader=true`. The task waits for that reader, and no byte is dropped."}
         devices: {type: object, additionalProperties: {type: integer}, description: "How many of its peer's devices of each kind it has to itself, as in `{gpu: 1}`."}
-        grace_ms: {type: integer, default: 10000, maximum: 300000, description: "When it is stopped, the time from SIGTERM to SIGKILL."}
+        grace_ms: {type: integer, default: 10000, maximum: 300000, description: "The time that its processes have to end, after SIGTERM or after the main one has ended."}
         kill_leftovers: {type: boolean, default: false, description: "Processes that outlive the main one are killed at once, and the task still succeeds."}
         append: {type: boolean, default: false, description: "The files of `stdout` and `stderr` are appended to."}
         after: {type: array, items: {type: string}, description: "It starts once every task of these jobs has succeeded, and is cancelled if one does not."}
@@ -773,7 +773,7 @@ components:
           type: array
           items: {$ref: "#/components/schemas/Attempt"}
           description: The last 10 attempts that ended and gave no result, oldest first.
-        stdout_file: {type: string, description: "The file on the peer that takes its standard output, if it named one."}
+        stdout_file: {type: string, description: "The file on the peer that takes its standard output, if it named one, with its `cwd` before a relative name."}
         stderr_file: {type: string, description: As `stdout_file`.}
         cause: {$ref: "#/components/schemas/Explanation/properties/cause", description: Why it waits. Given only in a listing.}
         position: {type: integer, description: "Its place in its job, if its request gave one."}

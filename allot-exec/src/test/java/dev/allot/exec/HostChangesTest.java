@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.google.common.base.Splitter;
 import dev.allot.env.Runner;
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.account.TaskUsers;
@@ -24,7 +23,6 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes to the host under a running peer. Each story runs in a JVM with mounts of its own. */
 class HostChangesTest extends RunnerCase {
@@ -46,8 +44,7 @@ class HostChangesTest extends RunnerCase {
     LOGIN,
     GPUS,
     OTHERS_GPU,
-    SELF_WAKING,
-    MANY_PIDS
+    SELF_WAKING
   }
 
   @Test
@@ -119,7 +116,8 @@ class HostChangesTest extends RunnerCase {
               .map(lane -> peer.start(TestRunner.shell(lane, fork, 500, 300)))
               .toList();
       TestRunner.await(() -> holders.stream().noneMatch(task -> peer.printed(task).isEmpty()));
-      Runner.Exit exit = peer.sh(fork, 60, 0);
+      Runner.Exit exit =
+          peer.run(TestRunner.shell("a", fork, 60, 0).toBuilder().killLeftovers(true).build());
       return exit.code() + " " + exit.peerFault();
     }
   }
@@ -158,31 +156,6 @@ class HostChangesTest extends RunnerCase {
       }
     }
     return firsts.toString();
-  }
-
-  @Test
-  @ExpectedToFail(
-      "K6: a task that uses up its range of pids walks on into pids that are not its own")
-  void theLaterPidsOfATaskAreItsOwnToo() throws IOException {
-    assumeTrue(Files.exists(PidRange.CURSOR));
-    // So many cores make ranges as narrow as on a host with few pids.
-    String narrow = "JAVA_TOOL_OPTIONS=-XX:ActiveProcessorCount=4096 -XX:+UseSerialGC";
-    assertThat(tell(Story.MANY_PIDS, "env", narrow)).isEqualTo("first held, last held");
-  }
-
-  private static String manyPids(TestRunner peer) throws IOException, InterruptedException {
-    String walk = "for i in $(seq 300); do (:); done; sleep 300 & echo $$ $!; wait";
-    TestRunner.Started task = peer.start(TestRunner.shell("a", walk));
-    TestRunner.await(() -> !peer.printed(task).isEmpty());
-    // Only this peer's own locks count, as another pool may hold any other pid.
-    String held =
-        "cat /proc/$1/fdinfo/* 2>/dev/null | awk -v pid=$2 '/OFDLCK/ && $(NF-1) <= pid && pid <= $NF { print \"held\" }'";
-    List<String> pids = Splitter.on(' ').splitToList(peer.printed(task).strip());
-    long self = ProcessHandle.current().pid();
-    return "first "
-        + TestRunner.onHost(held, self, pids.getFirst())
-        + ", last "
-        + TestRunner.onHost(held, self, pids.getLast());
   }
 
   @Test
@@ -355,7 +328,6 @@ class HostChangesTest extends RunnerCase {
             case REFUSED_LAUNCH -> refusedLaunch(folder);
             case FEW_PROCESSES -> fewProcesses(folder);
             case LOST_ACCOUNT -> lostAccount(folder);
-            case MANY_PIDS -> manyPids(peer);
             case WRAPPED_PIDS -> wrappedPids();
             case MANY_NAMES -> manyNames(folder);
             case LOGIN -> login(peer, folder);

@@ -13,6 +13,7 @@ import dev.allot.exec.limit.CellGroups;
 import dev.allot.exec.limit.Cgroup;
 import dev.allot.exec.limit.Cgroups;
 import dev.allot.exec.limit.CpuPriority;
+import dev.allot.exec.limit.KillOrder;
 import dev.allot.exec.limit.WeightScale;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Kernel;
@@ -90,8 +91,7 @@ public final class Cell {
     list.call(Syscall.PRCTL, Linux.PR_SET_NO_NEW_PRIVS, 1).require("no_new_privs");
     list.call(Syscall.RT_SIGACTION, Linux.SIGCHLD, list.words(0, 0, 0, 0), 0, Linux.SIGSET_BYTES)
         .require("sigaction");
-    // When the machine runs out of memory, tasks die before the peer.
-    var _ = list.write(Path.of("/proc/self/oom_score_adj"), "500");
+    var _ = list.write(Path.of("/proc/self/oom_score_adj"), KillOrder.USUAL.score());
     groups.create(list);
     confinement.setUp(list);
     list.end();

@@ -8,6 +8,7 @@ import dev.allot.exec.limit.Counters;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -63,6 +64,19 @@ public final class ProcessTree {
       return Folders.list(Path.of("/proc/" + pid, folder));
     } catch (IOException _) {
       return List.of();
+    }
+  }
+
+  /** The name of its program, in printable ASCII, or empty if it has gone. */
+  public static String name(long pid) {
+    return read(Path.of("/proc/" + pid, "comm")).strip().replaceAll("[^ -~]", "?");
+  }
+
+  static void setKillScore(long pid, String score) {
+    try {
+      Files.writeString(Path.of("/proc/" + pid, "oom_score_adj"), score, StandardOpenOption.WRITE);
+    } catch (IOException _) {
+      // It has ended.
     }
   }
 

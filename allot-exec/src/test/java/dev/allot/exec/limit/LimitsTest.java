@@ -24,7 +24,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 public class LimitsTest extends RunnerCase {
   private final String seconds = TestRunner.uniqueSeconds();
@@ -184,7 +183,6 @@ public class LimitsTest extends RunnerCase {
   }
 
   @Test
-  @ExpectedToFail("K10: a peer that restarts forgets what lanes have left in memory")
   void filesLeftInMemoryStillCountAgainstTheirLaneAfterARestart() throws IOException {
     assumeCgroup("memory");
     Path memory = Folders.create(folder.resolve("memory"), "rwxr-xr-x");
@@ -197,6 +195,13 @@ public class LimitsTest extends RunnerCase {
         assertThat(again.run(limited("a", 200, taking(40))).code())
             .as("past its limit")
             .isNotZero();
+        assertEnded(again.run(limited("b", 200, taking(180))), 0, "");
+      }
+      try (TestRunner third = open(folder, new TaskLimits(24, null, null))) {
+        assertThat(third.run(limited("a", 200, taking(40))).reason()).contains("files that its");
+        assertEnded(third.run(limited("a", 400, "head -c 100M /dev/zero >$1/a", memory)), 0, "");
+        // The file that was written over counts once, at its new size.
+        assertEnded(third.run(limited("a", 200, taking(80))), 0, "");
       }
     } finally {
       onHost("umount --lazy $1", memory);
@@ -241,6 +246,31 @@ public class LimitsTest extends RunnerCase {
   }
 
   @Test
+  void aTaskThatPassesItsCeilingInOneCallGetsNoOtherTaskKilled() throws Exception {
+    assumeCgroup("memory");
+    assumeFalse(Cgroup.ofPeer("memory").unified(), "version 2 has a brake");
+    int mmap = Architecture.HOST == Architecture.X86_64 ? 9 : 222;
+    String take =
+        "exec perl -e '$| = 1; syscall(%d, 0, shift() << 20, 3, 0x8022, -1, 0); print 1; sleep' $1"
+            .formatted(mmap);
+    try (TestRunner small = open(folder, new TaskLimits(24, null, null))) {
+      // All tasks together may have 224 MiB, so the kernel finds this one the largest.
+      TestRunner.Started lender = small.start(limited("a", 200, take, 130));
+      await(() -> !small.printed(lender).isEmpty());
+      String wait = "until [ -e $2/go ]; do sleep 0.01; done; ";
+      TestRunner.Started borrower = small.start(limited("b", 1000, wait + take, 900, folder));
+      borrower.run().setMemoryCeilingMb(24);
+      borrower.measure();
+      Files.createFile(folder.resolve("go"));
+
+      assertThat(borrower.exit().join().peerFault()).startsWith("killed because its peer ran out");
+      assertThat(borrower.run().evicted()).isTrue();
+      lender.measure();
+      assertThat(lender.exit()).isNotDone();
+    }
+  }
+
+  @Test
   void cachedNamesAreNotHeldMemory() {
     String lookUps = "perl -e '-e for 1 .. 200000'; sleep 0.3";
     assertThat(peer.sh(lookUps).peakMemoryMb()).isLessThan(20);
@@ -270,6 +300,17 @@ public class LimitsTest extends RunnerCase {
       assertThat(sleepers(seconds)).hasSize(1);
       assertThat(neighbour.exit()).isNotDone();
       assertEnded(tight.sh("for i in $(seq 100); do (true &); sleep 0.001; done"), 0, "");
+    }
+  }
+
+  @Test
+  void aTaskThatGoesOnAfterARefusedForkStillFails() throws IOException {
+    assumeCgroup("pids");
+    String perl = "while (defined($pid = fork)) { $pid or sleep } exit 0";
+    try (TestRunner tight = open(folder, new TaskLimits(null, null, 4))) {
+      assertThat(tight.sh("exec perl -e \"$1\"", perl))
+          .extracting(Runner.Exit::code, Runner.Exit::reason)
+          .containsExactly(137, "over its limit of 4 processes and threads");
     }
   }
 

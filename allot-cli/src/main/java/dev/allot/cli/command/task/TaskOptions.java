@@ -103,6 +103,9 @@ final class TaskOptions {
       description = "The same for its standard error. Both may name one file.")
   @Nullable String stderr;
 
+  @Option(names = "--append", description = "Add to those files, and do not empty them first.")
+  @Nullable Boolean append;
+
   @Option(
       names = {"--time-limit", "--time"},
       paramLabel = "TIME",
@@ -113,8 +116,15 @@ final class TaskOptions {
   @Option(
       names = "--grace",
       paramLabel = "TIME",
-      description = "When it is stopped, the time from SIGTERM to SIGKILL. Default: 10s.")
+      description =
+          "The time that its processes have to end, after SIGTERM or after the main one has ended. Default: 10s.")
   @Nullable Duration grace;
+
+  @Option(
+      names = "--kill-leftovers",
+      description =
+          "Kill at once what outlives its main process, such as a server, and still succeed.")
+  @Nullable Boolean killLeftovers;
 
   @Option(
       names = "--priority",
@@ -198,11 +208,13 @@ final class TaskOptions {
             stdin == null || stdinText != null ? null : Base64.getEncoder().encodeToString(stdin))
         .stdout(stdout)
         .stderr(stderr)
+        .append(append)
         .memoryMb(memoryMb)
         .suspend(noSuspend ? false : null)
         .near(near)
         .timeLimitMs(timeLimit.isZero() ? null : timeLimit.toMillis())
         .graceMs(grace == null ? null : grace.toMillis())
+        .killLeftovers(killLeftovers)
         .devices(devices.isEmpty() ? null : DeviceOption.counts(devices))
         .priority(priority)
         .slots(slots)
