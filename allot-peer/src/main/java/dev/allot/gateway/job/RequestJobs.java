@@ -233,16 +233,16 @@ public final class RequestJobs {
                       unopened.put(entry.name.job(), failure.toError());
                     })),
         () -> {
-          refuseSiblings();
+          noteRefusals();
           seekCycles(then, error -> withdraw(() -> onError.accept(error)));
         });
   }
 
-  /** A lane that has not noted the job's tasks could not hold its followers back. */
-  private void refuseSiblings() {
+  /** Resends may still get their ids, unless the record had to note a part or a sibling. */
+ private void noteRefusals() {
     for (JobEntry entry : entries.values()) {
       ApiError refusal = entry.opened == null ? null : entry.opened.refusal();
-      boolean noteMatters = !entry.siblings.isEmpty() || entry.tasks.isEmpty();
+      boolean noteMatters = !entry.siblings.isEmpty() || !entry.parts.isEmpty();
       if (refusal != null && noteMatters && lanes.get(entry.name.lane()).open()) {
         unopened.putIfAbsent(entry.name.job(), refusal);
       }
