@@ -2,7 +2,6 @@ package dev.allot.task;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.allot.api.TaskRequest;
 import dev.allot.spec.Resources;
 import dev.allot.spec.TaskSpec;
 import dev.allot.view.Member;
@@ -35,10 +34,6 @@ public record Shape(
 
   public Shape {
     devices = requireNonNullElse(devices, Map.of());
-  }
-
-  public static Shape of(TaskRequest task) {
-    return of(TaskSpec.of(task));
   }
 
   public static Shape of(TaskSpec task) {

@@ -7,18 +7,23 @@ import dev.allot.api.ApiError;
 import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
+import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
+import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
+import dev.allot.api.OpenPart;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
+import dev.allot.api.RerunProgress;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
+import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
@@ -34,6 +39,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,9 +61,15 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
-  public void submit(List<TaskRequest> tasks, Reply<List<Submission>> reply) {
-    if (mayChange(reply) && allAllowed(tasks, reply)) {
-      pool.submit(tasks.stream().map(task -> task.sentBy(sender)).toList(), reply);
+  public void submit(TaskBatch batch, Reply<List<Submission>> reply) {
+    List<OpenPart> parts = batch.partsOrDefault();
+    if (mayChange(reply)
+        && allAllowed(batch.tasks(), reply)
+        && IntStream.range(0, parts.size())
+            .allMatch(i -> allowed(parts.get(i).lane(), "parts[" + i + "].lane", reply))) {
+      pool.submit(
+          new TaskBatch(batch.tasks().stream().map(task -> task.sentBy(sender)).toList(), parts),
+          reply);
     }
   }
 
@@ -147,7 +159,7 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
-  public void jobs(@Nullable String lane, @Nullable String job, Reply<List<Job>> reply) {
+  public void jobs(@Nullable String lane, String job, Reply<List<Job>> reply) {
     if (allowed(lane, "lane", reply)) {
       pool.jobs(requireNonNullElse(lane, subtree), job, reply);
     }
@@ -164,6 +176,34 @@ public final class TeamApi implements PoolApi {
   public void cancelJob(String lane, String job, Reply<List<Job>> reply) {
     if (mayChange(reply) && allowed(lane, "lane", reply)) {
       pool.cancelJob(lane, job, reply);
+    }
+  }
+
+  @Override
+  public void job(long id, Reply<Job> reply) {
+    Consumer<Job> ifOwn =
+        job -> {
+          if (Lane.within(job.lane(), subtree)) {
+            reply.ok(job);
+          } else {
+            forbid(
+                reply, "id: this token is for lane " + subtree + ", and the job is another team's");
+          }
+        };
+    pool.job(id, Reply.of(ifOwn, reply::fail));
+  }
+
+  @Override
+  public void closeJob(JobClose close, Reply<List<Job>> reply) {
+    if (mayChange(reply) && allowed(close.lane(), "lane", reply)) {
+      pool.closeJob(close, reply);
+    }
+  }
+
+  @Override
+  public void rerunJob(JobRerun rerun, @Nullable Sender caller, Reply<RerunProgress> reply) {
+    if (mayChange(reply) && allowed(rerun.lane(), "lane", reply)) {
+      pool.rerunJob(rerun, sender, reply);
     }
   }
 

@@ -6,7 +6,9 @@ import dev.allot.api.ApiError;
 import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
+import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
+import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Output;
@@ -14,9 +16,12 @@ import dev.allot.api.OutputQuery;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
+import dev.allot.api.RerunProgress;
 import dev.allot.api.ResultPage;
+import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
+import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
@@ -82,7 +87,12 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
-  public void submit(List<TaskRequest> tasks, Reply<List<Submission>> reply) {
+  public void submit(TaskBatch batch, Reply<List<Submission>> reply) {
+    List<TaskRequest> tasks = batch.tasks();
+    if (tasks.isEmpty() && !batch.partsOrDefault().isEmpty()) {
+      serve(reply, (gateway, once) -> gateway.submit(batch, condition, once));
+      return;
+    }
     Duties duties = present.get().duties();
     if (duties == null) {
       reply.ok(all(tasks, Submission.Status.REFUSED, NOT_READY));
@@ -95,7 +105,7 @@ final class PeerApi implements PoolApi {
                   .run(
                       reply,
                       why -> reply.ok(all(tasks, Submission.Status.UNKNOWN, why)),
-                      once -> duties.keeper.gateway().submit(tasks, condition, once)));
+                      once -> duties.keeper.gateway().submit(batch, condition, once)));
     }
   }
 
@@ -161,7 +171,7 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
-  public void jobs(@Nullable String lane, @Nullable String job, Reply<List<Job>> reply) {
+  public void jobs(@Nullable String lane, String job, Reply<List<Job>> reply) {
     serve(reply, (gateway, once) -> gateway.jobs(requireNonNullElse(lane, ""), job, once));
   }
 
@@ -173,6 +183,21 @@ final class PeerApi implements PoolApi {
   @Override
   public void cancelJob(String lane, String job, Reply<List<Job>> reply) {
     serve(reply, (gateway, once) -> gateway.cancelJob(lane, job, condition, once));
+  }
+
+  @Override
+  public void job(long id, Reply<Job> reply) {
+    serve(reply, (gateway, once) -> gateway.job(id, once));
+  }
+
+  @Override
+  public void closeJob(JobClose close, Reply<List<Job>> reply) {
+    serve(reply, (gateway, once) -> gateway.closeJob(close, condition, once));
+  }
+
+  @Override
+  public void rerunJob(JobRerun rerun, @Nullable Sender caller, Reply<RerunProgress> reply) {
+    serve(reply, (gateway, once) -> gateway.rerunJob(rerun, caller, condition, once));
   }
 
   @Override

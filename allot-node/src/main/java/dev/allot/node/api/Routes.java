@@ -36,6 +36,7 @@ public final class Routes {
     List<Route> routes = new ArrayList<>(new TaskRoutes(secrets, ownerHint).routes());
     routes.addAll(new ListingRoutes(secrets).routes());
     routes.addAll(new PoolRoutes(drain).routes());
+    routes.addAll(JobRoutes.routes());
     routes.addAll(TokenRoutes.routes());
     routes.add(
         Route.get(

@@ -2,6 +2,7 @@ package dev.allot.gateway.submit;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Streams;
 import dev.allot.api.ApiError;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -11,16 +12,13 @@ import dev.allot.rpc.RpcClient;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.store.LaneKey;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,13 +31,19 @@ final class KeySearch<T> {
   private final RpcClient rpc;
   private final LaneTree lanes;
   private final Function<T, LaneKey> keyOf;
-  private final Function<T, @Nullable String> jobOf;
-  private final UnaryOperator<T> doubt;
+
+  private final Function<T, @Nullable JobRef> jobOf;
+  private final Expiries onExpiries;
   private final Consumer<ListMultimap<Integer, T>> onPlaced;
   private final BiConsumer<List<T>, ApiError> onFailure;
 
+  /** Hears how many of a job's keys may have expired, which the present shard cannot know. */
+  interface Expiries {
+    void note(JobRef job, int shard, long tasks);
+  }
+
   private final class Sought {
-    T item;
+    final T item;
     final int presentShard;
 
     /** Zero once the item has been handed on, either way. */
@@ -56,15 +60,16 @@ final class KeySearch<T> {
       RpcClient rpc,
       LaneTree lanes,
       Function<T, LaneKey> keyOf,
-      Function<T, @Nullable String> jobOf,
-      UnaryOperator<T> doubt,
+      Function<T, @Nullable JobRef> jobOf,
+      Expiries onExpiries,
       Consumer<ListMultimap<Integer, T>> onPlaced,
       BiConsumer<List<T>, ApiError> onFailure) {
     this.rpc = rpc;
     this.lanes = lanes;
     this.keyOf = keyOf;
     this.jobOf = jobOf;
-    this.doubt = doubt;
+    this.onExpiries = onExpiries;
+
     this.onPlaced = onPlaced;
     this.onFailure = onFailure;
   }
@@ -95,20 +100,23 @@ final class KeySearch<T> {
   }
 
   private void ask(int shard, List<Sought> asked) {
+    List<JobRef> jobs =
+        asked.stream()
+            .map(each -> jobOf.apply(each.item))
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
     rpc.call(
         shard,
         new Request.FindKeys(
-            lanes.version(),
-            asked.stream().map(each -> keyOf.apply(each.item)).toList(),
-            asked.stream().map(this::jobRefOf).filter(Objects::nonNull).distinct().toList()),
+            lanes.version(), asked.stream().map(each -> keyOf.apply(each.item)).toList(), jobs),
         0,
         Response.KeysFound.class,
         found -> {
-          // The key may have expired there, which the shard that takes it now cannot know.
-          Set<JobRef> expiring = new HashSet<>(found.expiring());
-          asked.stream()
-              .filter(each -> expiring.contains(jobRefOf(each)))
-              .forEach(each -> each.item = doubt.apply(each.item));
+          Streams.forEachPair(
+              jobs.stream(),
+              found.tallies().stream(),
+              (job, tally) -> onExpiries.note(job, shard, tally.mayHaveExpired()));
           take(shard, asked, found.places());
         },
         failure -> {
@@ -116,11 +124,6 @@ final class KeySearch<T> {
           open.forEach(each -> each.awaited = 0);
           fail(open.stream().map(each -> each.item).toList(), failure.toError());
         });
-  }
-
-  private @Nullable JobRef jobRefOf(Sought sought) {
-    String job = jobOf.apply(sought.item);
-    return job == null ? null : JobRef.of(lanes.get(keyOf.apply(sought.item).lane()), job);
   }
 
   private void take(int shard, List<Sought> asked, List<Integer> found) {

@@ -7,6 +7,7 @@ import dev.allot.api.Reply;
 import dev.allot.api.Task;
 import dev.allot.env.Loop;
 import dev.allot.gateway.OwnerGates;
+import dev.allot.gateway.job.JobCalls;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
 import dev.allot.rpc.Request;
@@ -126,7 +127,7 @@ public final class TaskCalls {
         failure -> reply.fail(failure.toError()));
   }
 
-  public void why(String text, Reply<Explanation> reply) {
+  public void why(String text, JobCalls jobs, Reply<Explanation> reply) {
     TaskId id = parse(text);
     rpc.call(
         id.shard(),
@@ -137,7 +138,7 @@ public final class TaskCalls {
           if (answer.explanation() == null) {
             reply.fail(notFound(text));
           } else {
-            reply.ok(answer.explanation());
+            jobs.explain(answer.explanation(), answer.awaited(), reply);
           }
         },
         failure ->

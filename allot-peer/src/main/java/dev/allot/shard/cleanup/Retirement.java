@@ -5,6 +5,7 @@ import dev.allot.shard.LanePart;
 import dev.allot.shard.ShardState;
 import dev.allot.shard.claim.Cancellations;
 import dev.allot.shard.job.JobRows;
+import dev.allot.shard.queue.Parking;
 import dev.allot.shard.queue.Unfinished;
 import dev.allot.shard.store.ShardBatch;
 import java.util.List;
@@ -21,12 +22,19 @@ public final class Retirement {
   private final ShardState state;
   private final ShardBatch batch;
   private final JobRows jobs;
+  private final Parking parking;
   private final Cancellations cancellations;
 
-  public Retirement(ShardState state, ShardBatch batch, JobRows jobs, Cancellations cancellations) {
+  public Retirement(
+      ShardState state,
+      ShardBatch batch,
+      JobRows jobs,
+      Parking parking,
+      Cancellations cancellations) {
     this.state = state;
     this.batch = batch;
     this.jobs = jobs;
+    this.parking = parking;
     this.cancellations = cancellations;
   }
 
@@ -49,6 +57,7 @@ public final class Retirement {
   private void cancelWaiting(int lane) {
     LanePart lanePart = state.laneParts.get(lane);
     if (lanePart != null && Unfinished.of(lanePart).running() == 0) {
+      parking.loadSome(lanePart, null);
       lanePart.waiting().all().stream()
           .filter(queue -> queue.waiting() > 0)
           .map(queue -> queue.key().job())

@@ -11,7 +11,6 @@ import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.shard.ShardState;
 import dev.allot.shard.claim.Claim;
-import dev.allot.shard.job.JobNotes;
 import dev.allot.shard.queue.OpenTask;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.store.RowKeys;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +52,7 @@ public final class Results {
   private final Map<Integer, List<Task>> open = new LinkedHashMap<>();
   private final NavigableMap<Long, ResultBlock> recent = new TreeMap<>();
   private List<Task> unreported = new ArrayList<>();
+  private BiConsumer<TaskQueue, Task.State> onFinish = (_, _) -> {};
   private int openTasks;
   private int openChars;
   private int recentBytes;
@@ -65,6 +66,11 @@ public final class Results {
     this.state = state;
     this.batch = batch;
     committedUpTo = state.nextBlock;
+  }
+
+  /** The action is told of each result, once its queue has counted it. */
+  public void onFinish(BiConsumer<TaskQueue, Task.State> action) {
+    onFinish = action;
   }
 
   /** The task as users see it. */
@@ -118,9 +124,7 @@ public final class Results {
     Task finished = describe(task, finalState, claim, result);
     batch.replace(RowKeys.task(task.ref()), task.row(), TaskRow.finished(state.nextBlock));
     queue.finished(finalState, state.nextBlock);
-    if (finalState != Task.State.SUCCEEDED) {
-      queue.notes = queue.notes.merge(JobNotes.unsuccessful(finished.id()));
-    }
+    onFinish.accept(queue, finalState);
     long nowMs = loop.wallMs();
     queue.timed(nowMs, result.chargedMs(), workMs(claim, result, nowMs));
     state.changed(queue);

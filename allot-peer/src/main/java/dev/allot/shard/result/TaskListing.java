@@ -17,6 +17,7 @@ import dev.allot.shard.Tasks;
 import dev.allot.shard.claim.Claim;
 import dev.allot.shard.job.JobRows;
 import dev.allot.shard.queue.OpenTask;
+import dev.allot.shard.queue.Parking;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.store.KeyRow;
 import dev.allot.shard.store.QueueRow;
@@ -58,6 +59,7 @@ public final class TaskListing {
   private final ShardState state;
   private final ShardBatch batch;
   private final JobRows jobs;
+  private final Parking parking;
   private final Tasks tasks;
   private final Results results;
   private final Runnable flush;
@@ -67,12 +69,14 @@ public final class TaskListing {
       ShardState state,
       ShardBatch batch,
       JobRows jobs,
+      Parking parking,
       Tasks tasks,
       Results results,
       Runnable flush) {
     this.state = state;
     this.batch = batch;
     this.jobs = jobs;
+    this.parking = parking;
     this.tasks = tasks;
     this.results = results;
     this.flush = flush;
@@ -156,11 +160,9 @@ public final class TaskListing {
 
     /** Null once it has passed them all. */
     private @Nullable Bookmark unfinished(Bookmark from) {
-      List<TaskQueue> queues =
-          state.queues.values().stream()
-              .filter(queue -> queue.id >= from.at() && wanted(queue))
-              .sorted(Comparator.comparingLong(queue -> queue.id))
-              .toList();
+      Parking.Page page =
+          parking.page(from.at(), lane -> wantsWaiting() && within(lane), query.job());
+      List<TaskQueue> queues = page.queues().stream().filter(this::wanted).toList();
       PeekingIterator<TaskRef> claimed =
           Iterators.peekingIterator(claimed(queues, from).iterator());
       for (TaskQueue queue : queues) {
@@ -177,7 +179,7 @@ public final class TaskListing {
           return next;
         }
       }
-      return null;
+      return page.next() == null ? null : Bookmark.unfinished(page.next(), 0);
     }
 
     /** The first that have left their places in these queues, which is before each one's head. */

@@ -1,0 +1,24 @@
+package dev.allot.shard.record;
+
+import dev.allot.shard.job.DeclaredTask;
+import dev.allot.shard.job.JobRef;
+import dev.allot.shard.job.JobTally;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a request has stored of one job.
+ *
+ * @param tallies of the shards that answered
+ * @param conflicts tasks whose keys belong to different ones
+ * @param keepsGap whether the job lacks the other tasks, or is to be as if they were never sent
+ * @param awaited as in its {@link Opening}
+ */
+public record Settlement(
+    JobRef job,
+    Map<Integer, JobTally> tallies,
+    List<DeclaredTask> accepted,
+    List<DeclaredTask> duplicates,
+    List<DeclaredTask> conflicts,
+    boolean keepsGap,
+    List<JobRef> awaited) {}
