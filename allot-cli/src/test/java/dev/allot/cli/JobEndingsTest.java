@@ -246,7 +246,7 @@ class JobEndingsTest {
   }
 
   @Test
-  void aWaitGoesOnWithTheRerunOnceTheJobHasExpired() throws IOException {
+  void aWaitGoesOnWithTheRerunOnceTheJobsTasksHaveExpired() throws IOException {
     String lanes = "{retention: %s, lanes: {a: {weight: 1}}}";
     String script = "case $ALLOT_TASK_KEY in *rerun*) sleep 600;; *) exit 1;; esac";
     shell.run("submit --lane a --job brief --array 1 --wait -- sh -c", script);
@@ -254,7 +254,7 @@ class JobEndingsTest {
     var wait = CompletableFuture.supplyAsync(() -> shell.run("job wait brief"));
     shell.ok("lanes apply", shell.write("short.yaml", lanes.formatted("10s")));
     try {
-      while (shell.run("job list brief").exitCode() == 0) {
+      while (shell.run("task brief:1").exitCode() == 0) {
         LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
       }
     } finally {
@@ -291,7 +291,7 @@ class JobEndingsTest {
     shell.ok("job cancel long");
 
     assertThat(shell.fails("job rerun long --state failed,cancelled"))
-        .contains("1 of the 2 tasks to run again had expired");
+        .contains("1 of the 2 tasks to run again have expired");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Sets;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.FirstSender;
@@ -35,6 +36,7 @@ import dev.allot.task.Reruns;
 import dev.allot.task.TaskRules;
 import java.io.UncheckedIOException;
 import java.util.Base64;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -127,6 +129,7 @@ public final class Rerunner {
     private final Precondition condition;
     private final Reply<RerunProgress> reply;
     private final long untilMs = loop.nowMs() + WORK_MS;
+    private final Set<Task.State> present = EnumSet.noneOf(Task.State.class);
     private Opening.@Nullable Rerun link;
 
     Call(
@@ -154,6 +157,7 @@ public final class Rerunner {
       }
       Job job = counted.getFirst();
       long wanted = states.stream().mapToLong(job::count).sum();
+      states.stream().filter(state -> job.count(state) > 0).forEach(present::add);
       if (job.unfinished() > 0) {
         conflict("the job has not ended; wait for it, or cancel it");
       } else if (record == null || record.total().damaged()) {
@@ -220,13 +224,21 @@ public final class Rerunner {
 
     private void send(List<Task> tasks, Cursor next) {
       boolean last = next.listing() == null;
-      OpenPart part =
-          new OpenPart(
-              request.lane(),
-              name,
-              "rerun/" + next.wanted(),
-              Math.max(0, next.wanted() - next.seen()),
-              last);
+      // Its end also closes an interrupted rerun of fewer states, and never one of more.
+      List<OpenPart> parts =
+          (last ? Sets.powerSet(present) : Set.of(present))
+              .stream()
+                  .filter(some -> !some.isEmpty())
+                  .map(some -> "rerun " + EnumSet.copyOf(some) + "/" + next.wanted())
+                  .map(
+                      part ->
+                          new OpenPart(
+                              request.lane(),
+                              name,
+                              part,
+                              Math.max(0, next.wanted() - next.seen()),
+                              last))
+                  .toList();
       Consumer<List<Submission>> onAnswers =
           answers -> {
             ApiError error =
@@ -245,7 +257,7 @@ public final class Rerunner {
           };
       try {
         submitter.submit(
-            new TaskBatch(tasks.stream().map(this::again).toList(), List.of(part)),
+            new TaskBatch(tasks.stream().map(this::again).toList(), parts),
             link,
             condition,
             Reply.of(onAnswers, reply::fail));
@@ -264,6 +276,19 @@ public final class Rerunner {
       }
     }
 
+    /** A wait for a job follows a rerun that mends it, while a rerun alone may be partial. */
+    private boolean namesOnlyRerunsOf(List<String> before) {
+      List<String> firsts = before.stream().map(Reruns::firstOf).toList();
+      List<String> given = request.after();
+      return given == null || (!given.isEmpty() && given.stream()
+          .allMatch(
+              job ->
+                  job != null
+                      && !before.contains(job)
+                      && !job.equals(Reruns.firstOf(job))
+                      && firsts.contains(Reruns.firstOf(job))));
+    }
+
     private TaskRequest again(Task task) {
       TaskRequest first = requireNonNull(task.request());
       // Results of data format 3 have only the token's name, and older ones nothing.
@@ -275,7 +300,7 @@ public final class Rerunner {
                   null,
                   Lane.isFormer(request.lane()) ? null : FirstSender.PRESENT_LANE));
       // A task that has started is past its wait, for jobs that may have expired since.
-      boolean keepsWaits = request.after() == null && task.attempts() == 0;
+      boolean keepsWaits = task.attempts() == 0 && namesOnlyRerunsOf(first.afterOrDefault());
       return first.toBuilder()
           .job(name)
           .key(Reruns.keyOf(name, task.id()))

@@ -100,6 +100,30 @@ class RerunStoriesTest {
   }
 
   @Test
+  void aNarrowerRerunDoesNotFinishOneThatWasInterrupted() {
+    stage.submit(1, TaskRequest.builder("a").job("cc").command(List.of("false")).build());
+    stage.world.runForMs(1_000);
+    pause(true);
+    stage.submit(2_500, inJob("a", "cc"));
+    stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "cc", reply));
+    Set<Task.State> both = Set.of(Task.State.FAILED, Task.State.CANCELLED);
+    JobRerun all = new JobRerun("a", "cc", both, null, null, null);
+    pause(false);
+    SimulatedHost first = stage.pool.host(1);
+    first.<RerunProgress>call(
+        (api, reply) -> api.rerunJob(all, Sender.ADMIN, reply), Reply.of(_ -> {}, _ -> {}));
+    stage.world.runUntil(() -> stage.runs(_ -> true).size() > 1, 10_000);
+    first.machine().crash();
+    stage.pool.start(first);
+    stage.world.runForMs(30_000);
+
+    stage.rerun(new JobRerun("a", "cc", Set.of(Task.State.FAILED), null, null, null));
+    assertThat(stage.jobs("cc.rerun-1")).noneMatch(job -> job.openParts().isEmpty());
+    stage.rerun(all);
+    assertThat(stage.jobs("cc.rerun-1")).allMatch(job -> job.openParts().isEmpty());
+  }
+
+  @Test
   void aJobMustHaveEndedAndBeWholeAndItsFailuresKept() {
     cancelOneOf("running", 10);
     stage.submit(1, lasting("running", 600_000));

@@ -103,9 +103,11 @@ final class JobRerunCommand extends Subcommand {
       return client.rerunJob(rerun).tasks();
     } catch (ApiException e) {
       ApiError error = e.error();
-      throw error.code() == ApiError.Code.UNAVAILABLE || error.code() == ApiError.Code.LANE_FULL
-          ? new ApiException(error.code(), error.message() + "\n" + HOW_TO_RESUME)
-          : e;
+      // The pool names the field at fault, which here is an option or the argument.
+      String cause = error.message().replaceFirst("^job: ", "").replaceFirst("^as: ", "--as: ");
+      boolean passes =
+          error.code() == ApiError.Code.UNAVAILABLE || error.code() == ApiError.Code.LANE_FULL;
+      throw new ApiException(error.code(), passes ? cause + "\n" + HOW_TO_RESUME : cause);
     }
   }
 
