@@ -65,16 +65,10 @@ paths:
                   type: array
                   maxItems: 10000
                   items: {$ref: "#/components/schemas/TaskRequest"}
-                later:
+                parts:
                   type: array
-                  maxItems: 10000
-                  description: "For each lane and job of this request, a task that a later request will bring. It is not stored, and the job lacks it until it has come `count` times, under any keys."
-                  items:
-                    type: object
-                    required: [task, count]
-                    properties:
-                      task: {$ref: "#/components/schemas/TaskRequest"}
-                      count: {type: integer, description: "Over 100,000 counts as that many."}
+                  maxItems: 100000
+                  items: {$ref: "#/components/schemas/OpenPart"}
       responses:
         "200":
           description: Every task is accepted or a duplicate.
@@ -193,7 +187,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/lane"
         - $ref: "#/components/parameters/job"
-        - {name: paged, in: query, description: "Lets a long list come in pages. Without it, such a list is refused.", schema: {type: boolean, default: false}}
+        - {name: paged, in: query, deprecated: true, description: "It has no effect, as every list comes in pages.", schema: {type: boolean, default: false}}
         - {name: after, in: query, description: The last page's `next`., schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Jobs"}
@@ -216,6 +210,48 @@ paths:
                 job: {type: string}
       responses:
         "200": {$ref: "#/components/responses/Jobs"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/jobs/close:
+    post:
+      operationId: closeJob
+      summary: Say that no more tasks are to come.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/JobClose"}
+      responses:
+        "200": {$ref: "#/components/responses/Jobs"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/jobs/rerun:
+    post:
+      operationId: rerunJob
+      summary: Run some of an ended job's tasks again, as a new job.
+      description: Repeat the call with `cursor` until the answer has no `next`. Any call is safe to repeat.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/JobRerun"}
+      responses:
+        "200":
+          description: How far it has got.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/RerunProgress"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/jobs/{id}:
+    get:
+      operationId: job
+      summary: One job, by its id.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer}}
+      responses:
+        "200":
+          description: The job.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Job"}
         default: {$ref: "#/components/responses/Failure"}
   /v1/results:
     get:
@@ -718,10 +754,7 @@ components:
         append: {type: boolean, default: false, description: "The files of `stdout` and `stderr` are appended to."}
         after: {type: array, items: {type: string}, description: "It starts once every task of these jobs has succeeded, and is cancelled if one does not."}
         max_running: {type: integer, description: The most tasks of its job that run at once.}
-        job_size: {type: integer, description: "How many tasks its job has in this lane. No task starts after a job that has fewer. By default, those in this request."}
-        job_last_key: {type: string, description: "The key of the task that its sender will send last for its job in this lane. The job lacks that task until it comes, whatever others join it. A task that gives this needs a key, and must keep it when it is sent again."}
-        job_later: {type: object, readOnly: true, description: "The pool sets it from `later`, refuses it from a client, and never shows it."}
-        job_lanes: {type: integer, default: 1, description: How many lanes have a part of its job.}
+        job_size: {type: integer, description: "How many tasks its job has in this lane. No task starts after a job that has fewer."}
         sender: {readOnly: true, description: "The pool's own note of the token. It is never shown, and is refused in a request."}
         first_sender: {$ref: "#/components/schemas/FirstSender"}
         position: {type: integer, description: "Its place in its job, for a task whose key is not `JOB:NUMBER`. It is not compared in a resend."}
@@ -747,6 +780,7 @@ components:
         key: {type: string}
         status: {enum: [accepted, duplicate, conflict, refused, unknown]}
         error: {$ref: "#/components/schemas/ApiError"}
+        job_id: {type: integer, description: "The id of its job, if it has one and is stored."}
     Task:
       type: object
       required: [id, lane, state, accepted_at_ms, attempts]
@@ -991,7 +1025,7 @@ components:
         file: {type: string, description: "The file on the peer that took this stream, if the task named one."}
     Job:
       type: object
-      required: [lane, job, waiting, running, succeeded, failed, cancelled, lost, state, missing, missing_lanes]
+      required: [lane, job, waiting, running, succeeded, failed, cancelled, lost, state, missing, id, open_parts]
       properties:
         lane: {type: string}
         job: {type: string}
@@ -1007,10 +1041,50 @@ components:
         accepted_at_ms: {type: integer, description: When its first task was accepted.}
         finished_at_ms: {type: integer, description: When its last task finished. Missing until it has ended.}
         expected_finish_at_ms: {type: integer, description: When it will likely finish if no new work comes. Missing if that cannot be told.}
-        state: {type: string, enum: [unfinished, incomplete, failed, unknown, succeeded], description: "Whether it has ended, and how. The first two have not. A job of several parts has the first of their states in this order."}
-        missing: {type: integer, description: "How many of the tasks that its sender declared have not arrived. It may be too low if other tasks have joined the job, but is then at least 1."}
-        missing_lanes: {type: integer, description: "How many of the lanes that it spans have no part yet. It is 0 if the call named this part's own lane."}
-        rerun: {type: string, description: "The job that repeats exactly those of its tasks that did not succeed. `state` is then that job's."}
+        state: {type: string, enum: [unfinished, incomplete, failed, unknown, succeeded], description: "Whether it has ended, and how. The first two have not."}
+        missing: {type: integer, description: How many tasks it is known to lack. An open part may bring more.}
+        rerun: {type: string, description: "The job that repeats all of its tasks that did not succeed. `state` is then that job's."}
+        id: {type: integer, description: "Its number in the pool, which is under 2^53 and which no other job gets. It is 0 if a forced recovery lost its record."}
+        open_parts: {type: array, items: {type: string}, description: The parts that senders have opened and not closed.}
+        rerun_of: {type: string, description: The job whose tasks it repeats.}
+    OpenPart:
+      type: object
+      description: Says that a sender has more tasks for a job than one request holds. The job is not whole until the part is closed.
+      additionalProperties: false
+      required: [lane, job, part]
+      properties:
+        lane: {type: string}
+        job: {type: string}
+        part: {type: string, description: "A name of the sender's choice. Closing `X/n` closes every open `X/...` of the job."}
+        remaining: {type: integer, description: How many tasks will follow this request.}
+        last: {type: boolean, default: false, description: Closes the part with this request. The pool must have answered all its earlier ones.}
+    JobClose:
+      type: object
+      additionalProperties: false
+      required: [lane, job]
+      properties:
+        lane: {type: string}
+        job: {type: string}
+        part: {type: string, description: "The part to close. With neither this nor `abandon`, the job is whole as it is."}
+        abandon: {type: boolean, default: false, description: "The sender has lost tasks for good. The job fails, and its other tasks go on."}
+    JobRerun:
+      type: object
+      additionalProperties: false
+      required: [lane, job]
+      properties:
+        lane: {type: string}
+        job: {type: string}
+        states: {type: array, default: [failed], items: {enum: [failed, cancelled, lost]}}
+        as: {type: string, description: "The new job's name. By default, the old one with `.rerun-1`."}
+        after: {type: array, items: {type: string}, description: "Jobs to wait for, in place of those that the tasks waited for."}
+        cursor: {type: string, description: The last answer's `next`.}
+    RerunProgress:
+      type: object
+      required: [job, tasks]
+      properties:
+        job: {type: string, description: The new job's name.}
+        tasks: {type: integer, description: "How many tasks it repeats in all. If there are none, no job was made."}
+        next: {type: string, description: Missing once all the tasks are stored.}
     Charges:
       type: object
       required: [from_ms, to_ms, rows, unreachable_shards]

@@ -124,7 +124,7 @@ async function allPages(scope) {
   let after;
   do {
     /** @type {{jobs: Job[], next?: string}} */
-    const page = await get(`jobs?${query({ ...scope, paged: "true", after })}`);
+    const page = await get(`jobs?${query({ ...scope, after })}`);
     pages.push(page.jobs);
     after = page.next;
   } while (after !== undefined);

@@ -182,8 +182,10 @@ export interface Job {
   expected_finish_at_ms?: number;
   state: "unfinished" | "incomplete" | "failed" | "unknown" | "succeeded";
   missing: number;
-  missing_lanes: number;
   rerun?: string;
+  id: number;
+  open_parts: string[];
+  rerun_of?: string;
 }
 
 export interface Charges {

@@ -44,8 +44,8 @@ final class JobEntry {
     return opened == null ? name.withId(JobRef.UNRECORDED) : opened.job();
   }
 
-  boolean needsSettling() {
-    return !tasks.isEmpty() && (mayBeOpen || job().id() != JobRef.UNRECORDED);
+  boolean mayBeEntered() {
+    return mayBeOpen || job().id() != JobRef.UNRECORDED;
   }
 
   Opening opening(Opening.@Nullable Rerun rerun) {
@@ -73,7 +73,17 @@ final class JobEntry {
         with(answers, Submission.Status.DUPLICATE),
         with(answers, Submission.Status.CONFLICT),
         counts && (!mayDrop || !with(answers, Submission.Status.UNKNOWN).isEmpty()),
-        List.copyOf(awaited));
+        List.copyOf(awaited),
+        List.of());
+  }
+
+  /** Takes the request back, but for its tasks in a part that earlier ones have begun. */
+  Settlement withdrawal() {
+    List<String> before = opened == null ? List.of() : opened.partsBefore();
+    boolean begun = !before.isEmpty() || (opened == null && !parts.isEmpty());
+    List<String> unused = begun ? List.of() : parts.stream().map(OpenPart::part).toList();
+    return new Settlement(
+        job(), Map.of(), List.of(), List.of(), List.of(), begun, List.copyOf(awaited), unused);
   }
 
   private List<DeclaredTask> with(List<Submission> answers, Submission.Status status) {

@@ -75,9 +75,14 @@ public final class JobErrands {
   /** The answer is null if there is none, and is dropped if the shard has closed. */
   private <R extends Response> void call(
       Shard from, int to, Request request, Class<R> type, Consumer<@Nullable R> onAnswer) {
-    Consumer<@Nullable R> inTerm =
-        answer -> from.scope().guard(() -> from.guarded(() -> onAnswer.accept(answer))).run();
-    rpc.call(to, request, 0, type, inTerm::accept, _ -> inTerm.accept(null));
+    Consumer<Runnable> inTerm = action -> from.scope().guard(() -> from.guarded(action)).run();
+    rpc.call(
+        to,
+        request,
+        0,
+        type,
+        answer -> inTerm.accept(() -> onAnswer.accept(answer)),
+        _ -> inTerm.accept(() -> onAnswer.accept(null)));
   }
 
   private void startImport(Shard shard, int id) {

@@ -34,7 +34,6 @@ import dev.allot.shard.store.LaneKey;
 import dev.allot.spec.TaskDigest;
 import dev.allot.spec.TaskSpec;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -45,6 +44,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -239,7 +239,7 @@ public final class RequestJobs {
   }
 
   /** Resends may still get their ids, unless the record had to note a part or a sibling. */
- private void noteRefusals() {
+  private void noteRefusals() {
     for (JobEntry entry : entries.values()) {
       ApiError refusal = entry.opened == null ? null : entry.opened.refusal();
       boolean noteMatters = !entry.siblings.isEmpty() || !entry.parts.isEmpty();
@@ -376,22 +376,25 @@ public final class RequestJobs {
         members.get(place).awaited.forEach(job -> counted.add(job.job()));
       }
     }
-    settle(answers, entry -> counted.contains(entry.name.job()), then);
+    settle(
+        entry -> !entry.tasks.isEmpty(),
+        entry -> entry.settlement(answers, counted.contains(entry.name.job())),
+        then);
   }
 
   /** For a request that sends no task after all. */
   public void withdraw(Runnable then) {
-    Submission refused = new Submission(null, null, Submission.Status.REFUSED, null);
-    settle(Collections.nCopies(members.size(), refused), entry -> !entry.parts.isEmpty(), then);
+    settle(_ -> true, JobEntry::withdrawal, then);
   }
 
   /** A home that has just failed to answer is not waited for again. */
-  private void settle(List<Submission> answers, Predicate<JobEntry> counts, Runnable then) {
+  private void settle(
+      Predicate<JobEntry> due, Function<JobEntry, Settlement> outcome, Runnable then) {
     List<Settlement> waited = new ArrayList<>();
     List<Settlement> later = new ArrayList<>();
     for (JobEntry entry : entries.values()) {
-      if (entry.needsSettling()) {
-        (entry.opened != null ? waited : later).add(entry.settlement(answers, counts.test(entry)));
+      if (entry.mayBeEntered() && due.test(entry)) {
+        (entry.opened != null ? waited : later).add(outcome.apply(entry));
       }
     }
     send(later, SETTLE_TRIES, () -> {});

@@ -18,9 +18,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,7 +170,7 @@ public final class JobCounts {
       Lane lane = state.lanes.get(lanesOfRecords.getFirst());
       List<RecordRow> page =
           job != null
-              ? Stream.ofNullable(records.rowNamed(JobRef.named(lane, job))).toList()
+              ? Optional.ofNullable(records.rowNamed(JobRef.named(lane, job))).stream().toList()
               : records.page(lane.id(), queues.names, lastRecord, RECORDS_PER_PAGE);
       page.stream()
           .filter(row -> row.ref().serial() == lane.serial())

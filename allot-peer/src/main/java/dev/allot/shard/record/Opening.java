@@ -38,6 +38,7 @@ public record Opening(
    *
    * @param tallies by shard, so that one can tell if it has lost tasks
    * @param mayCloseCycle whether an older job has begun to wait for another
+   * @param partsBefore those of the request's parts that were open already
    * @param refusal why the job takes no new task; a resend may still get its id
    */
   public record Answer(
@@ -45,5 +46,6 @@ public record Opening(
       long id,
       Map<Integer, JobTally> tallies,
       boolean mayCloseCycle,
+      List<String> partsBefore,
       @Nullable ApiError refusal) {}
 }

@@ -16,6 +16,8 @@ public final class RecordImport {
   private static final long REQUEST = 1;
 
   /**
+   * All that the lane's shards have of the job.
+   *
    * @param tallies by shard
    * @param lacking tasks that had been declared, some of which may have arrived
    * @param awaited the jobs that its tasks wait for

@@ -71,14 +71,16 @@ public final class Registry {
     if (refusal != null || (known == null && onlyCloses(opening))) {
       return known == null
           ? new Opening.Answer(
-              opening.name().withId(JobRef.UNRECORDED), 0, Map.of(), false, refusal)
-          : new Opening.Answer(known.ref, known.id, known.tallies, false, refusal);
+              opening.name().withId(JobRef.UNRECORDED), 0, Map.of(), false, List.of(), refusal)
+          : new Opening.Answer(known.ref, known.id, known.tallies, false, List.of(), refusal);
     }
     JobRecord record = known != null ? known : records.create(opening.name(), true);
     boolean older =
         record.total().tasks() > 0
             || !record.openParts.isEmpty()
             || record.gaps.keySet().stream().anyMatch(gap -> gap != request);
+    List<String> partsBefore =
+        opening.parts().stream().map(OpenPart::part).filter(record.openParts::containsKey).toList();
     record.sentAtAgeMs = state.ageMs;
     record.siblings.addAll(opening.siblings());
     if (!opening.siblings().isEmpty()) {
@@ -104,7 +106,8 @@ public final class Registry {
     if (rerun != null && rerun.mends() > 0) {
       records.mendOrigin(record, rerun.mends());
     }
-    return new Opening.Answer(record.ref, record.id, record.tallies, older && newWaits, null);
+    return new Opening.Answer(
+        record.ref, record.id, record.tallies, older && newWaits, partsBefore, null);
   }
 
   private static boolean onlyCloses(Opening opening) {
@@ -161,6 +164,7 @@ public final class Registry {
     record.doubt(outcome.accepted().size());
     record.cancelled &= outcome.accepted().isEmpty() || isOvertaken(gap);
     checks.forget(record, request);
+    outcome.unusedParts().forEach(record.openParts::remove);
     Set<String> arrived = keysOf(outcome.accepted());
     arrived.addAll(keysOf(outcome.duplicates()));
     List<DeclaredTask> lacking = new ArrayList<>();

@@ -13,6 +13,7 @@ import java.util.Map;
  * @param conflicts tasks whose keys belong to different ones
  * @param keepsGap whether the job lacks the other tasks, or is to be as if they were never sent
  * @param awaited as in its {@link Opening}
+ * @param unusedParts those that it opened, though it turned out to be invalid
  */
 public record Settlement(
     JobRef job,
@@ -21,4 +22,5 @@ public record Settlement(
     List<DeclaredTask> duplicates,
     List<DeclaredTask> conflicts,
     boolean keepsGap,
-    List<JobRef> awaited) {}
+    List<JobRef> awaited,
+    List<String> unusedParts) {}

@@ -6,18 +6,28 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import dev.allot.api.Job;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
-/** Holds jobs to their order and their limits. It must watch the world after the runs' check. */
+/** Holds jobs to their order, limits and states. It must watch the world after the runs' check. */
 public final class JobCheck implements Observer {
   private final TaskCheck tasks;
   private final RunCheck runs;
   private final ListMultimap<String, TaskStory> byJob = LinkedListMultimap.create();
+
+  private final Map<Long, String> namesById = new HashMap<>();
+  private final Map<String, Long> idsByName = new HashMap<>();
+  private final Set<String> saidToSucceed = new HashSet<>();
+  private final Set<String> ended = new HashSet<>();
 
   public JobCheck(TaskCheck tasks, RunCheck runs) {
     this.tasks = tasks;
@@ -55,11 +65,45 @@ public final class JobCheck implements Observer {
     }
   }
 
+  /** {@code allSeen} says whether every task's result had been seen when the job was asked for. */
+  public void listed(Job job, boolean allSeen) {
+    List<TaskStory> planned = byJob.get(job.job());
+    JOB_ORDER.require(job.state() != Job.State.UNKNOWN, "nothing was lost, but %s", job);
+    JOB_ORDER.require(
+        namesById.computeIfAbsent(job.id(), _ -> job.job()).equals(job.job())
+            && (job.total() == 0
+                || idsByName.computeIfAbsent(job.job(), _ -> job.id()) == job.id()),
+        "a job and its id must go together: %s",
+        job);
+    if (job.state() == Job.State.SUCCEEDED) {
+      JOB_ORDER.require(job.succeeded() == planned.size(), "%s has %d tasks", job, planned.size());
+      saidToSucceed.add(job.job());
+    }
+    if (allSeen && job.state().ended()) {
+      boolean succeeded = planned.stream().allMatch(story -> ended(story, Task.State.SUCCEEDED));
+      JOB_ORDER.require(
+          !succeeded
+              || job.state() == Job.State.SUCCEEDED
+              || tasks.cancelWasAsked(planned.getFirst()),
+          "every task of %s has succeeded",
+          job);
+      ended.add(job.job());
+    }
+  }
+
+  public boolean seenToEnd(String job) {
+    return ended.contains(job);
+  }
+
   /** Once all have their results: a task ran if, and only if, all before it succeeded. */
   public void checkAtRest() {
     for (TaskStory story : byJob.values()) {
       boolean due =
           awaitedBy(story.request()).stream().allMatch(each -> ended(each, Task.State.SUCCEEDED));
+      JOB_ORDER.require(
+          ended(story, Task.State.SUCCEEDED) || !saidToSucceed.contains(story.request().job()),
+          "%s is of a job that read as succeeded",
+          story);
       JOB_ORDER.require(due || story.runs.isEmpty(), "%s ran after a job that failed", story);
       JOB_ORDER.require(
           !due

@@ -42,6 +42,7 @@ public final class TaskCheck {
   private final Set<JobName> cancelledJobs = new HashSet<>();
   private final Set<JobName> jobsCutShort = new HashSet<>();
   private final SetMultimap<TaskStory, String> jobsShortWhenSent = HashMultimap.create();
+  private final Set<String> jobsWithOpenParts = new HashSet<>();
   private int names;
 
   private record JobName(String lane, @Nullable String job) {}
@@ -103,8 +104,22 @@ public final class TaskCheck {
     }
   }
 
+  public void partOpened(String job) {
+    jobsWithOpenParts.add(job);
+  }
+
+  /** The pool has confirmed it. */
+  public void partClosed(String job) {
+    jobsWithOpenParts.remove(job);
+  }
+
+  public boolean partIsOpen(String job) {
+    return jobsWithOpenParts.contains(job);
+  }
+
   private boolean mayLackTasks(String job) {
-    return stories().anyMatch(story -> job.equals(story.request().job()) && !story.seenToExist());
+    return partIsOpen(job)
+        || stories().anyMatch(story -> job.equals(story.request().job()) && !story.seenToExist());
   }
 
   public void answered(TaskStory story, Submission answer) {

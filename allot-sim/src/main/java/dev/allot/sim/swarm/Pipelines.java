@@ -1,10 +1,15 @@
 package dev.allot.sim.swarm;
 
 import com.google.common.collect.Lists;
+import dev.allot.api.Job;
+import dev.allot.api.JobClose;
+import dev.allot.api.OpenPart;
+import dev.allot.api.Reply;
 import dev.allot.api.TaskRequest;
 import dev.allot.sim.check.JobCheck;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.TaskStory;
+import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.testkit.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +23,9 @@ final class Pipelines {
   private static final int MOST_UNFINISHED = 30;
   private static final int LONGEST_GAP_MS = 3_000;
   private static final int LOOK_EVERY_MS = 50;
+  private static final int LONGEST_POLL_MS = 4_000;
 
+  private final SimulatedPool pool;
   private final World world;
   private final LanePlan lanes;
   private final TaskCheck tasks;
@@ -27,9 +34,16 @@ final class Pipelines {
   private final Dice dice;
   private final List<TaskStory> stories = new ArrayList<>();
   private int names;
+  private int unended;
 
-  Pipelines(World world, LanePlan lanes, TaskCheck tasks, JobCheck jobs, SwarmSubmitter submitter) {
-    this.world = world;
+  Pipelines(
+      SimulatedPool pool,
+      LanePlan lanes,
+      TaskCheck tasks,
+      JobCheck jobs,
+      SwarmSubmitter submitter) {
+    this.pool = pool;
+    world = pool.world();
     this.lanes = lanes;
     this.tasks = tasks;
     this.jobs = jobs;
@@ -54,8 +68,9 @@ final class Pipelines {
     send(chain, List.of());
   }
 
+  /** Whether the pool has every task, and has said of every job that it has ended. */
   boolean allAccepted() {
-    return stories.stream().allMatch(story -> story.id() != null);
+    return unended == 0 && stories.stream().allMatch(story -> story.id() != null);
   }
 
   /** A recent task that the pool has, or null. */
@@ -68,13 +83,14 @@ final class Pipelines {
   private List<TaskStory> drawJob(String lane, String name, List<String> after) {
     int size = dice.logBetween(1, 16);
     Integer limit = dice.chance(0.6) ? dice.logBetween(1, 4) : null;
+    boolean inPart = dice.chance(0.5);
     List<TaskStory> job = new ArrayList<>();
     while (job.size() < size) {
       boolean fails = dice.chance(0.02);
       TaskRequest task =
           TaskRequest.builder(lane)
               .job(name)
-              .jobSize(size)
+              .jobSize(inPart ? null : Integer.valueOf(size))
               .after(List.copyOf(after))
               .maxRunning(limit)
               .command(fails ? List.of("false") : null)
@@ -86,7 +102,49 @@ final class Pipelines {
     }
     jobs.planned(job);
     stories.addAll(job);
+    if (inPart) {
+      submitter.partsByJob().put(name, new OpenPart(lane, name, "all", null, null));
+      tasks.partOpened(name);
+      onceAllKnown(job, () -> close(lane, name));
+    }
+    unended++;
+    poll(lane, name, job);
     return job;
+  }
+
+  private void close(String lane, String name) {
+    if (tasks.partIsOpen(name)) {
+      JobClose close = new JobClose(lane, name, "all", null);
+      dice.oneOf(pool.hosts())
+          .<List<Job>>call(
+              (api, reply) -> api.closeJob(close, reply),
+              Reply.of(_ -> tasks.partClosed(name), Teams::expectUnavailable));
+      world.afterMs(dice.between(1, LONGEST_POLL_MS), () -> close(lane, name));
+    }
+  }
+
+  /** Reads the job now and then, until it has ended and all its results have been seen. */
+  private void poll(String lane, String name, List<TaskStory> job) {
+    if (jobs.seenToEnd(name)) {
+      unended--;
+      return;
+    }
+    boolean allSeen = job.stream().allMatch(story -> story.outcome() != null);
+    dice.oneOf(pool.hosts())
+        .<List<Job>>call(
+            (api, reply) -> api.jobs(lane, name, reply),
+            Reply.of(
+                found -> found.forEach(each -> jobs.listed(each, allSeen)),
+                Teams::expectUnavailable));
+    world.afterMs(dice.logBetween(100, LONGEST_POLL_MS), () -> poll(lane, name, job));
+  }
+
+  private void onceAllKnown(List<TaskStory> job, Runnable action) {
+    if (job.stream().allMatch(story -> story.id() != null)) {
+      action.run();
+    } else {
+      world.afterMs(LOOK_EVERY_MS, () -> onceAllKnown(job, action));
+    }
   }
 
   /** {@code lastPiece} is of the job before, and goes with the first piece of this one. */

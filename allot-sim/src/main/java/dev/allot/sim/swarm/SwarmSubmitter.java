@@ -1,17 +1,26 @@
 package dev.allot.sim.swarm;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
+import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskRequest;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.TaskStory;
 import dev.allot.sim.pool.SimulatedPool;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
-/** Sends tasks until each is acknowledged, each time through any peer. */
-record SwarmSubmitter(SimulatedPool pool, TaskCheck check, Dice dice) {
+/**
+ * Sends tasks until each is acknowledged, each time through any peer.
+ *
+ * @param partsByJob what every request with a task of that job names, even after it is closed
+ */
+record SwarmSubmitter(
+    SimulatedPool pool, TaskCheck check, Dice dice, Map<String, OpenPart> partsByJob) {
   private static final int RESEND_MS = 6000;
 
   /** Unless it insists, it gives up on tasks that are refused. */
@@ -23,7 +32,14 @@ record SwarmSubmitter(SimulatedPool pool, TaskCheck check, Dice dice) {
     List<TaskRequest> requests = batch.stream().map(TaskStory::request).toList();
     Reply<List<Submission>> answer =
         Reply.of(answers -> answered(batch, answers), error -> failed(send, error));
-    dice.oneOf(pool.hosts()).call((api, reply) -> api.submit(requests, reply), answer);
+    List<OpenPart> parts =
+        requests.stream()
+            .map(task -> partsByJob.get(task.job()))
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
+    dice.oneOf(pool.hosts())
+        .call((api, reply) -> api.submit(new TaskBatch(requests, parts), reply), answer);
     pool.world().afterMs(dice.between(1, RESEND_MS), () -> resend(batch, insist));
   }
 

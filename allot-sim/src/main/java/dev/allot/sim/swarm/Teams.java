@@ -21,6 +21,7 @@ import dev.allot.sim.pool.MemoryUse;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.testkit.World;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -66,8 +67,8 @@ final class Teams {
         excess -> {
           throw PLACEMENT.broken("%s", excess);
         });
-    this.submitter = new SwarmSubmitter(pool, check, dice);
-    pipelines = new Pipelines(world, scenario.lanes(), check, jobs, submitter);
+    this.submitter = new SwarmSubmitter(pool, check, dice, new HashMap<>());
+    pipelines = new Pipelines(pool, scenario.lanes(), check, jobs, submitter);
     keyless = new KeylessClient(pool, scenario.lanes(), check, new Dice(world.forkRandom()));
     world.watch(keyless);
   }

@@ -12,6 +12,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
+import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
@@ -173,7 +174,9 @@ class AfterStoriesTest {
     submit(task("a", "x", 600_000));
     submit(task("b", "middle", 10).after(List.of("x")));
     submit(task("a", "y", 10).after(List.of("middle")));
-    assertThatThrownBy(() -> send(List.of(first))).hasMessageContaining("cycle");
+    assertThatThrownBy(() -> stage.send(List.of(first), new OpenPart("a", "x", "p", 1L, null)))
+        .hasMessageContaining("cycle");
+    assertThat(stage.jobs("x")).allMatch(job -> job.missing() == 0 && job.openParts().isEmpty());
   }
 
   @Test

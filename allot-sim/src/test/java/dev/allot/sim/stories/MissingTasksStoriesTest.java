@@ -271,7 +271,7 @@ class MissingTasksStoriesTest {
   void aPeerThatDiesAfterStoringARequestLeavesItsJobWhole() {
     SimulatedHost gateway =
         stage.pool.hosts().stream()
-            .filter(host -> host.index() > 0)
+            .filter(host -> host.machine().index() > 0)
             .filter(
                 host ->
                     IntStream.range(0, 4)
