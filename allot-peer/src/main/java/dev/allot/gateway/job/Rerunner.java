@@ -280,13 +280,15 @@ public final class Rerunner {
     private boolean namesOnlyRerunsOf(List<String> before) {
       List<String> firsts = before.stream().map(Reruns::firstOf).toList();
       List<String> given = request.after();
-      return given == null || (!given.isEmpty() && given.stream()
-          .allMatch(
-              job ->
-                  job != null
-                      && !before.contains(job)
-                      && !job.equals(Reruns.firstOf(job))
-                      && firsts.contains(Reruns.firstOf(job))));
+      return given == null
+          || (!given.isEmpty()
+              && given.stream()
+                  .allMatch(
+                      job ->
+                          job != null
+                              && !before.contains(job)
+                              && !job.equals(Reruns.firstOf(job))
+                              && firsts.contains(Reruns.firstOf(job))));
     }
 
     private TaskRequest again(Task task) {
