@@ -1,6 +1,7 @@
 package dev.allot.sim.check;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Mutation;
@@ -14,19 +15,20 @@ import java.util.Locale;
 import java.util.Map;
 
 /**
- * Knows which disks have synced each task, by finding its key among the bytes that become durable.
+ * Knows which disks have synced each task, by finding its mark among the bytes that become durable.
  * It therefore trusts neither the peers' word nor their layout.
  */
 public final class Copies implements Observer {
-  private static final String MARK = "kkey";
+  private static final String VARIABLE = "MARK";
+  private static final String MARK = "mmark";
   private static final byte[] MARK_BYTES = MARK.getBytes(US_ASCII);
   private static final int DIGITS = 6;
 
-  private final Map<String, BitSet> disksByKey = new HashMap<>();
+  private final Map<String, BitSet> disksByMark = new HashMap<>();
 
-  /** A task key that this class can find. */
-  public static String key(int number) {
-    return MARK + String.format(Locale.ROOT, "%06d", number);
+  /** Gives a task a mark in a variable. Its key would not do, as its job's record has that too. */
+  static TaskRequest.Builder marked(TaskRequest.Builder task, int number) {
+    return task.env(Map.of(VARIABLE, MARK + String.format(Locale.ROOT, "%06d", number)));
   }
 
   @Override
@@ -44,15 +46,14 @@ public final class Copies implements Observer {
     for (int at = 0; at + length + DIGITS <= bytes.length; at++) {
       if (bytes[at] == MARK_BYTES[0]
           && Arrays.equals(bytes, at, at + length, MARK_BYTES, 0, length)) {
-        String key = new String(bytes, at, length + DIGITS, US_ASCII);
-        disksByKey.computeIfAbsent(key, _ -> new BitSet()).set(machine.index());
+        String mark = new String(bytes, at, length + DIGITS, US_ASCII);
+        disksByMark.computeIfAbsent(mark, _ -> new BitSet()).set(machine.index());
       }
     }
   }
 
-  /** A task whose key a peer made up has one that this class can find as its job's name. */
   int count(TaskRequest task) {
-    BitSet disks = disksByKey.getOrDefault(task.key(), disksByKey.get(task.job()));
+    BitSet disks = disksByMark.get(requireNonNull(task.env()).get(VARIABLE));
     return disks == null ? 0 : disks.cardinality();
   }
 }

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -62,12 +63,19 @@ public final class TaskCheck {
 
   /** Gives the task a key, and opens its story. Its lane's time limit must never change. */
   public TaskStory create(TaskRequest request, long laneLimitMs) {
-    return open(request.withKey(Copies.key(names++)), laneLimitMs);
+    int number = names++;
+    return open(
+        Copies.marked(request.toBuilder(), number).key(nameOf(number)).build(), laneLimitMs);
   }
 
   /** Marks a task that is to be sent with no key. Its story opens once a peer has made one up. */
   public TaskRequest keyless(TaskRequest.Builder request) {
-    return request.job(Copies.key(names++)).build();
+    int number = names++;
+    return Copies.marked(request, number).job(nameOf(number)).build();
+  }
+
+  private static String nameOf(int number) {
+    return String.format(Locale.ROOT, "kkey%06d", number);
   }
 
   public TaskStory open(TaskRequest keyed, long laneLimitMs) {

@@ -45,7 +45,7 @@ final class KeylessClient implements Observer {
     this.lanes = lanes;
     this.check = check;
     this.dice = dice;
-    submitter = new SwarmSubmitter(pool, check, dice);
+    submitter = new SwarmSubmitter(pool, check, dice, new HashMap<>());
   }
 
   @Override
