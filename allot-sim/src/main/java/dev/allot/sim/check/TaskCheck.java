@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -42,6 +43,7 @@ public final class TaskCheck {
   private final Set<JobName> cancelledJobs = new HashSet<>();
   private final Set<JobName> jobsCutShort = new HashSet<>();
   private final SetMultimap<TaskStory, String> jobsShortWhenSent = HashMultimap.create();
+  private final Set<String> jobsWithOpenParts = new HashSet<>();
   private int names;
 
   private record JobName(String lane, @Nullable String job) {}
@@ -61,12 +63,19 @@ public final class TaskCheck {
 
   /** Gives the task a key, and opens its story. Its lane's time limit must never change. */
   public TaskStory create(TaskRequest request, long laneLimitMs) {
-    return open(request.withKey(Copies.key(names++)), laneLimitMs);
+    int number = names++;
+    return open(
+        Copies.marked(request.toBuilder(), number).key(nameOf(number)).build(), laneLimitMs);
   }
 
   /** Marks a task that is to be sent with no key. Its story opens once a peer has made one up. */
   public TaskRequest keyless(TaskRequest.Builder request) {
-    return request.job(Copies.key(names++)).build();
+    int number = names++;
+    return Copies.marked(request, number).job(nameOf(number)).build();
+  }
+
+  private static String nameOf(int number) {
+    return String.format(Locale.ROOT, "kkey%06d", number);
   }
 
   public TaskStory open(TaskRequest keyed, long laneLimitMs) {
@@ -103,8 +112,22 @@ public final class TaskCheck {
     }
   }
 
+  public void partOpened(String job) {
+    jobsWithOpenParts.add(job);
+  }
+
+  /** The pool has confirmed it. */
+  public void partClosed(String job) {
+    jobsWithOpenParts.remove(job);
+  }
+
+  public boolean partIsOpen(String job) {
+    return jobsWithOpenParts.contains(job);
+  }
+
   private boolean mayLackTasks(String job) {
-    return stories().anyMatch(story -> job.equals(story.request().job()) && !story.seenToExist());
+    return partIsOpen(job)
+        || stories().anyMatch(story -> job.equals(story.request().job()) && !story.seenToExist());
   }
 
   public void answered(TaskStory story, Submission answer) {
