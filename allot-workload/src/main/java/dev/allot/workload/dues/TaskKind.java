@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.allot.workload.format.TaskStream;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.format.Workload.Group;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
@@ -37,6 +38,19 @@ public record TaskKind(
     public int widthOn(Group peer) {
       long eachMb = Math.max(1, peer.memoryMbOrDefault() / peer.slots());
       return Math.clamp(Math.ceilDiv(limitMb, eachMb), slots, Math.max(slots, peer.slots()));
+    }
+
+    /** How many such tasks the peer's slots and devices can hold. */
+    public int mostOn(Group peer) {
+      int tasks = peer.slots() / widthOn(peer);
+      for (Map.Entry<String, Integer> need : devices.entrySet()) {
+        tasks = Math.min(tasks, peer.devices().getOrDefault(need.getKey(), 0) / need.getValue());
+      }
+      return tasks;
+    }
+
+    public boolean sharesDevicesWith(Needs other) {
+      return !Collections.disjoint(devices.keySet(), other.devices.keySet());
     }
 
     /** The slots that such tasks alone can fill. */

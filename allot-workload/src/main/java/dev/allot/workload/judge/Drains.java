@@ -1,7 +1,10 @@
 package dev.allot.workload.judge;
 
+import dev.allot.workload.dues.TaskKind;
+import dev.allot.workload.format.Workload.Group;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -26,19 +29,30 @@ final class Drains {
   }
 
   /**
-   * The peers on which other lanes' tasks keep a task of the kind out, and which are not refilled:
-   * they keep the room that last came free, or have no long task that should not have started.
+   * The peers on which other lanes' long tasks keep a task of the kind out, and which are not
+   * refilled: they keep the room that last came free, or what came later is not in the way.
    */
-  long countFor(PoolSnapshot pool, int kind, Predicate<Occupant> passedItOver) {
+  long countFor(PoolSnapshot pool, int kind, Predicate<Occupant> cameLater) {
     int lane = pool.layout.kinds.get(kind).lane();
     return pool.sites.stream()
         .filter(
             site ->
                 keepingRoom.contains(site.address())
-                    || site.runs().stream()
-                        .noneMatch(run -> !run.brief() && passedItOver.test(run)))
-        .filter(site -> !Headroom.admits(pool, site, kind, _ -> false))
+                    || leaveRoom(
+                        site.runs().stream()
+                            .filter(run -> !run.brief() && cameLater.test(run))
+                            .toList(),
+                        pool.layout.needs(kind),
+                        site.group()))
+        .filter(site -> !Headroom.admits(pool, site, kind, Occupant::brief))
         .filter(site -> Headroom.admits(pool, site, kind, run -> run.lane != lane))
         .count();
+  }
+
+  /** Whether as many such tasks would fit beside those runs as on the empty peer. */
+  private static boolean leaveRoom(List<Occupant> runs, TaskKind.Needs needs, Group peer) {
+    return runs.stream().noneMatch(run -> run.profile.needs().sharesDevicesWith(needs))
+        && runs.stream().mapToInt(run -> run.slots).sum() + needs.mostOn(peer) * needs.widthOn(peer)
+            <= peer.slots();
   }
 }

@@ -30,6 +30,7 @@ final class Excuses {
   private final Debts debts;
   private final Drains drains = new Drains();
   private final List<Totals> byLane;
+  private final List<Totals> heldUpByLane;
   private final List<Totals> onWaking;
 
   /** By lane, the first snapshot since which it has always had a task waiting. */
@@ -48,6 +49,7 @@ final class Excuses {
     this.layout = layout;
     this.debts = debts;
     byLane = Totals.byLane(layout);
+    heldUpByLane = Totals.byLane(layout);
     onWaking = Totals.byLane(layout);
     waitsSince = new int[layout.tree.size()];
     lead = new double[layout.tree.size()];
@@ -63,6 +65,11 @@ final class Excuses {
   /** In slot-seconds. */
   double of(int lane, Span span) {
     return byLane.get(lane).over(span);
+  }
+
+  /** The part of that from while its tasks were overdue, and earlier ones were in their way. */
+  double heldUp(int lane, Span span) {
+    return heldUpByLane.get(lane).over(span);
   }
 
   /** The part of that from while tasks that began before the lane woke still ran on its peers. */
@@ -86,7 +93,10 @@ final class Excuses {
     double heldUp = 0;
     for (int lane : layout.leaves) {
       double excused = pool.shortfall(lane) - attainable[lane];
-      heldUp += Double.isFinite(thresholds[lane]) ? excused : 0;
+      if (Double.isFinite(thresholds[lane])) {
+        heldUp += excused;
+        heldUpByLane.get(lane).add(pool.second, excused);
+      }
       if (!anyKind(lane, kind -> pool.waiting[kind] > 0)) {
         waitsSince[lane] = pool.second + 1;
       } else if (excused > PoolSnapshot.TRACE && predecessorsRun(pool, lane)) {
@@ -130,6 +140,14 @@ final class Excuses {
         Math.max(passedOverFrom.get(run.since - 1)[lane], passedOverFrom.get(run.since)[lane]);
     return run.lentToDebtor
         || (run.fillAtStart >= threshold && snapshots.knownToWait(kind, run.startedAt()));
+  }
+
+  private boolean startedWhileShort(int kind, Occupant run) {
+    int lane = layout.kinds.get(kind).lane();
+    return run.lane != lane
+        && run.since > 0
+        && Double.isFinite(passedOverFrom.get(run.since)[lane])
+        && snapshots.knownToWait(kind, run.startedAt());
   }
 
   /** What each lane could be given of its shortfall, while it shares the supply with its rivals. */
@@ -183,7 +201,7 @@ final class Excuses {
    * claim on the others that would have cleared sooner.
    */
   private double withoutHindsight(PoolSnapshot pool, int kind, int tasks, double withHindsight) {
-    long draining = drains.countFor(pool, kind, run -> passedOver(kind, run));
+    long draining = drains.countFor(pool, kind, run -> startedWhileShort(kind, run));
     double unprovided =
         pool.shortfall(layout.kinds.get(kind).lane()) - (double) draining * layout.width(kind);
     return Math.max(

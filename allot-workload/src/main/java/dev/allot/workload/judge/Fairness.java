@@ -95,7 +95,9 @@ final class Fairness {
     LaneWindow.Excused excused =
         layout.rules == JudgeRules.OLD
             ? excuses::of
-            : (lane, span) -> trickles.allow(lane, span, excuses.of(lane, span));
+            : (lane, span) ->
+                Math.max(
+                    excuses.of(lane, span), trickles.mayWait(lane, excuses.heldUp(lane, span)));
     List<LaneWindow> lanes = LaneWindow.all(shares, excused, cpu, window);
     Margin margin = new Margin();
     FairnessCheck check = new FairnessCheck(layout, excuses, trickles, findings, margin);

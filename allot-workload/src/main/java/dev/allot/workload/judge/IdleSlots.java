@@ -2,6 +2,7 @@ package dev.allot.workload.judge;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.workload.dues.JudgeRules;
 import dev.allot.workload.dues.Layout;
 import dev.allot.workload.dues.TaskKind;
 import dev.allot.workload.format.Span;
@@ -9,6 +10,7 @@ import dev.allot.workload.format.Workload.Group;
 import dev.allot.workload.history.Findings;
 import dev.allot.workload.report.Report;
 import dev.allot.workload.report.Violation.Promise;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -77,7 +79,13 @@ final class IdleSlots {
             ofKind[kind] == Reason.UNEXPLAINED
                 ? Math.min(unplaced[kind], peersWanted(pool, kind))
                 : 0);
-    for (PeerState site : pool.sites) {
+    List<PeerState> sites = new ArrayList<>(pool.sites);
+    if (layout.rules == JudgeRules.MENDED) {
+      // Only so many peers may gather, and those that have gathered most are the likeliest.
+      sites.sort(
+          Comparator.comparingDouble(site -> -site.idle() / Math.max(1, site.group().slots())));
+    }
+    for (PeerState site : sites) {
       requireNonNull(capacity.get(site.group())).add(pool.second, site.group().slots());
       if (site.idle() > PoolSnapshot.TRACE) {
         markIfGathering(pool, site, mayGather);

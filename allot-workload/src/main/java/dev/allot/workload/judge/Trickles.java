@@ -13,19 +13,18 @@ import java.util.List;
  */
 final class Trickles {
   private static final double TIMES_THE_IDEAL = 3;
+  private static final double LEAST_PART_HELD_UP = 0.1;
 
   private final BitSet lanes = new BitSet();
 
-  /** By lane, the slots and the slot-seconds that its new tasks asked for. */
-  private final List<Totals> slots;
-
+  /** By lane, the slot-seconds that its new tasks asked for. */
   private final List<Totals> work;
 
   /** By lane, the slot-seconds that it was short in its worst window under the ideal scheduler. */
   private final double[] idealWait;
 
   Trickles(Layout layout, TaskLog tasks, ShareWalk ideal, List<Span> windows) {
-    slots = Totals.byLane(layout);
+
     work = Totals.byLane(layout);
     idealWait = new double[layout.tree.size()];
     lanes.set(0, idealWait.length);
@@ -39,7 +38,7 @@ final class Trickles {
       if (lanes.get(lane) && tasks.meantAt(task) < Workload.micros(layout.seconds)) {
         int second = (int) (tasks.meantAt(task) / 1_000_000);
         int width = layout.width(layout.kindOf(tasks.stream(task)));
-        slots.get(lane).add(second, width);
+
         work.get(lane).add(second, width * (tasks.durationMs(task) / 1e3));
       }
     }
@@ -57,15 +56,12 @@ final class Trickles {
   }
 
   /**
-   * What a lane's excuse comes to with the waits that a trickle is allowed. Each task has a
-   * hand-over. The ideal slows nothing, so its waits count only if slowing could not have helped.
+   * The slot-seconds for which a trickle may wait. The ideal slows nothing, so its waits are a fair
+   * measure only for a lane that slowing cannot always help.
    */
-  double allow(int lane, Span span, double excused) {
-    if (!lanes.get(lane)) {
-      return excused;
-    }
-    double handOvers = slots.get(lane).over(span) * Snapshots.HAND_OVER_MICROS / 1e6;
-    return handOvers
-        + (excused > PoolSnapshot.TRACE ? Math.max(excused, TIMES_THE_IDEAL * idealWait[lane]) : 0);
+  double mayWait(int lane, double heldUp) {
+    return lanes.get(lane)
+        ? Math.min(TIMES_THE_IDEAL * idealWait[lane], heldUp / LEAST_PART_HELD_UP)
+        : 0;
   }
 }

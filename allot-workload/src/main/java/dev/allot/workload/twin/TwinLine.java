@@ -75,6 +75,7 @@ final class TwinLine {
         && peers.size() < other.peers.size()
         && demands() > other.demands()
         && needs.fit(peer.group)
+        && peer.hasDevices(this, peer.runs)
         && pool.permitsOf(lane) >= width
         && pool.mayHoldMore(this);
   }

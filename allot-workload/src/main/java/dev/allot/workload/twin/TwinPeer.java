@@ -26,6 +26,7 @@ final class TwinPeer {
 
   @Nullable TwinLine reservedFor;
   double clearsInS;
+  long reservedAt;
 
   TwinPeer(String id, Group group) {
     this.id = id;
@@ -55,7 +56,7 @@ final class TwinPeer {
     return freeMb >= -TRACE && firmSlots <= group.slots() && hasDevices(line, beside);
   }
 
-  private boolean hasDevices(TwinLine line, List<TwinRun> beside) {
+  boolean hasDevices(TwinLine line, List<TwinRun> beside) {
     for (Map.Entry<String, Integer> need : line.needs.devices().entrySet()) {
       int free = group.devices().getOrDefault(need.getKey(), 0);
       for (TwinRun run : beside) {

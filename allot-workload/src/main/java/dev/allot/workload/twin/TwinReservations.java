@@ -51,6 +51,9 @@ final class TwinReservations {
             .forEach(
                 chosen -> {
                   chosen.peer().reservedFor = line;
+                  if (!chosen.hasIt()) {
+                    chosen.peer().reservedAt = pool.now;
+                  }
                   chosen.peer().clearsInS = chosen.clearsInS();
                 });
       }
@@ -114,6 +117,17 @@ final class TwinReservations {
             && (double) line.kind.lastMb() * peer.group.slots() + wide.needs.limitMbOn(peer.group)
                 <= (double) peer.group.memoryMbOrDefault();
     boolean endsFirst = line.brief() && 2 * line.meanLengthS < peer.clearsInS;
-    return pool.has(TwinRule.BACKFILL) && (yields || endsFirst);
+    return pool.has(TwinRule.BACKFILL) && (yields || endsFirst || leavesRoom(line, peer, wide));
+  }
+
+  /** Whether the wide tasks will fit beside this one and all others that came after their claim. */
+  private boolean leavesRoom(TwinLine line, TwinPeer peer, TwinLine wide) {
+    List<TwinRun> later = new ArrayList<>(peer.runs);
+    later.removeIf(run -> run.startedAt < peer.reservedAt);
+    later.add(new TwinRun(line.tasks.getFirst(), 1, line, peer, pool.now));
+    int kept = wide.needs.mostOn(peer.group) * peer.widthOf(wide);
+    return later.stream().mapToInt(run -> run.slots).sum() + kept <= peer.group.slots()
+        && !line.needs.sharesDevicesWith(wide.needs)
+        && peer.admits(wide, later);
   }
 }

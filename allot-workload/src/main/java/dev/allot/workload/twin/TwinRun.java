@@ -10,6 +10,7 @@ final class TwinRun {
   final TwinLane lane;
   final TwinPeer peer;
   final int slots;
+  final long startedAt;
 
   double speed = 1;
 
@@ -26,6 +27,7 @@ final class TwinRun {
     this.peer = peer;
     lane = line.lane;
     slots = peer.widthOf(line);
+    startedAt = now;
     doneAt = now;
   }
 

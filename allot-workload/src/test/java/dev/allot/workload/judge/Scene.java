@@ -1,10 +1,14 @@
 package dev.allot.workload.judge;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.allot.api.Peers;
 import dev.allot.api.Result;
 import dev.allot.api.Task;
+import dev.allot.workload.dues.JudgeRules;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.format.WorkloadFile;
+import dev.allot.workload.history.Evidence;
 import dev.allot.workload.history.History;
 import dev.allot.workload.history.RunLog;
 import dev.allot.workload.report.Report;
@@ -29,12 +33,13 @@ final class Scene {
   final RunLog runs = new RunLog();
   final History history;
   private final List<Note> notes = new ArrayList<>();
+  private double waitS;
 
   /** Each stream is given by its further keys. Lanes l0, l1 and l2 have equal weights. */
   Scene(String settings, String... streams) {
     String json =
         """
-        {'run_s': %d, 'pool': [{'peers': 3, 'slots': 4, 'memory_mb': 4096, 'labels': ['gpu']}],
+        {'run_s': %d, 'pool': [{'peers': 3, 'slots': 4, 'memory_mb': 4096, 'labels': ['gpu'], 'devices': {'fpga': 2}}],
          'lanes': {'l0': 1, 'l1': 1, 'l2': 1}, 'streams': %s%s}
         """
             .formatted(
@@ -53,8 +58,11 @@ final class Scene {
   }
 
   private static String stream(int lane, String keys) {
-    return "{%s'arrival': {'outstanding': 1}, 'duration_ms': {'fixed': 9000}%s}"
-        .formatted(keys.contains("lane") ? "" : "'lane': 'l" + lane + "', ", more(keys));
+    return "{%s%s'duration_ms': {'fixed': 9000}%s}"
+        .formatted(
+            keys.contains("lane") ? "" : "'lane': 'l" + lane + "', ",
+            keys.contains("arrival") ? "" : "'arrival': {'outstanding': 1}, ",
+            more(keys));
   }
 
   private static String more(String keys) {
@@ -89,7 +97,7 @@ final class Scene {
     int lengthMs = (int) (1000 * (to - from - (slowTo - slowFrom) * (1 - speed)));
     for (int digit : peers.chars().toArray()) {
       String peer = Character.toString(digit);
-      int task = accept(stream, lengthMs, from);
+      int task = accept(stream, lengthMs, from - waitS);
       String id = Integer.toString(task);
       note(from, 2, at -> runs.started(at, peer, id, 1, slots));
       if (speed == 0) {
@@ -106,6 +114,14 @@ final class Scene {
           new Result(0, "", peer, 1, null, 0, (long) slots * lengthMs, null),
           to);
     }
+    return this;
+  }
+
+  /** One task on that peer, which was sent so long before it started. */
+  Scene runAfterWaiting(int stream, String peer, double wait, double from, double to) {
+    waitS = wait;
+    run(stream, peer, from, to);
+    waitS = 0;
     return this;
   }
 
@@ -136,15 +152,26 @@ final class Scene {
   }
 
   Report report() {
+    return report(JudgeRules.OLD);
+  }
+
+  Report report(JudgeRules rules) {
     notes.sort(Comparator.comparingLong(Note::atMicros));
     notes.forEach(note -> note.write().run());
     notes.clear();
-    return Judge.judge(history, runs);
+    return Judge.judge(new Evidence(history, runs), rules);
+  }
+
+  /** What it breaks by the old rules. The mended ones must find all of that too. */
+  List<String> broken() {
+    List<String> broken = broken(JudgeRules.OLD);
+    assertThat(broken(JudgeRules.MENDED)).as("by the mended rules").containsAll(broken);
+    return broken;
   }
 
   /** What it breaks of fairness and capacity. */
-  List<String> broken() {
-    return report().violations().stream()
+  List<String> broken(JudgeRules rules) {
+    return report(rules).violations().stream()
         .filter(
             violation -> Set.of(Promise.FAIRNESS, Promise.CAPACITY).contains(violation.promise()))
         .map(Violation::what)
