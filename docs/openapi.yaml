@@ -753,6 +753,8 @@ components:
         kill_leftovers: {type: boolean, default: false, description: "Processes that outlive the main one are killed at once, and the task still succeeds."}
         append: {type: boolean, default: false, description: "The files of `stdout` and `stderr` are appended to."}
         after: {type: array, items: {type: string}, description: "It starts once every task of these jobs has succeeded, and is cancelled if one does not."}
+        after_any: {type: array, items: {type: string}, description: "It starts once these jobs have ended, in any way. Here and in `after`, a job's id will do if no job has that name."}
+        after_failure: {type: array, items: {type: string}, description: "It starts once these jobs have ended without succeeding. If one succeeds it is cancelled, with a reason that starts with `skipped: `."}
         max_running: {type: integer, description: The most tasks of its job that run at once.}
         job_size: {type: integer, description: "How many tasks its job has in this lane. No task starts after a job that has fewer."}
         sender: {readOnly: true, description: "The pool's own note of the token. It is never shown, and is refused in a request."}
@@ -1047,6 +1049,7 @@ components:
         id: {type: integer, description: "Its number in the pool, which is under 2^53 and which no other job gets. It is 0 if a forced recovery lost its record."}
         open_parts: {type: array, items: {type: string}, description: The parts that senders have opened and not closed.}
         rerun_of: {type: string, description: The job whose tasks it repeats.}
+        skipped: {type: integer, description: Those of the cancelled tasks that were not needed. They fail nothing.}
     OpenPart:
       type: object
       description: Says that a sender has more tasks for a job than one request holds. The job is not whole until the part is closed.

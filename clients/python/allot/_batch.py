@@ -66,7 +66,7 @@ class _Call:
         bodies.sort(key=lambda body: body.place)
         batch = _Batch(bodies)
         batch.refuse_followers_of(self._spoilt)
-        awaited = {job for body in bodies for job in body.given.after or ()}
+        awaited = {job for body in bodies for job in body.given.awaited_jobs}
         self._pool_serves = (
             self._pool_serves
             and _unsent.wait_for(awaited, self._transport.patience_s)
@@ -166,7 +166,7 @@ class _Batch:
         seen: set[str] = set()
         while jobs:
             for index, body in enumerate(self._bodies):
-                if not jobs.isdisjoint(body.given.after or ()):
+                if not jobs.isdisjoint(body.given.awaited_jobs):
                     cause = "it waits for a job of which an earlier task was in conflict"
                     error = AllotError("conflict", cause)
                     self.outcomes[index] = Submission(body.key, "refused", error=error)

@@ -125,7 +125,7 @@ class Parts:
         return self._growing[job]
 
     def _follows_growing_job(self, task: TaskRequest) -> bool:
-        return any(job in self._growing for job in task.after or ())
+        return any(job in self._growing for job in task.awaited_jobs)
 
     def _end_jobs(self, before: float) -> None:
         for job, part in list(self._growing.items()):

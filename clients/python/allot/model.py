@@ -36,7 +36,8 @@ class TaskRequest:
     """A task to submit, with a command, a script or a sleep. None means the pool's default.
 
     `script` is the text of a file to run by its #! line; `command` then holds its arguments.
-    `stdout` and `stderr` name files on the peer. `after` names jobs that must succeed first.
+    `stdout` and `stderr` name files on the peer. `after` names jobs that must succeed first,
+    `after_any` jobs that must end, and `after_failure` jobs that must fail, or it is skipped.
     `max_running` limits the task's job. `job_size` says how many tasks the job has in this lane,
     which is needed only if several calls of `submit` send it.
     """
@@ -71,6 +72,13 @@ class TaskRequest:
     first_sender: Mapping[str, str] | None = None
     kill_leftovers: bool | None = None
     append: bool | None = None
+    after_any: Sequence[str] | None = None
+    after_failure: Sequence[str] | None = None
+
+    @property
+    def awaited_jobs(self) -> list[str]:
+        """Every job that it waits for, in whatever way."""
+        return [*(self.after or ()), *(self.after_any or ()), *(self.after_failure or ())]
 
     @staticmethod
     def from_json(body: Json) -> "TaskRequest":
@@ -81,7 +89,7 @@ class TaskRequest:
 
     def to_json(self) -> Json:
         body = {name: value for name, value in vars(self).items() if value is not None}
-        for name in body.keys() & {"command", "needs", "after"}:
+        for name in body.keys() & {"command", "needs", "after", "after_any", "after_failure"}:
             if isinstance(body[name], str):
                 raise TypeError(f"{name} must be a list of strings, not one string")
             body[name] = list(body[name])
@@ -198,6 +206,12 @@ class Task:
     stderr_file: str | None = None
     cause: str | None = None
 
+    @property
+    def skipped(self) -> bool:
+        """Whether it was cancelled as it was not needed, which is no failure."""
+        reason = self.result.reason if self.result else None
+        return self.state == "cancelled" and (reason or "").startswith("skipped: ")
+
     @staticmethod
     def from_json(body: Json) -> "Task":
         known = known_fields(Task, body)
@@ -231,6 +245,7 @@ class Job:
     end if no new work comes, or None if that cannot be told. `state` says whether it has ended, and
     how. It counts its `rerun`, the `missing` tasks that were declared and have not arrived, and the
     `open_parts` of senders that have not finished. `id` is its number in the pool.
+    `skipped` are among the `cancelled`. They were not needed, and fail nothing.
     """
 
     lane: str
@@ -253,6 +268,7 @@ class Job:
     id: int = 0
     open_parts: Sequence[str] = ()
     rerun_of: str | None = None
+    skipped: int = 0
 
     @property
     def ended(self) -> bool:

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param id its number in the pool, which no other job gets; 0 if its record was lost
  * @param openParts the names of the parts that senders have opened and not closed
  * @param rerunOf the job whose tasks it repeats
+ * @param skipped those of the cancelled ones that were not needed, which fail nothing
  */
 public record Job(
     String lane,
@@ -44,7 +45,8 @@ public record Job(
     @Nullable String rerun,
     long id,
     List<String> openParts,
-    @Nullable String rerunOf) {
+    @Nullable String rerunOf,
+    long skipped) {
 
   /** A job of several parts has the first of their states. */
   public enum State {
@@ -97,7 +99,8 @@ public record Job(
         null,
         0,
         List.of(),
-        null);
+        null,
+        0);
   }
 
   public long count(Task.State state) {
@@ -113,6 +116,11 @@ public record Job(
 
   public long unfinished() {
     return waiting + running;
+  }
+
+  /** Those that failed, were lost, or were cancelled though they were needed. */
+  public long unsuccessful() {
+    return failed + cancelled + lost - skipped;
   }
 
   public long total() {
@@ -146,7 +154,8 @@ public record Job(
         rerun != null ? rerun : other.rerun,
         id,
         Stream.concat(openParts.stream(), other.openParts.stream()).distinct().toList(),
-        rerunOf != null ? rerunOf : other.rerunOf);
+        rerunOf != null ? rerunOf : other.rerunOf,
+        skipped + other.skipped);
   }
 
   public Job expectedToFinishAt(@Nullable Long atMs) {
@@ -170,7 +179,8 @@ public record Job(
         rerun,
         id,
         openParts,
-        rerunOf);
+        rerunOf,
+        skipped);
   }
 
   private boolean endIsUnknown() {

@@ -42,6 +42,9 @@ public record Task(
     @Nullable String stderrFile,
     Explanation.@Nullable Cause cause,
     @Nullable Long position) {
+  /** Starts the reason of a task that was not needed. */
+  public static final String SKIPPED = "skipped: ";
+
   private static final Pattern ITEM = Pattern.compile("[0-9]{1,18}");
 
   public Task(
@@ -90,6 +93,14 @@ public record Task(
     }
     String number = key.substring(job.length() + 1);
     return ITEM.matcher(number).matches() ? Long.valueOf(number) : null;
+  }
+
+  /** Whether it was cancelled as it was not needed, which is no failure. */
+  public boolean wasSkipped() {
+    return state == State.CANCELLED
+        && result != null
+        && result.reason() != null
+        && result.reason().startsWith(SKIPPED);
   }
 
   public Task withRequest(@Nullable TaskRequest shown) {

@@ -2,7 +2,9 @@ package dev.allot.api;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * @param killLeftovers processes that outlive the main one are killed at once, and the task still
  *     succeeds
  * @param append the files of {@code stdout} and {@code stderr} are appended to
+ * @param afterAny it starts once these jobs have ended, in any way
+ * @param afterFailure it starts once these jobs have ended and failed, and is skipped if one
+ *     succeeds
  */
 public record TaskRequest(
     String lane,
@@ -70,7 +75,9 @@ public record TaskRequest(
     @Nullable FirstSender firstSender,
     @Nullable Long position,
     @Nullable Boolean killLeftovers,
-    @Nullable Boolean append) {
+    @Nullable Boolean append,
+    @Nullable List<String> afterAny,
+    @Nullable List<String> afterFailure) {
 
   public static final long DEFAULT_GRACE_MS = 10_000;
 
@@ -122,6 +129,8 @@ public record TaskRequest(
         .position(position)
         .killLeftovers(killLeftovers)
         .append(append)
+        .afterAny(afterAny)
+        .afterFailure(afterFailure)
         .followed(followed)
         .sender(sender);
   }
@@ -152,8 +161,12 @@ public record TaskRequest(
     return graceMs == null ? DEFAULT_GRACE_MS : graceMs;
   }
 
-  public List<String> afterOrDefault() {
-    return after == null ? List.of() : after;
+  /** Every job that it waits for, in whatever way. */
+  public List<String> awaitedJobs() {
+    return Stream.of(after, afterAny, afterFailure)
+        .filter(Objects::nonNull)
+        .flatMap(List::stream)
+        .toList();
   }
 
   public boolean hasRetries() {
@@ -198,6 +211,9 @@ public record TaskRequest(
     private @Nullable Long position;
     private @Nullable Boolean killLeftovers;
     private @Nullable Boolean append;
+    private @Nullable List<String> afterAny;
+
+    private @Nullable List<String> afterFailure;
 
     private Builder(String lane) {
       this.lane = lane;
@@ -363,6 +379,16 @@ public record TaskRequest(
       return this;
     }
 
+    public Builder afterAny(@Nullable List<String> afterAny) {
+      this.afterAny = afterAny;
+      return this;
+    }
+
+    public Builder afterFailure(@Nullable List<String> afterFailure) {
+      this.afterFailure = afterFailure;
+      return this;
+    }
+
     public TaskRequest build() {
       return new TaskRequest(
           lane,
@@ -396,7 +422,9 @@ public record TaskRequest(
           firstSender,
           position,
           killLeftovers,
-          append);
+          append,
+          afterAny,
+          afterFailure);
     }
   }
 }

@@ -107,7 +107,7 @@ final class SubmissionBatch {
     Set<String> jobs = new HashSet<>(spoilt);
     do {
       for (int index = 0; index < tasks.size() && !jobs.isEmpty(); index++) {
-        if (tasks.get(index).afterOrDefault().stream().anyMatch(jobs::contains)) {
+        if (tasks.get(index).awaitedJobs().stream().anyMatch(jobs::contains)) {
           record(index, withoutId(tasks.get(index), Submission.Status.REFUSED, cause));
         }
       }

@@ -1,5 +1,7 @@
 package dev.allot.spec;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.TaskRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,17 +11,44 @@ public record JobLink(
     @Nullable String name,
     @Nullable Long position,
     @Nullable List<String> after,
-    @Nullable Integer maxRunning) {
+    @Nullable Integer maxRunning,
+    @Nullable List<String> afterAny,
+    @Nullable List<String> afterFailure) {
 
-  static JobLink of(TaskRequest task) {
-    return new JobLink(task.job(), task.position(), task.after(), task.maxRunning());
+  public static JobLink of(TaskRequest task) {
+    return new JobLink(
+        task.job(),
+        task.position(),
+        task.after(),
+        task.maxRunning(),
+        task.afterAny(),
+        task.afterFailure());
   }
 
   void copyTo(TaskRequest.Builder request) {
-    request.job(name).position(position).after(after).maxRunning(maxRunning);
+    request
+        .job(name)
+        .position(position)
+        .after(after)
+        .maxRunning(maxRunning)
+        .afterAny(afterAny)
+        .afterFailure(afterFailure);
   }
 
-  public List<String> afterOrDefault() {
-    return after == null ? List.of() : after;
+  /** The names or ids of the jobs that it waits for in this way. */
+  public List<String> awaited(WaitKind kind) {
+    List<String> jobs =
+        switch (kind) {
+          case SUCCESS -> after;
+          case END -> afterAny;
+          case FAILURE -> afterFailure;
+        };
+    return requireNonNullElse(jobs, List.of());
+  }
+
+  public List<String> awaited() {
+    return after == null && afterAny == null && afterFailure == null
+        ? List.of()
+        : WaitKind.ALL.stream().flatMap(kind -> awaited(kind).stream()).toList();
   }
 }

@@ -58,7 +58,9 @@ public final class TaskDigest {
     putIfSet("near", resources.near());
     putUnless("devices", resources.devicesOrDefault(), Map.of());
     putUnless("grace_ms", task.policy().graceMsOrDefault(), TaskRequest.DEFAULT_GRACE_MS);
-    new TreeSet<>(task.job().afterOrDefault()).forEach(job -> putIfSet("after", job));
+    for (WaitKind kind : WaitKind.ALL) {
+      new TreeSet<>(task.job().awaited(kind)).forEach(job -> putIfSet(kind.field, job));
+    }
     putIfSet("max_running", task.job().maxRunning());
     putUnless("kill_leftovers", process.killsLeftovers(), false);
     putUnless("append", process.appends(), false);

@@ -6,11 +6,14 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.CharMatcher;
 import dev.allot.api.ApiException;
 import dev.allot.api.TaskRequest;
+import dev.allot.spec.JobLink;
 import dev.allot.spec.ProcessSpec;
 import dev.allot.spec.TaskDigest;
 import dev.allot.spec.TaskSpec;
+import dev.allot.spec.WaitKind;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToIntFunction;
@@ -126,14 +129,20 @@ public final class TaskRules {
   }
 
   private static @Nullable String afterProblem(TaskRequest task) {
-    List<String> jobs = task.afterOrDefault();
-    if (jobs.size() > MAX_AWAITED_JOBS || !jobs.stream().allMatch(TaskRules::validName)) {
-      return "after: at most %d jobs, with names of 1 to %d characters"
-          .formatted(MAX_AWAITED_JOBS, MAX_NAME_CHARS);
+    JobLink link = JobLink.of(task);
+    for (WaitKind kind : WaitKind.ALL) {
+      List<String> jobs = link.awaited(kind);
+      if (jobs.size() > MAX_AWAITED_JOBS || !jobs.stream().allMatch(TaskRules::validName)) {
+        return "%s: at most %d jobs, with names of 1 to %d characters"
+            .formatted(kind.field, MAX_AWAITED_JOBS, MAX_NAME_CHARS);
+      }
+      if (task.job() != null && jobs.contains(task.job())) {
+        return kind.field + ": a task cannot wait for its own job";
+      }
     }
-    return task.job() != null && jobs.contains(task.job())
-        ? "after: a task cannot wait for its own job"
-        : null;
+    return Collections.disjoint(link.awaited(WaitKind.SUCCESS), link.awaited(WaitKind.FAILURE))
+        ? null
+        : "after_failure: a task cannot wait for a job both to succeed and to fail";
   }
 
   private static @Nullable String jobCountProblem(
@@ -240,11 +249,11 @@ public final class TaskRules {
 
   /** About the bytes that the parts which can be large take, in memory or in a message. */
   public static int size(TaskRequest task) {
-    return size(ProcessSpec.of(task), task.afterOrDefault());
+    return size(ProcessSpec.of(task), task.awaitedJobs());
   }
 
   public static int size(TaskSpec task) {
-    return size(task.process(), task.job().afterOrDefault());
+    return size(task.process(), task.job().awaited());
   }
 
   private static int size(ProcessSpec task, List<String> after) {

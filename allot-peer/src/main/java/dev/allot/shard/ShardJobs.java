@@ -76,8 +76,8 @@ public final class ShardJobs {
     reports = new JobReports(state, batch, rows, mail);
     gates = new Gates(state, parking, mail, cancellations);
     results.onFinish(
-        (queue, ending) -> {
-          reports.finished(queue, ending);
+        (queue, task) -> {
+          reports.finished(queue, task);
           gates.finished(queue);
         });
     Mark stored = batch.get(RowKeys.jobsMark(), Mark.class);
@@ -147,6 +147,8 @@ public final class ShardJobs {
       case Letter.FindTasks question -> reports.receive(question);
       case Letter.Forget forget -> rows.forget(forget.job());
       case Letter.Verdict verdict -> gates.receive(verdict);
+      case Letter.Census census -> reports.receive(census);
+      case Letter.CensusReturn answer -> home.receive(from, answer);
     }
   }
 

@@ -262,8 +262,7 @@ public final class JobSender {
       throw new UncheckedIOException(e);
     }
     if (firstOfKind.size() < batchTasks()) {
-      firstOfKind.putIfAbsent(
-          new Kind(task.lane(), task.timeLimitMs(), task.afterOrDefault()), item);
+      firstOfKind.putIfAbsent(new Kind(task.lane(), task.timeLimitMs(), task.awaitedJobs()), item);
     }
     keyHashes.add(JobKeys.hash(item, job));
     unsentByLane.merge(task.lane(), 1L, Long::sum);

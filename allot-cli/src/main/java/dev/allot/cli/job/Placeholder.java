@@ -42,6 +42,8 @@ public record Placeholder(String text, boolean chosen, Set<String> typedVariable
         .near(fill(template.near(), item))
         .needs(fill(template.needs(), item))
         .after(fill(template.after(), item))
+        .afterAny(fill(template.afterAny(), item))
+        .afterFailure(fill(template.afterFailure(), item))
         .build();
   }
 

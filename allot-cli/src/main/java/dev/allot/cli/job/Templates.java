@@ -83,6 +83,8 @@ public final class Templates {
         .devices(either(task.devices(), defaults.devices()))
         .graceMs(either(task.graceMs(), defaults.graceMs()))
         .after(either(task.after(), defaults.after()))
+        .afterAny(either(task.afterAny(), defaults.afterAny()))
+        .afterFailure(either(task.afterFailure(), defaults.afterFailure()))
         .jobSize(task.jobSize())
         .firstSender(task.firstSender())
         .maxRunning(either(task.maxRunning(), defaults.maxRunning()))

@@ -57,6 +57,9 @@ public final class JobText {
   }
 
   private static String stateOf(Job job) {
+    if (job.state() == Job.State.SUCCEEDED && job.skipped() == job.total()) {
+      return "succeeded (skipped)";
+    }
     String more = job.rerun() != null ? "in its rerun" : gaps(job);
     return Text.word(job.state()) + (more.isEmpty() ? "" : " (" + more + ")");
   }
@@ -71,7 +74,9 @@ public final class JobText {
 
   /** Whether it has failed though neither its counts nor its gaps show why. */
   public static boolean isAbandoned(Job job) {
-    return job.state() == Job.State.FAILED && job.succeeded() == job.total() && gaps(job).isEmpty();
+    return job.state() == Job.State.FAILED
+        && job.succeeded() + job.skipped() == job.total()
+        && gaps(job).isEmpty();
   }
 
   /** The counts that are not zero. */
@@ -79,14 +84,18 @@ public final class JobText {
     List<String> parts = new ArrayList<>();
     for (Task.State state : Task.State.values()) {
       boolean running = state == Task.State.RUNNING;
-      if (count(job, state) > 0) {
+      long tasks = count(job, state) - (state == Task.State.CANCELLED ? job.skipped() : 0);
+      if (tasks > 0) {
         String slowed =
             running && job.slowed() > 0 ? " (" + Text.count(job.slowed()) + " slowed)" : "";
-        parts.add(Text.count(count(job, state)) + " " + Text.word(state) + slowed);
+        parts.add(Text.count(tasks) + " " + Text.word(state) + slowed);
       }
       if (running && job.suspended() > 0) {
         parts.add(Text.count(job.suspended()) + " suspended");
       }
+    }
+    if (job.skipped() > 0) {
+      parts.add(Text.count(job.skipped()) + " skipped");
     }
     if (!gaps(job).isEmpty()) {
       parts.add(gaps(job));

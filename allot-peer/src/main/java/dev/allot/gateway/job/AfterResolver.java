@@ -11,6 +11,7 @@ import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.record.JobRecord;
+import dev.allot.spec.WaitKind;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,31 +19,40 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the jobs that one request's tasks name in {@code after}. A name means the job in the task's
  * own lane, with its siblings. If there is none, it means the jobs of that name in all lanes that
- * the sender's token can see. Every {@link JobRef} here is a name, with no id.
+ * the sender's token can see, or else the job that has that id. Every {@link JobRef} here is a
+ * name, with no id.
  */
 final class AfterResolver {
   private static final int MOST_LOOKUPS = 1_000_000;
+  private static final Pattern ID = Pattern.compile("(?:id:)?([1-9]\\d{0,15})");
 
   private final Homes homes;
   private final LaneTree lanes;
   private final String visible;
+  private final int shardCount;
 
   /** The request's own jobs, with the siblings that it gives them. */
   private final Map<JobRef, List<JobRef>> sent;
 
   private final Set<JobRef> asked = new HashSet<>();
   private final Map<JobRef, JobRecord> records = new HashMap<>();
+  private final Map<Long, JobRef> byId = new HashMap<>();
   private final Map<JobRef, List<JobRef>> meanings = new HashMap<>();
 
-  AfterResolver(Homes homes, LaneTree lanes, String visible, Map<JobRef, List<JobRef>> sent) {
+  AfterResolver(
+      Homes homes, LaneTree lanes, int shardCount, String visible, Map<JobRef, List<JobRef>> sent) {
     this.homes = homes;
     this.lanes = lanes;
     this.visible = visible;
+    this.shardCount = shardCount;
     this.sent = sent;
   }
 
@@ -62,9 +72,42 @@ final class AfterResolver {
                         .formatted(foreign.size(), MOST_LOOKUPS / leaves.size())));
             return;
           }
-          learn(foreign.stream().flatMap(job -> inAll(leaves, job)).toList(), then, onError);
+          learn(
+              foreign.stream().flatMap(job -> inAll(leaves, job)).toList(),
+              () -> learnIds(names, then, onError),
+              onError);
         },
         onError);
+  }
+
+  private void learnIds(Set<JobRef> names, Runnable then, Consumer<ApiError> onError) {
+    List<Long> ids =
+        names.stream()
+            .filter(name -> idOf(name) != null && named(name).isEmpty())
+            .map(AfterResolver::idOf)
+            .distinct()
+            .toList();
+    homes.findIds(
+        shardCount,
+        ids,
+        Reply.of(
+            found -> {
+              found.forEach(
+                  (id, record) -> {
+                    if (record.ref.livesIn(lanes)
+                        && Lane.within(lanes.get(record.ref.lane()).path(), visible)) {
+                      byId.put(id, record.ref.name());
+                      records.put(record.ref.name(), record);
+                    }
+                  });
+              then.run();
+            },
+            onError));
+  }
+
+  private static @Nullable Long idOf(JobRef name) {
+    Matcher id = ID.matcher(name.job());
+    return id.matches() ? Long.valueOf(id.group(1)) : null;
   }
 
   private static Stream<JobRef> inAll(List<Lane> leaves, String job) {
@@ -106,6 +149,10 @@ final class AfterResolver {
 
   /** The jobs that a name means, given in the task's own lane. Empty if there is no such job. */
   List<JobRef> meaningOf(JobRef name) {
+    return named(name).isEmpty() ? Stream.ofNullable(byId.get(idOf(name))).toList() : named(name);
+  }
+
+  private List<JobRef> named(JobRef name) {
     return meanings.computeIfAbsent(
         name,
         _ -> {
@@ -119,9 +166,17 @@ final class AfterResolver {
         });
   }
 
-  /** Whether a task need not wait for the job, which has succeeded and gets nothing more now. */
-  boolean isDone(JobRef name) {
-    return !sent.containsKey(name) && recordOf(name).state() == Job.State.SUCCEEDED;
+  /**
+   * Whether a task need not wait for the job, which has done its part and gets nothing more now.
+   */
+  boolean isDone(JobRef name, WaitKind kind) {
+    return !sent.containsKey(name)
+        && switch (kind) {
+          case SUCCESS ->
+              recordOf(name).state() == Job.State.SUCCEEDED && !recordOf(name).skipped();
+          case END -> recordOf(name).over();
+          case FAILURE -> false;
+        };
   }
 
   /** Of a job that exists, and that the request does not send. */

@@ -62,8 +62,8 @@ final class Cycles {
     homes.call(
         lanes,
         unread,
+        job -> job,
         new Homes.Errand<>(
-            job -> job,
             some -> new Request.ReadWaits(lanes.version(), some),
             Response.WaitsRead.class,
             (some, answer) ->

@@ -1,5 +1,6 @@
 package dev.allot.gateway.job;
 
+import com.google.common.collect.Multimaps;
 import dev.allot.api.ApiError;
 import dev.allot.api.Reply;
 import dev.allot.env.Countdown;
@@ -9,6 +10,7 @@ import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.record.JobRecord;
+import dev.allot.shard.record.RecordStore;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -36,7 +38,6 @@ public final class Homes {
    * @param onFailure takes those that get none
    */
   record Errand<T, R extends Response>(
-      Function<T, JobRef> jobOf,
       Function<List<T>, Request> request,
       Class<R> type,
       BiConsumer<List<T>, R> onAnswer,
@@ -44,12 +45,21 @@ public final class Homes {
 
   /** Each home gets one call at a time, and no more once one has failed. */
   <T, R extends Response> void call(
-      LaneTree lanes, Collection<T> items, Errand<T, R> errand, Runnable then) {
+      LaneTree lanes,
+      Collection<T> items,
+      Function<T, JobRef> jobOf,
+      Errand<T, R> errand,
+      Runnable then) {
     Map<Integer, List<T>> byHome = new TreeMap<>();
     for (T item : items) {
-      int home = errand.jobOf().apply(item).homeIn(lanes);
+      int home = jobOf.apply(item).homeIn(lanes);
       byHome.computeIfAbsent(home, _ -> new ArrayList<>()).add(item);
     }
+    callEach(byHome, errand, then);
+  }
+
+  private <T, R extends Response> void callEach(
+      Map<Integer, List<T>> byHome, Errand<T, R> errand, Runnable then) {
     Countdown ends = new Countdown(byHome.size(), then);
     byHome.forEach((home, some) -> callInTurn(home, some, errand, ends));
   }
@@ -76,6 +86,26 @@ public final class Homes {
         });
   }
 
+  /** Answers with the records of those jobs that exist, under their ids. */
+  void findIds(int shardCount, Collection<Long> ids, Reply<Map<Long, JobRecord>> reply) {
+    Map<Long, JobRecord> found = new HashMap<>();
+    List<ApiError> errors = new ArrayList<>();
+    callEach(
+        Multimaps.asMap(Multimaps.index(ids, id -> RecordStore.homeOf(id, shardCount))),
+        new Errand<>(
+            some -> new Request.FindJobs(0, List.of(), some),
+            Response.Records.class,
+            (_, answer) -> answer.rows().forEach(row -> found.put(row.id(), new JobRecord(row))),
+            (_, failure) -> errors.add(failure.toError())),
+        () -> {
+          if (errors.isEmpty()) {
+            reply.ok(found);
+          } else {
+            reply.fail(errors.getFirst());
+          }
+        });
+  }
+
   /** Answers with the records that have these names, under those names. */
   public void find(LaneTree lanes, Collection<JobRef> names, Reply<Map<JobRef, JobRecord>> reply) {
     Map<JobRef, JobRecord> found = new HashMap<>();
@@ -83,8 +113,8 @@ public final class Homes {
     call(
         lanes,
         names.stream().filter(name -> name.livesIn(lanes)).toList(),
+        name -> name,
         new Errand<>(
-            name -> name,
             some -> new Request.FindJobs(lanes.version(), some, List.of()),
             Response.Records.class,
             (_, answer) ->

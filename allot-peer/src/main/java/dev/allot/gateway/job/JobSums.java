@@ -125,6 +125,7 @@ final class JobSums {
         rerun == null ? null : rerun.job(),
         record == null ? 0 : record.id,
         record == null ? List.of() : record.openParts(),
-        origin == null ? null : origin.job());
+        origin == null ? null : origin.job(),
+        sum.tally().skipped());
   }
 }

@@ -33,6 +33,7 @@ import dev.allot.shard.record.Settlement;
 import dev.allot.shard.store.LaneKey;
 import dev.allot.spec.TaskDigest;
 import dev.allot.spec.TaskSpec;
+import dev.allot.spec.WaitKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -80,6 +81,7 @@ public final class RequestJobs {
     final TaskSpec spec;
     final Lane lane;
     @Nullable JobEntry entry;
+    List<Wait> waits = List.of();
     List<JobRef> awaited = List.of();
     @Nullable String problem;
 
@@ -88,10 +90,12 @@ public final class RequestJobs {
       this.lane = lane;
     }
 
-    List<JobRef> names() {
-      return spec.job().afterOrDefault().stream().map(name -> JobRef.named(lane, name)).toList();
+    List<JobRef> named(List<String> jobs) {
+      return jobs.stream().map(name -> JobRef.named(lane, name)).toList();
     }
   }
+
+  private record Wait(JobRef name, WaitKind kind) {}
 
   /** {@code number} tells the request from all others. */
   public RequestJobs(
@@ -128,7 +132,7 @@ public final class RequestJobs {
    * After {@code then}, the tasks may be sent, and {@link #settle} must follow. After an error,
    * nothing may. {@code visible} is the lane or group of the caller's token.
    */
-  public void open(String visible, Runnable then, Consumer<ApiError> onError) {
+  public void open(String visible, int shardCount, Runnable then, Consumer<ApiError> onError) {
     ListMultimap<String, JobRef> byName = Multimaps.index(entries.keySet(), JobRef::job);
     entries.forEach(
         (name, entry) ->
@@ -136,9 +140,13 @@ public final class RequestJobs {
                 byName.get(name.job()).stream().filter(other -> !other.equals(name)).toList());
     AfterResolver resolver =
         new AfterResolver(
-            homes, lanes, visible, Maps.transformValues(entries, entry -> entry.siblings));
+            homes,
+            lanes,
+            shardCount,
+            visible,
+            Maps.transformValues(entries, entry -> entry.siblings));
     Set<JobRef> names = new LinkedHashSet<>();
-    members.forEach(member -> names.addAll(member.names()));
+    members.forEach(member -> names.addAll(member.named(member.spec.job().awaited())));
     resolver.resolve(
         names,
         () -> {
@@ -152,17 +160,26 @@ public final class RequestJobs {
   }
 
   private void findWaits(Member member, AfterResolver resolver) {
-    Set<JobRef> awaited = new TreeSet<>(JobRef.ORDER);
-    for (JobRef name : member.names()) {
-      List<JobRef> meaning = resolver.meaningOf(name);
-      if (meaning.isEmpty()) {
-        member.problem =
-            "after: there is no job '%s', or its results have expired; send that job first"
-                .formatted(name.job());
-      }
-      meaning.stream().filter(job -> !resolver.isDone(job)).forEach(awaited::add);
+    if (member.spec.job().awaited().isEmpty()) {
+      return;
     }
-    member.awaited = List.copyOf(awaited);
+    List<Wait> waits = new ArrayList<>();
+    for (WaitKind kind : WaitKind.ALL) {
+      Set<JobRef> jobs = new TreeSet<>(JobRef.ORDER);
+      for (JobRef name : member.named(member.spec.job().awaited(kind))) {
+        List<JobRef> meaning = resolver.meaningOf(name);
+        if (meaning.isEmpty()) {
+          member.problem =
+              "%s: there is no job '%s', or its results have expired; send that job first"
+                  .formatted(kind.field, name.job());
+        }
+        meaning.stream().filter(job -> !resolver.isDone(job, kind)).forEach(jobs::add);
+      }
+      jobs.forEach(job -> waits.add(new Wait(job, kind)));
+    }
+    List<JobRef> awaited = waits.stream().map(Wait::name).distinct().toList();
+    member.waits = waits;
+    member.awaited = awaited;
     awaited.forEach(
         job -> siblingsKnown.computeIfAbsent(job, _ -> resolver.siblingsOf(job).size()));
     awaited.stream()
@@ -215,8 +232,8 @@ public final class RequestJobs {
     homes.call(
         lanes,
         entries.values(),
+        entry -> entry.name,
         new Homes.Errand<>(
-            entry -> entry.name,
             some ->
                 new Request.OpenJobs(
                     lanes.version(),
@@ -322,11 +339,11 @@ public final class RequestJobs {
     Member member = members.get(place);
     Opening.Answer opened = member.entry == null ? null : member.entry.opened;
     List<Dependency> after = new ArrayList<>(member.awaited.size());
-    for (JobRef name : member.awaited) {
+    for (Wait wait : member.waits) {
+      JobRef name = wait.name();
       JobEntry own = entries.get(name);
       JobRef job = own != null ? own.job() : requireNonNull(awaitedElsewhere.get(name));
-      after.add(
-          Dependency.on(job, Dependency.Kind.SUCCESS, requireNonNull(siblingsKnown.get(name))));
+      after.add(Dependency.on(job, wait.kind(), requireNonNull(siblingsKnown.get(name))));
     }
     return new NewTask(
         member.lane.id(),
@@ -346,7 +363,7 @@ public final class RequestJobs {
   /** At most this many of the job's tasks have expired on a shard that it sends none to. */
   public void noteExpiries(JobRef job, int shard, long tasks) {
     if (tasks > 0) {
-      JobTally atLeast = new JobTally(1, 0, 0, tasks, false, false);
+      JobTally atLeast = new JobTally(1, 0, 0, tasks, false, false, 0);
       requireNonNull(entries.get(job.name())).tallies.merge(shard, atLeast, JobTally::merge);
     }
   }
@@ -406,8 +423,8 @@ public final class RequestJobs {
     homes.call(
         lanes,
         settlements,
+        Settlement::job,
         new Homes.Errand<>(
-            Settlement::job,
             some -> new Request.SettleJobs(number, some),
             Response.Noted.class,
             (_, _) -> {},

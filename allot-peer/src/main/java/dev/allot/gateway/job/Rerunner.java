@@ -156,7 +156,9 @@ public final class Rerunner {
         return;
       }
       Job job = counted.getFirst();
-      long wanted = states.stream().mapToLong(job::count).sum();
+      long wanted =
+          states.stream().mapToLong(job::count).sum()
+              - (states.contains(Task.State.CANCELLED) ? job.skipped() : 0);
       states.stream().filter(state -> job.count(state) > 0).forEach(present::add);
       if (job.unfinished() > 0) {
         conflict("the job has not ended; wait for it, or cancel it");
@@ -169,7 +171,7 @@ public final class Rerunner {
         reply.ok(new RerunProgress(name, 0, null));
       } else {
         boolean own = name.equals(Reruns.nameAfter(request.job()));
-        boolean all = wanted == job.total() - job.succeeded();
+        boolean all = wanted == job.unsuccessful();
         link = new Opening.Rerun(record.ref, own, own && all ? wanted : 0);
         // If the job has changed since the last call, the listing must begin again.
         read(
@@ -205,7 +207,10 @@ public final class Rerunner {
       // A lane that was once a group also lists its former children's tasks.
       String sentTo =
           router.view().charter().lanes().get(requireNonNull(link).origin().lane()).sentTo();
-      List<Task> tasks = page.tasks().stream().filter(task -> task.lane().equals(sentTo)).toList();
+      List<Task> tasks =
+          page.tasks().stream()
+              .filter(task -> task.lane().equals(sentTo) && !task.wasSkipped())
+              .toList();
       long seen = at.seen() + tasks.size();
       boolean last = page.next() == null;
       if (last && seen < at.wanted()) {
@@ -302,11 +307,15 @@ public final class Rerunner {
                   null,
                   Lane.isFormer(request.lane()) ? null : FirstSender.PRESENT_LANE));
       // A task that has started is past its wait, for jobs that may have expired since.
-      boolean keepsWaits = task.attempts() == 0 && namesOnlyRerunsOf(first.afterOrDefault());
+      boolean keepsWaits =
+          task.attempts() == 0
+              && namesOnlyRerunsOf(requireNonNullElse(first.after(), List.<String>of()));
       return first.toBuilder()
           .job(name)
           .key(Reruns.keyOf(name, task.id()))
           .after(keepsWaits ? first.after() : request.after())
+          .afterAny(keepsWaits ? first.afterAny() : null)
+          .afterFailure(keepsWaits ? first.afterFailure() : null)
           .position(task.item())
           .firstSender(sender)
           .build()

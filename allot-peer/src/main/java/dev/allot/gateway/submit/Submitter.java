@@ -197,7 +197,7 @@ public final class Submitter {
         int rest = next;
         context.loop().afterMicros(0, () -> enter(rest));
       } else if (tokenHolds(reply::fail)) {
-        jobs().open(visible, this::begin, this::failUnsent);
+        jobs().open(visible, router.view().shards().count(), this::begin, this::failUnsent);
       }
     }
 

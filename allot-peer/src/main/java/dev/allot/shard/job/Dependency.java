@@ -2,6 +2,7 @@ package dev.allot.shard.job;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.spec.WaitKind;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,18 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param siblings how many the job had when the task was sent; null before data format 5
  */
 public record Dependency(
-    int lane, long serial, String job, long id, Kind kind, @Nullable Integer siblings) {
-  /** What lets the task start. The job's record judges that. */
-  public enum Kind {
-    SUCCESS
-  }
+    int lane, long serial, String job, long id, WaitKind kind, @Nullable Integer siblings) {
 
   /** Data formats before 5 have no kind. */
   public Dependency {
-    kind = requireNonNullElse(kind, Kind.SUCCESS);
+    kind = requireNonNullElse(kind, WaitKind.SUCCESS);
   }
 
-  public static Dependency on(JobRef job, Kind kind, int siblings) {
+  public static Dependency on(JobRef job, WaitKind kind, int siblings) {
     return new Dependency(job.lane(), job.serial(), job.job(), job.id(), kind, siblings);
   }
 

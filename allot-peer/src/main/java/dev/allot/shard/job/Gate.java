@@ -3,6 +3,7 @@ package dev.allot.shard.job;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param tasksAwaited only in data formats 3 and 4, as are {@code mayCloseCycle} and {@code blind}
  * @param failure why its tasks will never start
  * @param passed the places of the dependencies that no longer hold it back
+ * @param unmet those of them that gave it nothing to do
  */
 public record Gate(
     long tasksAwaited,
@@ -19,19 +21,33 @@ public record Gate(
     @Nullable String failure,
     boolean mayCloseCycle,
     boolean blind,
-    List<Integer> passed) {
-  public static final Gate UNDECIDED = undecided(List.of());
+    List<Integer> passed,
+    List<Integer> unmet) {
+
+  public static final Gate UNDECIDED = undecided(List.of(), List.of());
 
   public Gate {
     passed = requireNonNullElse(passed, List.of());
+    unmet = requireNonNullElse(unmet, List.of());
   }
 
-  static Gate undecided(List<Integer> passed) {
-    return new Gate(0, false, null, false, false, passed);
+  private static Gate undecided(List<Integer> passed, List<Integer> unmet) {
+    return new Gate(0, false, null, false, false, passed, unmet);
+  }
+
+  /** The first verdict on a dependency stands. */
+  Gate passing(int place, boolean isUnmet) {
+    return passed.contains(place)
+        ? this
+        : undecided(with(passed, place), isUnmet ? with(unmet, place) : unmet);
+  }
+
+  private static List<Integer> with(List<Integer> places, int more) {
+    return Stream.concat(places.stream(), Stream.of(more)).sorted().toList();
   }
 
   public static Gate decidedWith(@Nullable String failure) {
-    return new Gate(0, true, failure, false, false, List.of());
+    return new Gate(0, true, failure, false, false, List.of(), List.of());
   }
 
   public boolean open() {

@@ -1,14 +1,17 @@
 package dev.allot.shard.job;
 
+import dev.allot.api.Task;
 import dev.allot.shard.ShardState;
 import dev.allot.shard.claim.Cancellations;
 import dev.allot.shard.queue.Parking;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.store.QueueRow;
+import dev.allot.spec.WaitKind;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class Gates {
   /** For a job that has no record. */
   public static final String FORGOTTEN = "but the pool no longer knows how all of that ended";
+
+  /** Starts the reason of a task that is cancelled for what became of another job. */
+  public static final String WAS_TO_FOLLOW = "it was to run after ";
 
   private final ShardState state;
   private final Parking parking;
@@ -69,19 +75,46 @@ public final class Gates {
     if (queue == null || !queue.awaitsJobs() || queue.row().tail() != asked.tasks()) {
       return;
     }
-    Set<Integer> passed = new TreeSet<>(queue.gate.passed());
-    passed.add(queue.key().dependencies().indexOf(asked.on()));
-    queue.gate = Gate.undecided(List.copyOf(passed));
+    queue.gate =
+        queue.gate.passing(queue.key().dependencies().indexOf(asked.on()), verdict.unmet());
     if (verdict.failure() != null) {
       unfollow(queue);
       String job = asked.on().ref().describe(state.lanes);
-      state.decide(queue, "it was to run after " + job + ", " + verdict.failure());
-      cancellations.cancelQueue(queue);
+      decide(queue, WAS_TO_FOLLOW + job + ", " + verdict.failure());
     } else if (awaitedBy(queue.row()).isEmpty()) {
-      state.decide(queue, null);
+      decide(queue, reasonToSkip(queue));
     } else {
       state.changed(queue);
     }
+  }
+
+  private void decide(TaskQueue queue, @Nullable String failure) {
+    state.decide(queue, failure);
+    if (failure != null) {
+      cancellations.cancelQueue(queue);
+    }
+  }
+
+  /** It is asked after the last verdict, so that their order does not matter. */
+  private @Nullable String reasonToSkip(TaskQueue queue) {
+    List<Dependency> all = queue.key().dependencies();
+    Set<Dependency> unmet = queue.gate.unmet().stream().map(all::get).collect(Collectors.toSet());
+    for (Dependency on : all) {
+      if (on.kind() != WaitKind.FAILURE) {
+        if (unmet.contains(on)) {
+          return Task.SKIPPED
+              + WAS_TO_FOLLOW
+              + on.ref().describe(state.lanes)
+              + ", which was skipped";
+        }
+      } else if (all.stream()
+          .filter(other -> other.kind() == WaitKind.FAILURE && other.job().equals(on.job()))
+          .allMatch(unmet::contains)) {
+        // A job that spans lanes has failed if it has in any of them.
+        return Task.SKIPPED + "it was to run if job " + on.job() + " failed, which it did not";
+      }
+    }
+    return null;
   }
 
   /** The dependencies that still hold the queue back. */
@@ -95,10 +128,27 @@ public final class Gates {
 
   /** Why the tasks of a queue that {@link TaskQueue#awaitsJobs} wait. */
   public String explain(TaskQueue queue) {
-    List<String> names =
-        awaitedBy(queue.row()).stream().map(job -> job.ref().describe(state.lanes)).toList();
-    return "It starts once every task of %s has succeeded."
-        .formatted(String.join(" and of ", names));
+    List<String> conditions = new ArrayList<>();
+    for (WaitKind kind : WaitKind.ALL) {
+      List<String> names =
+          awaitedBy(queue.row()).stream()
+              .filter(job -> job.kind() == kind)
+              .map(job -> job.ref().describe(state.lanes))
+              .toList();
+      if (!names.isEmpty()) {
+        conditions.add(conditionOf(kind, names));
+      }
+    }
+    return "It starts once " + String.join(", and once ", conditions) + ".";
+  }
+
+  private static String conditionOf(WaitKind kind, List<String> jobs) {
+    String have = String.join(" and ", jobs) + (jobs.size() == 1 ? " has" : " have");
+    return switch (kind) {
+      case SUCCESS -> "every task of " + String.join(" and of ", jobs) + " has succeeded";
+      case END -> have + " ended, in any way";
+      case FAILURE -> have + " ended and failed (and is skipped otherwise)";
+    };
   }
 
   private void follow(QueueRow queue) {

@@ -30,8 +30,8 @@ public final class JobReports {
   }
 
   /** Call it when one of the queue's tasks gets its result. */
-  public void finished(TaskQueue queue, Task.State ending) {
-    boolean failed = ending != Task.State.SUCCEEDED;
+  public void finished(TaskQueue queue, Task task) {
+    boolean failed = task.state() != Task.State.SUCCEEDED && !task.wasSkipped();
     if (!queue.key().job().isEmpty() && (failed || queue.unfinished() == 0)) {
       due.merge(queue.job(), failed, Boolean::logicalOr);
     }
@@ -70,6 +70,13 @@ public final class JobReports {
         job,
         tally.tasks() < question.tasksKnown() ? tally.asDamaged() : tally,
         question.sought().stream().filter(task -> has(job, task)).toList());
+  }
+
+  public void receive(Letter.Census census) {
+    JobRef job = census.job();
+    if (job.livesIn(state.lanes)) {
+      mail.post(job.homeIn(state.lanes), new Letter.CensusReturn(census, rows.tallyOf(job)));
+    }
   }
 
   public void reportExpiry(JobRef job) {

@@ -8,7 +8,8 @@ import dev.allot.shard.store.QueueRow;
 /**
  * How many of a job's tasks one shard has. Every count only rises, so tallies merge in any order.
  *
- * @param unsuccessful those that failed, were cancelled or were lost
+ * @param succeeded with those that were {@code skipped}
+ * @param unsuccessful the others that have finished
  * @param mayHaveExpired at most how many have expired, whose keys are accepted again
  * @param expired whether all have
  * @param damaged whether the shard has found that a forced recovery took tasks or the record
@@ -19,8 +20,9 @@ public record JobTally(
     long unsuccessful,
     long mayHaveExpired,
     boolean expired,
-    boolean damaged) {
-  public static final JobTally NONE = new JobTally(0, 0, 0, 0, true, false);
+    boolean damaged,
+    long skipped) {
+  public static final JobTally NONE = new JobTally(0, 0, 0, 0, true, false, 0);
 
   /** Of a queue, or a row of the shelf, on a shard that keeps results from this block on. */
   public static JobTally of(QueueRow counts, long firstBlock) {
@@ -28,11 +30,12 @@ public record JobTally(
     boolean anyExpired = requireNonNullElse(counts.firstBlock(), FeedPart.OLDEST) < firstBlock;
     return new JobTally(
         counts.tail(),
-        counts.succeeded(),
-        counts.unsuccessful(),
+        counts.succeeded() + counts.skipped(),
+        counts.unsuccessful() - counts.skipped(),
         anyExpired && firstBlock > 1 ? finished : 0,
         finished == counts.tail() && counts.lastBlock() < firstBlock,
-        false);
+        false,
+        counts.skipped());
   }
 
   public long unfinished() {
@@ -40,7 +43,7 @@ public record JobTally(
   }
 
   public JobTally asDamaged() {
-    return new JobTally(tasks, succeeded, unsuccessful, mayHaveExpired, expired, true);
+    return new JobTally(tasks, succeeded, unsuccessful, mayHaveExpired, expired, true, skipped);
   }
 
   /** With that of other tasks. */
@@ -51,7 +54,8 @@ public record JobTally(
         unsuccessful + other.unsuccessful,
         mayHaveExpired + other.mayHaveExpired,
         expired && other.expired,
-        damaged || other.damaged);
+        damaged || other.damaged,
+        skipped + other.skipped);
   }
 
   /** With an earlier or later one of the same shard. */
@@ -62,6 +66,7 @@ public record JobTally(
         Math.max(unsuccessful, other.unsuccessful),
         Math.max(mayHaveExpired, other.mayHaveExpired),
         (expired && tasks >= other.tasks) || (other.expired && other.tasks >= tasks),
-        damaged || other.damaged);
+        damaged || other.damaged,
+        Math.max(skipped, other.skipped));
   }
 }

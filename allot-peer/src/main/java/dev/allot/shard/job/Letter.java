@@ -29,6 +29,18 @@ public sealed interface Letter {
   /** From the home to itself: the followers from this one on may be due their verdicts. */
   record Notify(JobRef job, int fromShard, long fromQueue) implements Letter {}
 
-  /** From the home. With no failure, the job no longer holds the queue back. */
-  record Verdict(Follow of, @Nullable String failure) implements Letter {}
+  /**
+   * From the home. With no failure, the job no longer holds the queue back.
+   *
+   * @param unmet whether the job has ended in a way that gives the queue nothing to do
+   */
+  record Verdict(Follow of, @Nullable String failure, boolean unmet) implements Letter {}
+
+  /**
+   * From the home, of a job that has ended for this many times. It asks for a {@link CensusReturn}.
+   */
+  record Census(JobRef job, long endings) implements Letter {}
+
+  /** To the home. */
+  record CensusReturn(Census of, JobTally tally) implements Letter {}
 }

@@ -79,6 +79,7 @@ public final class TaskQueue {
   private long failed;
   private long cancelled;
   private long lost;
+  private long skipped;
   private long lastBlock;
   private @Nullable Long firstBlock;
 
@@ -94,6 +95,7 @@ public final class TaskQueue {
     failed = row.failed();
     cancelled = row.cancelled();
     lost = row.lost();
+    skipped = row.skipped();
     lastBlock = row.lastBlock();
     firstBlock = row.firstBlock();
     cancelling = row.cancelling();
@@ -195,7 +197,8 @@ public final class TaskQueue {
         cancelling,
         times,
         notes,
-        gate);
+        gate,
+        skipped);
   }
 
   TaskRef append(TaskSpec spec, long nowMs) {
@@ -232,6 +235,11 @@ public final class TaskQueue {
   boolean seek() {
     long cancelledInPlace = front.tail() - head() - (waiting() - returned.size() - pausing.size());
     return cancelledInPlace <= MAX_SKIPPED || front.skipCancelled(MAX_SKIPPED);
+  }
+
+  /** Call it besides {@link #finished}. */
+  public void countSkipped() {
+    skipped++;
   }
 
   public void finished(Task.State state, long block) {

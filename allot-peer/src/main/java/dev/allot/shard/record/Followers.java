@@ -93,6 +93,8 @@ final class Followers {
 
   private static Letter.@Nullable Verdict verdictOn(
       @Nullable JobRecord record, Letter.Follow follow) {
-    return record == null ? new Letter.Verdict(follow, Gates.FORGOTTEN) : record.verdictOn(follow);
+    return record == null
+        ? new Letter.Verdict(follow, Gates.FORGOTTEN, false)
+        : record.verdictOn(follow);
   }
 }

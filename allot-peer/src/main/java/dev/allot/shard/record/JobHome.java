@@ -45,10 +45,32 @@ public final class JobHome {
 
   public void receive(int shard, Letter.Report report) {
     JobRecord record = registry.receive(shard, report);
+    // A report may be older than the census, so it only prompts the question again.
+    if (record != null
+        && record.census != null
+        && record.census.awaited().contains(shard)
+        && report.tally().unfinished() == 0) {
+      mail.post(shard, new Letter.Census(record.ref, record.census.endings()));
+    }
     if (record == null && report.tally().expired()) {
       mail.post(shard, new Letter.Forget(report.job()));
     } else if (record != null && hasExpired(record)) {
       records.delete(record);
+    }
+  }
+
+  public void receive(int shard, Letter.CensusReturn answer) {
+    JobRecord record = records.find(answer.of().job());
+    RecordRow.Census census = record == null ? null : record.census;
+    if (record != null && census != null && census.endings() == answer.of().endings()) {
+      record.count(shard, answer.tally());
+      if (answer.tally().unfinished() == 0) {
+        record.census =
+            new RecordRow.Census(
+                census.endings(),
+                census.awaited().stream().filter(other -> other != shard).toList());
+      }
+      records.save(record);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.allot.shard.record;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.Hashing;
 import dev.allot.api.Job;
 import dev.allot.shard.job.Gates;
@@ -70,6 +72,9 @@ public final class JobRecord {
   /** Its home's age when it was last sent anything. */
   long sentAtAgeMs;
 
+  /** Null until it has ended with tallies that cannot be relied on. */
+  RecordRow.@Nullable Census census;
+
   /** As it was read; null if it is new. */
   final @Nullable RecordRow stored;
 
@@ -98,6 +103,7 @@ public final class JobRecord {
     followers = row.followers();
     endings = row.endings();
     sentAtAgeMs = row.sentAtAgeMs();
+    census = row.census();
   }
 
   RecordRow row() {
@@ -118,7 +124,8 @@ public final class JobRecord {
         mend,
         followers,
         endings,
-        sentAtAgeMs);
+        sentAtAgeMs,
+        census);
   }
 
   public List<JobRef> siblings() {
@@ -231,6 +238,27 @@ public final class JobRecord {
     return mend == null ? Job.State.SUCCEEDED : mend.state();
   }
 
+  /** Whether it has ended, and no shard can have a task of it that waits or runs. */
+  public boolean over() {
+    return state().ended()
+        && (rerun() == null || requireNonNull(mend).over())
+        && (!needsCensus()
+            || (census != null && census.endings() == endings && census.awaited().isEmpty()));
+  }
+
+  /** A request that was never settled may have stored tasks, and a damaged job ends at once. */
+  boolean needsCensus() {
+    return total().damaged()
+        || gaps.values().stream().anyMatch(gap -> gap.stage() != RecordRow.Stage.SETTLED);
+  }
+
+  /** Whether it has succeeded only in that none of its tasks was needed. */
+  public boolean skipped() {
+    return state() == Job.State.SUCCEEDED
+        && total().skipped() == total().succeeded()
+        && (mend == null || mend.skipped());
+  }
+
   /** A request that began after the cancel may take it back. */
   private boolean cutShort() {
     return cancelled
@@ -265,13 +293,16 @@ public final class JobRecord {
     Integer known = follower.on().siblings();
     if (known != null && siblings.size() > known) {
       return new Letter.Verdict(
-          follower, "which has gained a lane since; rerun this task to wait for all of it");
+          follower, "which has gained a lane since; rerun this task to wait for all of it", false);
     }
     return switch (follower.on().kind()) {
       case SUCCESS ->
           failure() != null || state() == Job.State.SUCCEEDED
-              ? new Letter.Verdict(follower, failure())
+              ? new Letter.Verdict(follower, failure(), skipped())
               : null;
+      case END -> over() ? new Letter.Verdict(follower, null, false) : null;
+      case FAILURE ->
+          over() ? new Letter.Verdict(follower, null, state() == Job.State.SUCCEEDED) : null;
     };
   }
 }

@@ -25,7 +25,8 @@ public record RecordRow(
     @Nullable Mend mend,
     long followers,
     long endings,
-    long sentAtAgeMs) {
+    long sentAtAgeMs,
+    @Nullable Census census) {
 
   /**
    * The tasks of one request that are not known to be stored. A row of their own lists them.
@@ -47,5 +48,22 @@ public record RecordRow(
    * A rerun that repeats all of a job's tasks that had not succeeded, and what its own record last
    * said. It outlasts that record.
    */
-  public record Mend(JobRef rerun, long tasks, Job.State state, @Nullable String failure) {}
+  public record Mend(
+      JobRef rerun,
+      long tasks,
+      Job.State state,
+      @Nullable String failure,
+      boolean over,
+      boolean skipped) {
+
+    static Mend by(JobRecord rerun, long tasks) {
+      return new Mend(
+          rerun.ref, tasks, rerun.state(), rerun.failure(), rerun.over(), rerun.skipped());
+    }
+  }
+
+  /**
+   * The shards that have yet to say, since this ending of the job, that none of its tasks is left.
+   */
+  public record Census(long endings, List<Integer> awaited) {}
 }

@@ -16,6 +16,7 @@ import dev.allot.shard.store.ShardBatch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -172,6 +173,8 @@ public final class RecordStore {
     if (moved && record.state().ended()) {
       record.endings++;
     }
+    beginCensus(record);
+    moved |= before != null && before.over() != record.over();
     RecordRow row = record.row();
     if (!row.equals(record.stored)) {
       batch.put(RowKeys.jobRecord(record.ref.lane(), record.ref.job()), row);
@@ -180,7 +183,18 @@ public final class RecordStore {
       mail.post(state.shard, new Letter.Notify(record.ref, 0, 0));
     }
     if (moved) {
-      tellOrigin(record, record.state(), record.failure());
+      tellOrigin(record, tasks -> RecordRow.Mend.by(record, tasks));
+    }
+  }
+
+  private void beginCensus(JobRecord record) {
+    if (record.needsCensus()
+        && record.state().ended()
+        && record.ref.livesIn(state.lanes)
+        && (record.census == null || record.census.endings() != record.endings)) {
+      List<Integer> shards = state.lanes.get(record.ref.lane()).shards();
+      record.census = new RecordRow.Census(record.endings, shards);
+      shards.forEach(shard -> mail.post(shard, new Letter.Census(record.ref, record.endings)));
     }
   }
 
@@ -188,23 +202,27 @@ public final class RecordStore {
   void mendOrigin(JobRecord rerun, long tasks) {
     JobRecord origin = find(requireNonNull(rerun.origin));
     if (origin != null && (origin.mend == null || origin.mend.tasks() <= tasks)) {
-      origin.mend = new RecordRow.Mend(rerun.ref, tasks, rerun.state(), rerun.failure());
+      origin.mend = RecordRow.Mend.by(rerun, tasks);
       save(origin);
     }
   }
 
-  private void tellOrigin(JobRecord rerun, Job.State now, @Nullable String failure) {
+  private void tellOrigin(JobRecord rerun, LongFunction<RecordRow.Mend> mendOfTasks) {
     JobRecord origin = rerun.origin == null ? null : find(rerun.origin);
     if (origin != null && origin.mend != null && origin.mend.rerun().equals(rerun.ref)) {
-      origin.mend = new RecordRow.Mend(rerun.ref, origin.mend.tasks(), now, failure);
+      origin.mend = mendOfTasks.apply(origin.mend.tasks());
       save(origin);
     }
   }
 
   /** Frees the job's name. Its counts go from the shards after it. */
   void delete(JobRecord record) {
-    if (!record.state().ended()) {
-      tellOrigin(record, Job.State.FAILED, "whose rerun was never sent whole");
+    if (!record.over()) {
+      boolean ended = record.state().ended();
+      Job.State last = ended ? record.state() : Job.State.FAILED;
+      String failure = ended ? record.failure() : "whose rerun was never sent whole";
+      tellOrigin(
+          record, tasks -> new RecordRow.Mend(record.ref, tasks, last, failure, true, false));
     }
     dropGaps(record);
     batch.delete(RowKeys.jobRecord(record.ref.lane(), record.ref.job()));

@@ -52,7 +52,7 @@ public final class Results {
   private final Map<Integer, List<Task>> open = new LinkedHashMap<>();
   private final NavigableMap<Long, ResultBlock> recent = new TreeMap<>();
   private List<Task> unreported = new ArrayList<>();
-  private BiConsumer<TaskQueue, Task.State> onFinish = (_, _) -> {};
+  private BiConsumer<TaskQueue, Task> onFinish = (_, _) -> {};
   private int openTasks;
   private int openChars;
   private int recentBytes;
@@ -69,7 +69,7 @@ public final class Results {
   }
 
   /** The action is told of each result, once its queue has counted it. */
-  public void onFinish(BiConsumer<TaskQueue, Task.State> action) {
+  public void onFinish(BiConsumer<TaskQueue, Task> action) {
     onFinish = action;
   }
 
@@ -124,7 +124,10 @@ public final class Results {
     Task finished = describe(task, finalState, claim, result);
     batch.replace(RowKeys.task(task.ref()), task.row(), TaskRow.finished(state.nextBlock));
     queue.finished(finalState, state.nextBlock);
-    onFinish.accept(queue, finalState);
+    if (finished.wasSkipped()) {
+      queue.countSkipped();
+    }
+    onFinish.accept(queue, finished);
     long nowMs = loop.wallMs();
     queue.timed(nowMs, result.chargedMs(), workMs(claim, result, nowMs));
     state.changed(queue);

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitingBytes the stored size of its tasks that were never claimed
  * @param cancelling whether its waiting tasks are cancelled, though they have no results yet
  * @param notes only in data formats 3 and 4
+ * @param skipped those of the cancelled ones that were not needed
  */
 public record QueueRow(
     long id,
@@ -36,7 +37,8 @@ public record QueueRow(
     boolean cancelling,
     QueueTimes times,
     @Nullable JobNotes notes,
-    Gate gate) {
+    Gate gate,
+    long skipped) {
 
   /** Data formats 1 and 2 have no times or gate. */
   public QueueRow {
@@ -47,7 +49,7 @@ public record QueueRow(
 
   public static QueueRow empty(long id, QueueKey key) {
     return new QueueRow(
-        id, key, 0, 0, 0, 0, 0, 0, 0, 0, null, 0, false, QueueTimes.NONE, null, Gate.UNDECIDED);
+        id, key, 0, 0, 0, 0, 0, 0, 0, 0, null, 0, false, QueueTimes.NONE, null, Gate.UNDECIDED, 0);
   }
 
   /** The counts of two of a job's queues, in which no task runs. */
@@ -81,7 +83,8 @@ public record QueueRow(
         false,
         sign < 0 ? times.minus(other.times) : tail == 0 ? other.times : times.plus(other.times),
         sign < 0 ? notes : JobNotes.merge(notes, other.notes),
-        Gate.UNDECIDED);
+        Gate.UNDECIDED,
+        skipped + sign * other.skipped);
   }
 
   public long unsuccessful() {

@@ -187,7 +187,8 @@ class ShardBacklogTest {
             false,
             QueueTimes.NONE,
             null,
-            Gate.UNDECIDED));
+            Gate.UNDECIDED,
+            0));
     accept(task("j").stdin("x".repeat(1_000)));
 
     assertThat(admit(task("j")).refusal()).contains("19531 MiB of waiting tasks");

@@ -4,6 +4,7 @@ import static dev.allot.sim.check.Promise.JOB_LIMIT;
 import static dev.allot.sim.check.Promise.JOB_ORDER;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.allot.api.Job;
@@ -17,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Holds jobs to their order, limits and states. It must watch the world after the runs' check. */
 public final class JobCheck implements Observer {
@@ -49,6 +51,14 @@ public final class JobCheck implements Observer {
           taskId,
           earlier);
     }
+    for (TaskStory earlier :
+        Iterables.concat(tasksOf(request.afterAny()), tasksOf(request.afterFailure()))) {
+      JOB_ORDER.require(
+          mayEndUnrun(earlier) || earlier.runs.stream().anyMatch(run -> run.endMicros >= 0),
+          "%s starts before %s has ended",
+          taskId,
+          earlier);
+    }
     if (request.maxRunning() != null) {
       // What a removed peer still runs is beyond the pool's reach, and does not count.
       List<TaskStory.Run> open =
@@ -76,11 +86,15 @@ public final class JobCheck implements Observer {
         "a job and its id must go together: %s",
         job);
     if (job.state() == Job.State.SUCCEEDED) {
-      JOB_ORDER.require(job.succeeded() == planned.size(), "%s has %d tasks", job, planned.size());
+      JOB_ORDER.require(
+          job.succeeded() + job.skipped() == planned.size(),
+          "%s has %d tasks",
+          job,
+          planned.size());
       saidToSucceed.add(job.job());
     }
     if (allSeen && job.state().ended()) {
-      boolean succeeded = planned.stream().allMatch(story -> ended(story, Task.State.SUCCEEDED));
+      boolean succeeded = planned.stream().allMatch(JobCheck::isNoFailure);
       JOB_ORDER.require(
           !succeeded
               || job.state() == Job.State.SUCCEEDED
@@ -101,18 +115,45 @@ public final class JobCheck implements Observer {
       boolean due =
           awaitedBy(story.request()).stream().allMatch(each -> ended(each, Task.State.SUCCEEDED));
       JOB_ORDER.require(
-          ended(story, Task.State.SUCCEEDED) || !saidToSucceed.contains(story.request().job()),
+          isNoFailure(story) || !saidToSucceed.contains(story.request().job()),
           "%s is of a job that read as succeeded",
           story);
+      checkHandler(story);
       JOB_ORDER.require(due || story.runs.isEmpty(), "%s ran after a job that failed", story);
       JOB_ORDER.require(
           !due
               || !ended(story, Task.State.CANCELLED)
+              || isNoFailure(story)
               || tasks.cancelWasAsked(story)
               || followsJobCutShort(story),
           "%s was cancelled, though all before it succeeded",
           story);
     }
+  }
+
+  /** A handler runs only after a failure, and nothing else is skipped. */
+  private void checkHandler(TaskStory story) {
+    List<TaskStory> watched = tasksOf(story.request().afterFailure());
+    boolean allSucceeded = watched.stream().allMatch(each -> ended(each, Task.State.SUCCEEDED));
+    JOB_ORDER.require(
+        !requireNonNull(story.outcome).wasSkipped() || (!watched.isEmpty() && allSucceeded),
+        "%s was skipped, though it was needed",
+        story);
+    JOB_ORDER.require(
+        story.runs.isEmpty()
+            || watched.isEmpty()
+            || !allSucceeded
+            || tasks.cancelWasAsked(watched.getFirst()),
+        "%s ran, though nothing failed",
+        story);
+  }
+
+  private boolean mayEndUnrun(TaskStory story) {
+    return tasks.cancelWasAsked(story) || !story.request().awaitedJobs().isEmpty();
+  }
+
+  private static boolean isNoFailure(TaskStory story) {
+    return ended(story, Task.State.SUCCEEDED) || requireNonNull(story.outcome).wasSkipped();
   }
 
   /** A job that is cancelled while it is being sent ends the wait, though the rest may yet come. */
@@ -131,6 +172,12 @@ public final class JobCheck implements Observer {
   }
 
   private List<TaskStory> awaitedBy(TaskRequest request) {
-    return request.afterOrDefault().stream().flatMap(job -> byJob.get(job).stream()).toList();
+    return tasksOf(request.after());
+  }
+
+  private List<TaskStory> tasksOf(@Nullable List<String> jobs) {
+    return jobs == null
+        ? List.of()
+        : jobs.stream().flatMap(job -> byJob.get(job).stream()).toList();
   }
 }

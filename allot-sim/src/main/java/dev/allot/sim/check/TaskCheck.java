@@ -90,7 +90,7 @@ public final class TaskCheck {
       story.sendsNotRefused++;
       story.laneIsGone = false;
       if (!story.seenToExist()) {
-        story.request().afterOrDefault().stream()
+        story.request().awaitedJobs().stream()
             .filter(this::mayLackTasks)
             .forEach(job -> jobsShortWhenSent.put(story, job));
       }
@@ -275,7 +275,7 @@ public final class TaskCheck {
     } else if (story.outcome == null) {
       story.outcome = task;
       // Whether a job before it has failed is for the JobCheck to say, once all have ended.
-      boolean waits = !story.request().afterOrDefault().isEmpty();
+      boolean waits = !story.request().awaitedJobs().isEmpty();
       ResultCheck.check(story, task.state(), result, waits || cancelWasAsked(story));
     } else {
       ONE_RESULT.require(story.outcome.equals(task), "%s, and then %s", story.outcome, task);

@@ -1,5 +1,7 @@
 package dev.allot.sim.swarm;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import dev.allot.api.Job;
 import dev.allot.api.JobClose;
@@ -61,9 +63,14 @@ final class Pipelines {
     String lane = dice.oneOf(lanes.leaves());
     for (int left = dice.between(1, 3); left > 0; left--) {
       String name = "step" + names++;
-      chain.add(drawJob(dice.chance(0.7) ? lane : dice.oneOf(lanes.leaves()), name, before));
+      TaskRequest.Builder template =
+          TaskRequest.builder(dice.chance(0.7) ? lane : dice.oneOf(lanes.leaves())).job(name);
+      chain.add(drawJob(template.after(List.copyOf(before)).build()));
       before = dice.chance(0.5) ? new ArrayList<>() : new ArrayList<>(before);
       before.add(name);
+    }
+    if (dice.chance(0.5)) {
+      chain.add(drawJob(drawSequel(lane, before.getLast())));
     }
     send(chain, List.of());
   }
@@ -80,7 +87,18 @@ final class Pipelines {
     return story == null || story.id() == null ? null : story;
   }
 
-  private List<TaskStory> drawJob(String lane, String name, List<String> after) {
+  /** A last job, which waits for something else than success. */
+  private TaskRequest drawSequel(String lane, String before) {
+    TaskRequest.Builder sequel = TaskRequest.builder(lane).job("step" + names++);
+    return (dice.chance(0.5)
+            ? sequel.afterAny(List.of(before))
+            : sequel.afterFailure(List.of(before)))
+        .build();
+  }
+
+  private List<TaskStory> drawJob(TaskRequest template) {
+    String lane = template.lane();
+    String name = requireNonNull(template.job());
     int size = dice.logBetween(1, 16);
     Integer limit = dice.chance(0.6) ? dice.logBetween(1, 4) : null;
     boolean inPart = dice.chance(0.5);
@@ -88,10 +106,8 @@ final class Pipelines {
     while (job.size() < size) {
       boolean fails = dice.chance(0.02);
       TaskRequest task =
-          TaskRequest.builder(lane)
-              .job(name)
+          template.toBuilder()
               .jobSize(inPart ? null : Integer.valueOf(size))
-              .after(List.copyOf(after))
               .maxRunning(limit)
               .command(fails ? List.of("false") : null)
               .sleepMs(fails ? null : Long.valueOf(dice.logBetween(5, 1_500)))

@@ -424,7 +424,7 @@ class AfterStoriesTest {
 
     stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "map0", reply));
     stage.world.runForMs(5_000);
-    long doomed = sums.stream().filter(sum -> sum.afterOrDefault().contains("map0")).count();
+    long doomed = sums.stream().filter(sum -> sum.awaitedJobs().contains("map0")).count();
     assertThat(stage.jobs("sum")).map(Job::cancelled).containsExactly(doomed);
     stage.world.runForMs(700_000);
     assertThat(stage.jobs("sum")).map(Job::succeeded).containsExactly(sums.size() - doomed);

@@ -146,7 +146,9 @@ final class JobLogsCommand extends Subcommand {
         return new Listed(task.id(), task.state(), task.attempts(), out.bytes(), err.bytes());
       }
     }
-    return new Listed(task.id(), task.state(), task.attempts(), null, null);
+    // A skipped task has printed nothing, and is no failure.
+    Task.State state = task.wasSkipped() ? Task.State.SUCCEEDED : task.state();
+    return new Listed(task.id(), state, task.attempts(), null, null);
   }
 
   private void print(AllotClient client, String name, Listed listed, OutputStream out)

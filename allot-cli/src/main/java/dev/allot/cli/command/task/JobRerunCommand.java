@@ -71,13 +71,15 @@ final class JobRerunCommand extends Subcommand {
     List<Job> parts = job.partsToChange(client);
     Job counts = JobWatcher.sum(parts);
     checkEnded(counts);
-    long wanted = states.stream().mapToLong(counts::count).sum();
+    long wanted =
+        states.stream().mapToLong(counts::count).sum()
+            - (states.contains(Task.State.CANCELLED) ? counts.skipped() : 0);
     if (wanted == 0) {
       err().println("Nothing to run again: " + JobText.summary(counts) + ".");
       return !wait || counts.state() == Job.State.SUCCEEDED ? OK : FAILED;
     }
     String name = requireNonNullElse(newName, Reruns.nameAfter(job.name));
-    long others = counts.total() - counts.succeeded() - wanted;
+    long others = counts.unsuccessful() - wanted;
     if (others > 0) {
       err()
           .println(

@@ -29,6 +29,6 @@ public final class TaskCommand extends ReportCommand<Task> {
 
   @Override
   public int exitCode(Task task) {
-    return wait && task.state() != Task.State.SUCCEEDED ? FAILED : OK;
+    return wait && task.state() != Task.State.SUCCEEDED && !task.wasSkipped() ? FAILED : OK;
   }
 }

@@ -59,6 +59,19 @@ final class TaskOptions {
   @Nullable List<String> after;
 
   @Option(
+      names = "--after-any",
+      paramLabel = "JOB",
+      description = "Start once this job has ended, in any way.")
+  @Nullable List<String> afterAny;
+
+  @Option(
+      names = "--after-failure",
+      paramLabel = "JOB",
+      description =
+          "Start once this job has ended and failed. If it succeeds, be skipped, which is no failure.")
+  @Nullable List<String> afterFailure;
+
+  @Option(
       names = "--max-running",
       paramLabel = "N",
       description = "Run at most N of the job's tasks at once, as %%N does for --array.")
@@ -223,6 +236,8 @@ final class TaskOptions {
         .atMostOnce(atMostOnce)
         .job(job)
         .after(after)
+        .afterAny(afterAny)
+        .afterFailure(afterFailure)
         .maxRunning(maxRunning)
         .build();
   }

@@ -66,6 +66,10 @@ final class TaskWaiter {
     if (finished.state() == Task.State.SUCCEEDED) {
       return 0;
     }
+    if (finished.wasSkipped()) {
+      sayOutcome(finished);
+      return 0;
+    }
     Result result = requireNonNull(finished.result());
     boolean hasFailingCode = result.exitCode() != null && result.exitCode() != 0;
     if (!hasFailingCode || result.reason() != null || TaskText.slowingOfFailure(finished) != null) {
