@@ -211,6 +211,19 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Jobs"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/jobs/change:
+    post:
+      operationId: changeJob
+      summary: Hold or release a job, or set its priority.
+      description: The answer comes once the change is in force on every shard. After a 503 it may be in force on some; repeat the call.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/JobChange"}
+      responses:
+        "200": {$ref: "#/components/responses/Jobs"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/jobs/close:
     post:
       operationId: closeJob
@@ -755,6 +768,8 @@ components:
         after: {type: array, items: {type: string}, description: "It starts once every task of these jobs has succeeded, and is cancelled if one does not."}
         after_any: {type: array, items: {type: string}, description: "It starts once these jobs have ended, in any way. Here and in `after`, a job's id will do if no job has that name."}
         after_failure: {type: array, items: {type: string}, description: "It starts once these jobs have ended without succeeding. If one succeeds it is cancelled, with a reason that starts with `skipped: `."}
+        hold: {type: boolean, default: false, description: "It waits until its job is released. It is not compared in a resend."}
+        begin_at_ms: {type: integer, description: "It waits until this time, by the pool's date. It is not compared in a resend."}
         max_running: {type: integer, description: The most tasks of its job that run at once.}
         job_size: {type: integer, description: "How many tasks its job has in this lane. No task starts after a job that has fewer."}
         sender: {readOnly: true, description: "The pool's own note of the token. It is never shown, and is refused in a request."}
@@ -1013,8 +1028,8 @@ components:
       required: [cause, message]
       properties:
         cause:
-          enum: [finished, running, suspended, shard_unreachable, after_job, job_limit, paused, no_eligible_peer, capped,
-                 retry_pause, no_allowance, no_room, over_share, behind_others, next_in_line]
+          enum: [finished, running, suspended, shard_unreachable, held, begin_time, after_job, job_limit, paused,
+                 no_eligible_peer, capped, retry_pause, no_allowance, no_room, over_share, behind_others, next_in_line]
         message: {type: string}
     Output:
       type: object
@@ -1050,6 +1065,8 @@ components:
         open_parts: {type: array, items: {type: string}, description: The parts that senders have opened and not closed.}
         rerun_of: {type: string, description: The job whose tasks it repeats.}
         skipped: {type: integer, description: Those of the cancelled tasks that were not needed. They fail nothing.}
+        held: {type: integer, description: Those of the waiting tasks that start only once it is released.}
+        priority: {type: integer, description: "Set if it was changed, and then stands in place of its tasks' own."}
     OpenPart:
       type: object
       description: Says that a sender has more tasks for a job than one request holds. The job is not whole until the part is closed.
@@ -1061,6 +1078,15 @@ components:
         part: {type: string, description: "A name of the sender's choice. Closing `X/n` closes every open `X/...` of the job."}
         remaining: {type: integer, description: How many tasks will follow this request.}
         last: {type: boolean, default: false, description: Closes the part with this request. The pool must have answered all its earlier ones.}
+    JobChange:
+      type: object
+      additionalProperties: false
+      required: [lane, job]
+      properties:
+        lane: {type: string}
+        job: {type: string}
+        held: {type: boolean, description: "True keeps its tasks from starting. False lets them, also those that were sent held."}
+        priority: {type: integer, description: "Stands in place of its tasks' own."}
     JobClose:
       type: object
       additionalProperties: false

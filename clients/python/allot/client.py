@@ -271,6 +271,18 @@ class Client:
         """Declares a job whole as it is, though its sender meant to send more."""
         return _jobs(self._transport.call("POST", "/v1/jobs/close", {"lane": lane, "job": job}))
 
+    def hold_job(self, lane: str, job: str) -> list[Job]:
+        """When this returns, the pool grants no further task of the job until it is released."""
+        return self._change_job(lane, job, held=True)
+
+    def release_job(self, lane: str, job: str) -> list[Job]:
+        """Lets a job's tasks start, also those that were sent held."""
+        return self._change_job(lane, job, held=False)
+
+    def set_job(self, lane: str, job: str, *, priority: int) -> list[Job]:
+        """Gives the job's waiting and later tasks this priority, in place of their own."""
+        return self._change_job(lane, job, priority=priority)
+
     def rerun_job(
         self,
         lane: str,
@@ -382,6 +394,10 @@ class Client:
         client._transport = copy.copy(self._transport)
         client._transport.patience_s = patience_s
         return client
+
+    def _change_job(self, lane: str, job: str, **change: int) -> list[Job]:
+        body = {"lane": lane, "job": job, **change}
+        return _jobs(self._transport.call("POST", "/v1/jobs/change", body))
 
     def _abandon_job(self, lane: str, job: str) -> None:
         body = {"lane": lane, "job": job, "abandon": True}

@@ -38,6 +38,7 @@ class TaskRequest:
     `script` is the text of a file to run by its #! line; `command` then holds its arguments.
     `stdout` and `stderr` name files on the peer. `after` names jobs that must succeed first,
     `after_any` jobs that must end, and `after_failure` jobs that must fail, or it is skipped.
+    With `hold` it waits for `Client.release_job`, and with `begin_at_ms` for that time.
     `max_running` limits the task's job. `job_size` says how many tasks the job has in this lane,
     which is needed only if several calls of `submit` send it.
     """
@@ -74,6 +75,8 @@ class TaskRequest:
     append: bool | None = None
     after_any: Sequence[str] | None = None
     after_failure: Sequence[str] | None = None
+    hold: bool | None = None
+    begin_at_ms: int | None = None
 
     @property
     def awaited_jobs(self) -> list[str]:
@@ -246,6 +249,7 @@ class Job:
     how. It counts its `rerun`, the `missing` tasks that were declared and have not arrived, and the
     `open_parts` of senders that have not finished. `id` is its number in the pool.
     `skipped` are among the `cancelled`. They were not needed, and fail nothing.
+    `held` are among the `waiting`. `priority` is set if it was changed.
     """
 
     lane: str
@@ -269,6 +273,8 @@ class Job:
     open_parts: Sequence[str] = ()
     rerun_of: str | None = None
     skipped: int = 0
+    held: int = 0
+    priority: int | None = None
 
     @property
     def ended(self) -> bool:

@@ -9,6 +9,8 @@ public record Explanation(Cause cause, String message) {
     RUNNING,
     SUSPENDED,
     SHARD_UNREACHABLE,
+    HELD,
+    BEGIN_TIME,
     AFTER_JOB,
     JOB_LIMIT,
     RETRY_PAUSE,

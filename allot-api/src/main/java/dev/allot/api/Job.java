@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param openParts the names of the parts that senders have opened and not closed
  * @param rerunOf the job whose tasks it repeats
  * @param skipped those of the cancelled ones that were not needed, which fail nothing
+ * @param held those of the waiting ones that start only once it is released
+ * @param priority set if it was changed, and then stands in place of its tasks' own
  */
 public record Job(
     String lane,
@@ -46,7 +48,9 @@ public record Job(
     long id,
     List<String> openParts,
     @Nullable String rerunOf,
-    long skipped) {
+    long skipped,
+    long held,
+    @Nullable Integer priority) {
 
   /** A job of several parts has the first of their states. */
   public enum State {
@@ -100,7 +104,9 @@ public record Job(
         0,
         List.of(),
         null,
-        0);
+        0,
+        0,
+        null);
   }
 
   public long count(Task.State state) {
@@ -155,7 +161,9 @@ public record Job(
         id,
         Stream.concat(openParts.stream(), other.openParts.stream()).distinct().toList(),
         rerunOf != null ? rerunOf : other.rerunOf,
-        skipped + other.skipped);
+        skipped + other.skipped,
+        held + other.held,
+        priority != null ? priority : other.priority);
   }
 
   public Job expectedToFinishAt(@Nullable Long atMs) {
@@ -180,7 +188,9 @@ public record Job(
         id,
         openParts,
         rerunOf,
-        skipped);
+        skipped,
+        held,
+        priority);
   }
 
   private boolean endIsUnknown() {

@@ -42,6 +42,8 @@ import org.jspecify.annotations.Nullable;
  * @param afterAny it starts once these jobs have ended, in any way
  * @param afterFailure it starts once these jobs have ended and failed, and is skipped if one
  *     succeeds
+ * @param hold it waits until its job is released
+ * @param beginAtMs it waits until this time, by the pool's date
  */
 public record TaskRequest(
     String lane,
@@ -77,7 +79,9 @@ public record TaskRequest(
     @Nullable Boolean killLeftovers,
     @Nullable Boolean append,
     @Nullable List<String> afterAny,
-    @Nullable List<String> afterFailure) {
+    @Nullable List<String> afterFailure,
+    @Nullable Boolean hold,
+    @Nullable Long beginAtMs) {
 
   public static final long DEFAULT_GRACE_MS = 10_000;
 
@@ -131,6 +135,8 @@ public record TaskRequest(
         .append(append)
         .afterAny(afterAny)
         .afterFailure(afterFailure)
+        .hold(hold)
+        .beginAtMs(beginAtMs)
         .followed(followed)
         .sender(sender);
   }
@@ -214,6 +220,9 @@ public record TaskRequest(
     private @Nullable List<String> afterAny;
 
     private @Nullable List<String> afterFailure;
+    private @Nullable Boolean hold;
+
+    private @Nullable Long beginAtMs;
 
     private Builder(String lane) {
       this.lane = lane;
@@ -389,6 +398,16 @@ public record TaskRequest(
       return this;
     }
 
+    public Builder hold(@Nullable Boolean hold) {
+      this.hold = hold;
+      return this;
+    }
+
+    public Builder beginAtMs(@Nullable Long beginAtMs) {
+      this.beginAtMs = beginAtMs;
+      return this;
+    }
+
     public TaskRequest build() {
       return new TaskRequest(
           lane,
@@ -424,7 +443,9 @@ public record TaskRequest(
           killLeftovers,
           append,
           afterAny,
-          afterFailure);
+          afterFailure,
+          hold,
+          beginAtMs);
     }
   }
 }

@@ -6,6 +6,7 @@ import dev.allot.api.ApiException;
 import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
+import dev.allot.api.JobChange;
 import dev.allot.api.JobPage;
 import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
@@ -362,6 +363,20 @@ public final class AllotClient {
   public List<Job> closeJob(String lane, String job) {
     Call call = Call.post("/v1/jobs/close", Map.of("lane", lane, "job", job));
     return failover.send(call).as(JobPage.class).jobs();
+  }
+
+  /** When this returns, the pool grants no further task of the job until it is released. */
+  public List<Job> holdJob(String lane, String job) {
+    return changeJob(new JobChange(lane, job, true, null));
+  }
+
+  /** Lets a job's tasks start, also those that were sent held. */
+  public List<Job> releaseJob(String lane, String job) {
+    return changeJob(new JobChange(lane, job, false, null));
+  }
+
+  public List<Job> changeJob(JobChange change) {
+    return failover.send(Call.post("/v1/jobs/change", change)).as(JobPage.class).jobs();
   }
 
   /** Runs some of an ended job's tasks again, as a new job. It is safe to repeat. */

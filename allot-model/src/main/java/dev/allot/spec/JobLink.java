@@ -13,7 +13,9 @@ public record JobLink(
     @Nullable List<String> after,
     @Nullable Integer maxRunning,
     @Nullable List<String> afterAny,
-    @Nullable List<String> afterFailure) {
+    @Nullable List<String> afterFailure,
+    @Nullable Boolean hold,
+    @Nullable Long beginAtMs) {
 
   public static JobLink of(TaskRequest task) {
     return new JobLink(
@@ -22,7 +24,9 @@ public record JobLink(
         task.after(),
         task.maxRunning(),
         task.afterAny(),
-        task.afterFailure());
+        task.afterFailure(),
+        task.hold(),
+        task.beginAtMs());
   }
 
   void copyTo(TaskRequest.Builder request) {
@@ -32,7 +36,9 @@ public record JobLink(
         .after(after)
         .maxRunning(maxRunning)
         .afterAny(afterAny)
-        .afterFailure(afterFailure);
+        .afterFailure(afterFailure)
+        .hold(hold)
+        .beginAtMs(beginAtMs);
   }
 
   /** The names or ids of the jobs that it waits for in this way. */
@@ -50,5 +56,9 @@ public record JobLink(
     return after == null && afterAny == null && afterFailure == null
         ? List.of()
         : WaitKind.ALL.stream().flatMap(kind -> awaited(kind).stream()).toList();
+  }
+
+  public boolean sentHeld() {
+    return Boolean.TRUE.equals(hold);
   }
 }

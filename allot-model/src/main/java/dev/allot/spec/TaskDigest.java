@@ -20,7 +20,10 @@ public final class TaskDigest {
 
   private TaskDigest() {}
 
-  /** Who reads the output, {@code followed}, is no part of it, nor is its position in its job. */
+  /**
+   * Who reads the output, {@code followed}, is no part of it, nor is its position in its job. Nor
+   * are {@code hold} and its begin time, which a resend may state anew.
+   */
   public static long of(TaskSpec task) {
     TaskDigest digest = new TaskDigest();
     digest.putFieldsOfFormat1(task);

@@ -47,6 +47,9 @@ public final class TaskRules {
   /** A task holds its slots through its grace period, beyond any time limit of its lane. */
   private static final long MAX_GRACE_MS = Duration.ofMinutes(5).toMillis();
 
+  /** The end of the year 9999. */
+  private static final long LATEST_BEGIN_MS = 253_402_300_799_999L;
+
   private static final int MAX_DEVICE_KINDS = 8;
   private static final int MAX_DEVICES = 1_024;
   private static final int MAX_AWAITED_JOBS = 100;
@@ -105,6 +108,10 @@ public final class TaskRules {
         rangeProblem("grace_ms", task.graceMs(), 0, MAX_GRACE_MS),
         task.devices() == null ? null : devicesProblem(task.devices()),
         afterProblem(task),
+        Boolean.TRUE.equals(task.hold()) && task.job() == null
+            ? "hold: is for the tasks of a job, and this one names none"
+            : null,
+        rangeProblem("begin_at_ms", task.beginAtMs(), 0, LATEST_BEGIN_MS),
         jobCountProblem("max_running", task.maxRunning(), task),
         jobCountProblem("job_size", task.jobSize(), task),
         retriesProblem(task));

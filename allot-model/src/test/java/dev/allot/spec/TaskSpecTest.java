@@ -22,7 +22,8 @@ class TaskSpecTest {
   /** They speak of the submission, and not of the task. */
   private static final Set<String> NOT_KEPT = Set.of("sender", "firstSender", "jobSize");
 
-  private static final Set<String> NOT_COMPARED = Set.of("lane", "key", "followed", "position");
+  private static final Set<String> NOT_COMPARED =
+      Set.of("lane", "key", "followed", "position", "hold", "beginAtMs");
 
   static Stream<RecordComponent> keptFields() {
     return Arrays.stream(TaskRequest.class.getRecordComponents())

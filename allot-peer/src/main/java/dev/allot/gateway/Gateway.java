@@ -4,6 +4,7 @@ import dev.allot.api.ApiException;
 import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
+import dev.allot.api.JobChange;
 import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
 import dev.allot.api.JobRerun;
@@ -30,6 +31,7 @@ import dev.allot.env.Context;
 import dev.allot.env.Loop;
 import dev.allot.gateway.forecast.Forecasts;
 import dev.allot.gateway.job.JobCalls;
+import dev.allot.gateway.job.JobChanger;
 import dev.allot.gateway.job.Rerunner;
 import dev.allot.gateway.lane.CharterEditor;
 import dev.allot.gateway.lane.LaneCalls;
@@ -76,6 +78,7 @@ public final class Gateway {
   private final ChargeReader charges;
   private final JobCalls jobs;
   private final Rerunner rerunner;
+  private final JobChanger changer;
   private final Forecasts forecasts;
   private final Auditor auditor;
   private final UsageReader usage;
@@ -107,6 +110,7 @@ public final class Gateway {
     forecasts = new Forecasts(context.loop(), router, rpc);
     submitter = new Submitter(context, router, rpc, fresh);
     rerunner = new Rerunner(context.loop(), router, rpc, jobs, lister, submitter);
+    changer = new JobChanger(router, rpc, jobs);
     auditor = new Auditor(context.loop(), router, rpc, fresh);
     usage = new UsageReader(context.loop(), router, rpc);
     waits = new WaitsReader(context.loop(), router, rpc);
@@ -199,6 +203,10 @@ public final class Gateway {
 
   public void cancelJob(String lane, String job, Precondition condition, Reply<List<Job>> reply) {
     inLatestView(condition, reply, () -> jobs.cancel(lane, job, reply));
+  }
+
+  public void changeJob(JobChange change, Precondition condition, Reply<List<Job>> reply) {
+    inLatestView(condition, reply, () -> changer.change(change, reply));
   }
 
   public void closeJob(JobClose close, Precondition condition, Reply<List<Job>> reply) {

@@ -3,6 +3,7 @@ package dev.allot.gateway;
 import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
+import dev.allot.api.JobChange;
 import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
 import dev.allot.api.JobRerun;
@@ -96,6 +97,9 @@ public interface PoolApi {
 
   /** Answers with the job; with none if there is no such job. */
   void closeJob(JobClose close, Reply<List<Job>> reply);
+
+  /** Answers with the job, once the change is in force on every shard. */
+  void changeJob(JobChange change, Reply<List<Job>> reply);
 
   /** A team's calls put their token's sender in the caller's place. */
   void rerunJob(JobRerun rerun, @Nullable Sender caller, Reply<RerunProgress> reply);

@@ -7,6 +7,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
+import dev.allot.api.JobChange;
 import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
 import dev.allot.api.JobRerun;
@@ -191,6 +192,13 @@ public final class TeamApi implements PoolApi {
           }
         };
     pool.job(id, Reply.of(ifOwn, reply::fail));
+  }
+
+  @Override
+  public void changeJob(JobChange change, Reply<List<Job>> reply) {
+    if (mayChange(reply) && allowed(change.lane(), "lane", reply)) {
+      pool.changeJob(change, reply);
+    }
   }
 
   @Override

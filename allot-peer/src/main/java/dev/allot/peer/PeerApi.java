@@ -6,6 +6,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
+import dev.allot.api.JobChange;
 import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
 import dev.allot.api.JobRerun;
@@ -188,6 +189,11 @@ final class PeerApi implements PoolApi {
   @Override
   public void job(long id, Reply<Job> reply) {
     serve(reply, (gateway, once) -> gateway.job(id, once));
+  }
+
+  @Override
+  public void changeJob(JobChange change, Reply<List<Job>> reply) {
+    serve(reply, (gateway, once) -> gateway.changeJob(change, condition, once));
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.allot.lane.LaneTree;
 import dev.allot.shard.Shard;
 import dev.allot.shard.ShardJobs;
 import dev.allot.shard.job.JobRef;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,6 +52,18 @@ final class JobServer {
   static Response close(ShardJobs jobs, Request.CloseJob close) {
     jobs.home.registry.close(close.name(), close.part(), close.abandon());
     return new Response.Noted();
+  }
+
+  static Response setControl(ShardJobs jobs, LaneTree lanes, Request.SetControl set) {
+    return new Response.Controlled(
+        jobs.home.setControl(set.job(), set.expected(), set.next()),
+        jobs.home.shardsOf(set.job()),
+        lanes.version());
+  }
+
+  static Response applyControl(ShardJobs jobs, Request.ApplyControl apply) {
+    return new Response.Controlled(
+        jobs.controls.apply(apply.job(), apply.control()), List.of(), apply.laneVersion());
   }
 
   static Response find(ShardJobs jobs, Request.FindJobs find) {

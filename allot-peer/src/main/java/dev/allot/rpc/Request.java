@@ -2,6 +2,7 @@ package dev.allot.rpc;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.allot.api.TaskQuery;
+import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.Letter;
 import dev.allot.shard.job.PermitReport;
@@ -94,6 +95,13 @@ public sealed interface Request {
   /** Answered with {@link Response.Noted}. */
   record CloseJob(long laneVersion, JobRef name, @Nullable String part, boolean abandon)
       implements Request {}
+
+  /** To the job's home. Answered with {@link Response.Controlled}. */
+  record SetControl(long laneVersion, JobRef job, long expected, JobControl next)
+      implements Request {}
+
+  /** To a shard of the job's lane. Answered with {@link Response.Controlled}. */
+  record ApplyControl(long laneVersion, JobRef job, JobControl control) implements Request {}
 
   /** Answered with {@link Response.Records}. */
   record FindJobs(long laneVersion, List<JobRef> names, List<Long> ids) implements Request {}

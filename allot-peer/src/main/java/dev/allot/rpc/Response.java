@@ -8,6 +8,7 @@ import dev.allot.api.Task;
 import dev.allot.dispatch.SilentShard;
 import dev.allot.env.Runner;
 import dev.allot.shard.ShardAudit;
+import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobCounts;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.JobTally;
@@ -77,6 +78,13 @@ public sealed interface Response {
   record WaitsRead(List<List<JobRef>> awaited) implements Response {}
 
   record Exported(OldRows.Shares shares) implements Response {}
+
+  /**
+   * The control that is in force there, or null if the job is gone, and the shards of its lane in
+   * that version of the tree.
+   */
+  record Controlled(@Nullable JobControl control, List<Integer> shards, long laneVersion)
+      implements Response {}
 
   record Noted() implements Response {}
 

@@ -142,6 +142,8 @@ public final class RpcServer {
       case Request.FindKeys find -> find.laneVersion() <= lanes.version();
       case Request.OpenJobs open -> open.laneVersion() <= lanes.version();
       case Request.CloseJob close -> close.laneVersion() <= lanes.version();
+      case Request.SetControl set -> set.laneVersion() <= lanes.version();
+      case Request.ApplyControl apply -> apply.laneVersion() <= lanes.version();
       case Request.FindJobs find -> find.laneVersion() <= lanes.version();
       case Request.ReadWaits read -> read.laneVersion() <= lanes.version();
       case Request.Deliver mail -> mail.laneVersion() <= lanes.version();
@@ -222,6 +224,9 @@ public final class RpcServer {
       case Request.OpenJobs open -> onceCommitted.accept(JobServer.open(jobs, open));
       case Request.SettleJobs settle -> onceCommitted.accept(JobServer.settle(jobs, settle));
       case Request.CloseJob close -> onceCommitted.accept(JobServer.close(jobs, close));
+      case Request.SetControl set ->
+          onceCommitted.accept(JobServer.setControl(jobs, router.view().charter().lanes(), set));
+      case Request.ApplyControl apply -> onceCommitted.accept(JobServer.applyControl(jobs, apply));
       case Request.FindJobs find -> onceCommitted.accept(JobServer.find(jobs, find));
       case Request.ReadWaits read -> onceCommitted.accept(JobServer.readWaits(jobs, read));
       case Request.Deliver mail -> onceCommitted.accept(JobServer.deliver(jobs, mail));

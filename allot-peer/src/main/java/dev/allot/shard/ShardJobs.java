@@ -5,7 +5,10 @@ import dev.allot.env.Room;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.claim.Cancellations;
+import dev.allot.shard.job.BeginTimes;
+import dev.allot.shard.job.Controls;
 import dev.allot.shard.job.Gates;
+import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobCounts;
 import dev.allot.shard.job.JobMail;
 import dev.allot.shard.job.JobRef;
@@ -14,6 +17,7 @@ import dev.allot.shard.job.JobRows;
 import dev.allot.shard.job.JobTally;
 import dev.allot.shard.job.Letter;
 import dev.allot.shard.queue.Parking;
+import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.record.JobHome;
 import dev.allot.shard.result.Results;
 import dev.allot.shard.store.RowKeys;
@@ -42,6 +46,8 @@ public final class ShardJobs {
   public final JobHome home;
   public final JobCounts counts;
   public final OldRows oldRows;
+  public final Controls controls;
+  final BeginTimes beginTimes;
   final JobReports reports;
   final Gates gates;
 
@@ -75,6 +81,8 @@ public final class ShardJobs {
     oldRows = new OldRows(state, batch, rows, flush);
     reports = new JobReports(state, batch, rows, mail);
     gates = new Gates(state, parking, mail, cancellations);
+    controls = new Controls(state, batch, parking, mail);
+    beginTimes = new BeginTimes(state, batch, parking, context.loop());
     results.onFinish(
         (queue, task) -> {
           reports.finished(queue, task);
@@ -145,11 +153,21 @@ public final class ShardJobs {
       case Letter.Unfollow unfollow -> home.receive(from, unfollow);
       case Letter.Notify notify -> home.receive(notify);
       case Letter.FindTasks question -> reports.receive(question);
-      case Letter.Forget forget -> rows.forget(forget.job());
+      case Letter.Forget forget -> {
+        rows.forget(forget.job());
+        controls.forget(forget.job());
+      }
+      case Letter.Control(JobRef job, JobControl control) -> controls.apply(job, control);
+      case Letter.Unpark unpark -> controls.receive(unpark);
       case Letter.Verdict verdict -> gates.receive(verdict);
       case Letter.Census census -> reports.receive(census);
       case Letter.CensusReturn answer -> home.receive(from, answer);
     }
+  }
+
+  void opened(TaskQueue queue) {
+    controls.opened(queue);
+    beginTimes.opened(queue);
   }
 
   /** Runs once all that the shard now knows is committed, and it is still the owner. */
@@ -167,6 +185,7 @@ public final class ShardJobs {
   }
 
   void tick(long retentionMs) {
+    beginTimes.tick();
     home.tick(retentionMs);
     if (recovery != null && recovery.step()) {
       setMark(recovery.era, mark.toImport());

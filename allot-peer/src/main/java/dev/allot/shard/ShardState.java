@@ -12,6 +12,7 @@ import dev.allot.ledger.Purse;
 import dev.allot.meter.Meter;
 import dev.allot.shard.claim.Claim;
 import dev.allot.shard.job.Gate;
+import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobLimits;
 import dev.allot.shard.queue.QueueKey;
 import dev.allot.shard.queue.TaskCache;
@@ -284,6 +285,21 @@ public final class ShardState {
     queue.gate = Gate.decidedWith(failure);
     queue.cancelling |= failure != null;
     queuesByKey.remove(queue.key(), queue);
+    changed(queue);
+  }
+
+  /** The queue leaves its line meanwhile, as that is sorted by priority. */
+  public void control(TaskQueue queue, JobControl control) {
+    if (control.version() > queue.control.version()) {
+      hold(queue, 1);
+      queue.control = control;
+      hold(queue, -1);
+      changed(queue);
+    }
+  }
+
+  public void begin(TaskQueue queue) {
+    queue.begun = true;
     changed(queue);
   }
 

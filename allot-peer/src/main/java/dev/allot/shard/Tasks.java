@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.allot.api.Explanation;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
+import dev.allot.api.Times;
 import dev.allot.codec.Codec;
 import dev.allot.env.Loop;
 import dev.allot.shard.claim.Cancellations;
@@ -31,6 +32,8 @@ import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.shard.store.TaskRow;
 import dev.allot.task.TaskRef;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -116,13 +119,21 @@ public final class Tasks {
     for (NewTask task : tasks) {
       JobRef job = task.jobIn(state.lanes);
       if (job != null) {
+        if (task.control() != null && !damaged.containsKey(job)) {
+          jobs.controls.apply(job, task.control());
+        }
         damaged.computeIfAbsent(job, _ -> jobs.reports.lacks(job, task.tasksKnown()));
       }
       long acceptedBefore = state.acceptedInTerm;
+      long nextQueueBefore = state.nextQueue;
       Admitted answer = backlog.admit(task, wallMs);
       answers.add(answer);
       if (state.acceptedInTerm > acceptedBefore) {
-        jobs.gates.joined(state.queueOf(requireNonNull(answer.task())));
+        TaskQueue queue = state.queueOf(requireNonNull(answer.task()));
+        if (state.nextQueue > nextQueueBefore) {
+          jobs.opened(queue);
+        }
+        jobs.gates.joined(queue);
       } else if (job != null && answer.status() == Submission.Status.DUPLICATE) {
         damaged.merge(job, answer.jobId() != job.id(), Boolean::logicalOr);
       }
@@ -277,6 +288,20 @@ public final class Tasks {
               "It has been cancelled, and ends within its grace period.");
     }
     TaskQueue queue = state.queueOf(task);
+    if (queue.held() && !queue.cancelling) {
+      return new Explanation(
+          Explanation.Cause.HELD,
+          "Job %s is held. `allot job release` lets it start.".formatted(queue.key().job()));
+    }
+    if (queue.early() && !queue.cancelling) {
+      long atMs = queue.key().beginAtMs();
+      return new Explanation(
+          Explanation.Cause.BEGIN_TIME,
+          "It may not begin before %s, which is in %s."
+              .formatted(
+                  Instant.ofEpochMilli(atMs).truncatedTo(ChronoUnit.SECONDS),
+                  Times.roughly(atMs - loop.wallMs())));
+    }
     if (queue.awaitsJobs()) {
       return new Explanation(Explanation.Cause.AFTER_JOB, jobs.gates.explain(queue));
     }
@@ -305,9 +330,9 @@ public final class Tasks {
       ahead += queue.lanePart.waiting().parked().startableTasks(queue.key().shape()) / 2;
     }
     for (TaskQueue other : queue.lanePart.waiting().all()) {
-      if (other.key().priority() > queue.key().priority()) {
+      if (other.priority() > queue.priority()) {
         ahead += other.startableTasks();
-      } else if (other.key().priority() == queue.key().priority() && !other.equals(queue)) {
+      } else if (other.priority() == queue.priority() && !other.equals(queue)) {
         ahead += Math.min(other.startableTasks(), turns + (other.before(queue) ? 1 : 0));
       }
     }

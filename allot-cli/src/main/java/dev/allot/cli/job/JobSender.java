@@ -255,7 +255,8 @@ public final class JobSender {
       throw ApiException.invalid(item.origin().get() + ": " + problem);
     }
     try {
-      byte[] json = JSON.writeValueAsBytes(task);
+      // A relative --begin differs each time, and must not give the same tasks a new name.
+      byte[] json = JSON.writeValueAsBytes(task.toBuilder().hold(null).beginAtMs(null).build());
       fingerprint.putLong(item.number()).putBytes(json);
       largestBytes = Math.max(largestBytes, json.length);
     } catch (IOException e) {

@@ -85,6 +85,8 @@ public final class Templates {
         .after(either(task.after(), defaults.after()))
         .afterAny(either(task.afterAny(), defaults.afterAny()))
         .afterFailure(either(task.afterFailure(), defaults.afterFailure()))
+        .hold(either(task.hold(), defaults.hold()))
+        .beginAtMs(either(task.beginAtMs(), defaults.beginAtMs()))
         .jobSize(task.jobSize())
         .firstSender(task.firstSender())
         .maxRunning(either(task.maxRunning(), defaults.maxRunning()))

@@ -60,7 +60,10 @@ public final class JobText {
     if (job.state() == Job.State.SUCCEEDED && job.skipped() == job.total()) {
       return "succeeded (skipped)";
     }
-    String more = job.rerun() != null ? "in its rerun" : gaps(job);
+    String more =
+        job.rerun() != null
+            ? "in its rerun"
+            : job.held() > 0 ? Text.count(job.held()) + " held" : gaps(job);
     return Text.word(job.state()) + (more.isEmpty() ? "" : " (" + more + ")");
   }
 
@@ -88,12 +91,20 @@ public final class JobText {
       if (tasks > 0) {
         String slowed =
             running && job.slowed() > 0 ? " (" + Text.count(job.slowed()) + " slowed)" : "";
-        parts.add(Text.count(tasks) + " " + Text.word(state) + slowed);
+        parts.add(
+            Text.count(tasks)
+                + " "
+                + Text.word(state)
+                + slowed
+                + (state == Task.State.WAITING && job.held() > 0
+                    ? " (" + Text.count(job.held()) + " held)"
+                    : ""));
       }
       if (running && job.suspended() > 0) {
         parts.add(Text.count(job.suspended()) + " suspended");
       }
     }
+
     if (job.skipped() > 0) {
       parts.add(Text.count(job.skipped()) + " skipped");
     }

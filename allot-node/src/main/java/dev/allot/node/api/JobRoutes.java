@@ -3,6 +3,7 @@ package dev.allot.node.api;
 import com.google.common.primitives.Longs;
 import dev.allot.api.ApiException;
 import dev.allot.api.Job;
+import dev.allot.api.JobChange;
 import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
 import dev.allot.api.JobRerun;
@@ -19,7 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
-/** Reading, closing, cancelling and rerunning jobs. */
+/** Reading, changing, closing, cancelling and rerunning jobs. */
 final class JobRoutes {
   private record JobName(String lane, String job) {}
 
@@ -30,6 +31,7 @@ final class JobRoutes {
         Route.get("/v1/jobs", Access.TEAM, JobRoutes::jobs)
             .withQuery("lane", "job", "paged", "after"),
         Route.post("/v1/jobs/cancel", Access.TEAM, JobRoutes::cancel),
+        Route.post("/v1/jobs/change", Access.TEAM, JobRoutes::change),
         Route.post("/v1/jobs/close", Access.TEAM, JobRoutes::close),
         Route.post("/v1/jobs/rerun", Access.TEAM, JobRoutes::rerun),
         Route.get("/v1/jobs/{id}", Access.TEAM, JobRoutes::job));
@@ -57,6 +59,13 @@ final class JobRoutes {
     String lane = ApiRequest.required(name.lane(), "lane");
     String job = ApiRequest.required(name.job(), "job");
     return list(request, (api, reply) -> api.cancelJob(lane, job, asOnlyPage(reply)));
+  }
+
+  private static CompletableFuture<ApiResponse> change(ApiRequest request) {
+    JobChange change = request.json(JobChange.class);
+    ApiRequest.required(change.lane(), "lane");
+    ApiRequest.required(change.job(), "job");
+    return list(request, (api, reply) -> api.changeJob(change, asOnlyPage(reply)));
   }
 
   private static CompletableFuture<ApiResponse> close(ApiRequest request) {

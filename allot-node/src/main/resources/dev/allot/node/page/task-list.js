@@ -28,6 +28,8 @@ const STATES = {
 /** @type {Record<string, string>} */
 const CAUSES = {
   shard_unreachable: "its shard is out of reach",
+  held: "its job is held",
+  begin_time: "its time has not come",
   after_job: "an earlier job has not finished",
   job_limit: "its job runs as many as it may",
   paused: "its lane is paused",

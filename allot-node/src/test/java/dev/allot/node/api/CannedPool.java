@@ -4,6 +4,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
+import dev.allot.api.JobChange;
 import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
 import dev.allot.api.JobRerun;
@@ -260,6 +261,11 @@ final class CannedPool implements PoolApi {
   @Override
   public void job(long id, Reply<Job> reply) {
     reply.ok(new Job("a", "j", 1, 2, 3, 4, 5, 6));
+  }
+
+  @Override
+  public void changeJob(JobChange change, Reply<List<Job>> reply) {
+    cancelJob(change.lane(), change.job(), reply);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.allot.gateway.job;
 import dev.allot.api.OpenPart;
 import dev.allot.api.Submission;
 import dev.allot.shard.job.DeclaredTask;
+import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.JobTally;
 import dev.allot.shard.record.Opening;
@@ -32,6 +33,8 @@ final class JobEntry {
 
   /** Null until its home has answered. */
   Opening.@Nullable Answer opened;
+
+  JobControl control = JobControl.NONE;
 
   /** Whether its home may have entered the request, though it never said so. */
   boolean mayBeOpen;

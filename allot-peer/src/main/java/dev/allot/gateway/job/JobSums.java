@@ -81,7 +81,8 @@ final class JobSums {
     Job none = new Job(lanes.get(job.lane()).path(), job.job(), 0, 0, 0, 0, 0, 0);
     JobCount sum =
         counts.row(job).values().stream()
-            .reduce(new JobCount(job, none, QueueTimes.NONE, 0, 0, JobTally.NONE), JobCount::plus);
+            .reduce(
+                new JobCount(job, none, QueueTimes.NONE, 0, 0, 0, JobTally.NONE), JobCount::plus);
     JobRecord record = recordOf(job);
     Job.State state = sum.tally().unfinished() > 0 ? Job.State.UNFINISHED : Job.State.UNKNOWN;
     if (record != null) {
@@ -126,6 +127,8 @@ final class JobSums {
         record == null ? 0 : record.id,
         record == null ? List.of() : record.openParts(),
         origin == null ? null : origin.job(),
-        sum.tally().skipped());
+        sum.tally().skipped(),
+        sum.held(),
+        record == null ? null : record.control().priority());
   }
 }

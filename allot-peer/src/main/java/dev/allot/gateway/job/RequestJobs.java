@@ -28,6 +28,7 @@ import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.JobTally;
 import dev.allot.shard.queue.Admitted;
 import dev.allot.shard.queue.NewTask;
+import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.Opening;
 import dev.allot.shard.record.Settlement;
 import dev.allot.shard.store.LaneKey;
@@ -242,7 +243,12 @@ public final class RequestJobs {
             Response.JobsOpened.class,
             (some, answer) ->
                 Streams.forEachPair(
-                    some.stream(), answer.jobs().stream(), (entry, one) -> entry.opened = one),
+                    some.stream(),
+                    answer.jobs().stream(),
+                    (entry, one) -> {
+                      entry.opened = one;
+                      entry.control = one.control();
+                    }),
             (some, failure) ->
                 some.forEach(
                     entry -> {
@@ -352,7 +358,29 @@ public final class RequestJobs {
         opened == null ? JobRef.UNNUMBERED : opened.job().id(),
         opened == null ? 0 : opened.tallies().getOrDefault(shard, JobTally.NONE).tasks(),
         after,
-        invalid != null || opened == null ? invalid : opened.refusal());
+        invalid != null || opened == null ? invalid : opened.refusal(),
+        member.entry == null ? null : member.entry.control.orNull());
+  }
+
+  /** Call it before tasks go to shards that their lane has gained, which a hold may have missed. */
+  public void readControls(LaneTree latest, Runnable then, Consumer<ApiError> onError) {
+    homes.find(
+        latest,
+        entries.keySet(),
+        Reply.of(
+            found -> {
+              entries.forEach(
+                  (name, entry) -> {
+                    JobRecord record = found.get(name);
+                    if (record != null
+                        && record.ref.equals(entry.job())
+                        && record.control().version() > entry.control.version()) {
+                      entry.control = record.control();
+                    }
+                  });
+              then.run();
+            },
+            onError));
   }
 
   public @Nullable JobRef jobOf(int place) {

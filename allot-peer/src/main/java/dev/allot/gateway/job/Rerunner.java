@@ -316,6 +316,7 @@ public final class Rerunner {
           .after(keepsWaits ? first.after() : request.after())
           .afterAny(keepsWaits ? first.afterAny() : null)
           .afterFailure(keepsWaits ? first.afterFailure() : null)
+          .hold(null)
           .position(task.item())
           .firstSender(sender)
           .build()

@@ -359,9 +359,13 @@ public final class Submitter {
 
     /** Their lane has spread since they were sent. */
     private void sendAgain(List<Item> moved) {
+      Consumer<ApiError> refuse = error -> fail(moved, Submission.Status.REFUSED, error, false);
       fresh.then(
-          Reply.of(_ -> {}, error -> fail(moved, Submission.Status.REFUSED, error, false)),
-          view -> search(view.charter().lanes(), moved));
+          Reply.of(_ -> {}, refuse),
+          view ->
+              jobs()
+                  .readControls(
+                      view.charter().lanes(), () -> search(view.charter().lanes(), moved), refuse));
     }
 
     private void call(int shard, Piece piece) {

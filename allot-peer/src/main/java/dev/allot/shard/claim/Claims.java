@@ -113,7 +113,7 @@ public final class Claims {
     state.setClaim(task.ref(), claim);
     queue.lanePart.meter().told(claim.number(), standing);
     // A wait that the task asked for says nothing of the pool.
-    if (claim.attempts().size() == 1 && queue.key().after().isEmpty() && queue.limit == null) {
+    if (claim.attempts().size() == 1 && !queue.mayHaveBeenKeptBack() && queue.limit == null) {
       StartWaits.Pending wait = new StartWaits.Pending(monotonicMs(task.acceptedAtMs()));
       firstWaits.put(claim.number(), wait);
       state.cache.batch.afterCommit(() -> wait.committed(loop.nowMs()));

@@ -9,7 +9,13 @@ import dev.allot.shard.queue.QueueTimes;
  * @param suspended of those that are with workers, as are the {@code slowed}
  */
 public record JobCount(
-    JobRef job, Job counts, QueueTimes times, long suspended, long slowed, JobTally tally) {
+    JobRef job,
+    Job counts,
+    QueueTimes times,
+    long suspended,
+    long slowed,
+    long held,
+    JobTally tally) {
 
   public JobCount plus(JobCount other) {
     return new JobCount(
@@ -20,6 +26,7 @@ public record JobCount(
             : other.tally.tasks() == 0 ? times : times.plus(other.times),
         suspended + other.suspended,
         slowed + other.slowed,
+        held + other.held,
         tally.plus(other.tally));
   }
 }

@@ -159,6 +159,7 @@ public final class JobCounts {
                   row.times(),
                   row.running() > 0 ? suspended.count(row.id()) : 0,
                   row.running() > 0 ? slowed.count(row.id()) : 0,
+                  row.heldTasks(),
                   JobTally.of(row, state.firstBlock));
           add(row.key().job(), named -> named.counts.merge(count.job(), count, JobCount::plus));
         }

@@ -23,6 +23,12 @@ public sealed interface Letter {
   /** To the home: a queue of this many tasks waits for the job. It asks for a {@link Verdict}. */
   record Follow(Dependency on, long queue, long tasks) implements Letter {}
 
+  /** From the home. */
+  record Control(JobRef job, JobControl control) implements Letter {}
+
+  /** From a shard to itself: the job's parked queues from this one on lack its latest control. */
+  record Unpark(JobRef job, long fromQueue) implements Letter {}
+
   /** To the home: the queue waits no longer. */
   record Unfollow(JobRef job, long queue) implements Letter {}
 

@@ -10,6 +10,7 @@ import dev.allot.ledger.Purse;
 import dev.allot.meter.Run;
 import dev.allot.replication.ShardLog;
 import dev.allot.scheduler.Backlog;
+import dev.allot.scheduler.Backlog.Refusal;
 import dev.allot.scheduler.Ring;
 import dev.allot.shard.LanePart;
 import dev.allot.shard.ShardState;
@@ -122,7 +123,7 @@ public final class LaneBacklog implements Backlog {
 
     @Override
     public int priority() {
-      return queue.key().priority();
+      return queue.priority();
     }
 
     @Override

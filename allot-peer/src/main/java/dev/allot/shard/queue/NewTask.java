@@ -3,6 +3,7 @@ package dev.allot.shard.queue;
 import dev.allot.api.ApiError;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.job.Dependency;
+import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobRef;
 import dev.allot.spec.TaskSpec;
 import dev.allot.task.TaskRules;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param jobId see {@link JobRef#id}
  * @param tasksKnown how many tasks of its job the record has counted on this shard
  * @param refusalIfNew why it is not taken, unless its shard has it already
+ * @param control its job's, for a shard that the lane has gained since that was set
  */
 public record NewTask(
     int lane,
@@ -24,7 +26,8 @@ public record NewTask(
     long jobId,
     long tasksKnown,
     List<Dependency> after,
-    @Nullable ApiError refusalIfNew) {
+    @Nullable ApiError refusalIfNew,
+    @Nullable JobControl control) {
   private static final int CHARS_PER_UNIT = 1_024;
 
   /** The work of storing a task, in units of a small one's. */

@@ -64,7 +64,7 @@ public final class ParkedCounts {
   long count(QueueRow queue, int sign) {
     long waiting = queue.unfinished();
     int limit = queue.key().maxRunning();
-    long startable = queue.awaitsJobs() ? 0 : limit == 0 ? waiting : Math.min(waiting, limit);
+    long startable = limit == 0 ? queue.ready() : Math.min(queue.ready(), limit);
     tasks += sign * waiting;
     bytes += sign * queue.waitingBytes();
     awaitingJobs += queue.awaitsJobs() ? sign * waiting : 0;
@@ -79,7 +79,7 @@ public final class ParkedCounts {
               shape,
               before.number(),
               before.queues() + sign,
-              before.readyQueues() + (queue.awaitsJobs() ? 0 : sign),
+              before.readyQueues() + (queue.ready() == 0 ? 0 : sign),
               before.startableTasks() + sign * startable));
     }
     return before.number();

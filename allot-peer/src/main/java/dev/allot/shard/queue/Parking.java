@@ -12,6 +12,8 @@ import dev.allot.env.Room;
 import dev.allot.env.Store;
 import dev.allot.shard.LanePart;
 import dev.allot.shard.ShardState;
+import dev.allot.shard.job.Controls;
+import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.JobRows;
 import dev.allot.shard.store.QueueRow;
 import dev.allot.shard.store.RowKeys;
@@ -60,7 +62,7 @@ public final class Parking {
     static final Place LAST = new Place(Integer.MIN_VALUE, Long.MAX_VALUE);
 
     static Place of(TaskQueue queue) {
-      return new Place(queue.key().priority(), queue.id);
+      return new Place(queue.priority(), queue.id);
     }
 
     @Override
@@ -106,11 +108,24 @@ public final class Parking {
     long line = count(row, -1);
     batch.delete(RowKeys.parked(id));
     batch.delete(RowKeys.parkedOfJob(row.key().lane(), row.key().job(), id));
-    if (!row.awaitsJobs()) {
-      batch.delete(RowKeys.parkedInLine(line, row.key().priority(), id));
+    if (row.ready() > 0) {
+      batch.delete(RowKeys.parkedInLine(line, row.priority(), id));
     }
     jobs.takeOffShelf(row);
-    return state.addQueue(row);
+    TaskQueue queue = state.addQueue(row);
+    state.control(queue, Controls.read(batch, queue.job()));
+    return queue;
+  }
+
+  /** Loads a page of a job's queues from this one on. Gives the next, or null. */
+  public @Nullable Long loadPage(JobRef job, long fromId) {
+    LanePart lanePart = state.laneParts.get(job.lane());
+    List<Long> ids =
+        lanePart == null || lanePart.waiting().parked().isEmpty()
+            ? List.of()
+            : parkedOf(job.lane(), job.job(), fromId);
+    ids.forEach(this::load);
+    return ids.size() < ROWS_PER_PAGE ? null : Long.valueOf(ids.getLast() + 1);
   }
 
   /** Loads a page of the queues of a job, or of any if it is null. Answers whether it had any. */
@@ -200,7 +215,7 @@ public final class Parking {
     ListMultimap<Shape, TaskQueue> inLine =
         MultimapBuilder.linkedHashKeys().arrayListValues().build();
     for (TaskQueue queue : queues.all()) {
-      if (queue.awaitsJobs()) {
+      if (queue.keptBack()) {
         awaiting.add(queue);
       } else if (queue.startable() || (queue.ready() > 0 && queue.claims == 0)) {
         inLine.put(queue.key().shape(), queue);
@@ -285,10 +300,10 @@ public final class Parking {
     QueueRow row = queue.row();
     ParkedCounts.Line before = queue.lanePart.waiting().parked().lines().get(row.key().shape());
     long line = count(row, 1);
-    Entry entry = new Entry(row.key().priority(), row.id());
+    Entry entry = new Entry(row.priority(), row.id());
     batch.insert(RowKeys.parked(row.id()), row);
     batch.insert(RowKeys.parkedOfJob(row.key().lane(), row.key().job(), row.id()), entry);
-    if (!row.awaitsJobs()) {
+    if (row.ready() > 0) {
       batch.insert(RowKeys.parkedInLine(line, entry.priority(), entry.queue()), entry);
       Place front =
           before == null || before.readyQueues() == 0

@@ -3,11 +3,13 @@ package dev.allot.shard.queue;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.shard.job.Dependency;
+import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobRef;
 import dev.allot.spec.TaskSpec;
 import dev.allot.task.Shape;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the tasks of one queue have in common. Tasks that need different peers are in different
@@ -19,6 +21,8 @@ import java.util.stream.Stream;
  * @param mended only in data format 4: the jobs for which reruns in {@code after} stood
  * @param lanesAwaited only in data format 4
  * @param jobId see {@link JobRef#id}
+ * @param heldIn if its tasks were sent held, the version that their job's control had then
+ * @param beginAtMs 0 if they may start at any time
  */
 public record QueueKey(
     int lane,
@@ -29,7 +33,9 @@ public record QueueKey(
     int maxRunning,
     List<Dependency> mended,
     List<Integer> lanesAwaited,
-    long jobId) {
+    long jobId,
+    @Nullable Long heldIn,
+    long beginAtMs) {
   private static final int BYTES_PER_QUEUE = 800;
   private static final int BYTES_PER_AWAITED_JOB = 100;
   private static final int BYTES_PER_LABEL = 50;
@@ -46,6 +52,11 @@ public record QueueKey(
     return mended.isEmpty()
         ? after
         : Stream.concat(after.stream(), mended.stream()).distinct().toList();
+  }
+
+  QueueKey withPriority(int other) {
+    return new QueueKey(
+        lane, job, other, shape, after, maxRunning, mended, lanesAwaited, jobId, heldIn, beginAtMs);
   }
 
   public JobRef jobIn(long laneSerial) {
@@ -75,6 +86,10 @@ public record QueueKey(
         requireNonNullElse(spec.job().maxRunning(), 0),
         List.of(),
         List.of(),
-        task.jobId());
+        task.jobId(),
+        spec.job().sentHeld()
+            ? Long.valueOf(requireNonNullElse(task.control(), JobControl.NONE).version())
+            : null,
+        requireNonNullElse(spec.job().beginAtMs(), 0L));
   }
 }

@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * What one shard knows of the work that is left in a queue. Times are those at full speed.
  *
- * @param held its waiting tasks wait for other jobs
+ * @param held its waiting tasks wait for other jobs, a release or their time
  * @param ran the tasks that {@code times} has the work of
  * @param sinceAppendMs how long ago its latest task came, if tasks have kept coming; or negative
  * @param speed the sum of its running tasks' speeds

@@ -1,10 +1,13 @@
 package dev.allot.shard.queue;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.Task;
 import dev.allot.shard.LanePart;
 import dev.allot.shard.ShardState;
 import dev.allot.shard.claim.FailingPeers;
 import dev.allot.shard.job.Gate;
+import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobLimit;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.store.QueueRow;
@@ -22,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class TaskQueue {
   /** Within a lane, higher priorities go first, and equal ones take turns. */
   static final Comparator<TaskQueue> ORDER =
-      Comparator.comparingLong((TaskQueue queue) -> -(long) queue.key.priority())
+      Comparator.comparingLong((TaskQueue queue) -> -(long) queue.priority())
           .thenComparingLong(queue -> queue.entry.turn());
 
   /** One step passes over about this many tasks that were cancelled in their places. */
@@ -60,6 +63,12 @@ public final class TaskQueue {
 
   /** Change it through {@link ShardState#decide}, once it is decided. */
   public Gate gate;
+
+  /** Change it through {@link ShardState#control}. */
+  public JobControl control;
+
+  /** Change it through {@link ShardState#begin}. */
+  public boolean begun;
 
   /** Null unless its tasks have a {@code max_running}. */
   public @Nullable JobLimit limit;
@@ -102,6 +111,8 @@ public final class TaskQueue {
     times = row.times();
     notes = row.notes();
     gate = row.gate();
+    control = requireNonNullElse(row.control(), JobControl.NONE);
+    begun = row.begun();
   }
 
   public LanePart lanePart() {
@@ -135,13 +146,37 @@ public final class TaskQueue {
 
   /** How many could, but for their job's limit. */
   public long ready() {
-    boolean mayStart = key.after().isEmpty() || gate.open();
+    boolean mayStart = (key.after().isEmpty() || gate.open()) && !held() && !early();
     boolean anyDue = waiting() > pausing.size() && pausing.size() < MAX_PAUSING;
     return holds == 0 && mayStart && anyDue ? waiting() - pausing.size() : 0;
   }
 
   public boolean awaitsJobs() {
     return !key.after().isEmpty() && !gate.decided();
+  }
+
+  public int priority() {
+    return control.priorityOf(key);
+  }
+
+  /** Whether a user holds it. */
+  public boolean held() {
+    return control.holds(key);
+  }
+
+  /** Whether it waits for its begin time. */
+  public boolean early() {
+    return key.beginAtMs() > 0 && !begun;
+  }
+
+  /** Whether its tasks wait for something that they, or a user, have asked for. */
+  public boolean keptBack() {
+    return awaitsJobs() || held() || early();
+  }
+
+  /** Whether they may ever have. Such a wait says nothing of the pool. */
+  public boolean mayHaveBeenKeptBack() {
+    return !key.after().isEmpty() || key.beginAtMs() > 0 || control.releasedIn() > 0;
   }
 
   /** Whether it goes before another startable queue of its lane. */
@@ -198,7 +233,10 @@ public final class TaskQueue {
         times,
         notes,
         gate,
-        skipped);
+        skipped,
+        held() ? waiting() : 0,
+        control.orNull(),
+        begun);
   }
 
   TaskRef append(TaskSpec spec, long nowMs) {
@@ -265,9 +303,9 @@ public final class TaskQueue {
   public QueueWork work(double speed, List<Long> doneMs, double laneDue, long nowMs) {
     boolean stream = appendedAtMs - times.acceptedAtMs() > SENT_WITHIN_MS;
     return new QueueWork(
-        key,
+        key.withPriority(priority()),
         cancelling ? 0 : waiting(),
-        awaitsJobs(),
+        keptBack(),
         times.acceptedAtMs() == 0 ? 0 : succeeded + failed,
         times,
         stream ? Math.max(0, nowMs - appendedAtMs) : -1,

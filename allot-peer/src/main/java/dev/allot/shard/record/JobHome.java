@@ -6,7 +6,9 @@ import dev.allot.codec.Codec;
 import dev.allot.env.Loop;
 import dev.allot.env.Store;
 import dev.allot.shard.ShardState;
+import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobMail;
+import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.Letter;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
@@ -89,6 +91,32 @@ public final class JobHome {
     }
   }
 
+  /**
+   * Sets a job's control if it is still at that version, so a late copy of the call changes
+   * nothing. Answers with the one that it then has, or null if the job is gone.
+   */
+  public @Nullable JobControl setControl(JobRef job, long expected, JobControl next) {
+    JobRecord record = job.livesIn(state.lanes) ? records.find(job) : null;
+    if (record != null && record.control.version() == expected) {
+      record.control = next;
+      records.save(record);
+      spreadControl(record);
+    }
+    return record == null ? null : record.control;
+  }
+
+  private void spreadControl(JobRecord record) {
+    if (record.control.version() > 0) {
+      shardsOf(record.ref)
+          .forEach(shard -> mail.post(shard, new Letter.Control(record.ref, record.control)));
+    }
+  }
+
+  /** All to which a request that has been opened here can send tasks without asking again. */
+  public List<Integer> shardsOf(JobRef job) {
+    return job.livesIn(state.lanes) ? state.lanes.get(job.lane()).shards() : List.of();
+  }
+
   /** Most records go when their last shard reports. The sweep is for those that have none. */
   public void tick(long poolsRetentionMs) {
     retentionMs = poolsRetentionMs;
@@ -117,7 +145,8 @@ public final class JobHome {
         from,
         record -> {
           if (record.ref.livesIn(state.lanes)) {
-            for (int shard : state.lanes.get(record.ref.lane()).shards()) {
+            spreadControl(record);
+            for (int shard : shardsOf(record.ref)) {
               mail.post(shard, new Letter.FindTasks(record.ref, record.tasksOn(shard), List.of()));
             }
           } else {

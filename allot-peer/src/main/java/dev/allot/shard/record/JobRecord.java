@@ -1,10 +1,12 @@
 package dev.allot.shard.record;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.hash.Hashing;
 import dev.allot.api.Job;
 import dev.allot.shard.job.Gates;
+import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.JobTally;
 import dev.allot.shard.job.Letter;
@@ -75,6 +77,8 @@ public final class JobRecord {
   /** Null until it has ended with tallies that cannot be relied on. */
   RecordRow.@Nullable Census census;
 
+  JobControl control = JobControl.NONE;
+
   /** As it was read; null if it is new. */
   final @Nullable RecordRow stored;
 
@@ -104,6 +108,7 @@ public final class JobRecord {
     endings = row.endings();
     sentAtAgeMs = row.sentAtAgeMs();
     census = row.census();
+    control = requireNonNullElse(row.control(), JobControl.NONE);
   }
 
   RecordRow row() {
@@ -125,11 +130,16 @@ public final class JobRecord {
         followers,
         endings,
         sentAtAgeMs,
-        census);
+        census,
+        control.orNull());
   }
 
   public List<JobRef> siblings() {
     return List.copyOf(siblings);
+  }
+
+  public JobControl control() {
+    return control;
   }
 
   public List<String> openParts() {

@@ -3,6 +3,7 @@ package dev.allot.shard.record;
 import dev.allot.api.ApiError;
 import dev.allot.api.OpenPart;
 import dev.allot.shard.job.DeclaredTask;
+import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.JobTally;
 import java.util.List;
@@ -47,5 +48,6 @@ public record Opening(
       Map<Integer, JobTally> tallies,
       boolean mayCloseCycle,
       List<String> partsBefore,
-      @Nullable ApiError refusal) {}
+      @Nullable ApiError refusal,
+      JobControl control) {}
 }

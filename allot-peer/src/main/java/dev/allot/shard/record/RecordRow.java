@@ -1,6 +1,7 @@
 package dev.allot.shard.record;
 
 import dev.allot.api.Job;
+import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.JobTally;
 import java.util.List;
@@ -26,7 +27,8 @@ public record RecordRow(
     long followers,
     long endings,
     long sentAtAgeMs,
-    @Nullable Census census) {
+    @Nullable Census census,
+    @Nullable JobControl control) {
 
   /**
    * The tasks of one request that are not known to be stored. A row of their own lists them.

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -227,7 +228,10 @@ public final class RecordStore {
     dropGaps(record);
     batch.delete(RowKeys.jobRecord(record.ref.lane(), record.ref.job()));
     batch.delete(RowKeys.jobId(record.id));
-    record.tallies.keySet().forEach(shard -> mail.post(shard, new Letter.Forget(record.ref)));
+    // A control is also on shards that have no task of the job.
+    IntStream.range(0, shardCount)
+        .filter(shard -> record.tallies.containsKey(shard) || record.control.version() > 0)
+        .forEach(shard -> mail.post(shard, new Letter.Forget(record.ref)));
     mail.post(state.shard, new Letter.Notify(record.ref, 0, 0));
   }
 }

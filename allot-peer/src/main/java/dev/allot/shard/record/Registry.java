@@ -12,6 +12,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.OpenPart;
 import dev.allot.shard.ShardState;
 import dev.allot.shard.job.DeclaredTask;
+import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.Letter;
 import dev.allot.shard.store.ShardBatch;
@@ -71,8 +72,15 @@ public final class Registry {
     if (refusal != null || (known == null && onlyCloses(opening))) {
       return known == null
           ? new Opening.Answer(
-              opening.name().withId(JobRef.UNRECORDED), 0, Map.of(), false, List.of(), refusal)
-          : new Opening.Answer(known.ref, known.id, known.tallies, false, List.of(), refusal);
+              opening.name().withId(JobRef.UNRECORDED),
+              0,
+              Map.of(),
+              false,
+              List.of(),
+              refusal,
+              JobControl.NONE)
+          : new Opening.Answer(
+              known.ref, known.id, known.tallies, false, List.of(), refusal, known.control);
     }
     JobRecord record = known != null ? known : records.create(opening.name(), true);
     boolean older =
@@ -107,7 +115,13 @@ public final class Registry {
       records.mendOrigin(record, rerun.mends());
     }
     return new Opening.Answer(
-        record.ref, record.id, record.tallies, older && newWaits, partsBefore, null);
+        record.ref,
+        record.id,
+        record.tallies,
+        older && newWaits,
+        partsBefore,
+        null,
+        record.control);
   }
 
   private static boolean onlyCloses(Opening opening) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Job;
 import dev.allot.shard.job.Gate;
+import dev.allot.shard.job.JobControl;
 import dev.allot.shard.queue.QueueKey;
 import dev.allot.shard.queue.QueueTimes;
 import dev.allot.shard.upgrade.JobNotes;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param cancelling whether its waiting tasks are cancelled, though they have no results yet
  * @param notes only in data formats 3 and 4
  * @param skipped those of the cancelled ones that were not needed
+ * @param heldTasks those of the waiting ones that are held
+ * @param control its job's; null if that was never changed
+ * @param begun whether its begin time has come
  */
 public record QueueRow(
     long id,
@@ -38,7 +42,10 @@ public record QueueRow(
     QueueTimes times,
     @Nullable JobNotes notes,
     Gate gate,
-    long skipped) {
+    long skipped,
+    long heldTasks,
+    @Nullable JobControl control,
+    boolean begun) {
 
   /** Data formats 1 and 2 have no times or gate. */
   public QueueRow {
@@ -49,7 +56,26 @@ public record QueueRow(
 
   public static QueueRow empty(long id, QueueKey key) {
     return new QueueRow(
-        id, key, 0, 0, 0, 0, 0, 0, 0, 0, null, 0, false, QueueTimes.NONE, null, Gate.UNDECIDED, 0);
+        id,
+        key,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        null,
+        0,
+        false,
+        QueueTimes.NONE,
+        null,
+        Gate.UNDECIDED,
+        0,
+        0,
+        null,
+        false);
   }
 
   /** The counts of two of a job's queues, in which no task runs. */
@@ -84,7 +110,10 @@ public record QueueRow(
         sign < 0 ? times.minus(other.times) : tail == 0 ? other.times : times.plus(other.times),
         sign < 0 ? notes : JobNotes.merge(notes, other.notes),
         Gate.UNDECIDED,
-        skipped + sign * other.skipped);
+        skipped + sign * other.skipped,
+        heldTasks + sign * other.heldTasks,
+        null,
+        false);
   }
 
   public long unsuccessful() {
@@ -97,6 +126,15 @@ public record QueueRow(
 
   public boolean awaitsJobs() {
     return !key.after().isEmpty() && !gate.decided();
+  }
+
+  public int priority() {
+    return requireNonNullElse(control, JobControl.NONE).priorityOf(key);
+  }
+
+  /** How many of a parked queue's tasks wait only for their turn. */
+  public long ready() {
+    return awaitsJobs() || heldTasks > 0 || (key.beginAtMs() > 0 && !begun) ? 0 : unfinished();
   }
 
   public Job toJob(String lane) {

@@ -35,7 +35,9 @@ public final class RowKeys {
   private static final byte USAGE = 'U';
   private static final byte EDGE = 'W';
   private static final byte EXPECTED = 'X';
+  private static final byte BEGIN_TIME = 'b';
   private static final byte PARKED_COUNTS = 'c';
+  private static final byte CONTROL = 'h';
   private static final byte PARKED_OF_JOB = 'j';
   private static final byte PARKED_IN_LINE = 'l';
   private static final byte PARKED = 'q';
@@ -195,6 +197,14 @@ public final class RowKeys {
 
   public static byte[] follower(JobRef job, int shard, long queue) {
     return Bytes.concat(ofJob(FOLLOWER, job), Ints.toByteArray(shard), Longs.toByteArray(queue));
+  }
+
+  public static byte[] control(JobRef job) {
+    return ofJob(CONTROL, job);
+  }
+
+  public static byte[] beginTime(long wallMs, long queue) {
+    return paired(BEGIN_TIME, wallMs, queue);
   }
 
   public static byte[] edge(JobRef job, int awaitedLane, String awaited) {

@@ -188,7 +188,10 @@ class ShardBacklogTest {
             QueueTimes.NONE,
             null,
             Gate.UNDECIDED,
-            0));
+            0,
+            0,
+            null,
+            false));
     accept(task("j").stdin("x".repeat(1_000)));
 
     assertThat(admit(task("j")).refusal()).contains("19531 MiB of waiting tasks");
@@ -220,7 +223,7 @@ class ShardBacklogTest {
   }
 
   private NewTask newTask(TaskRequest.Builder task) {
-    return new NewTask(lane, keys, TaskSpec.of(task.build()), 1, 0, List.of(), null);
+    return new NewTask(lane, keys, TaskSpec.of(task.build()), 1, 0, List.of(), null, null);
   }
 
   private TaskRef accept(TaskRequest.Builder task) {

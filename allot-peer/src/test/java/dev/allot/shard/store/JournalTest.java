@@ -43,6 +43,8 @@ class JournalTest {
                 0,
                 List.of(),
                 List.of(),
+                0,
+                null,
                 0)));
     failEveryTask("first");
     journal.write(state);

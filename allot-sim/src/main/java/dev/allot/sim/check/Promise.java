@@ -20,6 +20,8 @@ public enum Promise {
   JOB_ORDER,
   /** A job never runs more tasks than its limit. */
   JOB_LIMIT,
+  /** No task of a job is granted between the answer to its hold and its release. */
+  JOB_HOLD,
   /** Once the faults end, so does all the work. */
   PROGRESS;
 

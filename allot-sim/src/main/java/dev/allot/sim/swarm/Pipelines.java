@@ -34,6 +34,7 @@ final class Pipelines {
   private final JobCheck jobs;
   private final SwarmSubmitter submitter;
   private final Dice dice;
+  private final Holds holds;
   private final List<TaskStory> stories = new ArrayList<>();
   private int names;
   private int unended;
@@ -51,6 +52,7 @@ final class Pipelines {
     this.jobs = jobs;
     this.submitter = submitter;
     dice = new Dice(world.forkRandom());
+    holds = new Holds(pool);
   }
 
   /** Starts a chain, unless too much of the earlier ones is left. */
@@ -102,6 +104,12 @@ final class Pipelines {
     int size = dice.logBetween(1, 16);
     Integer limit = dice.chance(0.6) ? dice.logBetween(1, 4) : null;
     boolean inPart = dice.chance(0.5);
+    boolean sentHeld = dice.chance(0.1);
+    Long beginAtMs =
+        dice.chance(0.1)
+            ? Long.valueOf(
+                World.START_WALL_MICROS / 1000 + world.nowMs() + dice.between(0, LONGEST_GAP_MS))
+            : null;
     List<TaskStory> job = new ArrayList<>();
     while (job.size() < size) {
       boolean fails = dice.chance(0.02);
@@ -109,6 +117,8 @@ final class Pipelines {
           template.toBuilder()
               .jobSize(inPart ? null : Integer.valueOf(size))
               .maxRunning(limit)
+              .hold(sentHeld ? true : null)
+              .beginAtMs(beginAtMs)
               .command(fails ? List.of("false") : null)
               .sleepMs(fails ? null : Long.valueOf(dice.logBetween(5, 1_500)))
               .retries(dice.chance(0.2) ? 1 : null)
@@ -122,6 +132,12 @@ final class Pipelines {
       submitter.partsByJob().put(name, new OpenPart(lane, name, "all", null, null));
       tasks.partOpened(name);
       onceAllKnown(job, () -> close(lane, name));
+    }
+    if (sentHeld) {
+      holds.willBeSentHeld(name);
+      onceAllKnown(job, () -> holds.releaseSoon(lane, name));
+    } else if (dice.chance(0.3)) {
+      onceKnown(job, () -> holds.holdForAWhile(lane, name));
     }
     unended++;
     poll(lane, name, job);

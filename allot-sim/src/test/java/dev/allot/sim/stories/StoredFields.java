@@ -49,6 +49,8 @@ final class StoredFields {
           Map.entry("4e", "shard.record.RecordStore$Counter"),
           Map.entry("53", "shard.ShardJobs$Mark"),
           Map.entry("57", "shard.record.WaitGraph$Edge"),
+          Map.entry("62", "shard.job.BeginTimes$Entry"),
+          Map.entry("68", "shard.job.JobControl"),
           Map.entry("63", "shard.queue.ParkedCounts$Row"),
           Map.entry("6a", "shard.queue.Parking$Entry"),
           Map.entry("6c", "shard.queue.Parking$Entry"),
@@ -61,7 +63,8 @@ final class StoredFields {
   private static final Map<String, String> RELEASED_NAMES = Map.of("laneParts", "holders");
 
   /** Rows of older formats, and those of a busy moment, which {@code JobRowFormatTest} pins. */
-  private static final Set<String> UNSAMPLED = Set.of("47", "58", "4d", "63", "6a", "6c", "71");
+  private static final Set<String> UNSAMPLED =
+      Set.of("47", "58", "4d", "62", "68", "63", "6a", "6c", "71");
 
   private static final int SHARD_DIGITS = 4;
 

@@ -20,13 +20,16 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "job",
-    description = "List, read, wait for, watch, cancel, close and rerun jobs.",
+    description = "List, read, wait for, watch, hold, cancel, close and rerun jobs.",
     subcommands = {
       JobCommand.Listing.class,
       JobTasksCommand.class,
       JobLogsCommand.class,
       JobCommand.Wait.class,
       JobCommand.Watch.class,
+      JobChangeCommand.Hold.class,
+      JobChangeCommand.Release.class,
+      JobChangeCommand.SetPriority.class,
       JobCommand.Cancel.class,
       JobCommand.Close.class,
       JobRerunCommand.class
@@ -34,7 +37,8 @@ import picocli.CommandLine.Parameters;
 public final class JobCommand extends Subcommand {
   @Override
   public Integer call() {
-    throw usage("say what to do: list, tasks, logs, wait, watch, cancel, close or rerun");
+    throw usage(
+        "say what to do: list, tasks, logs, wait, watch, hold, release, set, cancel, close or rerun");
   }
 
   @Command(

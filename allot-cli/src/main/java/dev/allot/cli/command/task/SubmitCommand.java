@@ -70,6 +70,9 @@ public final class SubmitCommand extends Subcommand {
         && job.jsonLines == null) {
       throw usage("--append needs --stdout or --stderr");
     }
+    if (task.hold != null && task.job == null && job.given() == 0) {
+      throw usage("--hold needs --job, as `allot job release` takes a job's name");
+    }
     if (task.lane == null && job.jsonLines == null) {
       throw usage("--lane is missing; `allot lanes` lists them");
     }

@@ -8,6 +8,7 @@ import com.google.common.base.Utf8;
 import dev.allot.api.TaskRequest;
 import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.CommandHost;
+import dev.allot.cli.input.BeginTime;
 import dev.allot.cli.input.DeviceOption;
 import dev.allot.cli.input.MakeFlags;
 import dev.allot.cli.input.Sizes;
@@ -70,6 +71,16 @@ final class TaskOptions {
       description =
           "Start once this job has ended and failed. If it succeeds, be skipped, which is no failure.")
   @Nullable List<String> afterFailure;
+
+  @Option(names = "--hold", description = "Wait for `allot job release`.")
+  @Nullable Boolean hold;
+
+  @Option(
+      names = "--begin",
+      paramLabel = "TIME",
+      converter = BeginTime.class,
+      description = "Start no sooner than this, as in now+90m, 22:30 or 2027-01-31T22:30.")
+  @Nullable Long beginAtMs;
 
   @Option(
       names = "--max-running",
@@ -238,6 +249,8 @@ final class TaskOptions {
         .after(after)
         .afterAny(afterAny)
         .afterFailure(afterFailure)
+        .hold(hold)
+        .beginAtMs(beginAtMs)
         .maxRunning(maxRunning)
         .build();
   }

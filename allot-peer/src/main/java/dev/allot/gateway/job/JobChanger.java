@@ -1,0 +1,145 @@
+package dev.allot.gateway.job;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.Job;
+import dev.allot.api.JobChange;
+import dev.allot.api.Outage;
+import dev.allot.api.Reply;
+import dev.allot.gateway.Gather;
+import dev.allot.lane.LaneTree;
+import dev.allot.routing.Router;
+import dev.allot.rpc.Request;
+import dev.allot.rpc.Response;
+import dev.allot.rpc.RpcClient;
+import dev.allot.shard.job.JobControl;
+import dev.allot.shard.job.JobRef;
+import dev.allot.shard.record.JobRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds, releases and reorders jobs. A change is made at the job's home, which posts it to the
+ * shards. It is answered only once each of them has committed it too, so no owner, present or
+ * later, grants a task without it.
+ */
+public final class JobChanger {
+
+  private static final int MOST_TRIES = 10;
+
+  private final Router router;
+  private final RpcClient rpc;
+  private final Homes homes;
+  private final JobCalls jobs;
+
+  public JobChanger(Router router, RpcClient rpc, JobCalls jobs) {
+    this.router = router;
+    this.rpc = rpc;
+    this.jobs = jobs;
+    homes = new Homes(rpc);
+  }
+
+  /** The caller must have seen the latest view. */
+  public void change(JobChange change, Reply<List<Job>> reply) {
+    if (change.held() == null && change.priority() == null) {
+      throw ApiException.invalid("held: give this, or priority, or both");
+    }
+    JobRef name = jobs.nameOf(change.lane(), change.job());
+    new Call(change, name, () -> jobs.countOne(name, reply), reply::fail).read();
+  }
+
+  private LaneTree lanes() {
+    return router.view().charter().lanes();
+  }
+
+  private final class Call {
+    private final JobChange change;
+    private final JobRef name;
+    private final Runnable then;
+    private final Consumer<ApiError> onError;
+    private int tries;
+
+    /** The highest version that a shard has shown. A home that was restored may be behind it. */
+    private long floor;
+
+    Call(JobChange change, JobRef name, Runnable then, Consumer<ApiError> onError) {
+      this.change = change;
+      this.name = name;
+      this.then = then;
+      this.onError = onError;
+    }
+
+    void read() {
+      if (++tries > MOST_TRIES) {
+        onError.accept(
+            new ApiError(ApiError.Code.UNAVAILABLE, "others are changing the job; try again"));
+        return;
+      }
+      homes.find(lanes(), List.of(name), Reply.of(found -> set(found.get(name)), onError));
+    }
+
+    private void set(@Nullable JobRecord record) {
+      if (record == null || !name.livesIn(lanes())) {
+        onError.accept(
+            new ApiError(
+                ApiError.Code.NOT_FOUND,
+                "job: there is no job '%s' in lane %s".formatted(name.job(), change.lane())));
+        return;
+      }
+      JobControl next = record.control().with(change, floor);
+      rpc.call(
+          name.homeIn(lanes()),
+          new Request.SetControl(lanes().version(), record.ref, record.control().version(), next),
+          0,
+          Response.Controlled.class,
+          answer -> {
+            if (next.equals(answer.control())) {
+              spread(record, next, answer);
+            } else {
+              read();
+            }
+          },
+          failure -> onError.accept(failure.toError()));
+    }
+
+    private void spread(JobRecord record, JobControl control, Response.Controlled atHome) {
+      Request request = new Request.ApplyControl(atHome.laneVersion(), record.ref, control);
+      List<JobControl> others = new ArrayList<>();
+      Consumer<Response.Controlled> onAnswer =
+          answer -> {
+            if (answer.control() != null && !control.equals(answer.control())) {
+              others.add(answer.control());
+            }
+          };
+      new Gather<>(rpc, Response.Controlled.class, onAnswer)
+          .atOnce(
+              atHome.shards().stream().map(shard -> new Gather.Question(shard, request)).toList(),
+              0,
+              away -> {
+                if (!others.isEmpty()) {
+                  others.forEach(other -> floor = Math.max(floor, other.version()));
+                  read();
+                } else if (!away.isEmpty()) {
+                  onError.accept(
+                      new ApiError(
+                          ApiError.Code.UNAVAILABLE,
+                          "the change stands, but may not be in force everywhere yet: "
+                              + Outage.ofShards(away)));
+                } else {
+                  goOnToRerun(record);
+                }
+              });
+    }
+
+    private void goOnToRerun(JobRecord record) {
+      JobRef rerun = record.rerun();
+      if (rerun == null || record.state().ended()) {
+        then.run();
+      } else {
+        new Call(change, rerun.name(), then, onError).read();
+      }
+    }
+  }
+}
