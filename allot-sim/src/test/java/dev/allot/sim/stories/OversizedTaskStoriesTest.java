@@ -74,7 +74,7 @@ class OversizedTaskStoriesTest {
     Lane lane = requireNonNull(stage.view().charter().lanes().leaf("a"));
     var submit =
         new Request.Submit(
-            List.of(new NewTask(lane.id(), 1, TaskSpec.of(task), 0, 0, List.of(), null)));
+            List.of(new NewTask(lane.id(), 1, TaskSpec.of(task), 0, 0, List.of(), null, null)));
     int shard = lane.shardOf(requireNonNull(task.key()));
     var call = new CallMessage.Call(-1, stage.view().epoch(), shard, submit);
     for (SimulatedHost host : stage.pool.hosts()) {
