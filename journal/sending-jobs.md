@@ -29,3 +29,13 @@ The command line knows all its keys, and reads the job first anyway. Its parts a
 - If the request that closes a generator's job fails, all its tasks may be stored, and `submit` does not throw. So the job's latest task is reported as `unknown`, and sending it again closes the part.
 - The command line closes with a request of its own, after every task is known to be its own. It still sends one task of each lane, time limit and `after` first, as only a submission checks those.
 - The `Executor` sent a task that fails in place of a call that could not travel. That did not work for a call that the pool refused. It now abandons the job, and does so for a call that is cancelled before it is sent too. Whether a cancel failed the job used to depend on which came first.
+
+## What testing found
+
+The first reruns on the pool had three faults, each of which let a follower start too early. A test of each failed first.
+
+- `--after JOB.rerun-1` replaced the wait for `JOB`, though that rerun may be partial. The command line had kept the wait, and the rule was lost in the move.
+- All reruns of a job used one stem for their parts, so a rerun of the failed tasks closed an interrupted one of all unsuccessful tasks. The stem now names the states, and a rerun closes only those of its own states or fewer.
+- `--all-lanes` makes one call for each lane, so the reruns were not siblings. The command line now names them together in a last request. If it dies before that, they stay apart until it is run again.
+
+Then four senders ran for two minutes against five real peers on three shared cores: the command line, and Python with a keyed list, a generator and a keyless list. Each job took several requests, and the Python ones spanned two lanes. Senders were killed 89 times and run again, while one to three peers were killed or paused 11 times. All 86 jobs ended as succeeded, none read so early, and none of 84 followers started early. That was one run.

@@ -6,7 +6,9 @@ import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Job;
 import dev.allot.api.JobRerun;
+import dev.allot.api.OpenPart;
 import dev.allot.api.Task;
+import dev.allot.api.TaskBatch;
 import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.ExitGuard;
@@ -89,11 +91,23 @@ final class JobRerunCommand extends Subcommand {
     long known = 0;
     for (Job part : parts) {
       if (states.stream().anyMatch(state -> part.count(state) > 0)) {
-        known += client.jobs(part.lane(), name).stream().mapToLong(Job::total).sum();
+        long earlier =
+            client.jobs(part.lane(), name).stream()
+                .filter(other -> part.job().equals(other.rerunOf()))
+                .mapToLong(Job::total)
+                .sum();
         var rerun = new JobRerun(part.lane(), part.job(), states, newName, after, null);
-        tasks += send(client, rerun);
+        long repeated = send(client, rerun);
+        tasks += repeated;
+        known += Math.min(earlier, repeated);
         lanes.add(part.lane());
       }
+    }
+    if (lanes.size() > 1) {
+      // A request that names them together makes them siblings, so a follower waits for all.
+      List<OpenPart> together =
+          lanes.stream().map(lane -> new OpenPart(lane, name, "lanes", null, true)).toList();
+      var _ = client.submit(new TaskBatch(List.of(), together));
     }
     return new SentJob(name, lanes, tasks, known).report(client, wait, out(), err()) ? OK : FAILED;
   }
