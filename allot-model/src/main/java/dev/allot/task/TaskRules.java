@@ -67,19 +67,16 @@ public final class TaskRules {
    * The cause, starting with the field, or null if the task is valid. Its lane is not looked up.
    */
   public static @Nullable String problem(TaskRequest task) {
-    String problem = problemEvenIfStored(task);
-    return problem != null ? problem : problemIfNew(task);
-  }
-
-  /** The limits that release 0.5.0 lacked, of a task that is otherwise valid. */
-  public static @Nullable String problemIfNew(TaskRequest task) {
+    String problem = fieldProblem(task);
+    if (problem != null) {
+      return problem;
+    }
     return task.env() != null && task.env().size() > MAX_VARIABLES
         ? "env: at most " + MAX_VARIABLES + " variables"
         : LaunchLimits.problem(task);
   }
 
-  /** As {@link #problem}, for a task that may be a resend. */
-  public static @Nullable String problemEvenIfStored(TaskRequest task) {
+  private static @Nullable String fieldProblem(TaskRequest task) {
     if (task.lane() == null || task.lane().isEmpty()) {
       return "lane: is required";
     }

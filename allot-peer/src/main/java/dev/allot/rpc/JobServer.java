@@ -4,12 +4,16 @@ import dev.allot.lane.LaneTree;
 import dev.allot.shard.Shard;
 import dev.allot.shard.ShardJobs;
 import dev.allot.shard.job.JobRef;
+import dev.allot.shard.record.Opening;
+import dev.allot.shard.record.Settlement;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the calls about jobs' records. Every answer waits for a commit. */
+/** Answers the calls about jobs' records. */
 final class JobServer {
   private JobServer() {}
 
@@ -38,14 +42,30 @@ final class JobServer {
         : null;
   }
 
-  static Response open(ShardJobs jobs, Request.OpenJobs open) {
-    return new Response.JobsOpened(
-        open.jobs().stream().map(job -> jobs.home.registry.open(open.request(), job)).toList());
+  static void open(ShardJobs jobs, Request.OpenJobs open, Consumer<Response> reply) {
+    List<Opening.Answer> answers =
+        open.jobs().stream().map(job -> jobs.home.registry.open(open.request(), job)).toList();
+    Response response = new Response.JobsOpened(answers);
+    if (open.local()
+        && answers.stream()
+            .allMatch(
+                job -> job.tallies().isEmpty() && !job.mayCloseCycle() && job.refusal() == null)) {
+      reply.accept(response);
+    } else {
+      jobs.afterCommit(() -> reply.accept(response));
+    }
   }
 
-  static Response settle(ShardJobs jobs, Request.SettleJobs settle) {
-    settle.jobs().forEach(job -> jobs.home.registry.settle(settle.request(), job));
-    return new Response.Noted();
+  static void settle(ShardJobs jobs, Request.SettleJobs settle, Consumer<Response> reply) {
+    boolean routine = true;
+    for (Settlement job : settle.jobs()) {
+      routine &= jobs.home.registry.settle(settle.request(), job);
+    }
+    if (routine) {
+      reply.accept(new Response.Noted());
+    } else {
+      jobs.afterCommit(() -> reply.accept(new Response.Noted()));
+    }
   }
 
   static Response close(ShardJobs jobs, Request.CloseJob close) {

@@ -85,8 +85,13 @@ public sealed interface Request {
 
   // The calls to a job's home. One with a version of the tree needs an owner that knows it.
 
-  /** Answered with {@link Response.JobsOpened}. */
-  record OpenJobs(long laneVersion, long request, List<Opening> jobs) implements Request {}
+  /**
+   * Answered with {@link Response.JobsOpened}.
+   *
+   * @param local whether the request is one task for this very shard, whose commit can cover both
+   */
+  record OpenJobs(long laneVersion, long request, List<Opening> jobs, boolean local)
+      implements Request {}
 
   /** Answered with {@link Response.Noted}. */
   record SettleJobs(long request, List<Settlement> jobs) implements Request {}

@@ -219,8 +219,8 @@ public final class RpcServer {
                 jobs.counts.count(
                     List.of(lane), job, "", counted -> reply.accept(new Response.Jobs(counted))));
       }
-      case Request.OpenJobs open -> onceCommitted.accept(JobServer.open(jobs, open));
-      case Request.SettleJobs settle -> onceCommitted.accept(JobServer.settle(jobs, settle));
+      case Request.OpenJobs open -> JobServer.open(jobs, open, reply);
+      case Request.SettleJobs settle -> JobServer.settle(jobs, settle, reply);
       case Request.CloseJob close -> onceCommitted.accept(JobServer.close(jobs, close));
       case Request.FindJobs find -> onceCommitted.accept(JobServer.find(jobs, find));
       case Request.ReadWaits read -> onceCommitted.accept(JobServer.readWaits(jobs, read));

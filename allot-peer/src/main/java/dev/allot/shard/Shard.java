@@ -332,7 +332,7 @@ public final class Shard {
   private void doChores() {
     long retentionMs = router.view().charter().retentionMs();
     ageing.tick(retentionMs);
-    flush();
+    balance();
     // A deletion takes room before it gives any back, and the reserve is for cancels.
     boolean roomForChores = log.room().atLeast(Room.SHORT);
     if (roomForChores) {
@@ -359,7 +359,6 @@ public final class Shard {
     state.limits.tick();
     issuer.tick();
     backlog.shelveIdleQueues(retentionMs);
-    balance();
     if (roomForChores && ageUnsaved()) {
       batch.use();
     }

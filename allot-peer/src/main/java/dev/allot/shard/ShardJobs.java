@@ -15,6 +15,7 @@ import dev.allot.shard.job.JobTally;
 import dev.allot.shard.job.Letter;
 import dev.allot.shard.queue.Parking;
 import dev.allot.shard.record.JobHome;
+import dev.allot.shard.record.RecordRow;
 import dev.allot.shard.result.Results;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
@@ -125,6 +126,7 @@ public final class ShardJobs {
                     switch (letter) {
                       case Letter.Report report -> hasRecordsOf(report.job().lane());
                       case Letter.Follow follow -> hasRecordsOf(follow.on().lane());
+                      case Letter.MayExpire question -> hasRecordsOf(question.sibling().lane());
                       case Letter.Verdict _ -> cancellations.jobsUnderWay() < MOST_CANCELS;
                       default -> true;
                     });
@@ -132,6 +134,15 @@ public final class ShardJobs {
 
   public boolean hasRecordsOf(int lane) {
     return !mark.toImport().contains(lane);
+  }
+
+  /** The opening of a new job may not have been committed, and have gone with the last owner. */
+  boolean hasLostOpening(JobRef job) {
+    if (!job.livesIn(state.lanes) || job.homeIn(state.lanes) != state.shard) {
+      return false;
+    }
+    RecordRow record = home.records.rowNamed(job);
+    return record == null || !record.ref().equals(job);
   }
 
   public List<JobTally> talliesOf(List<JobRef> jobs) {
@@ -144,6 +155,8 @@ public final class ShardJobs {
       case Letter.Follow follow -> home.receive(from, follow);
       case Letter.Unfollow unfollow -> home.receive(from, unfollow);
       case Letter.Notify notify -> home.receive(notify);
+      case Letter.MayExpire question -> home.receive(from, question);
+      case Letter.SiblingExpired answer -> home.receive(answer);
       case Letter.FindTasks question -> reports.receive(question);
       case Letter.Forget forget -> rows.forget(forget.job());
       case Letter.Verdict verdict -> gates.receive(verdict);

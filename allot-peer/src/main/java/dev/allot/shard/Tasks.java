@@ -112,6 +112,7 @@ public final class Tasks {
   private List<Admitted> admit(List<NewTask> tasks) {
     long wallMs = loop.wallMs();
     Map<JobRef, Boolean> damaged = new HashMap<>();
+    Map<JobRef, Boolean> unrecorded = new HashMap<>();
     List<Admitted> answers = new ArrayList<>(tasks.size());
     for (NewTask task : tasks) {
       JobRef job = task.jobIn(state.lanes);
@@ -119,7 +120,10 @@ public final class Tasks {
         damaged.computeIfAbsent(job, _ -> jobs.reports.lacks(job, task.tasksKnown()));
       }
       long acceptedBefore = state.acceptedInTerm;
-      Admitted answer = backlog.admit(task, wallMs);
+      Admitted answer =
+          job != null && unrecorded.computeIfAbsent(job, jobs::hasLostOpening)
+              ? Admitted.UNRECORDED
+              : backlog.admit(task, wallMs);
       answers.add(answer);
       if (state.acceptedInTerm > acceptedBefore) {
         jobs.gates.joined(state.queueOf(requireNonNull(answer.task())));

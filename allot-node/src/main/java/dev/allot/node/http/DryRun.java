@@ -7,6 +7,7 @@ import com.google.common.reflect.Reflection;
 import dev.allot.api.Reply;
 import dev.allot.api.Sender;
 import dev.allot.api.Submission;
+import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskRequest;
 import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.TeamApi;
@@ -90,7 +91,7 @@ public final class DryRun {
     if (call.getName().equals("forTeam")) {
       reply.ok(new TeamApi((PoolApi) pool, LANE, false, new Sender(LANE, null)));
     } else {
-      List<TaskRequest> tasks = (List<TaskRequest>) arguments[0];
+      List<TaskRequest> tasks = ((TaskBatch) arguments[0]).tasks();
       reply.ok(Arrays.asList(tasks.stream().map(DryRun::accept).toArray(Submission[]::new)));
     }
     return null;

@@ -221,7 +221,8 @@ public final class RequestJobs {
                 new Request.OpenJobs(
                     lanes.version(),
                     number,
-                    some.stream().map(entry -> entry.opening(rerun)).toList()),
+                    some.stream().map(entry -> entry.opening(rerun)).toList(),
+                    isLocal()),
             Response.JobsOpened.class,
             (some, answer) ->
                 Streams.forEachPair(
@@ -236,6 +237,16 @@ public final class RequestJobs {
           noteRefusals();
           seekCycles(then, error -> withdraw(() -> onError.accept(error)));
         });
+  }
+
+  private boolean isLocal() {
+    Member only = members.size() == 1 && entries.size() == 1 ? members.getFirst() : null;
+    return only != null
+        && only.entry != null
+        && only.entry.parts.isEmpty()
+        && only.lane
+            .shardsOf(requireNonNull(only.spec.key()))
+            .equals(List.of(only.entry.name.homeIn(lanes)));
   }
 
   /** Resends may still get their ids, unless the record had to note a part or a sibling. */

@@ -46,7 +46,7 @@ public final class Admissibility {
       return "time_limit_ms: %s is more than the %s that lane '%s' allows"
           .formatted(Times.format(task.timeLimitMs()), Times.format(limitMs), task.lane());
     }
-    return TaskRules.problemIfNew(task);
+    return null;
   }
 
   /** Why one of a request's parts is invalid, starting with the field at fault, or null. */

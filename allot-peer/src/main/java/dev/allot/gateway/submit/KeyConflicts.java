@@ -49,7 +49,7 @@ public final class KeyConflicts {
     Map<Integer, List<Item>> byShard = new TreeMap<>();
     for (int i = 0; i < tasks.size(); i++) {
       TaskRequest task = tasks.get(i);
-      String problem = TaskRules.problemEvenIfStored(task);
+      String problem = TaskRules.problem(task);
       if (problem != null) {
         throw ApiException.invalid("tasks[" + i + "]." + problem);
       }

@@ -3,9 +3,9 @@ package dev.allot.gateway.submit;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
-import dev.allot.routing.Router;
 import dev.allot.shard.job.DeclaredTask;
 import java.util.HexFormat;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +24,11 @@ public final class MadeUpKeys {
 
   private MadeUpKeys() {}
 
-  /** A key for a shard that can take the task, if the lane has one. */
-  static String draw(PeerId self, long origin, Lane lane, Router router) {
+  /** A key for a wanted shard, if the lane has one. */
+  static String draw(PeerId self, long origin, Lane lane, IntPredicate wanted) {
     String first = PREFIX + self + "-" + HexFormat.of().toHexDigits(origin);
     String key = first;
-    for (int draw = 1; draw < MAX_DRAWS && !router.inReach(lane.shardOf(key)); draw++) {
+    for (int draw = 1; draw < MAX_DRAWS && !wanted.test(lane.shardOf(key)); draw++) {
       key = first + "-" + draw;
     }
     return key;

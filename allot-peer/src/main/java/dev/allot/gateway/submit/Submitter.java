@@ -20,6 +20,7 @@ import dev.allot.routing.Router;
 import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
+import dev.allot.shard.job.JobRef;
 import dev.allot.shard.queue.Admitted;
 import dev.allot.shard.queue.NewTask;
 import dev.allot.shard.record.Opening;
@@ -33,6 +34,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -137,7 +139,7 @@ public final class Submitter {
       boolean viewWillDo = viewWillDoSoFar;
       int next = from;
       for (int cost = 0; next < tasks.size() && cost < COST_PER_STEP; next++) {
-        String problem = TaskRules.problemEvenIfStored(tasks.get(next));
+        String problem = TaskRules.problem(tasks.get(next));
         if (problem != null) {
           reply.fail(new ApiError(ApiError.Code.INVALID, "tasks[" + next + "]." + problem));
           return;
@@ -428,7 +430,13 @@ public final class Submitter {
   }
 
   private TaskRequest withMadeUpKey(TaskRequest task, Lane lane, long origin) {
-    TaskRequest keyed = task.withKey(MadeUpKeys.draw(context.self(), origin, lane, router));
+    // A job of one task is stored beside its record, which saves a commit.
+    boolean alone = task.job() != null && Objects.equals(task.jobSize(), 1);
+    int home = alone ? JobRef.named(lane, requireNonNull(task.job())).homeIn(lane) : -1;
+    TaskRequest keyed =
+        task.withKey(
+            MadeUpKeys.draw(
+                context.self(), origin, lane, alone ? shard -> shard == home : router::inReach));
     context.trace().observe(context.self(), new MadeUpKeys.KeyMadeUp(keyed));
     return keyed;
   }
@@ -438,9 +446,11 @@ public final class Submitter {
     if (admitted.task() == null) {
 
       ApiError error =
-          task.refusalIfNew() != null
-              ? task.refusalIfNew()
-              : new ApiError(ApiError.Code.LANE_FULL, requireNonNull(admitted.refusal()));
+          Objects.equals(admitted.refusal(), Admitted.UNRECORDED.refusal())
+              ? new ApiError(ApiError.Code.UNAVAILABLE, requireNonNull(admitted.refusal()))
+              : task.refusalIfNew() != null
+                  ? task.refusalIfNew()
+                  : new ApiError(ApiError.Code.LANE_FULL, requireNonNull(admitted.refusal()));
       return new Submission(null, item.key(), admitted.status(), error);
     }
     String id = new TaskId(shard, admitted.task()).toString();

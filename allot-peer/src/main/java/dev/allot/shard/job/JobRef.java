@@ -47,7 +47,11 @@ public record JobRef(int lane, long serial, String job, long id) {
    * spreads. A job shares it with its reruns, so one batch can change both.
    */
   public int homeIn(LaneTree lanes) {
-    List<Integer> shards = lanes.get(lane).firstShards();
+    return homeIn(lanes.get(lane));
+  }
+
+  public int homeIn(Lane own) {
+    List<Integer> shards = own.firstShards();
     return shards.get(KeyPlaces.of(Reruns.firstOf(job), shards.size()));
   }
 

@@ -20,6 +20,12 @@ public sealed interface Letter {
   /** From the home: the job has no record any more, so its counts may go. */
   record Forget(JobRef job) implements Letter {}
 
+  /** To the home of a sibling: this job has expired, unless the sibling still has tasks. */
+  record MayExpire(JobRef job, JobRef sibling) implements Letter {}
+
+  /** The answer, if the sibling has none. */
+  record SiblingExpired(JobRef job, JobRef sibling) implements Letter {}
+
   /** To the home: a queue of this many tasks waits for the job. It asks for a {@link Verdict}. */
   record Follow(Dependency on, long queue, long tasks) implements Letter {}
 

@@ -21,6 +21,9 @@ public record Admitted(
   /** The lane has spread. The shard does not have the key, and will never take it. */
   public static final Admitted MOVED = refused("the key now belongs to another shard");
 
+  public static final Admitted UNRECORDED =
+      refused("the shard of its job has just moved; send the task again");
+
   static Admitted refused(String why) {
     return new Admitted(Submission.Status.REFUSED, null, why, 0, null);
   }

@@ -85,6 +85,8 @@ final class GapChecks {
       return 0;
     }
     schedule(gap, Math.min(2 * waitMs, LONGEST_WAIT_MS));
+    record.markOverdue(gap.request());
+    records.save(record);
     Lane lane = state.lanes.get(gap.job().lane());
     ListMultimap<Integer, DeclaredTask> byShard =
         MultimapBuilder.treeKeys().arrayListValues().build();

@@ -2,11 +2,14 @@ package dev.allot.shard.record;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Sets;
+import dev.allot.api.Job;
 import dev.allot.codec.Codec;
 import dev.allot.env.Loop;
 import dev.allot.env.Store;
 import dev.allot.shard.ShardState;
 import dev.allot.shard.job.JobMail;
+import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.Letter;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
@@ -47,8 +50,25 @@ public final class JobHome {
     JobRecord record = registry.receive(shard, report);
     if (record == null && report.tally().expired()) {
       mail.post(shard, new Letter.Forget(report.job()));
-    } else if (record != null && hasExpired(record)) {
-      records.delete(record);
+    } else if (record != null) {
+      expireIfDue(record);
+    }
+  }
+
+  public void receive(int shard, Letter.MayExpire question) {
+    JobRecord sibling = records.named(question.sibling());
+    if (sibling == null || resultsAreGone(sibling)) {
+      mail.post(shard, new Letter.SiblingExpired(question.job(), question.sibling()));
+    }
+  }
+
+  public void receive(Letter.SiblingExpired answer) {
+    JobRecord record = records.find(answer.job());
+    if (record != null && record.expiredSiblings.add(answer.sibling())) {
+      records.save(record);
+      if (hasExpired(record) && siblingsInTheWay(record).isEmpty()) {
+        records.delete(record);
+      }
     }
   }
 
@@ -79,7 +99,9 @@ public final class JobHome {
           visit(
               sweepFrom,
               record -> {
-                if (!record.ref.livesIn(state.lanes) || hasExpired(record)) {
+                if (record.ref.livesIn(state.lanes)) {
+                  expireIfDue(record);
+                } else {
                   records.delete(record);
                 }
               });
@@ -120,13 +142,38 @@ public final class JobHome {
     return rows.size() < RECORDS_PER_STEP ? null : RowKeys.justAfter(rows.getLast().key());
   }
 
+  private void expireIfDue(JobRecord record) {
+    if (!hasExpired(record)) {
+      return;
+    }
+    List<JobRef> siblings = siblingsInTheWay(record);
+    siblings.forEach(
+        sibling ->
+            mail.post(sibling.homeIn(state.lanes), new Letter.MayExpire(record.ref, sibling)));
+    if (siblings.isEmpty()) {
+      records.delete(record);
+    }
+  }
+
+  /** A job that has not succeeded must hold back whatever comes to follow its siblings. */
+  private List<JobRef> siblingsInTheWay(JobRecord record) {
+    return record.state() == Job.State.SUCCEEDED
+        ? List.of()
+        : Sets.difference(record.siblings, record.expiredSiblings).stream()
+            .filter(sibling -> sibling.livesIn(state.lanes))
+            .toList();
+  }
+
+  private static boolean resultsAreGone(JobRecord record) {
+    return record.tallies.values().stream().allMatch(tally -> tally.expired() || tally.damaged());
+  }
+
   /** A job that lacks tasks stays for as long as anything waits for it. */
   private boolean hasExpired(JobRecord record) {
     boolean resting = state.ageMs - record.sentAtAgeMs >= retentionMs;
-    boolean resultsGone =
-        record.tallies.values().stream().allMatch(tally -> tally.expired() || tally.damaged());
+
     boolean settled = record.whole() && record.total().tasks() > 0 && !record.total().damaged();
-    return resultsGone
+    return resultsAreGone(record)
         && (settled || resting)
         && record.followers == 0
         && (record.mend == null || record.mend.state().ended());

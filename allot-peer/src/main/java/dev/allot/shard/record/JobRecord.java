@@ -44,6 +44,9 @@ public final class JobRecord {
   /** Tasks that it lacks, and that were too many to list. */
   long unlisted;
 
+  /** Its tasks from before all had expired. Any may come again, so none counts toward its size. */
+  private long discounted;
+
   /** How many of its tasks may be resends of expired ones, which count twice toward its size. */
   long doubtful;
 
@@ -55,6 +58,9 @@ public final class JobRecord {
 
   /** The jobs of its name in the other lanes to which it was sent. */
   final Set<JobRef> siblings = new LinkedHashSet<>();
+
+  /** Those of them that have been found to have no task or result left. */
+  final Set<JobRef> expiredSiblings = new LinkedHashSet<>();
 
   /** The job whose tasks it repeats. */
   @Nullable JobRef origin;
@@ -89,10 +95,12 @@ public final class JobRecord {
     closedParts.addAll(row.closedParts());
     size = row.size();
     unlisted = row.unlisted();
+    discounted = row.discounted();
     doubtful = row.doubtful();
     cancelled = row.cancelled();
     abandoned = row.abandoned();
     siblings.addAll(row.siblings());
+    expiredSiblings.addAll(row.expiredSiblings());
     origin = row.origin();
     mend = row.mend();
     followers = row.followers();
@@ -110,10 +118,12 @@ public final class JobRecord {
         List.copyOf(closedParts),
         size,
         unlisted,
+        discounted,
         doubtful,
         cancelled,
         abandoned,
         List.copyOf(siblings),
+        List.copyOf(expiredSiblings),
         origin,
         mend,
         followers,
@@ -143,7 +153,19 @@ public final class JobRecord {
 
   /** Call it for tasks that have just come, after {@link #count}. An expired key is taken again. */
   void doubt(long tasks) {
-    doubtful += Math.clamp(total().mayHaveExpired() - doubtful, 0, tasks);
+    doubtful += Math.clamp(total().mayHaveExpired() - discounted - doubtful, 0, tasks);
+  }
+
+  /** Call it before a request is entered. */
+  void discountIfExpired() {
+    if (total().expired() && tasksCounted() < size) {
+      discounted = total().tasks();
+      doubtful = 0;
+    }
+  }
+
+  private long tasksCounted() {
+    return total().tasks() - discounted;
   }
 
   public JobTally total() {
@@ -152,6 +174,16 @@ public final class JobRecord {
 
   public long tasksOn(int shard) {
     return tallies.getOrDefault(shard, JobTally.NONE).tasks();
+  }
+
+  /** From now on, every settlement looks for its tasks in this gap. */
+  void markOverdue(long request) {
+    gaps.computeIfPresent(
+        request,
+        (_, gap) ->
+            gap.stage() == RecordRow.Stage.UNDER_WAY
+                ? new RecordRow.Gap(gap.tasks(), RecordRow.Stage.OVERDUE, gap.size())
+                : gap);
   }
 
   void openPart(String name, long remaining) {
@@ -192,7 +224,7 @@ public final class JobRecord {
 
   /** Whether it has every task that any sender has declared. */
   public boolean whole() {
-    return gaps.isEmpty() && openParts.isEmpty() && unlisted == 0 && total().tasks() >= size;
+    return gaps.isEmpty() && openParts.isEmpty() && unlisted == 0 && tasksCounted() >= size;
   }
 
   /** How many tasks it is known to lack. */
@@ -201,7 +233,7 @@ public final class JobRecord {
         unlisted
             + gaps.values().stream().mapToLong(RecordRow.Gap::tasks).sum()
             + openParts.values().stream().mapToLong(Long::longValue).sum();
-    return Math.max(declared, declaredSize() - total().tasks());
+    return Math.max(declared, declaredSize() - tasksCounted());
   }
 
   /** The rerun that stands for all its tasks that did not succeed. */
@@ -225,7 +257,7 @@ public final class JobRecord {
     if (failed) {
       return Job.State.FAILED;
     }
-    if (total.tasks() == 0 || total.tasks() - doubtful < size) {
+    if (total.tasks() == 0 || tasksCounted() - doubtful < size) {
       return Job.State.UNKNOWN;
     }
     return mend == null ? Job.State.SUCCEEDED : mend.state();

@@ -49,7 +49,7 @@ public final class RecordImport {
     if (old.lacksLanes()) {
       record.openPart(OTHER_LANES, 0);
     }
-    home.registry.list(record, REQUEST, RecordRow.Stage.OVERTAKEN, old.lacking());
+    home.registry.list(record, REQUEST, RecordRow.Stage.OVERDUE, old.lacking());
     home.waits.settle(record, REQUEST, old.awaited(), true);
     home.records.save(record);
   }

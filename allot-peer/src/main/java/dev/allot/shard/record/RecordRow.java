@@ -17,10 +17,12 @@ public record RecordRow(
     List<Long> closedParts,
     long size,
     long unlisted,
+    long discounted,
     long doubtful,
     boolean cancelled,
     boolean abandoned,
     List<JobRef> siblings,
+    List<JobRef> expiredSiblings,
     @Nullable JobRef origin,
     @Nullable Mend mend,
     long followers,
@@ -38,8 +40,8 @@ public record RecordRow(
   public enum Stage {
     /** Its peer has not said what it stored, and may have died. */
     UNDER_WAY,
-    /** The same, and the job has been cancelled since. */
-    OVERTAKEN,
+    /** The same, but that is taking long, or the job has been cancelled since. */
+    OVERDUE,
     SETTLED
   }
 

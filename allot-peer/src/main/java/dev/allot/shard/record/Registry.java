@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
@@ -35,10 +36,11 @@ import org.jspecify.annotations.Nullable;
 public final class Registry {
   private static final int MOST_OPEN_PARTS = 1_000;
 
-  // A settlement reads all of its job's gaps, so they are bounded. Beyond this they are counted.
+  // A settlement reads its job's settled gaps, so they are bounded. Beyond this they are counted.
   private static final int MOST_GAPS = 1_000;
   private static final int MOST_LISTED = 50_000;
 
+  private static final int UNDER_WAY_PER_KEY = 4;
   private static final int SETTLED_KEPT = 10_000;
 
   private final ShardState state;
@@ -82,7 +84,9 @@ public final class Registry {
     List<String> partsBefore =
         opening.parts().stream().map(OpenPart::part).filter(record.openParts::containsKey).toList();
     record.sentAtAgeMs = state.ageMs;
+    record.discountIfExpired();
     record.siblings.addAll(opening.siblings());
+    opening.siblings().forEach(record.expiredSiblings::remove);
     if (!opening.siblings().isEmpty()) {
       record.openParts.remove(RecordImport.OTHER_LANES);
     }
@@ -146,8 +150,11 @@ public final class Registry {
             "job %s is at its limit of %d open parts".formatted(name, MOST_OPEN_PARTS));
   }
 
-  /** A job whose id is {@link JobRef#UNRECORDED} is found by name, as its opening got no answer. */
-  public void settle(long request, Settlement outcome) {
+  /**
+   * Answers whether {@link GapChecks} would come to the same, should this never be committed. A job
+   * whose id is {@link JobRef#UNRECORDED} is found by name, as its opening got no answer.
+   */
+  public boolean settle(long request, Settlement outcome) {
     boolean first = settled.add(new Entry(request, outcome.job()));
     if (settled.size() > SETTLED_KEPT) {
       settled.removeFirst();
@@ -158,11 +165,17 @@ public final class Registry {
             : records.find(outcome.job());
     RecordRow.Gap gap = record == null ? null : record.gaps.get(request);
     if (!first || record == null || (gap != null && gap.stage() == RecordRow.Stage.SETTLED)) {
-      return;
+      return false;
     }
+    boolean routine =
+        gap != null
+            && gap.tasks() == outcome.accepted().size()
+            && outcome.conflicts().isEmpty()
+            && record.gaps.values().stream()
+                .allMatch(each -> each.stage() == RecordRow.Stage.UNDER_WAY);
     outcome.tallies().forEach(record::count);
     record.doubt(outcome.accepted().size());
-    record.cancelled &= outcome.accepted().isEmpty() || isOvertaken(gap);
+    record.cancelled &= outcome.accepted().isEmpty() || isOverdue(gap);
     checks.forget(record, request);
     outcome.unusedParts().forEach(record.openParts::remove);
     Set<String> arrived = keysOf(outcome.accepted());
@@ -183,15 +196,20 @@ public final class Registry {
     list(record, request, RecordRow.Stage.SETTLED, kept);
     waits.settle(record, request, outcome.awaited(), outcome.keepsGap() || !arrived.isEmpty());
     saveUnlessEmpty(record);
+    return routine;
   }
 
-  private static boolean isOvertaken(RecordRow.@Nullable Gap gap) {
-    return gap != null && gap.stage() == RecordRow.Stage.OVERTAKEN;
+  private static boolean isOverdue(RecordRow.@Nullable Gap gap) {
+    return gap != null && gap.stage() == RecordRow.Stage.OVERDUE;
   }
 
   void list(JobRecord record, long request, RecordRow.Stage stage, List<DeclaredTask> tasks) {
-    long listed = record.gaps.values().stream().mapToLong(RecordRow.Gap::tasks).sum();
-    if (record.gaps.size() < MOST_GAPS && listed + tasks.size() <= MOST_LISTED) {
+    LongSummaryStatistics listed =
+        record.gaps.values().stream()
+            .filter(gap -> gap.stage() == RecordRow.Stage.SETTLED)
+            .mapToLong(RecordRow.Gap::tasks)
+            .summaryStatistics();
+    if (listed.getCount() < MOST_GAPS && listed.getSum() + tasks.size() <= MOST_LISTED) {
       records.setGap(record, request, stage, 0, tasks);
       checks.expect(record, request);
     } else {
@@ -205,7 +223,15 @@ public final class Registry {
       return;
     }
     Map<Long, List<DeclaredTask>> left = new LinkedHashMap<>();
-    record.gaps.keySet().forEach(gap -> left.put(gap, records.tasksOfGap(record, gap)));
+    // A busy job has many requests under way. The oldest are the likeliest to have died.
+    long budget = (long) UNDER_WAY_PER_KEY * keys.size();
+    for (Map.Entry<Long, RecordRow.Gap> gap : record.gaps.entrySet()) {
+      boolean underWay = gap.getValue().stage() == RecordRow.Stage.UNDER_WAY;
+      if (!underWay || budget > 0) {
+        left.put(gap.getKey(), records.tasksOfGap(record, gap.getKey()));
+        budget -= underWay ? gap.getValue().tasks() : 0;
+      }
+    }
     Set<String> listed = keysOf(Iterables.concat(left.values()));
     Multiset<Long> contents = HashMultiset.create();
     accepted.stream()
@@ -279,11 +305,7 @@ public final class Registry {
     JobRecord record = records.named(name);
     if (record != null) {
       record.cancelled = true;
-      record.gaps.replaceAll(
-          (_, gap) ->
-              gap.stage() == RecordRow.Stage.UNDER_WAY
-                  ? new RecordRow.Gap(gap.tasks(), RecordRow.Stage.OVERTAKEN, gap.size())
-                  : gap);
+      List.copyOf(record.gaps.keySet()).forEach(record::markOverdue);
       records.save(record);
     }
   }

@@ -213,6 +213,26 @@ class AfterStoriesTest {
     assertThat(stage.jobs("compile")).map(Job::cancelled).containsExactly(0L);
   }
 
+  @Test
+  void aLateLinkIsCancelledByAnExpiredFailureInAnotherLaneOfItsJob() {
+    keepResultsFor("10s");
+    cancel(
+        stage
+            .submit(
+                List.of(
+                    task("b", "compile", 600_000).build(), task("a", "compile", 900_000).build()))
+            .subList(0, 1));
+    stage.world.runForMs(600_000);
+    assertThat(stage.jobs("compile")).map(Job::cancelled).containsExactly(0L, 1L);
+
+    String link = submit(link("a", "compile"));
+    stage.world.runForMs(2_000);
+
+    assertThat(stage.task(link).state()).isEqualTo(Task.State.CANCELLED);
+    stage.world.runForMs(360_000);
+    assertThat(stage.jobs("compile")).isEmpty();
+  }
+
   private void cancel(List<String> ids) {
     ids.forEach(id -> stage.<Task>call((api, reply) -> api.cancel(id, reply)));
   }
@@ -313,8 +333,12 @@ class AfterStoriesTest {
     stage.submit(items(0, 2, 4));
     stage.world.runForMs(4_000);
 
-    assertThat(stage.jobs("compile")).map(Job::state).containsExactly(Job.State.UNKNOWN);
-    assertThat(resultOf(stage.task(link)).reason()).contains("cannot tell");
+    assertThat(stage.task(link).state()).isEqualTo(Task.State.WAITING);
+
+    stage.submit(items(2, 4, 4));
+    stage.world.runForMs(4_000);
+
+    assertThat(stage.task(link).state()).isEqualTo(Task.State.SUCCEEDED);
   }
 
   @Test

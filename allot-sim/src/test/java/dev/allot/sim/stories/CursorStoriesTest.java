@@ -11,11 +11,8 @@ import dev.allot.api.Lanes;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
-import dev.allot.codec.Codec;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Machine;
-import java.util.Arrays;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,21 +84,6 @@ class CursorStoriesTest {
 
     apply(Map.of("new", WIDE));
     List<String> ids = stage.submit(20, sleep("team/new", 10));
-    stage.world.runForMs(1_000);
-
-    assertThat(follow()).map(Task::id).containsExactlyInAnyOrderElementsOf(ids);
-  }
-
-  @Test
-  void aCursorOfTheEarlierFormGoesOn() {
-    stage.submit(5, sleep("team/main", 10));
-    stage.world.runForMs(1_000);
-    follow();
-    long[] numbers =
-        Codec.PLAIN.decode(Base64.getUrlDecoder().decode(requireNonNull(cursor)), long[].class);
-    cursor =
-        Base64.getUrlEncoder().encodeToString(Codec.PLAIN.encode(Arrays.copyOf(numbers, SHARDS)));
-    List<String> ids = stage.submit(5, sleep("team/main", 10));
     stage.world.runForMs(1_000);
 
     assertThat(follow()).map(Task::id).containsExactlyInAnyOrderElementsOf(ids);

@@ -147,7 +147,7 @@ class ExpiryStoriesTest {
 
     stage.age(KEPT.plus(MARGIN));
 
-    assertThat(kindsOfRows()).containsOnly('B', 'C', 'J', 'O');
+    assertThat(kindsOfRows()).containsOnly('B', 'C', 'J', 'N', 'O', 'S');
     assertThat(stage.jobs(null)).isEmpty();
     Charges kept =
         stage.call((api, reply) -> api.charges(null, Charges.By.LANE, 0, Long.MAX_VALUE, reply));

@@ -80,16 +80,15 @@ record FormatSample(
 
   /** These two set the components of jobs that format 3 added. Their lane is paused. */
   private static final TaskRequest LIMITED =
-      TaskRequest.builder("held")
-          .sleepMs(1L)
-          .job("first")
-          .maxRunning(2)
-          .devices(Map.of("gpu", 1))
-          .graceMs(1L)
-          .build();
+      TaskRequest.builder("held").sleepMs(1L).job("first").maxRunning(2).graceMs(1L).build();
 
   private static final TaskRequest LINK =
-      TaskRequest.builder("held").sleepMs(1L).job("link").after(List.of("first")).build();
+      TaskRequest.builder("held")
+          .sleepMs(1L)
+          .job("link")
+          .devices(Map.of("gpu", 1))
+          .after(List.of("first"))
+          .build();
 
   /** Their lane refuses most of them, which leaves a gap in their job. */
   private static final List<TaskRequest> TOO_MANY =

@@ -17,6 +17,7 @@ import dev.allot.testkit.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -182,5 +183,29 @@ class JobStoriesTest {
     assertThat(restored.<Job>call((api, reply) -> api.job(first, reply)).job()).isEqualTo("one");
     Stage.assertFails(
         () -> restored.<Job>call((api, reply) -> api.job(second, reply)), ApiError.Code.NOT_FOUND);
+  }
+
+  @Test
+  void aJobOfOneTaskTakesNoCommitOfItsOwnToBeAccepted() {
+    Stage wide = new Stage(4, Map.of("a", lane(1)), peers(3, 4));
+    TaskRequest ofJob = Stage.inJob("a", "one");
+
+    double plainMs = meanMsToAccept(wide, _ -> Stage.sleep("a", 10));
+    double aloneMs = meanMsToAccept(wide, i -> ofJob.toBuilder().job("one" + i).jobSize(1).build());
+    double joinedMs = meanMsToAccept(wide, _ -> ofJob);
+
+    assertThat(aloneMs).isLessThan(1.6 * plainMs);
+    assertThat(joinedMs).isLessThan(2.6 * plainMs);
+  }
+
+  private static double meanMsToAccept(Stage pool, IntFunction<TaskRequest> task) {
+    long micros = 0;
+    for (int i = 0; i < 100; i++) {
+      pool.world.runForMs(100);
+      long from = pool.world.nowMicros();
+      pool.submit(List.of(task.apply(i)));
+      micros += pool.world.nowMicros() - from;
+    }
+    return micros / 100e3;
   }
 }

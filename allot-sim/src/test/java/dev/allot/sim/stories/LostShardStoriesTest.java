@@ -11,6 +11,8 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.shard.job.JobRef;
 import dev.allot.testkit.Machine;
 import java.util.Collections;
 import java.util.List;
@@ -187,40 +189,56 @@ class LostShardStoriesTest {
         .isEqualTo(livesOn ? Task.State.CANCELLED : Task.State.WAITING);
   }
 
-  @Test
-  void aFollowerThatIsSentWhileAShardIsAwayFollowsTheRerun() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFollowerThatIsSentWhileAFailureIsOutOfReachRunsOnlyAfterARerun(boolean rerun) {
     int away = shardToCutOff();
     int other = (away + 2) % 4;
-    TaskRequest.Builder task = TaskRequest.builder("a").job("cc").sleepMs(600_000L);
+    String cc = nameAt(other, "cc");
+    String ld = nameAt(other, "ld");
+    TaskRequest.Builder task = TaskRequest.builder("a").job(cc).sleepMs(20_000L);
     String failed = stage.submit(List.of(task.key(keyOn(away)).build())).getFirst();
     stage.<Task>call((api, reply) -> api.cancel(failed, reply));
     stage.submit(List.of(task.key(keyOn(other)).sleepMs(1L).build()));
-    stage.submit(List.of(task.job("cc.rerun-1").key("cc.rerun-1:" + failed).build()));
     stage.world.runForMs(1_000);
+    if (rerun) {
+      stage.rerun("a", cc);
+    }
     cutOffOneShard();
 
-    List<TaskRequest> link = List.of(task.job("ld").key(null).after(List.of("cc")).build());
-    stage.<List<Submission>>call((api, reply) -> api.submit(link, reply));
+    stage.submit(List.of(task.job(ld).key(null).after(List.of(cc)).build()));
     stage.world.network().heal();
     stage.world.runForMs(60_000);
 
-    assertThat(stage.jobs("ld")).map(Job::succeeded).containsExactly(1L);
+    assertThat(stage.jobs(ld))
+        .map(Job::succeeded, Job::cancelled)
+        .containsExactly(rerun ? tuple(1L, 0L) : tuple(0L, 1L));
   }
 
   @Test
-  void andIsCancelledIfThereIsNone() {
-    int away = shardToCutOff();
-    TaskRequest.Builder task = TaskRequest.builder("a").job("cc").sleepMs(600_000L);
-    String failed = stage.submit(List.of(task.key(keyOn(away)).build())).getFirst();
-    stage.<Task>call((api, reply) -> api.cancel(failed, reply));
-    stage.submit(List.of(task.key(keyOn((away + 2) % 4)).sleepMs(1L).build()));
-    cutOffOneShard();
+  void aJobWhoseRecordIsThereTakesNoTaskUntilTheHealing() {
+    int away = cutOffOneShard();
+    List<TaskRequest> tasks =
+        List.of(
+            Stage.inJob("a", nameAt(away, "cc")), Stage.inJob("a", nameAt((away + 2) % 4, "ld")));
 
-    stage.submit(List.of(task.job("ld").key(null).after(List.of("cc")).build()));
+    assertThat(stage.send(tasks))
+        .map(Submission::status)
+        .containsExactly(Submission.Status.REFUSED, Submission.Status.ACCEPTED);
+
     stage.world.network().heal();
-    stage.world.runForMs(60_000);
+    stage.world.runForMs(10_000);
+    stage.submit(tasks.subList(0, 1));
+  }
 
-    assertThat(stage.jobs("ld")).map(Job::cancelled).containsExactly(1L);
+  /** That of a job whose record this shard has. */
+  private String nameAt(int shard, String stem) {
+    LaneTree lanes = stage.view().charter().lanes();
+    return IntStream.range(0, 1_000)
+        .mapToObj(i -> stem + i)
+        .filter(name -> JobRef.named(requireNonNull(lanes.leaf("a")), name).homeIn(lanes) == shard)
+        .findFirst()
+        .orElseThrow();
   }
 
   private String keyOn(int shard) {

@@ -82,7 +82,7 @@ enum PlantedBug {
       Promise.CONSERVATION),
   SKIP_THE_MEMORY_CHECK("worker/RunQueue", "return Obstacle.MEMORY;", "", Promise.PLACEMENT),
   START_AFTER_A_PART_OF_A_JOB(
-      "shard/record/JobRecord", " && total().tasks() >= size;", ";", Promise.JOB_ORDER),
+      "shard/record/JobRecord", " && tasksCounted() >= size;", ";", Promise.JOB_ORDER),
   TAKE_A_WHOLE_JOB_FOR_ONE_CUT_SHORT(
       "shard/record/RecordStore",
       "record.cancelled &= !record.whole();",
