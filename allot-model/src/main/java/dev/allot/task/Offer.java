@@ -4,6 +4,7 @@ import dev.allot.env.PeerId;
 import dev.allot.view.Member;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's invitation to send it tasks. An owner uses it, passes it on or declines it at once. It
@@ -15,6 +16,7 @@ import java.util.TreeMap;
  * @param firmSlots the slots that the worker has for tasks that cannot be slowed
  * @param devices those that no task holds
  * @param hops how often owners have passed it on
+ * @param terms null under the classic scheduler
  */
 public record Offer(
     PeerId worker,
@@ -24,7 +26,17 @@ public record Offer(
     long memoryMb,
     int firmSlots,
     Map<String, Integer> devices,
-    int hops) {
+    int hops,
+    @Nullable Terms terms) {
+
+  /**
+   * What deciders need to know of an offer.
+   *
+   * @param freedBy the lane whose task has just ended there, or a negative number
+   * @param keptSlots the width of that task, if its lane has the first right to its room; or 0
+   */
+  public record Terms(int freedBy, int keptSlots, Occupancy occupancy) {}
+
   /** The serial in a claim that answers no offer. */
   public static final long NONE = 0;
 
@@ -54,14 +66,15 @@ public record Offer(
         memoryMb - shape.limitMb(peer.memoryMb(), peer.slots()),
         firmSlots - (shape.slowable() ? 0 : taken),
         left,
-        hops);
+        hops,
+        terms);
   }
 
   public Offer withSlots(int count) {
-    return new Offer(worker, serial, count, free, memoryMb, firmSlots, devices, hops);
+    return new Offer(worker, serial, count, free, memoryMb, firmSlots, devices, hops, terms);
   }
 
   public Offer passedOn(int count) {
-    return new Offer(worker, serial, count, free, memoryMb, firmSlots, devices, hops + 1);
+    return new Offer(worker, serial, count, free, memoryMb, firmSlots, devices, hops + 1, terms);
   }
 }

@@ -61,6 +61,21 @@ public sealed interface OwnerMessage extends Message {
   /** The answer to a {@link WorkerMessage.Notice}. */
   record Noticed(int shard, long upToClaim) implements OwnerMessage {}
 
+  /**
+   * The answer to a {@link WorkerMessage.AskPrice}. It takes no account of a reservation.
+   *
+   * @param obstacle what no slowing would remove; null if the task could start now
+   * @param clearsInMs a guess at when that will be gone; negative if waiting would gain nothing
+   */
+  record Price(
+      int lane,
+      long round,
+      @Nullable Obstacle obstacle,
+      int freeSlots,
+      long clearsInMs,
+      Occupancy occupancy)
+      implements OwnerMessage {}
+
   /** Offers that another owner passes on. */
   record Offers(List<Offer> offers) implements OwnerMessage {}
 }

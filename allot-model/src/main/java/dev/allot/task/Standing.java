@@ -10,9 +10,10 @@ package dev.allot.task;
  * @param perhapsSure it is not firm, but only by news that may count tasks which have ended. It
  *     gives way to firm tasks alone.
  * @param brief its lane has lately run no long task, so it may use room that is kept for a wide one
+ * @param usualMs how long such tasks of its lane have lately taken; 0 if that is not known
  */
 public record Standing(
-    float weight, boolean firm, boolean modest, boolean perhapsSure, boolean brief) {
+    float weight, boolean firm, boolean modest, boolean perhapsSure, boolean brief, long usualMs) {
   public static final float LEAST_WEIGHT = 0.001f;
   public static final float MOST_WEIGHT = 4;
 
@@ -28,7 +29,7 @@ public record Standing(
 
   /** For a task that has started, when it no longer matters whether it is brief. */
   public Standing(float weight, boolean firm, boolean modest, boolean perhapsSure) {
-    this(weight, firm, modest, perhapsSure, false);
+    this(weight, firm, modest, perhapsSure, false, 0);
   }
 
   public Standing times(double part) {
@@ -39,7 +40,11 @@ public record Standing(
 
   /** The same, for a task that is due its slots whatever its lane's other tasks get. */
   public Standing owed() {
-    return new Standing(Math.max(weight, MOST_WEIGHT), firm, modest, perhapsSure, brief);
+    return new Standing(Math.max(weight, MOST_WEIGHT), firm, modest, perhapsSure, brief, usualMs);
+  }
+
+  public Standing usually(long ms) {
+    return new Standing(weight, firm, modest, perhapsSure, brief, ms);
   }
 
   public double paidPart() {

@@ -44,6 +44,12 @@ public sealed interface WorkerMessage extends Message {
    */
   record Renewal(long claim, long allowanceMs, Standing standing) {}
 
+  /** Asks what it would take to start such a task. The answer binds nobody. */
+  record AskPrice(long round, Bid bid) implements WorkerMessage {}
+
+  /** Asks it to keep what comes free for such a task, for a second; or to stop that. */
+  record Reserve(Bid bid, boolean keep) implements WorkerMessage {}
+
   /**
    * The owners that were tried do not want these slots of an offer.
    *

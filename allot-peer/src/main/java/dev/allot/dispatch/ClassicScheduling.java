@@ -9,8 +9,10 @@ import dev.allot.scheduler.LaneReadings;
 import dev.allot.scheduler.Ring;
 import dev.allot.scheduler.classic.Deadlines;
 import dev.allot.scheduler.classic.Scheduler;
+import dev.allot.scheduler.decider.LaneReport;
 import dev.allot.shard.LanePart;
 import dev.allot.task.Offer;
+import dev.allot.task.OwnerMessage;
 import dev.allot.task.Shape;
 import dev.allot.view.View;
 import java.util.ArrayList;
@@ -70,8 +72,16 @@ final class ClassicScheduling implements Scheduling {
   }
 
   @Override
-  public void offered(List<Offer> more) {
+  public void offered(List<Offer> more, int shard) {
     offers.addAll(more);
+  }
+
+  @Override
+  public void priced(PeerId worker, OwnerMessage.Price price) {}
+
+  @Override
+  public List<LaneReport> tickLanes() {
+    return List.of();
   }
 
   @Override

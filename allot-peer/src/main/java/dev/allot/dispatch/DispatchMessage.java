@@ -6,6 +6,10 @@ import dev.allot.ledger.Counter;
 import dev.allot.ledger.Currency;
 import dev.allot.scheduler.Vacancy;
 import dev.allot.scheduler.classic.LanePartLoad;
+import dev.allot.scheduler.decider.LaneReport;
+import dev.allot.scheduler.decider.PartOrder;
+import dev.allot.scheduler.decider.PartReport;
+import dev.allot.scheduler.decider.PassedOffer;
 import dev.allot.task.Offer;
 import java.util.List;
 
@@ -15,9 +19,14 @@ public sealed interface DispatchMessage extends Message {
    * An owner's load, sent to the relays a few times a second.
    *
    * @param vacancies of the workers whose home it is
+   * @param lanes those for which it decides
    */
   record LoadReport(
-      long sequence, List<ShardLoad> shards, List<Vacancy> vacancies, List<Trouble> troubles)
+      long sequence,
+      List<ShardLoad> shards,
+      List<Vacancy> vacancies,
+      List<Trouble> troubles,
+      List<LaneReport> lanes)
       implements DispatchMessage, Message.Gossip {}
 
   /** Asks a relay for the latest reports that it has heard. */
@@ -37,6 +46,10 @@ public sealed interface DispatchMessage extends Message {
 
   /** The same for slots, memory and devices. */
   record AskForOffers(int shard, LanePartLoad.Want want) implements DispatchMessage {}
+
+  /** All that one round has for another owner's deciders and shards, to be read in this order. */
+  record Letters(List<PartReport> reports, List<PartOrder> orders, List<PassedOffer> offers)
+      implements DispatchMessage {}
 
   /** A committed counter from one shard's root to another's. */
   record Transfer(Currency currency, Counter counter) implements DispatchMessage {}

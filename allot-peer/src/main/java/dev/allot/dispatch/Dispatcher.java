@@ -60,7 +60,8 @@ public final class Dispatcher {
             context, router, shards, loadTable, transfers, limits, this::scheduleRound);
     scheduler =
         switch (kind) {
-          case CLASSIC, DECIDER -> new ClassicScheduling(parts);
+          case CLASSIC -> new ClassicScheduling(parts);
+          case DECIDER -> new DeciderScheduling(parts);
         };
     pace = new Pace(context.loop(), context.store());
   }
@@ -133,7 +134,7 @@ public final class Dispatcher {
           shard.receive(from, report);
         }
         if (report.offer() != null) {
-          scheduler.offered(List.of(report.offer()));
+          scheduler.offered(List.of(report.offer()), report.shard());
         }
       }
       case OwnerMessage.Noticed noticed -> {
@@ -144,9 +145,10 @@ public final class Dispatcher {
       }
       case OwnerMessage.Spare spare -> {
         homed.hear(from, spare);
-        scheduler.offered(spare.offers());
+        scheduler.offered(spare.offers(), -1);
       }
-      case OwnerMessage.Offers passed -> scheduler.offered(passed.offers());
+      case OwnerMessage.Offers passed -> scheduler.offered(passed.offers(), -1);
+      case OwnerMessage.Price price -> scheduler.priced(from, price);
     }
     scheduleRound();
   }
@@ -225,7 +227,8 @@ public final class Dispatcher {
           });
     }
     DispatchMessage.LoadReport report =
-        new DispatchMessage.LoadReport(ticks, loads, homed.vacancies(), ownTroubles());
+        new DispatchMessage.LoadReport(
+            ticks, loads, homed.vacancies(), ownTroubles(), scheduler.tickLanes());
     if (!gossip.publish(report, scheduler.readings().idle())) {
       hear();
     }

@@ -34,7 +34,10 @@ final class Gossip {
    */
   boolean publish(DispatchMessage.LoadReport report, boolean poolIdle) {
     loadTable.post(context.self(), report, 0);
-    boolean idle = poolIdle && report.shards().stream().allMatch(shard -> shard.lanes().isEmpty());
+    boolean idle =
+        poolIdle
+            && report.lanes().isEmpty()
+            && report.shards().stream().allMatch(shard -> shard.lanes().isEmpty());
     if (idle && context.loop().nowMs() - sentAtMs < IDLE_PERIOD_MS) {
       return true;
     }

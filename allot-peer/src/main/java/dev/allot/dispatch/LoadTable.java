@@ -84,6 +84,7 @@ final class LoadTable {
           checkArgument(scheduledPart.sound(), scheduledPart);
         }
       }
+      report.lanes().forEach(lane -> checkArgument(lane.sound(), lane));
       return true;
     } catch (RuntimeException e) {
       trace.bug("the load report of " + owner + " is left out", e);

@@ -5,8 +5,10 @@ import dev.allot.env.PeerId;
 import dev.allot.routing.Router;
 import dev.allot.scheduler.LaneReadings;
 import dev.allot.scheduler.Ring;
+import dev.allot.scheduler.decider.LaneReport;
 import dev.allot.shard.LanePart;
 import dev.allot.task.Offer;
+import dev.allot.task.OwnerMessage;
 import dev.allot.task.Shape;
 import dev.allot.view.View;
 import java.util.List;
@@ -49,8 +51,14 @@ interface Scheduling {
 
   void closed(int shard);
 
-  /** Takes a worker's offers, for the next round. */
-  void offered(List<Offer> offers);
+  /**
+   * Takes a worker's offers, for the next round.
+   *
+   * @param shard the one whose task freed the room, or a negative number
+   */
+  void offered(List<Offer> offers, int shard);
+
+  void priced(PeerId worker, OwnerMessage.Price price);
 
   /** Takes a message of its own kind, and ignores the other scheduler's. */
   void receive(PeerId from, DispatchMessage message);
@@ -68,6 +76,9 @@ interface Scheduling {
    * Delegates, renews the runs, and reports on the shard. Top-ups cost a write, so come in bulk.
    */
   ShardLoad tick(OwnedShard owned, boolean topUps);
+
+  /** Reports on the lanes for which this peer decides. */
+  List<LaneReport> tickLanes();
 
   ShardLoad.Need need(OwnedShard owned);
 

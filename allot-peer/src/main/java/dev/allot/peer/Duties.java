@@ -56,7 +56,7 @@ final class Duties {
     context = machine.on(clock);
     router = new Router(context, view, this::receive);
     HostAccounts accounts = new HostAccounts(context, runner, router, membership::propose);
-    worker = new Worker(context, runner, router, membership::inTouch, config, accounts);
+    worker = new Worker(context, runner, router, membership::inTouch, config, accounts, scheduler);
     dispatcher = new Dispatcher(context, router, membership::propose, scheduler);
     rpcServer = new RpcServer(context.loop(), router, dispatcher, runner);
     keeper = new GatewayKeeper(context, router, membership, dispatcher::shard, replies);
@@ -104,6 +104,8 @@ final class Duties {
       case DispatchMessage news -> dispatcher.receive(from, news);
       case WorkerMessage.Orders orders -> worker.receive(orders);
       case WorkerMessage.Notice notice -> worker.receive(from, notice);
+      case WorkerMessage.AskPrice ask -> worker.receive(from, ask);
+      case WorkerMessage.Reserve reserve -> worker.receive(reserve);
       case WorkerMessage.Declined declined -> worker.receive(declined);
       case CallMessage.Answer answer -> keeper.receive(from, answer);
       case CallMessage.ReadFeed read -> answer(() -> rpcServer.receive(from, read));

@@ -43,6 +43,7 @@ public final class Meter {
   private final Multiset<PeerId> slotsByWorker = HashMultiset.create();
   private final Multiset<Shape> activeByShape = LinkedHashMultiset.create();
   private final Transit transit = new Transit();
+  private final TaskLengths lengths = new TaskLengths();
 
   /** The slots at full speed at each worker, of all the lane parts that share the count. */
   private Multiset<PeerId> ownersSlots = HashMultiset.create();
@@ -162,6 +163,7 @@ public final class Meter {
     long claimedMs = (loop.nowMs() - run.openedAtMs) * run.slots;
     lastLongAtMs = claimedMs > run.slots * LONG_MS ? loop.nowMs() : lastLongAtMs;
     endedAtWallMs = loop.wallMs();
+    lengths.ended(run.shape, outcome.meteredMs() / run.slots);
     transit.ended(run.slots, (double) Math.max(0, claimedMs - atWorkMs));
     if (slowing != null && !run.toldOfGain) {
       double givenMs = slowing.meanSpeed() * (double) (outcome.meteredMs() + slowing.lostMs());
@@ -299,6 +301,11 @@ public final class Meter {
   /** The lane for which one of its tasks was last slowed, or a negative number. */
   public int lender() {
     return lender;
+  }
+
+  /** How long such tasks have lately taken at full speed; 0 if none has ended. */
+  public long usualMs(Shape shape) {
+    return lengths.usualMs(shape);
   }
 
   /** When a run last ended; 0 if none has. */

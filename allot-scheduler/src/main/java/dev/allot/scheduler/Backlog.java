@@ -41,6 +41,9 @@ public interface Backlog {
 
   long waitingTasks();
 
+  /** Has it call {@code onChange} whenever a task comes, starts or ends. */
+  void watch(Runnable onChange);
+
   /**
    * Whether a claim could be given a deposit and stored now. A wide task's may be short, as shards
    * cannot all keep a whole one; it is topped up once the task counts as running.

@@ -133,7 +133,8 @@ final class Banker {
     return roomMb;
   }
 
-  private static long withHeadroomMb(Tenant task) {
+  /** What a task counts for if it is squeezed. */
+  static long withHeadroomMb(Tenant task) {
     return Math.min(task.limitMb(), task.heldMb() + task.limitMb() / HEADROOM_PARTS);
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.env.Context;
 import dev.allot.env.Runner;
 import dev.allot.task.Assignment;
+import dev.allot.task.Offer;
 import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.Shape;
@@ -45,7 +46,7 @@ final class Execution implements Tenant {
   private Standing standing;
   private long allowanceMs;
   private double speed = 1;
-  private int lender = RunQueue.NO_LENDER;
+  private int lender = SlotKeeper.NO_LENDER;
   private long ceilingMb;
   private long atCeilingSinceMs = -1;
   private boolean paused;
@@ -134,6 +135,16 @@ final class Execution implements Tenant {
   }
 
   @Override
+  public long doneMs() {
+    return usedMs() / slots();
+  }
+
+  @Override
+  public boolean invited() {
+    return assignment.offer() != Offer.NONE;
+  }
+
+  @Override
   public long heldMb() {
     return run == null ? 0 : run.heldMb();
   }
@@ -151,7 +162,7 @@ final class Execution implements Tenant {
   @Override
   public void setSpeed(double next, int by) {
     speed = next;
-    lender = by == RunQueue.NO_LENDER || by == lane() ? lender : by;
+    lender = by == SlotKeeper.NO_LENDER || by == lane() ? lender : by;
     if (run != null) {
       run.setSpeed(next, lender);
     }

@@ -27,7 +27,7 @@ final class Offers {
 
   private final Context context;
   private final Router router;
-  private final RunQueue queue;
+  private final SlotKeeper queue;
   private final HeldTasks held;
   private final LaunchHealth health;
   private final BooleanSupplier takesWork;
@@ -44,7 +44,7 @@ final class Offers {
   Offers(
       Context context,
       Router router,
-      RunQueue queue,
+      SlotKeeper queue,
       HeldTasks held,
       LaunchHealth health,
       BooleanSupplier takesWork,
@@ -64,9 +64,9 @@ final class Offers {
    * A freed slot goes with the result to that task's owner, so a lane that can pay keeps it with no
    * further message. Slots offered ahead are spread over the owners as the ends are.
    */
-  @Nullable Offer withReport(int shard, int freed) {
+  @Nullable Offer withReport(int shard, int freed, Tenant ended) {
     boolean free = queue.freeSlots() > 0 || !queue.crowded();
-    int now = (free ? vacant() : unpaid()) - open.slots();
+    int now = (free ? vacant() : unpaid(freed)) - open.slots();
     int count =
         mayOffer() && router.answers(router.ownerOf(shard))
             ? Math.min(now + open.ahead(), 3 * freed)
@@ -77,7 +77,7 @@ final class Offers {
     if (count < now || queue.crowded()) {
       settleSoon();
     }
-    return count > 0 ? make(count, free, open.ahead()) : null;
+    return count > 0 ? make(count, free, open.ahead(), ended) : null;
   }
 
   void taken(long serial, int slots) {
@@ -147,11 +147,11 @@ final class Offers {
     int vacant = unoffered();
     List<Offer> spare = new ArrayList<>(2);
     if (vacant > 0 && (again || vacant != toldVacant)) {
-      spare.add(make(vacant, true, 0));
+      spare.add(make(vacant, true, 0, null));
     }
-    int called = again && mayOffer() ? unpaid() - open.slots() : 0;
+    int called = again && mayOffer() ? unpaid(0) - open.slots() : 0;
     if (called > 0) {
-      spare.add(make(called, false, 0));
+      spare.add(make(called, false, 0, null));
     }
     String trouble = health.trouble();
     boolean news = vacant != toldVacant || !Objects.equals(trouble, toldTrouble);
@@ -164,7 +164,7 @@ final class Offers {
     }
   }
 
-  private Offer make(int count, boolean free, int ahead) {
+  private Offer make(int count, boolean free, int ahead, @Nullable Tenant ended) {
     return new Offer(
         context.self(),
         open.open(count),
@@ -173,7 +173,8 @@ final class Offers {
         queue.memoryForPayerMb(count * memoryOfSlotMb) + ahead * memoryOfSlotMb,
         queue.firmRoom() + ahead,
         queue.freeDevices(),
-        0);
+        0,
+        queue.terms(ended));
   }
 
   private int unoffered() {
@@ -185,8 +186,8 @@ final class Offers {
     return queue.freeSlots() - held.slots();
   }
 
-  private int unpaid() {
-    return (int) Math.round(queue.unpaidSlots()) - held.slots();
+  private int unpaid(int freed) {
+    return queue.slotsForPayers(freed) - held.slots();
   }
 
   private boolean mayOffer() {

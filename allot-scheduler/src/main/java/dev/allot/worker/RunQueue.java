@@ -2,6 +2,7 @@ package dev.allot.worker;
 
 import dev.allot.env.Loop;
 import dev.allot.task.Obstacle;
+import dev.allot.task.Offer;
 import dev.allot.task.Standing;
 import dev.allot.task.Urgency;
 import java.util.ArrayList;
@@ -15,14 +16,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which tasks start on one peer, and how fast each runs, with no message to anyone.
+ * The classic scheduler's rules for one peer.
  *
  * <p>A peer may have more tasks than slots. Firm tasks then run at full speed, and the others share
  * what is left by their weights. Slots times speed never add up to more than the peer's slots.
  */
-final class RunQueue {
-  static final int NO_LENDER = -1;
-
+final class RunQueue implements SlotKeeper {
   /** Lanes that are about equally far behind would only slow each other. */
   private static final double OUTRANKED = 0.8;
 
@@ -56,8 +55,8 @@ final class RunQueue {
     starvation = new Starvation(slots);
   }
 
-  /** Gives a new task its speed, ceiling and devices, or answers why it has no room for it. */
-  @Nullable Obstacle admit(Tenant task) {
+  @Override
+  public @Nullable Obstacle admit(Tenant task) {
     Tenant before = awaited();
     boolean same = gathering.awaits(task);
     boolean first = before == null || same || passes(task, before);
@@ -79,8 +78,8 @@ final class RunQueue {
     return obstacle;
   }
 
-  /** The others keep their speeds until the next {@link #rebalance}, as a successor may be near. */
-  void remove(Tenant task) {
+  @Override
+  public void remove(Tenant task) {
     boolean wasFirm = firm.remove(task);
     if (wasFirm || soft.remove(task)) {
       firmSlots -= wasFirm ? task.slots() : 0;
@@ -92,8 +91,8 @@ final class RunQueue {
     }
   }
 
-  /** Call it when a task is paused, or before it goes on. Then call {@link #rebalance}. */
-  void pauseChanged(Tenant task, boolean paused) {
+  @Override
+  public void pauseChanged(Tenant task, boolean paused) {
     busySlots += paused ? -task.slots() : task.slots();
     anySlowed = true;
     if (paused) {
@@ -101,36 +100,48 @@ final class RunQueue {
     }
   }
 
-  /** Call it when a task's standing has changed. Then call {@link #rebalance}. */
-  void regraded(Tenant task) {
+  @Override
+  public void regraded(Tenant task) {
     if (!task.firm()) {
       demote(task);
     }
   }
 
-  /** Gives each task the speed that its standing calls for. */
-  void rebalance() {
+  @Override
+  public void rebalance() {
     if (anySlowed || busySlots > slots) {
       rebalance(NO_LENDER);
     }
   }
 
-  void setCeilings() {
+  @Override
+  public void setCeilings() {
     banker.setCeilings();
   }
 
-  /** Whether speeds or ceilings depend on what the tasks do next. */
-  boolean crowded() {
+  @Override
+  public boolean crowded() {
     return anySlowed || banker.squeezes();
   }
 
-  boolean waitsForMemory() {
+  @Override
+  public boolean waitsForMemory() {
     return banker.anyWaits();
   }
 
-  /** Negative if it has more tasks than slots. */
-  int freeSlots() {
+  @Override
+  public int freeSlots() {
     return slots - busySlots;
+  }
+
+  @Override
+  public int slotsForPayers(int freed) {
+    return (int) Math.round(unpaidSlots());
+  }
+
+  @Override
+  public Offer.@Nullable Terms terms(@Nullable Tenant ended) {
+    return null;
   }
 
   /** The slots that are free, or that borrowers have and do not pay for. */
@@ -142,17 +153,20 @@ final class RunQueue {
     return unpaid;
   }
 
-  long memoryForPayerMb(long wantedMb) {
+  @Override
+  public long memoryForPayerMb(long wantedMb) {
     Tenant before = awaited();
     long keptMb = before == null ? 0 : before.limitMb();
     return banker.roomForPayerMb(wantedMb + keptMb) - keptMb;
   }
 
-  int firmRoom() {
+  @Override
+  public int firmRoom() {
     return firmRoom(awaited());
   }
 
-  Map<String, Integer> freeDevices() {
+  @Override
+  public Map<String, Integer> freeDevices() {
     return devices.counts(devicesOf(awaited()));
   }
 

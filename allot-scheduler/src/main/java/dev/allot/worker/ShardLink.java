@@ -41,6 +41,9 @@ final class ShardLink {
   /** The slots that its tasks have freed in this turn. */
   int freed;
 
+  /** The widest of those tasks. */
+  @Nullable Tenant freedBy;
+
   private record Unrecorded(Outcome outcome, long sinceMs) {}
 
   ShardLink(int shard, long term) {

@@ -27,7 +27,7 @@ final class Speeds {
     return speeds;
   }
 
-  private static double[] byWeight(List<? extends Tenant> tasks, double room) {
+  static double[] byWeight(List<? extends Tenant> tasks, double room) {
     int count = tasks.size();
     double[] slots = new double[count];
     double[] weights = new double[count];

@@ -138,7 +138,7 @@ final class TaskRun {
   }
 
   private void name(int lender) {
-    if (lender != RunQueue.NO_LENDER
+    if (lender != SlotKeeper.NO_LENDER
         && lenders.size() < LENDERS_NAMED
         && !lenders.contains(lender)) {
       lenders.add(lender);

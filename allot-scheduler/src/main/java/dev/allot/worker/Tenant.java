@@ -29,6 +29,12 @@ interface Tenant {
 
   double speed();
 
+  /** How long it would have taken so far at full speed. */
+  long doneMs();
+
+  /** Whether it was sent in answer to an offer. */
+  boolean invited();
+
   /** The memory that it holds now. */
   long heldMb();
 

@@ -4,6 +4,7 @@ import dev.allot.env.Context;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
+import dev.allot.env.SchedulerKind;
 import dev.allot.routing.Router;
 import dev.allot.task.Assignment;
 import dev.allot.task.Obstacle;
@@ -16,6 +17,7 @@ import dev.allot.task.WorkerMessage;
 import dev.allot.view.Member;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +38,7 @@ public final class Worker {
   private final int slots;
   private final Devices devices;
   private final HostAccounts accounts;
-  private final RunQueue queue;
+  private final SlotKeeper queue;
   private final ShardLinks links;
   private final HeldTasks held;
   private final Preparations preparations;
@@ -56,7 +58,8 @@ public final class Worker {
       Router router,
       BooleanSupplier inTouch,
       PeerConfig config,
-      HostAccounts accounts) {
+      HostAccounts accounts,
+      SchedulerKind scheduler) {
     this.context = context;
     this.runner = runner;
     this.router = router;
@@ -64,9 +67,12 @@ public final class Worker {
     this.accounts = accounts;
     slots = config.slots();
     devices = new Devices(config.devices());
+    LongSupplier memoryMb = () -> runner.memoryMb() - runner.lostMemoryMb();
     queue =
-        new RunQueue(
-            context.loop(), slots, () -> runner.memoryMb() - runner.lostMemoryMb(), devices);
+        switch (scheduler) {
+          case CLASSIC -> new RunQueue(context.loop(), slots, memoryMb, devices);
+          case DECIDER -> new PeerRoom(context.loop(), slots, memoryMb, devices);
+        };
     links = new ShardLinks(context.loop(), router, this::offerWithReport);
     held = new HeldTasks(context.loop(), this::giveBack);
     preparations = new Preparations(context, runner, slots);
@@ -130,6 +136,24 @@ public final class Worker {
   public void receive(WorkerMessage.Declined declined) {
     offers.receive(declined);
     queue.rebalance();
+  }
+
+  public void receive(PeerId decider, WorkerMessage.AskPrice ask) {
+    Member self = router.view().member(context.self());
+    if (queue instanceof PeerRoom room && self != null && takesWork()) {
+      router.send(decider, room.price(ask.round(), new Prospect(ask.bid(), self), held.slots()));
+    }
+  }
+
+  public void receive(WorkerMessage.Reserve reserve) {
+    Member self = router.view().member(context.self());
+    if (queue instanceof PeerRoom room && self != null) {
+      if (reserve.keep()) {
+        room.reserve(new Prospect(reserve.bid(), self));
+      } else if (room.release(reserve.bid())) {
+        offers.settleSoon();
+      }
+    }
   }
 
   /** Takes no more tasks. */
@@ -393,6 +417,9 @@ public final class Worker {
     // A task that runs at most once holds up the next such task until its outcome is recorded.
     links.finishRun(link, outcome, execution.atMostOnce() ? 0 : held.slots());
     link.freed += execution.slots();
+    if (link.freedBy == null || link.freedBy.slots() <= execution.slots()) {
+      link.freedBy = execution;
+    }
     if (outcome.kind() == Outcome.Kind.DECLINED) {
       accounts.lost(execution.assignment);
     }
@@ -417,8 +444,10 @@ public final class Worker {
 
   private @Nullable Offer offerWithReport(ShardLink link) {
     int freed = link.freed;
+    Tenant ended = link.freedBy;
     link.freed = 0;
-    return freed == 0 ? null : offers.withReport(link.shard, freed);
+    link.freedBy = null;
+    return ended == null ? null : offers.withReport(link.shard, freed, ended);
   }
 
   private boolean takesWork() {

@@ -79,6 +79,16 @@ final class FakeTenant implements Tenant {
   }
 
   @Override
+  public long doneMs() {
+    return 0;
+  }
+
+  @Override
+  public boolean invited() {
+    return false;
+  }
+
+  @Override
   public long heldMb() {
     return heldMb;
   }

@@ -317,7 +317,7 @@ class RunQueueTest {
 
   private static FakeTenant brief() {
     FakeTenant task = needing(3, 1, Urgency.CALLS);
-    task.standing = new Standing(1, false, false, false, true);
+    task.standing = new Standing(1, false, false, false, true, 0);
     return task;
   }
 

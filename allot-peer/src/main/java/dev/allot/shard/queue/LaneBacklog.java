@@ -70,6 +70,11 @@ public final class LaneBacklog implements Backlog {
   }
 
   @Override
+  public void watch(Runnable onChange) {
+    lanePart.waiting().onChange(onChange);
+  }
+
+  @Override
   public boolean canFund() {
     return batch.writable()
         && log.room().atLeast(Room.LOW)

@@ -36,6 +36,7 @@ public final class LaneQueues {
   private long awaitingJobs;
   private long heapBytes;
   private long nextTurn;
+  private Runnable onChange = () -> {};
 
   /** The waiting tasks that need the same of a peer. */
   public static final class OfShape {
@@ -170,6 +171,11 @@ public final class LaneQueues {
       idle.remove(queue);
     }
     entry.idle = queue.idle();
+    onChange.run();
+  }
+
+  void onChange(Runnable listener) {
+    onChange = listener;
   }
 
   /** Sends a queue that has had its turn behind the others of its priority, with all of its key. */

@@ -327,7 +327,8 @@ public final class ScheduledPart {
             firm,
             allowance.modest(),
             !firm && sureUse.perhapsWithin(demand, use, loop.nowMs()),
-            !order.runsLong());
+            !order.runsLong(),
+            0);
     passed.granted(line);
     boolean owed = pool.load().dues().spares(lane, line.shape()) || allowance.starved();
     line.grant(peer.id(), slots, owed ? standing.owed() : standing, urgency, offer);

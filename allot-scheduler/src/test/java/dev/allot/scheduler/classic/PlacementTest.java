@@ -54,7 +54,7 @@ class PlacementTest {
     backlog(
         rig, rig.new Team("a"), 0, load(rig.new Team("b").lane, 7, List.of(), List.of(earlier)));
 
-    rig.round(new Offer(PLAIN.id(), 1, 1, true, Long.MAX_VALUE, SLOTS, Map.of(), 0));
+    rig.round(new Offer(PLAIN.id(), 1, 1, true, Long.MAX_VALUE, SLOTS, Map.of(), 0, null));
 
     assertThat(rig.passed).isEqualTo(1);
     assertThat(!rig.grants.isEmpty()).isEqualTo(overtakes);

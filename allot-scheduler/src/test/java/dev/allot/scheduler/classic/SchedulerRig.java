@@ -193,6 +193,9 @@ public final class SchedulerRig implements Scheduler.Outbox {
     }
 
     @Override
+    public void watch(Runnable onChange) {}
+
+    @Override
     public boolean canFund() {
       called();
       return true;

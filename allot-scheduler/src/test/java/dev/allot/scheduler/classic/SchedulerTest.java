@@ -232,6 +232,6 @@ class SchedulerTest {
   }
 
   private static Offer offer(int slots) {
-    return new Offer(new PeerId(1), 1, slots, true, Long.MAX_VALUE, slots, Map.of(), 0);
+    return new Offer(new PeerId(1), 1, slots, true, Long.MAX_VALUE, slots, Map.of(), 0, null);
   }
 }

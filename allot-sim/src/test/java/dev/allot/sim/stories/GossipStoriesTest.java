@@ -37,7 +37,8 @@ class GossipStoriesTest {
 
     for (ShardLoad load : List.of(load(0, 1, Float.NaN), load(0, -1, 1), load(99, 1, 1))) {
       var report =
-          new DispatchMessage.LoadReport(Long.MAX_VALUE, List.of(load), List.of(), List.of());
+          new DispatchMessage.LoadReport(
+              Long.MAX_VALUE, List.of(load), List.of(), List.of(), List.of());
       for (SimulatedHost host : stage.pool.hosts()) {
         host.machine()
             .run(() -> host.peer().receive(new Envelope(sender, host.peer().id(), report)));

@@ -1,0 +1,33 @@
+package dev.allot.task;
+
+/**
+ * A lane's wish to start tasks of one shape.
+ *
+ * @param deadlineMs the virtual deadline of the next task. The earliest goes first.
+ * @param slots those that it would take at about this deadline
+ * @param firm the tasks will not be slowed
+ * @param blocked it is owed a start, and has asked peers for room in vain
+ * @param usualMs how long such tasks have lately taken; 0 if none has ended
+ */
+public record Bid(
+    int lane,
+    Shape shape,
+    float deadlineMs,
+    int slots,
+    boolean firm,
+    boolean blocked,
+    long usualMs) {
+
+  /** The deadlines of modest lanes, of owed ones and of borrowers lie this far apart. */
+  public static final float CLASS_MS = 1e7f;
+
+  /** Whether its lane asks for no more than its share. */
+  public boolean modest() {
+    return deadlineMs < -CLASS_MS / 2;
+  }
+
+  /** Whether its lane has earned the start, and so need not borrow. */
+  public boolean owed() {
+    return deadlineMs < CLASS_MS / 2;
+  }
+}

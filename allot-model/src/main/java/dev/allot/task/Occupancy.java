@@ -1,0 +1,48 @@
+package dev.allot.task;
+
+import dev.allot.view.Member;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a worker tells deciders of the tasks that it runs.
+ *
+ * @param idleSlots those that no task is given now
+ * @param slowable the tasks that could be slowed, by lane
+ * @param reserved null unless it keeps what comes free for a wide task
+ */
+public record Occupancy(float idleSlots, List<Tenancy> slowable, @Nullable Reserved reserved) {
+  /**
+   * One lane's tasks that could be slowed.
+   *
+   * @param givenSlots those that they are given now
+   * @param widest the slots of the widest
+   * @param mostLimitMb the largest of their memory limits
+   */
+  public record Tenancy(int lane, float givenSlots, int widest, long mostLimitMb) {}
+
+  /**
+   * Room that is being gathered for a bid.
+   *
+   * @param clearsInMs a guess at when it will fit
+   * @param spareMb the memory that it will leave to tasks which can be slowed
+   */
+  public record Reserved(Bid bid, long clearsInMs, long spareMb) {
+    /** Other tasks may backfill the room if they will make way, or should end in time. */
+    public boolean admits(Bid other, long limitMb) {
+      return isFor(other)
+          || (!other.firm() && limitMb <= spareMb)
+          || (other.usualMs() > 0 && 2 * other.usualMs() < clearsInMs);
+    }
+
+    public boolean isFor(Bid other) {
+      return other.lane() == bid.lane() && other.shape().equals(bid.shape());
+    }
+  }
+
+  /** Whether no reservation keeps such a task out. */
+  public boolean admits(Bid bid, Member peer) {
+    return reserved == null
+        || reserved.admits(bid, bid.shape().limitMb(peer.memoryMb(), peer.slots()));
+  }
+}

@@ -1,0 +1,226 @@
+package dev.allot.dispatch;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.env.PeerId;
+import dev.allot.routing.Router;
+import dev.allot.scheduler.LaneReadings;
+import dev.allot.scheduler.Ring;
+import dev.allot.scheduler.budget.BudgetedPart;
+import dev.allot.scheduler.budget.BudgetedParts;
+import dev.allot.scheduler.decider.Deciders;
+import dev.allot.scheduler.decider.LaneReport;
+import dev.allot.scheduler.decider.PartReport;
+import dev.allot.scheduler.decider.PassedOffer;
+import dev.allot.scheduler.decider.PoolPicture;
+import dev.allot.shard.LanePart;
+import dev.allot.shard.Shard;
+import dev.allot.task.Offer;
+import dev.allot.task.OwnerMessage;
+import dev.allot.task.Shape;
+import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Joins the deciders, and the budgets of this peer's shards, to those shards and to the links. */
+final class DeciderScheduling implements Scheduling {
+  private final Parts peer;
+  private final PoolPicture pool;
+  private final LetterBox mail;
+  private final Deciders deciders;
+  private final BudgetedParts parts;
+  private final PermitPulls permits;
+  private final Map<Integer, Joined> shards = new TreeMap<>();
+  private List<PassedOffer> passed = new ArrayList<>();
+
+  /** One shard's lane parts. */
+  private static final class Joined {
+    final Map<LanePart, BudgetedPart> parts = new LinkedHashMap<>();
+    long version = -1;
+    boolean pulling;
+  }
+
+  DeciderScheduling(Parts peer) {
+    this.peer = peer;
+    pool = new PoolPicture(peer.router().view().charter().lanes());
+    mail = new LetterBox(peer.router());
+    deciders = new Deciders(peer.context(), pool, mail, peer.scheduleRound());
+    parts =
+        new BudgetedParts(
+            pool,
+            deciders,
+            mail,
+            peer.context().loop(),
+            (shard, work) -> requireNonNull(peer.shards().get(shard)).shard.guarded(work));
+    permits = new PermitPulls(peer, parts);
+  }
+
+  @Override
+  public void follow(View view) {
+    Router router = peer.router();
+    pool.follow(view, router.owners().stream().filter(router::answers).toList());
+    deciders.viewChanged();
+    peer.limits().follow(pool.sureShares());
+    peer.forEachShard(owned -> owned.followLanes(pool.tree()));
+  }
+
+  @Override
+  public void closed(int shard) {
+    Joined joined = shards.remove(shard);
+    if (joined != null) {
+      joined.parts.values().forEach(parts::remove);
+    }
+  }
+
+  @Override
+  public void offered(List<Offer> offers, int shard) {
+    offers.forEach(offer -> parts.offered(offer, shard));
+  }
+
+  @Override
+  public void priced(PeerId worker, OwnerMessage.Price price) {
+    deciders.hear(worker, price);
+  }
+
+  @Override
+  public void receive(PeerId from, DispatchMessage message) {
+    switch (message) {
+      case DispatchMessage.Letters letters -> {
+        for (PartReport report : letters.reports()) {
+          if (peer.router().ownerOf(report.shard()).equals(from)) {
+            deciders.hear(from, report);
+          }
+        }
+        letters.orders().forEach(order -> parts.obey(from, order));
+        passed.addAll(letters.offers());
+      }
+      case DispatchMessage.AskForPermits ask -> permits.give(ask.shard(), ask.want());
+      default -> {}
+    }
+    peer.scheduleRound().run();
+  }
+
+  @Override
+  public void hear() {
+    List<LaneReport> reports = new ArrayList<>();
+    for (LoadTable.Notice notice : peer.loadTable().notices()) {
+      for (LaneReport report : notice.report().lanes()) {
+        if (notice.owner().equals(pool.deciders().of(report.lane()))) {
+          reports.add(report);
+        }
+      }
+    }
+    pool.hear(reports, peer.loadTable().vacancies());
+    deciders.gossipHeard();
+  }
+
+  @Override
+  public void round() {
+    peer.forEachShard(this::join);
+    parts.round();
+    List<PassedOffer> offers = passed;
+    passed = new ArrayList<>();
+    offers.forEach(deciders::place);
+    deciders.round();
+    peer.forEachShard(this::pullPermits);
+  }
+
+  @Override
+  public void send() {
+    mail.send();
+  }
+
+  @Override
+  public ShardLoad tick(OwnedShard owned, boolean topUps) {
+    join(owned).parts.values().forEach(part -> parts.tick(part, topUps));
+    return owned.load(
+        peer.router().view().charter(), need(owned), List.of(), permits.overdrawn(owned));
+  }
+
+  @Override
+  public List<LaneReport> tickLanes() {
+    return deciders.tick();
+  }
+
+  @Override
+  public ShardLoad.Need need(OwnedShard owned) {
+    return owned.need(
+        join(owned).parts.values().stream().mapToLong(BudgetedPart::wantedSlots).sum());
+  }
+
+  @Override
+  public LaneReadings readings() {
+    return pool;
+  }
+
+  @Override
+  public Ring ring() {
+    return pool.ring();
+  }
+
+  @Override
+  public Turn turnOf(OwnedShard owned, LanePart lanePart) {
+    return requireNonNull(join(owned).parts.get(lanePart)).owed() ? Turn.OVERDUE : Turn.BORROWS;
+  }
+
+  /** A shard holds only the permits that it uses, so the lanes' gossip tells if a limit is full. */
+  @Override
+  public @Nullable Limit blocking(OwnedShard owned, int lane, Shape shape, int slots) {
+    for (Limit limit : peer.limits().limitsOn(lane, shape.pinned())) {
+      boolean hidden =
+          !peer.limits().silentUnder(limit.lane()).isEmpty()
+              && limit.slotsFor(peer.limits().usable(owned, limit)) < slots;
+      boolean pinned = limit.currency().pinned();
+      long claimed = pinned ? pool.pinnedSlots(lane) : pool.claimedSlots(limit.lane());
+      if (hidden || limit.slotsFor(limit.permits() - limit.usedBy(claimed, claimed)) < slots) {
+        return limit;
+      }
+    }
+    return null;
+  }
+
+  private void pullPermits(OwnedShard owned) {
+    Joined joined = join(owned);
+    boolean waits =
+        parts.awaitingPermits().stream().anyMatch(part -> part.shard() == owned.shard.id());
+    if (waits || joined.pulling) {
+      permits.pull(owned);
+    }
+    joined.pulling = waits;
+  }
+
+  private Joined join(OwnedShard owned) {
+    Shard shard = owned.shard;
+    Joined joined = shards.computeIfAbsent(shard.id(), _ -> new Joined());
+    if (joined.version == shard.lanePartsVersion()) {
+      return joined;
+    }
+    joined.version = shard.lanePartsVersion();
+    Set<LanePart> live = Set.copyOf(shard.laneParts());
+    joined.parts.forEach(
+        (lanePart, part) -> {
+          if (!live.contains(lanePart)) {
+            parts.remove(part);
+          }
+        });
+    joined.parts.keySet().retainAll(live);
+    for (LanePart lanePart : shard.laneParts()) {
+      joined.parts.computeIfAbsent(
+          lanePart,
+          _ ->
+              parts.add(
+                  shard.id(),
+                  lanePart.lane(),
+                  lanePart.purse(),
+                  lanePart.meter(),
+                  shard.backlogOf(lanePart),
+                  shape -> permits.headroom(owned, lanePart.lane(), shape)));
+    }
+    return joined;
+  }
+}

@@ -1,0 +1,461 @@
+package dev.allot.scheduler.budget;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
+import dev.allot.ledger.Purse;
+import dev.allot.meter.Meter;
+import dev.allot.meter.Run;
+import dev.allot.scheduler.Backlog;
+import dev.allot.scheduler.LaneSettings;
+import dev.allot.scheduler.Renewals;
+import dev.allot.scheduler.Ring;
+import dev.allot.scheduler.Shares;
+import dev.allot.scheduler.decider.Budgets;
+import dev.allot.scheduler.decider.PartOrder;
+import dev.allot.scheduler.decider.PartReport;
+import dev.allot.scheduler.decider.PoolPicture;
+import dev.allot.task.Bid;
+import dev.allot.task.Offer;
+import dev.allot.task.Shape;
+import dev.allot.task.Standing;
+import dev.allot.task.Urgency;
+import dev.allot.task.WorkerMessage;
+import dev.allot.view.Member;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane on one shard. It starts plain tasks within its budget without asking, carries out its
+ * decider's grants, and reports. Without word from a decider, it has a part of the lane's share.
+ */
+public final class BudgetedPart {
+  /** A decider renews a budget each second. */
+  private static final long BUDGET_LAPSES_MS = 2_500;
+
+  private static final long REPORT_EVERY_MS = 1_000;
+
+  /** A grant waits this long for permits from the lane's other shards. */
+  private static final long PERMITS_AWAITED_MS = 500;
+
+  /** A lag this small is not worth a decider. */
+  private static final long NO_LAG_MS = 1_000;
+
+  /** All of a peer's slots may be due to others, who must lose less than 5% of them. */
+  private static final float MISPLACED = 0.04f;
+
+  private final int shard;
+  private final int lane;
+  private final Purse purse;
+  private final Meter meter;
+  private final Backlog backlog;
+  private final ToLongFunction<Shape> permits;
+  private final BudgetedParts owner;
+  private final PoolPicture pool;
+  private final Loop loop;
+  private final Renewals renewals;
+  private final RingCalls calls;
+  private final List<Pending> pending = new ArrayList<>(0);
+  private final Set<PeerId> avoid = new LinkedHashSet<>();
+
+  private List<Backlog.Line> lines = List.of();
+  private @Nullable PeerId decider;
+  private long obeyed;
+  private PartOrder.@Nullable Budget budget;
+  private long budgetAtMs;
+  private long tickedAtMs;
+  private long lacksPermitsUntilMs = Long.MIN_VALUE;
+  private @Nullable PartReport told;
+  private long toldAtMs;
+  private boolean mustReport;
+
+  private record Pending(PartOrder.Grant grant, long untilMs) {}
+
+  BudgetedPart(
+      int shard,
+      int lane,
+      Purse purse,
+      Meter meter,
+      Backlog backlog,
+      ToLongFunction<Shape> permits,
+      BudgetedParts owner) {
+    this.shard = shard;
+    this.lane = lane;
+    this.purse = purse;
+    this.meter = meter;
+    this.backlog = backlog;
+    this.permits = permits;
+    this.owner = owner;
+    pool = owner.pool;
+    loop = owner.loop;
+    renewals = new Renewals(meter, backlog);
+    calls = new RingCalls(pool, meter);
+    tickedAtMs = loop.nowMs();
+  }
+
+  public int shard() {
+    return shard;
+  }
+
+  public int lane() {
+    return lane;
+  }
+
+  /** The grants that wait for permits. */
+  public List<PartOrder.Grant> awaitingPermits() {
+    return pending.stream().map(Pending::grant).toList();
+  }
+
+  /** Whether its lane has earned its next start, as last heard. */
+  public boolean owed() {
+    return budget().owed();
+  }
+
+  /** The slots that it may have to start at once. */
+  public long wantedSlots() {
+    long waiting = 0;
+    int widest = 0;
+    for (Backlog.Line line : lines) {
+      waiting += line.tasks() * width(line);
+      widest = Math.max(widest, width(line));
+    }
+    double share = pool.due(lane) / Math.max(1, pool.settings(lane).shards().size());
+    return Math.max(widest, Math.min(waiting, (long) (share - meter.heldSlots())));
+  }
+
+  void obey(PeerId from, PartOrder order) {
+    followDecider();
+    if (!from.equals(decider) || order.serial() <= obeyed) {
+      return;
+    }
+    obeyed = order.serial();
+    purse.delegate(order.delegateMs());
+    if (order.dueMs() > 0) {
+      backlog.accrueDue((double) order.dueMs());
+    }
+    if (order.budget() != null) {
+      budget = order.budget();
+      budgetAtMs = loop.nowMs();
+    }
+    if (order.grant() != null) {
+      pending.add(new Pending(order.grant(), loop.nowMs() + PERMITS_AWAITED_MS));
+      mustReport = true;
+    }
+  }
+
+  /** Reads its backlog, and carries out the grants that it can. Answers whether any is left. */
+  boolean refresh() {
+    for (Backlog.Refusal refusal : backlog.takeRefusals()) {
+      calls.refused(refusal.worker(), loop.nowMs());
+      avoid.add(refusal.worker());
+    }
+    readLines();
+    pending.removeIf(this::carryOut);
+    return !pending.isEmpty();
+  }
+
+  /** Whether it would take a free slot without asking. */
+  boolean hungry() {
+    return !lines.isEmpty() && mayStartWithin(budget().slots());
+  }
+
+  /** Starts what its budget allows in an offer's room, and answers what is left. */
+  Offer take(Offer offer, Member worker) {
+    Offer left = offer;
+    PartOrder.Budget now = budget();
+    int place = pool.ring().placeOf(worker.id());
+    while (left.slots() > 0
+        && !lines.isEmpty()
+        && mayStartWithin(offer.free() ? now.slots() : now.callSlots())) {
+      Backlog.Line line = lines.getFirst();
+      Standing standing = standing(now, line.shape());
+      Bid bid = new Bid(lane, line.shape(), 0, 1, standing.firm(), false, standing.usualMs());
+      if (!covered(line)
+          || (line.near() && mayStartWithin(now.callSlots()))
+          || !left.holds(line.shape(), worker)
+          || line.shape().slotsOn(worker) > 1
+          || !requireNonNull(offer.terms()).occupancy().admits(bid, worker)
+          || (pool.dues().contested(place) && !pool.dues().prefers(line.shape(), place))
+          || shuns(line, worker)) {
+        break;
+      }
+      line.grant(
+          worker.id(), 1, standing, offer.free() ? Urgency.PAYS : Urgency.CALLS, offer.serial());
+      left = left.less(line.shape(), worker);
+      readLines();
+    }
+    return left;
+  }
+
+  /** Sends tasks to workers that have not asked, as far as its budget allows. */
+  void call() {
+    PartOrder.Budget now = budget();
+    for (int index = 0;
+        index < lines.size() && calls.mayGoOn() && mayStartWithin(now.callSlots()); ) {
+      Backlog.Line line = lines.get(index);
+      // Lanes that wake together on an idle pool would each take all of it from the others.
+      boolean maySlow =
+          pool.full() || meter.heldSlots() < Budgets.spare(sure(line.shape()), pool.settings(lane));
+      RingCalls.Target target =
+          covered(line)
+              ? calls.find(line, maySlow, worker -> !shuns(line, worker), loop.nowMs())
+              : null;
+      if (target == null) {
+        index++;
+      } else {
+        line.grant(
+            target.worker().id(), 1, standing(now, line.shape()), target.urgency(), Offer.NONE);
+        readLines();
+      }
+    }
+  }
+
+  /** Its decider must hear of it before an offer that follows. */
+  void expectReport() {
+    mustReport = true;
+  }
+
+  /** Reports at once, unless its budget leaves the decider nothing to do about the news. */
+  void reportIfNeeded() {
+    PartOrder.Budget now = budget();
+    boolean withinBudget =
+        now.slots() > 0
+            && lines.stream().allMatch(this::covered)
+            && (lines.isEmpty() || (!now.standing().modest() && toldOfWaiting()))
+            && meter.activeSlots().elementSet().stream().allMatch(this::covered)
+            && (told == null || told.shapes().stream().allMatch(each -> covered(each.shape())));
+    if (mustReport || (!withinBudget && (!avoid.isEmpty() || !sameCounts(shapes())))) {
+      report();
+    }
+  }
+
+  /** Answers whether it has any task. */
+  boolean tick(boolean topUps) {
+    long nowMs = loop.nowMs();
+    meter.tick(nowMs - tickedAtMs);
+    tickedAtMs = nowMs;
+    purse.holdFloat(0);
+    boolean active = meter.claimedSlots() > 0 || backlog.waitingTasks() > 0 || !pending.isEmpty();
+    boolean toldActive = told != null && (!told.shapes().isEmpty() || told.waitingTasks() > 0);
+    if (!active && !toldActive && Math.abs(lagMs()) < NO_LAG_MS) {
+      return false;
+    }
+    followDecider();
+    calls.tick(nowMs);
+    PartOrder.Budget now = budget();
+    renewals.renew(run -> standing(now, run), topUps, nowMs);
+    readLines();
+    mustReport |=
+        told == null
+            || obeyed == 0
+            || nowMs - toldAtMs >= REPORT_EVERY_MS
+            || told.waitingTasks() != backlog.waitingTasks()
+            || Math.abs(told.serving() - meter.servingSlots()) > 0.02 * Math.min(1, told.serving())
+            || !sameCounts(shapes());
+    return true;
+  }
+
+  private boolean toldOfWaiting() {
+    return told != null && told.shapes().stream().anyMatch(each -> each.tasks() > 0);
+  }
+
+  private boolean sameCounts(List<PartReport.OfShape> shapes) {
+    List<PartReport.OfShape> before = told == null ? List.of() : told.shapes();
+    boolean same = before.size() == shapes.size();
+    for (int i = 0; same && i < shapes.size(); i++) {
+      PartReport.OfShape one = before.get(i);
+      PartReport.OfShape other = shapes.get(i);
+      same =
+          one.claimed() == other.claimed()
+              && one.tasks() == other.tasks()
+              && one.priority() == other.priority()
+              && one.shape().equals(other.shape());
+    }
+    return same;
+  }
+
+  private void report() {
+    followDecider();
+    mustReport = false;
+    if (decider == null) {
+      return;
+    }
+    long awaiting = pending.stream().mapToLong(each -> each.grant.slots()).sum();
+    told =
+        new PartReport(
+            shard,
+            lane,
+            owner.nextSerial(),
+            obeyed,
+            shapes(),
+            (float) (meter.servingSlots() + awaiting),
+            (float) meter.gainedSlots(),
+            (float) meter.slowedSlots(),
+            meter.lender(),
+            meter.suspendedSlots(),
+            backlog.waitingTasks(),
+            lagMs(),
+            meter.endedAtWallMs(),
+            List.copyOf(avoid));
+    avoid.clear();
+    toldAtMs = loop.nowMs();
+    owner.mail.report(decider, told);
+  }
+
+  private List<PartReport.OfShape> shapes() {
+    Set<Shape> all = new LinkedHashSet<>(meter.activeSlots().elementSet());
+    lines.forEach(line -> all.add(line.shape()));
+    pending.forEach(each -> all.add(each.grant.shape()));
+    boolean mayStart = !lines.isEmpty() && loop.nowMs() >= lacksPermitsUntilMs && backlog.canFund();
+    List<PartReport.OfShape> shapes = new ArrayList<>(all.size());
+    for (Shape shape : all) {
+      Backlog.Line line = mayStart ? lineOf(shape) : null;
+      long tasks = line == null ? 0 : line.tasks();
+      long awaiting = 0;
+      for (Pending each : pending) {
+        tasks -= each.grant.shape().equals(shape) ? 1 : 0;
+        awaiting += each.grant.shape().equals(shape) ? each.grant.slots() : 0;
+      }
+      long claimed = meter.activeSlots().count(shape);
+      shapes.add(
+          new PartReport.OfShape(
+              shape,
+              claimed + awaiting,
+              (float) (claimed * meter.efficiency() + awaiting),
+              Math.max(0, tasks),
+              line == null ? 0 : line.priority(),
+              line == null ? 0 : line.point(),
+              meter.usualMs(shape)));
+    }
+    return shapes;
+  }
+
+  /** Answers false if the grant must wait for permits. */
+  private boolean carryOut(Pending waiting) {
+    PartOrder.Grant grant = waiting.grant;
+    Backlog.Line line = lineOf(grant.shape());
+    Member worker = pool.peer(grant.worker());
+    if (line != null && worker != null && backlog.canFund() && !shuns(line, worker)) {
+      if (permits.applyAsLong(grant.shape()) >= grant.slots()) {
+        line.grant(
+            grant.worker(),
+            grant.slots(),
+            owed(grant.standing(), grant.shape()),
+            grant.urgency(),
+            grant.offer());
+        readLines();
+        return true;
+      }
+      if (loop.nowMs() < waiting.untilMs) {
+        return false;
+      }
+      lacksPermitsUntilMs = loop.nowMs() + PERMITS_AWAITED_MS;
+    } else if (line != null) {
+      avoid.add(grant.worker());
+    }
+    if (grant.offer() != Offer.NONE) {
+      owner.mail.tell(
+          grant.worker(), new WorkerMessage.Declined(grant.offer(), grant.slots(), true));
+    }
+    mustReport = true;
+    return true;
+  }
+
+  private void followDecider() {
+    PeerId now = pool.deciders().of(lane);
+    if (!Objects.equals(now, decider)) {
+      decider = now;
+      obeyed = 0;
+    }
+  }
+
+  private PartOrder.Budget budget() {
+    if (budget != null && loop.nowMs() - budgetAtMs < BUDGET_LAPSES_MS) {
+      return budget;
+    }
+    LaneSettings settings = pool.settings(lane);
+    double sure = sure(lines.isEmpty() ? Shape.PLAIN : lines.getFirst().shape());
+    boolean plain = settings.maySlow() && lines.stream().noneMatch(line -> fit(line).scarce());
+    double share = plain ? Math.max(sure, pool.entitlement(lane)) : sure;
+    long slots = Budgets.spare(share, settings);
+    long demand = meter.claimedSlots() + backlog.waitingTasks();
+    boolean firm = !settings.maySlow() || demand <= Budgets.spare(sure, settings);
+    boolean modest = meter.claimedSlots() <= slots;
+    float weight =
+        modest
+            ? Standing.OWED_IN_FULL
+            : Math.max(Standing.LEAST_WEIGHT, (float) slots / meter.claimedSlots());
+    return new PartOrder.Budget(slots, slots, new Standing(weight, firm, modest), modest);
+  }
+
+  private double sure(Shape shape) {
+    return pool.sureShares(pool.ring().fit(shape).slots()).of(lane);
+  }
+
+  private boolean mayStartWithin(long slots) {
+    return meter.heldSlots() + meter.efficiency() <= (double) slots + Shares.ROUNDING
+        && !meter.windowFull()
+        && backlog.canFund();
+  }
+
+  private Standing standing(PartOrder.Budget now, Shape shape) {
+    return owed(now.standing().usually(meter.usualMs(shape)), shape);
+  }
+
+  /** A lane that waits only for scarce things is due all that its other tasks ask for. */
+  private Standing owed(Standing usual, Shape shape) {
+    return pool.dues().spares(lane, shape) ? usual.owed() : usual;
+  }
+
+  /** A task on a peer that is due wholly to other lanes is a borrower there. */
+  private Standing standing(PartOrder.Budget now, Run run) {
+    Standing usual = standing(now, run.shape());
+    return pool.dues().excludes(run.shape(), pool.ring().placeOf(run.worker()))
+        ? new Standing(Math.min(MISPLACED, usual.weight()), usual.firm(), usual.modest())
+            .usually(usual.usualMs())
+        : usual;
+  }
+
+  private long lagMs() {
+    return purse.balanceMs() + meter.unspentMs() - purse.floatMs();
+  }
+
+  /** Keeps those that some peer fits and the cap admits. The others are no demand. */
+  private void readLines() {
+    LaneSettings settings = pool.settings(lane);
+    lines = settings.paused() || backlog.waitingTasks() == 0 ? List.of() : backlog.lines();
+    Predicate<Backlog.Line> fits = line -> fit(line).peers() > 0 && width(line) <= settings.cap();
+    lines = lines.stream().allMatch(fits) ? lines : lines.stream().filter(fits).toList();
+  }
+
+  private Backlog.@Nullable Line lineOf(Shape shape) {
+    return lines.stream().filter(line -> line.shape().equals(shape)).findFirst().orElse(null);
+  }
+
+  private boolean covered(Backlog.Line line) {
+    return covered(line.shape());
+  }
+
+  private boolean covered(Shape shape) {
+    return Budgets.cover(shape, pool.ring().fit(shape), pool.settings(lane));
+  }
+
+  private boolean shuns(Backlog.Line line, Member worker) {
+    return line.shuns(worker.id(), fit(line).peers());
+  }
+
+  private Ring.Fit fit(Backlog.Line line) {
+    return pool.ring().fit(line.shape());
+  }
+
+  private int width(Backlog.Line line) {
+    return fit(line).width();
+  }
+}

@@ -1,0 +1,179 @@
+package dev.allot.scheduler.budget;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
+import dev.allot.ledger.Purse;
+import dev.allot.meter.Meter;
+import dev.allot.scheduler.Backlog;
+import dev.allot.scheduler.decider.DeciderMail;
+import dev.allot.scheduler.decider.Deciders;
+import dev.allot.scheduler.decider.PartOrder;
+import dev.allot.scheduler.decider.PoolPicture;
+import dev.allot.task.Offer;
+import dev.allot.task.Shape;
+import dev.allot.view.Member;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+
+/** One owner's lane parts. A round looks only at those that have news. */
+public final class BudgetedParts {
+  final PoolPicture pool;
+  final Loop loop;
+  final DeciderMail mail;
+
+  private final Deciders deciders;
+  private final BiConsumer<Integer, Runnable> guard;
+  private final Map<Key, BudgetedPart> parts = new HashMap<>();
+  private final Set<BudgetedPart> hungry = new LinkedHashSet<>();
+  private final Set<BudgetedPart> awaitingPermits = new LinkedHashSet<>();
+  private final Set<BudgetedPart> changed = new LinkedHashSet<>();
+  private List<Offered> offers = new ArrayList<>();
+  private long serial;
+
+  private record Key(int shard, int lane) {}
+
+  private record Offered(Offer offer, int shard) {}
+
+  /** {@code guard} runs work on a shard, and keeps an error there from stopping the others. */
+  public BudgetedParts(
+      PoolPicture pool,
+      Deciders deciders,
+      DeciderMail mail,
+      Loop loop,
+      BiConsumer<Integer, Runnable> guard) {
+    this.pool = pool;
+    this.deciders = deciders;
+    this.mail = mail;
+    this.loop = loop;
+    this.guard = guard;
+  }
+
+  /** {@code permits} gives the slots that the lane's limits let it start here, for such tasks. */
+  public BudgetedPart add(
+      int shard,
+      int lane,
+      Purse purse,
+      Meter meter,
+      Backlog backlog,
+      ToLongFunction<Shape> permits) {
+    BudgetedPart part = new BudgetedPart(shard, lane, purse, meter, backlog, permits, this);
+    parts.put(new Key(shard, lane), part);
+    backlog.watch(() -> changed.add(part));
+    changed.add(part);
+    return part;
+  }
+
+  public void remove(BudgetedPart part) {
+    parts.remove(new Key(part.shard(), part.lane()), part);
+    hungry.remove(part);
+    awaitingPermits.remove(part);
+    changed.remove(part);
+  }
+
+  /** Those with a grant that waits for permits. */
+  public Set<BudgetedPart> awaitingPermits() {
+    return awaitingPermits;
+  }
+
+  /** {@code shard} is the one whose task freed the room, or a negative number. */
+  public void offered(Offer offer, int shard) {
+    offers.add(new Offered(offer, shard));
+  }
+
+  public void obey(PeerId decider, PartOrder order) {
+    BudgetedPart part = parts.get(new Key(order.shard(), order.lane()));
+    if (part != null) {
+      guard.accept(part.shard(), () -> part.obey(decider, order));
+      changed.add(part);
+    }
+  }
+
+  public void tick(BudgetedPart part, boolean topUps) {
+    if (part.tick(topUps)) {
+      changed.add(part);
+    }
+  }
+
+  /** Starts all that can start, and hands the offers that are left to the deciders. */
+  public void round() {
+    changed.addAll(awaitingPermits);
+    changed.removeIf(part -> parts.get(new Key(part.shard(), part.lane())) != part);
+    forEachChanged(
+        part -> {
+          keep(awaitingPermits, part, part.refresh());
+          keep(hungry, part, part.hungry());
+        });
+    List<Offered> offered = offers;
+    offers = new ArrayList<>();
+    List<Offered> left = new ArrayList<>();
+    for (Offered each : offered) {
+      Offer rest = takeWithinBudgets(each);
+      if (rest.slots() > 0) {
+        left.add(new Offered(rest, each.shard));
+      }
+    }
+    forEachChanged(
+        part -> {
+          part.call();
+          part.reportIfNeeded();
+          keep(hungry, part, part.hungry());
+        });
+    changed.clear();
+    left.forEach(each -> deciders.offered(each.offer, each.shard));
+  }
+
+  long nextSerial() {
+    return ++serial;
+  }
+
+  /** The lane that freed the room comes first, so that a busy lane keeps its slots at no cost. */
+  private Offer takeWithinBudgets(Offered offered) {
+    Offer offer = offered.offer;
+    Offer.Terms terms = requireNonNull(offer.terms());
+    Member worker = pool.peer(offer.worker());
+    BudgetedPart freer = parts.get(new Key(offered.shard, terms.freedBy()));
+    if (worker != null && terms.keptSlots() == 0 && !deciders.wantedByBlocked(offer, worker)) {
+      offer = freer == null ? offer : take(freer, offer, worker);
+      while (offer.free() && offer.slots() > 0 && !hungry.isEmpty()) {
+        BudgetedPart next = hungry.iterator().next();
+        hungry.remove(next);
+        offer = take(next, offer, worker);
+      }
+    }
+    if (freer != null && offer.slots() > 0) {
+      freer.expectReport();
+      changed.add(freer);
+    }
+    return offer;
+  }
+
+  private Offer take(BudgetedPart part, Offer offer, Member worker) {
+    Offer[] left = {offer};
+    guard.accept(part.shard(), () -> left[0] = part.take(offer, worker));
+    changed.add(part);
+    return left[0];
+  }
+
+  private void forEachChanged(Consumer<BudgetedPart> work) {
+    for (BudgetedPart part : List.copyOf(changed)) {
+      guard.accept(part.shard(), () -> work.accept(part));
+    }
+  }
+
+  private static void keep(Set<BudgetedPart> set, BudgetedPart part, boolean member) {
+    if (member) {
+      set.add(part);
+    } else {
+      set.remove(part);
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package dev.allot.scheduler.budget;
+
+import dev.allot.env.PeerId;
+import dev.allot.meter.Meter;
+import dev.allot.scheduler.Backlog;
+import dev.allot.scheduler.Ring;
+import dev.allot.scheduler.decider.PoolPicture;
+import dev.allot.task.Shape;
+import dev.allot.task.Urgency;
+import dev.allot.view.Member;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Picks the peer for a task that a shard starts within its budget: the first along the ring that
+ * has room, by consistent hashing with bounded loads (Mirrokni, Thorup and Zadimoghaddam).
+ */
+final class RingCalls {
+  /** A lane part puts at most this much more than its mean on any peer, rounded up. */
+  private static final double LOAD_BOUND = 1.25;
+
+  /** A peer that gave a claim back gets no more, unless it asks, for this long. */
+  private static final long REFUSED_MS = 500;
+
+  /** Once so many more come back than stay in a tick, the decider asks for prices in its place. */
+  private static final int MOST_REFUSALS = 2;
+
+  private final PoolPicture pool;
+  private final Meter meter;
+  private final Map<PeerId, Long> refusedUntilMs = new HashMap<>();
+  private int sent;
+  private int refusals;
+
+  record Target(Member worker, Urgency urgency) {}
+
+  RingCalls(PoolPicture pool, Meter meter) {
+    this.pool = pool;
+    this.meter = meter;
+  }
+
+  void refused(PeerId worker, long nowMs) {
+    refusals++;
+    refusedUntilMs.put(worker, nowMs + REFUSED_MS);
+  }
+
+  boolean mayGoOn() {
+    return refusals < MOST_REFUSALS + (sent - refusals);
+  }
+
+  void tick(long nowMs) {
+    refusedUntilMs.values().removeIf(untilMs -> untilMs <= nowMs);
+    sent = 0;
+    refusals = 0;
+  }
+
+  /** A free slot if one is known, or else a place beside other tasks if it {@code maySlow} them. */
+  @Nullable Target find(Backlog.Line line, boolean maySlow, Predicate<Member> wanted, long nowMs) {
+    Ring ring = pool.ring();
+    Shape shape = line.shape();
+    int first = ring.after(line.point());
+    BitSet needed = pool.dues().neededByOthers(shape);
+    Predicate<Member> open =
+        peer ->
+            refusedUntilMs.getOrDefault(peer.id(), Long.MIN_VALUE) <= nowMs
+                && shape.slotsOn(peer) == 1
+                && !ring.passesOver(peer, shape)
+                && !needed.get(ring.placeOf(peer.id()))
+                && meter.slotsAt(peer.id()) < peer.slots()
+                && wanted.test(peer);
+    double part =
+        LOAD_BOUND * (meter.claimedSlots() + 1) / ring.fit(shape).slots()
+            + (line.near() ? 0.25 : 0);
+    Predicate<Member> even = open.and(peer -> meter.slotsAt(peer.id()) < part * peer.slots());
+    boolean nearFirst = line.near() && maySlow && pool.full();
+    Member peer = null;
+    if (!nearFirst) {
+      // A labelled peer is kept for those who need it.
+      peer =
+          pool.vacancies()
+              .find(
+                  first,
+                  shape,
+                  even.and(each -> each.labels().isEmpty() || !shape.labels().isEmpty()));
+      peer = peer != null ? peer : pool.vacancies().find(first, shape, open);
+    }
+    if (peer != null) {
+      pool.vacancies().take(peer, 1);
+      sent++;
+      return new Target(peer, pool.full() ? Urgency.CALLS : Urgency.PAYS);
+    }
+    peer = maySlow ? walk(first, shape, even) : null;
+    peer = maySlow && peer == null ? walk(first, shape, open) : peer;
+    sent += peer == null ? 0 : 1;
+    return peer == null ? null : new Target(peer, Urgency.CALLS);
+  }
+
+  private @Nullable Member walk(int first, Shape shape, Predicate<Member> wanted) {
+    Ring ring = pool.ring();
+    BitSet fitting = ring.fit(shape).places();
+    for (int step = 0; step < ring.size(); step++) {
+      int place = (first + step) % ring.size();
+      if (fitting.get(place) && wanted.test(ring.at(place))) {
+        return ring.at(place);
+      }
+    }
+    return null;
+  }
+}

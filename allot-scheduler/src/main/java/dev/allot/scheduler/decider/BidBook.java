@@ -1,0 +1,100 @@
+package dev.allot.scheduler.decider;
+
+import dev.allot.task.Bid;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Every lane's bids as this peer last heard them, the earliest deadline first. */
+final class BidBook {
+  private static final int MOST_DRAWN_FROM = 64;
+
+  private final Map<Integer, List<Entry>> byLane = new HashMap<>();
+  private final TreeSet<Entry> order =
+      new TreeSet<>(
+          Comparator.<Entry>comparingDouble(entry -> entry.bid.deadlineMs())
+              .thenComparingLong(Entry::serial));
+  private final Set<Entry> blocked = new LinkedHashSet<>();
+  private long nextSerial;
+
+  private record Entry(Bid bid, long serial) {
+    @Override
+    public int hashCode() {
+      return Long.hashCode(serial);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Entry entry && entry.serial == serial;
+    }
+  }
+
+  void clear() {
+    byLane.clear();
+    order.clear();
+    blocked.clear();
+  }
+
+  boolean isEmpty() {
+    return order.isEmpty();
+  }
+
+  void replace(int lane, List<Bid> bids) {
+    for (Entry old : byLane.getOrDefault(lane, List.of())) {
+      order.remove(old);
+      blocked.remove(old);
+    }
+    List<Entry> entries = new ArrayList<>(bids.size());
+    for (Bid bid : bids) {
+      Entry entry = new Entry(bid, nextSerial++);
+      entries.add(entry);
+      order.add(entry);
+      if (bid.blocked()) {
+        blocked.add(entry);
+      }
+    }
+    byLane.put(lane, entries);
+  }
+
+  /** Whether a lane that finds no other room could use this. */
+  boolean anyBlocked(Predicate<Bid> fits) {
+    for (Entry entry : blocked) {
+      if (fits.test(entry.bid)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * The earliest bid that fits. All owners go by the same old news, so where they hand out many
+   * slots in its time, they draw by lot among the earliest bids that would take that many.
+   */
+  @Nullable Bid first(Predicate<Bid> fits, double slotsMeanwhile, RandomGenerator random) {
+    Bid drawn = null;
+    double slots = 0;
+    int count = 0;
+    for (Entry entry : order) {
+      Bid bid = entry.bid;
+      if (drawn != null && (bid.owed() != drawn.owed() || bid.modest() != drawn.modest())) {
+        break;
+      }
+      if (fits.test(bid)) {
+        slots += bid.slots();
+        drawn = drawn == null || random.nextDouble() * slots < bid.slots() ? bid : drawn;
+        if (slots >= slotsMeanwhile || ++count == MOST_DRAWN_FROM || bid.blocked()) {
+          break;
+        }
+      }
+    }
+    return drawn;
+  }
+}

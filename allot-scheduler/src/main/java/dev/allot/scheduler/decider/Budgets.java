@@ -1,0 +1,79 @@
+package dev.allot.scheduler.decider;
+
+import dev.allot.scheduler.LaneSettings;
+import dev.allot.scheduler.Ring;
+import dev.allot.scheduler.Shares;
+import dev.allot.task.Shape;
+
+/** Divides what a lane may start without asking among its shards. */
+public final class Budgets {
+  /** A lane that starts tasks this often would only wait for its decider. */
+  private static final double BUSY_STARTS_A_MS = 0.02;
+
+  /** A lane is short by chance by the square root of its due, this many times over. */
+  private static final double CHANCE = 2;
+
+  /** So much of a busy lane's budget follows its waiting tasks, and the rest what it holds. */
+  private static final double DRIFT = 0.1;
+
+  private Budgets() {}
+
+  /** Whether a budget can cover such tasks. The others are granted one at a time. */
+  public static boolean cover(Shape shape, Ring.Fit fit, LaneSettings settings) {
+    return fit.width() == 1 && shape.slowable() && !settings.capped();
+  }
+
+  /** A shard's part of what a lane may start at once, beyond the tasks that it has now. */
+  public static long spare(double laneSlots, LaneSettings settings) {
+    int shards = Math.max(1, settings.shards().size());
+    return laneSlots + Shares.ROUNDING < 1 ? 0 : Math.max(1, (long) (laneSlots / shards));
+  }
+
+  /** The slots that the shard may fill from offers, and those that it may fill by calling. */
+  record Slots(long taken, long called) {
+    static final Slots NONE = new Slots(0, 0);
+  }
+
+  /** A lane within its share may start all that it has, and its part of what is left. */
+  static Slots ofModest(PartState part, double laneSpare, LaneSettings settings) {
+    long demand = 0;
+    for (PartReport.OfShape each : part.report.shapes()) {
+      demand += each.claimed() + each.tasks();
+    }
+    long slots = demand + spare(laneSpare, settings);
+    return new Slots(slots, slots);
+  }
+
+  /** Calls stop short of the due, so that steady lanes seldom slow each other. */
+  static Slots ofBacklog(PartState part, LaneTally tally, ShapeQueue queue, LaneAccount account) {
+    double waiting = 0;
+    for (PartState each : tally.parts.values()) {
+      waiting += firstTasks(each, queue);
+    }
+    double ofWaiting = firstTasks(part, queue) / Math.max(1, waiting);
+    double calls = Math.min(account.target(), account.due) - CHANCE * Math.sqrt(account.due);
+    long called = (long) piece(calls, part, tally, ofWaiting);
+    if (queue.usualMs == 0 || account.due / queue.usualMs < BUSY_STARTS_A_MS) {
+      return new Slots(called, called);
+    }
+    double taken =
+        (1 - DRIFT) * piece(account.target(), part, tally, ofWaiting)
+            + DRIFT * account.target() * ofWaiting;
+    return new Slots(Math.max(called, Math.round(taken)), called);
+  }
+
+  private static double piece(double slots, PartState part, LaneTally tally, double ofWaiting) {
+    if (slots <= 0 || ofWaiting == 0) {
+      return 0;
+    }
+    return slots >= tally.held
+        ? part.heldSlots() + (slots - tally.held) * ofWaiting
+        : part.heldSlots() * slots / tally.held;
+  }
+
+  /** A shard counts only if its next task has the lane's highest priority. */
+  private static double firstTasks(PartState part, ShapeQueue queue) {
+    PartReport.OfShape told = part.of(queue.shape);
+    return told == null || told.priority() < queue.priority ? 0 : (double) part.tasks(queue.shape);
+  }
+}

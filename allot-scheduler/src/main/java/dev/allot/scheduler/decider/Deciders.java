@@ -1,0 +1,287 @@
+package dev.allot.scheduler.decider;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.env.Context;
+import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
+import dev.allot.lane.Lane;
+import dev.allot.scheduler.Scarcity;
+import dev.allot.task.Bid;
+import dev.allot.task.Offer;
+import dev.allot.task.OwnerMessage;
+import dev.allot.task.WorkerMessage;
+import dev.allot.view.Member;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The deciders on one peer, and its part in carrying offers to the earliest bid that fits. */
+public final class Deciders {
+  /** An offer that has visited so many lanes in vain goes to the next that can use it at all. */
+  private static final int MOST_HOPS = 4;
+
+  /** Passing an offer on takes time, and news of other lanes is late. */
+  private static final float MARGIN_MS = 300;
+
+  final DeciderMail mail;
+
+  private final PeerId self;
+  private final PoolPicture pool;
+  private final Loop loop;
+  private final RandomGenerator random;
+  private final Runnable scheduleRound;
+  private final Map<Integer, Decider> lanes = new TreeMap<>();
+  private final Map<Integer, List<Decider>> families = new HashMap<>();
+  private final Set<Decider> changed = new LinkedHashSet<>();
+  private final BidBook bids = new BidBook();
+  private long serial;
+  private long slotsInTick;
+
+  /** About how many slots all owners hand out between two rounds of gossip. */
+  private double slotsMeanwhile;
+
+  public Deciders(Context context, PoolPicture pool, DeciderMail mail, Runnable scheduleRound) {
+    self = context.self();
+    loop = context.loop();
+    random = context.random();
+    this.pool = pool;
+    this.mail = mail;
+    this.scheduleRound = scheduleRound;
+  }
+
+  /** Call it when the picture has a new view. */
+  public void viewChanged() {
+    keepOnly(decider -> self.equals(pool.deciders().of(decider.lane)));
+  }
+
+  /** Call it when the picture has new gossip. */
+  public void gossipHeard() {
+    bids.clear();
+    pool.reports().forEach(report -> bids.replace(report.lane(), report.bids()));
+  }
+
+  /** A shard may know of the view that makes this peer its decider a moment before it does. */
+  public void hear(PeerId owner, PartReport report) {
+    if (pool.deciders().of(report.lane()) == null) {
+      return;
+    }
+    Decider decider = lanes.get(report.lane());
+    if (decider == null) {
+      decider = new Decider(report.lane(), this, pool, loop);
+      lanes.put(decider.lane, decider);
+      familyOf(decider.lane).add(decider);
+    }
+    decider.hear(owner, report);
+    changed.addAll(familyOf(decider.lane));
+  }
+
+  public void hear(PeerId worker, OwnerMessage.Price price) {
+    Decider decider = lanes.get(price.lane());
+    Member member = pool.peer(worker);
+    if (decider != null && member != null) {
+      decider.hear(member, price);
+      changed.add(decider);
+    }
+  }
+
+  /** Lets each lane with news decide. */
+  public void round() {
+    for (Decider decider : changed) {
+      decider.decide();
+    }
+    changed.clear();
+  }
+
+  /** Gives what there is to gossip. */
+  public List<LaneReport> tick() {
+    slotsMeanwhile = (slotsMeanwhile + (double) slotsInTick * pool.deciders().peers()) / 2;
+    slotsInTick = 0;
+    keepOnly(Decider::tick);
+    changed.addAll(lanes.values());
+    return lanes.values().stream().map(Decider::report).toList();
+  }
+
+  /** Whether a shard should leave this room to a lane that finds no other. */
+  public boolean wantedByBlocked(Offer offer, Member worker) {
+    return bids.anyBlocked(bid -> fits(bid, offer, worker));
+  }
+
+  /**
+   * Takes an offer that its worker has sent to this peer.
+   *
+   * @param shard the one whose task freed the room, or a negative number
+   */
+  public void offered(Offer offer, int shard) {
+    slotsInTick += offer.slots();
+    int freedBy = requireNonNull(offer.terms()).freedBy();
+    // Only its decider knows yet that the lane has a task less.
+    PeerId decider = freedBy < 0 ? null : pool.deciders().of(freedBy);
+    PassedOffer passed = new PassedOffer(freedBy, shard, offer, List.of());
+    if (decider == null) {
+      place(passed);
+    } else {
+      mail.pass(decider, passed);
+    }
+  }
+
+  /** Gives the room to the earliest deadlines here, and passes the rest to the next. */
+  public void place(PassedOffer passed) {
+    Offer offer = passed.offer();
+    Member worker = pool.peer(offer.worker());
+    Offer.Terms terms = requireNonNull(offer.terms());
+    Map<Integer, List<Bid>> fresh = new LinkedHashMap<>();
+    passed.fresh().forEach(each -> note(fresh, each.lane(), each.bids()));
+    Decider visited = passed.lane() < 0 ? null : visit(passed.lane(), fresh);
+    if (worker != null && visited != null && offer.hops() == 0 && terms.freedBy() == visited.lane) {
+      offer = visited.retake(worker, offer, terms, passed.shard());
+      visit(visited.lane, fresh);
+    }
+    Set<Integer> spent = new HashSet<>();
+    while (worker != null && offer.free() && offer.slots() > 0) {
+      Offer left = offer;
+      Predicate<Bid> fits = suits(left, worker, bid -> !spent.contains(bid.lane()));
+      Bid first = bids.first(fits, slotsMeanwhile, random);
+      Bid own = visited == null ? null : visited.bidFor(left, fits);
+      if (visited != null
+          && own != null
+          && (first == null || left.hops() >= MOST_HOPS || goesBefore(own, first))) {
+        offer = visited.take(own, worker, left, passed.shard());
+        visit(visited.lane, fresh);
+        continue;
+      }
+      PeerId next = first == null ? null : pool.deciders().of(first.lane());
+      if (first == null || next == null || left.hops() >= 2 * MOST_HOPS) {
+        break;
+      } else if (!next.equals(self)) {
+        List<PassedOffer.LaneBids> news = new ArrayList<>();
+        fresh.forEach((lane, its) -> news.add(new PassedOffer.LaneBids(lane, its)));
+        mail.pass(
+            next, new PassedOffer(first.lane(), passed.shard(), left.passedOn(left.slots()), news));
+        return;
+      } else if (visited != null && visited.lane == first.lane()) {
+        spent.add(first.lane());
+      } else {
+        visited = visit(first.lane(), fresh);
+      }
+    }
+    if (offer.slots() > 0) {
+      mail.tell(
+          offer.worker(),
+          new WorkerMessage.Declined(offer.serial(), offer.slots(), !bids.isEmpty()));
+    }
+  }
+
+  long nextSerial() {
+    return ++serial;
+  }
+
+  void decideAgain(Decider decider, long afterMs) {
+    loop.afterMs(
+        afterMs,
+        () -> {
+          if (lanes.get(decider.lane) == decider) {
+            changed.add(decider);
+            scheduleRound.run();
+          }
+        });
+  }
+
+  /** The slots that the lane's caps leave. */
+  long roomInCaps(int lane) {
+    long room = Long.MAX_VALUE;
+    for (Lane capped : pool.tree().capsOn(lane)) {
+      long left = capped.cap();
+      for (Decider other : familyOf(lane)) {
+        left -= under(other, capped) ? other.claimedSlots() : 0;
+      }
+      room = Math.min(room, left);
+    }
+    return room;
+  }
+
+  /** The same, less what earlier deadlines under them are owed. */
+  long roomInCaps(Decider decider, ShapeQueue queue, float deadlineMs) {
+    long room = Long.MAX_VALUE;
+    for (Lane capped : pool.tree().capsOn(decider.lane)) {
+      long left = capped.cap();
+      for (Decider other : familyOf(decider.lane)) {
+        if (under(other, capped)) {
+          left -=
+              other.claimedSlots() + other.keptInCaps(deadlineMs, other == decider ? queue : null);
+        }
+      }
+      room = Math.min(room, left);
+    }
+    return room;
+  }
+
+  private boolean under(Decider decider, Lane capped) {
+    return Lane.within(pool.tree().get(decider.lane).path(), capped.path());
+  }
+
+  private static boolean goesBefore(Bid own, Bid first) {
+    boolean plain = own.owed() && !own.firm() && !first.blocked() && !first.modest();
+    return own.lane() == first.lane()
+        || plain
+        || own.deadlineMs() <= first.deadlineMs() + MARGIN_MS;
+  }
+
+  /** A peer that has something scarce goes first to the tasks that need it. */
+  private Predicate<Bid> suits(Offer offer, Member worker, Predicate<Bid> also) {
+    int place = pool.ring().placeOf(worker.id());
+    Scarcity.Division dues = pool.dues();
+    Predicate<Bid> fits = also.and(bid -> fits(bid, offer, worker));
+    if (!dues.contested(place)) {
+      return fits;
+    }
+    Predicate<Bid> needs = fits.and(bid -> dues.prefers(bid.shape(), place));
+    if (bids.first(needs, 0, random) != null) {
+      return needs;
+    }
+    // Its slots are free for a moment whenever they change hands.
+    boolean idles = requireNonNull(offer.terms()).freedBy() < 0;
+    return fits.and(bid -> idles || !dues.excludes(bid.shape(), place));
+  }
+
+  private static boolean fits(Bid bid, Offer offer, Member worker) {
+    return Decider.holds(offer, bid, worker)
+        && bid.shape().slotsOn(worker) <= offer.slots()
+        && requireNonNull(offer.terms()).occupancy().admits(bid, worker);
+  }
+
+  /** Puts the exact bids of a lane, and of those that share a cap with it, in the book. */
+  private @Nullable Decider visit(int lane, Map<Integer, List<Bid>> fresh) {
+    note(fresh, lane, List.of());
+    List<Decider> family = familyOf(lane);
+    family.forEach(Decider::count);
+    family.forEach(each -> note(fresh, each.lane, each.bids()));
+    changed.addAll(family);
+    return lanes.get(lane);
+  }
+
+  private void note(Map<Integer, List<Bid>> fresh, int lane, List<Bid> its) {
+    fresh.put(lane, its);
+    bids.replace(lane, its);
+  }
+
+  private List<Decider> familyOf(int lane) {
+    return families.computeIfAbsent(pool.deciders().familyOf(lane), _ -> new ArrayList<>(1));
+  }
+
+  private void keepOnly(Predicate<Decider> which) {
+    lanes.values().removeIf(which.negate());
+    changed.removeIf(decider -> lanes.get(decider.lane) != decider);
+    families.clear();
+    lanes.values().forEach(decider -> familyOf(decider.lane).add(decider));
+  }
+}

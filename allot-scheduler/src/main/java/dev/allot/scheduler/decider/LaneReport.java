@@ -1,0 +1,46 @@
+package dev.allot.scheduler.decider;
+
+import dev.allot.scheduler.ShapeDemand;
+import dev.allot.task.Bid;
+import dev.allot.task.Obstacle;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a lane's decider gossips. Counts are of slots, unless named otherwise.
+ *
+ * @param demand those that it could use, the claimed ones included
+ * @param claimed those that count against caps
+ * @param special the parts of that demand that not every slot can meet
+ * @param fill how well off it is, lag included: 1 at its due, and more above it
+ * @param serving those that its tasks are given, as a mean over a few ticks
+ * @param obstacle null unless it is under its due, and cannot start its next task
+ */
+public record LaneReport(
+    int lane,
+    long demand,
+    long claimed,
+    List<ShapeDemand> special,
+    List<Bid> bids,
+    float fill,
+    float serving,
+    float slowed,
+    long slowedSinceMs,
+    List<Integer> lenders,
+    long suspended,
+    long waitingTasks,
+    long stalledForMs,
+    @Nullable Obstacle obstacle) {
+
+  static final LaneReport NONE =
+      new LaneReport(0, 0, 0, List.of(), List.of(), 1, 0, 0, 0, List.of(), 0, 0, 0, null);
+
+  /** Every owner reckons with every report, so one with nonsense in it could stop them all. */
+  public boolean sound() {
+    return lane > 0
+        && demand >= 0
+        && Float.isFinite(fill + serving + slowed)
+        && special.stream().allMatch(part -> part.slots() >= 0 && part.shape().slots() > 0)
+        && bids.stream().allMatch(bid -> bid.slots() > 0 && Float.isFinite(bid.deadlineMs()));
+  }
+}

@@ -1,0 +1,42 @@
+package dev.allot.scheduler.decider;
+
+import dev.allot.env.PeerId;
+import dev.allot.task.Shape;
+import dev.allot.task.Standing;
+import dev.allot.task.Urgency;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a lane's decider tells one of its shards. An order that is lost costs only time.
+ *
+ * @param serial rises with each order of the decider's peer
+ * @param delegateMs what to move from the shard's root to the lane, or back if it is negative
+ * @param dueMs what the lane was due since the last such figure, for usage reports
+ */
+public record PartOrder(
+    int shard,
+    int lane,
+    long serial,
+    @Nullable Budget budget,
+    long delegateMs,
+    long dueMs,
+    @Nullable Grant grant) {
+
+  /**
+   * The slots that a shard may fill with plain tasks without asking.
+   *
+   * @param slots up to these, it takes the slots that workers offer it
+   * @param callSlots up to these, it also sends tasks to workers that have not asked
+   * @param standing that of all the lane's tasks
+   * @param owed the lane has earned its next start
+   */
+  public record Budget(long slots, long callSlots, Standing standing, boolean owed) {}
+
+  /**
+   * One start.
+   *
+   * @param offer the serial of the offer that it answers, or {@link Offer#NONE}
+   */
+  public record Grant(
+      Shape shape, PeerId worker, int slots, long offer, Urgency urgency, Standing standing) {}
+}

@@ -1,0 +1,48 @@
+package dev.allot.scheduler.decider;
+
+import dev.allot.env.PeerId;
+import dev.allot.task.Shape;
+import java.util.List;
+
+/**
+ * What a shard tells a lane's decider. Counts are of slots, unless named otherwise.
+ *
+ * @param serial rises with each report of its owner
+ * @param obeyed the serial of the decider's last order that it has carried out
+ * @param serving those that its tasks are given now
+ * @param gained those that its slowed commands use all the same
+ * @param slowed those that its running tasks have given up to others
+ * @param lender the lane for which one of them was last slowed, or a negative number
+ * @param lagMs the lane's balance in this shard's ledger, with what its workers still hold
+ * @param endedAtWallMs when a task last ended; 0 if none has
+ * @param avoid workers that have just given a claim back, or that its next task shuns
+ */
+public record PartReport(
+    int shard,
+    int lane,
+    long serial,
+    long obeyed,
+    List<OfShape> shapes,
+    float serving,
+    float gained,
+    float slowed,
+    int lender,
+    long suspended,
+    long waitingTasks,
+    long lagMs,
+    long endedAtWallMs,
+    List<PeerId> avoid) {
+
+  /**
+   * Its tasks of one shape.
+   *
+   * @param claimed those of its claims, and of grants that wait for permits
+   * @param held those that they would take at full speed, less the ones in transit
+   * @param tasks those that could start
+   * @param priority that of the first of them
+   * @param point the first one's, on the ring
+   * @param usualMs how long they have lately taken; 0 if none has ended
+   */
+  public record OfShape(
+      Shape shape, long claimed, float held, long tasks, int priority, long point, long usualMs) {}
+}

@@ -1,0 +1,107 @@
+package dev.allot.scheduler.decider;
+
+import dev.allot.env.PeerId;
+import dev.allot.task.Shape;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What a decider knows of one shard: its last report, and the orders that it has yet to obey. */
+final class PartState {
+  /** An order that has not been obeyed by then is taken to be lost. */
+  private static final long ORDER_LAPSES_MS = 1_500;
+
+  final int shard;
+  PeerId owner;
+  PartReport report;
+  long heardAtMs;
+
+  /** When it was last granted a start. */
+  long servedAtMs;
+
+  PartOrder.@Nullable Budget budget;
+  long budgetAtMs;
+
+  private final Deque<Sent> unobeyed = new ArrayDeque<>();
+
+  private record Sent(PartOrder order, long atMs) {}
+
+  PartState(PeerId owner, PartReport report, long nowMs) {
+    shard = report.shard();
+    this.owner = owner;
+    this.report = report;
+    heardAtMs = nowMs;
+    servedAtMs = nowMs;
+  }
+
+  /** Answers false for a report that a later one has overtaken. */
+  boolean post(PeerId from, PartReport next, long nowMs) {
+    if (from.equals(owner) && next.serial() <= report.serial()) {
+      return false;
+    }
+    budget = from.equals(owner) && next.obeyed() > 0 ? budget : null;
+    owner = from;
+    report = next;
+    heardAtMs = nowMs;
+    unobeyed.removeIf(sent -> sent.order.serial() <= next.obeyed());
+    return true;
+  }
+
+  void sent(PartOrder order, long nowMs) {
+    unobeyed.add(new Sent(order, nowMs));
+  }
+
+  void lapse(long nowMs) {
+    unobeyed.removeIf(sent -> nowMs - sent.atMs > ORDER_LAPSES_MS);
+  }
+
+  /** The grants that its report does not count yet. */
+  void forEachGrant(Consumer<PartOrder.Grant> action) {
+    for (Sent sent : unobeyed) {
+      if (sent.order.grant() != null) {
+        action.accept(sent.order.grant());
+      }
+    }
+  }
+
+  PartReport.@Nullable OfShape of(Shape shape) {
+    for (PartReport.OfShape each : report.shapes()) {
+      if (each.shape().equals(shape)) {
+        return each;
+      }
+    }
+    return null;
+  }
+
+  /** Those that could start, and have not been granted. */
+  long tasks(Shape shape) {
+    PartReport.OfShape told = of(shape);
+    long tasks = told == null ? 0 : told.tasks();
+    for (Sent sent : unobeyed) {
+      tasks -= sent.order.grant() != null && sent.order.grant().shape().equals(shape) ? 1 : 0;
+    }
+    return Math.max(0, tasks);
+  }
+
+  double heldSlots() {
+    double held = 0;
+    for (PartReport.OfShape each : report.shapes()) {
+      held += each.held();
+    }
+    for (Sent sent : unobeyed) {
+      held += sent.order.grant() == null ? 0 : sent.order.grant().slots();
+    }
+    return held;
+  }
+
+  /** The lane's balance in this shard's ledger, as it should be by now. */
+  double lagMs(long nowMs) {
+    double lagMs =
+        (double) report.lagMs() - (report.serving() + report.gained()) * (nowMs - heardAtMs);
+    for (Sent sent : unobeyed) {
+      lagMs += (double) sent.order.delegateMs();
+    }
+    return lagMs;
+  }
+}

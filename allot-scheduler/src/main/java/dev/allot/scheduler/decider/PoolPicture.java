@@ -1,0 +1,226 @@
+package dev.allot.scheduler.decider;
+
+import dev.allot.env.PeerId;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.scheduler.LaneReadings;
+import dev.allot.scheduler.LaneSettings;
+import dev.allot.scheduler.Ring;
+import dev.allot.scheduler.Scarcity;
+import dev.allot.scheduler.ShapeDemand;
+import dev.allot.scheduler.SureShares;
+import dev.allot.scheduler.Vacancy;
+import dev.allot.task.Obstacle;
+import dev.allot.view.Member;
+import dev.allot.view.View;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The pool as one owner last heard of it: its peers, its lanes' deciders, and the dues. */
+public final class PoolPicture implements LaneReadings {
+  private final Map<Long, SureShares> sureBySlots = new HashMap<>();
+  private final Map<Integer, LaneSettings> settings = new HashMap<>();
+  private LaneTree tree;
+  private Ring ring = new Ring(List.of(), List.of());
+  private DeciderRing deciders;
+  private List<LaneReport> heard = List.of();
+  private List<Vacancy> vacant = List.of();
+  private LaneReport[] lanes;
+  private Scarcity.Division dues;
+  private double[] entitlements;
+  private @Nullable Vacancies vacancies;
+
+  /** It knows no peer until it is told of a view. */
+  public PoolPicture(LaneTree tree) {
+    this.tree = tree;
+    deciders = new DeciderRing(tree, List.of());
+    divide();
+  }
+
+  /** {@code candidates} are the peers that may decide. */
+  public void follow(View view, List<PeerId> candidates) {
+    tree = view.charter().lanes();
+    ring = new Ring(view.members(), view.shards().sidelined());
+    deciders = deciders.follows(tree, candidates) ? deciders : new DeciderRing(tree, candidates);
+    sureBySlots.clear();
+    settings.clear();
+    divide();
+  }
+
+  /** Of two reports of one lane, the later in the list counts. */
+  public void hear(List<LaneReport> reports, List<Vacancy> free) {
+    heard = reports;
+    vacant = free;
+    divide();
+  }
+
+  private void divide() {
+    lanes = new LaneReport[tree.size()];
+    Arrays.fill(lanes, LaneReport.NONE);
+    double[] demand = new double[lanes.length];
+    Map<Integer, Collection<ShapeDemand>> special = new TreeMap<>();
+    for (LaneReport report : heard) {
+      if (report.lane() < lanes.length) {
+        lanes[report.lane()] = report;
+        demand[report.lane()] = (double) report.demand();
+        if (!report.special().isEmpty()) {
+          special.put(report.lane(), report.special());
+        }
+      }
+    }
+    dues =
+        new Scarcity(ring, special, lane -> (long) demand[lane], sureShares())
+            .divide(tree, demand, (double) ring.slots());
+    entitlements = new double[lanes.length];
+    Arrays.fill(entitlements, Double.NaN);
+    vacancies = null;
+  }
+
+  public LaneTree tree() {
+    return tree;
+  }
+
+  public Ring ring() {
+    return ring;
+  }
+
+  public DeciderRing deciders() {
+    return deciders;
+  }
+
+  public Scarcity.Division dues() {
+    return dues;
+  }
+
+  public Vacancies vacancies() {
+    if (vacancies == null) {
+      vacancies = new Vacancies(ring, vacant);
+    }
+    return vacancies;
+  }
+
+  public LaneSettings settings(int lane) {
+    return lane < lanes.length
+        ? settings.computeIfAbsent(lane, _ -> LaneSettings.of(tree, lane))
+        : LaneSettings.UNKNOWN;
+  }
+
+  public SureShares sureShares() {
+    return sureShares(ring.slots());
+  }
+
+  /** The sure shares of tasks that fit only so many of the slots. */
+  public SureShares sureShares(long slots) {
+    return sureBySlots.computeIfAbsent(slots, _ -> new SureShares(tree, slots));
+  }
+
+  /** Null if the peer takes no tasks. */
+  public @Nullable Member peer(PeerId id) {
+    int place = ring.placeOf(id);
+    return place < 0 ? null : ring.at(place);
+  }
+
+  /** What the lane would be due if it asked for everything, and the others as they do. */
+  public double entitlement(int lane) {
+    if (lane >= lanes.length || backlogged(lane)) {
+      return due(lane);
+    }
+    if (Double.isNaN(entitlements[lane])) {
+      entitlements[lane] = dues.shares.entitlement(lane);
+    }
+    return entitlements[lane];
+  }
+
+  /** The slots that count against a cap at this node. */
+  public long claimedSlots(Lane node) {
+    return tree.leavesWithin(node.path()).stream().mapToLong(leaf -> of(leaf.id()).claimed()).sum();
+  }
+
+  /** The slots of the lane's tasks that ask never to be slowed. */
+  public long pinnedSlots(int lane) {
+    return of(lane).special().stream()
+        .filter(part -> part.shape().pinned())
+        .mapToLong(ShapeDemand::held)
+        .sum();
+  }
+
+  /** Whether the lanes ask for all the slots. */
+  public boolean full() {
+    return dues.shares.usable(Lane.ROOT) >= ring.slots();
+  }
+
+  boolean backlogged(int lane) {
+    return due(lane) < of(lane).demand() * (1 - Scarcity.PRECISION);
+  }
+
+  LaneReport of(int lane) {
+    return lane < lanes.length ? lanes[lane] : LaneReport.NONE;
+  }
+
+  List<LaneReport> reports() {
+    return heard;
+  }
+
+  @Override
+  public double running(int lane) {
+    return of(lane).serving();
+  }
+
+  @Override
+  public double due(int lane) {
+    return lane < lanes.length ? dues.shares.share(lane) : 0;
+  }
+
+  @Override
+  public long slowed(int lane) {
+    return Math.round(of(lane).slowed());
+  }
+
+  @Override
+  public long slowedSinceMs(int lane) {
+    return of(lane).slowedSinceMs();
+  }
+
+  @Override
+  public List<Lane> lenders(int lane) {
+    return of(lane).lenders().stream()
+        .filter(lender -> tree.has(lender) && of(lender).demand() > 0)
+        .map(tree::get)
+        .toList();
+  }
+
+  @Override
+  public long suspended(int lane) {
+    return of(lane).suspended();
+  }
+
+  @Override
+  public long waitingTasks(int lane) {
+    return of(lane).waitingTasks();
+  }
+
+  @Override
+  public @Nullable Obstacle obstacle(int lane) {
+    return of(lane).obstacle();
+  }
+
+  @Override
+  public long stalledForMs(int lane) {
+    return of(lane).stalledForMs();
+  }
+
+  @Override
+  public boolean barred(int lane) {
+    return false;
+  }
+
+  @Override
+  public boolean idle() {
+    return dues.shares.usable(Lane.ROOT) == 0;
+  }
+}

@@ -1,0 +1,140 @@
+package dev.allot.scheduler.decider;
+
+import dev.allot.env.PeerId;
+import dev.allot.scheduler.Ring;
+import dev.allot.task.Obstacle;
+import dev.allot.task.OwnerMessage;
+import dev.allot.view.Member;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A decider's search for room for one shape. It asks a few peers along the ring for their prices,
+ * and remembers those that gather room for it.
+ */
+final class RoomSearch {
+  private static final int PEERS_ASKED = 8;
+  private static final int VACANCIES_ASKED = 3;
+
+  /** It asks so many times on end, and then once more in each tick. */
+  private static final int ROUNDS_AT_ONCE = 4;
+
+  /** The peers that keep room for it. */
+  final Set<PeerId> reserved = new LinkedHashSet<>();
+
+  private final Set<PeerId> unanswered = new HashSet<>();
+  private List<Quote> quotes = new ArrayList<>();
+  private long round;
+  private long askedAtMs;
+  private boolean open;
+  private int step;
+  private int seen;
+  private int roundsInVain;
+  private @Nullable Obstacle obstacle;
+  private long blockedSinceMs;
+
+  record Quote(Member peer, OwnerMessage.Price price) {}
+
+  boolean reserves() {
+    return !reserved.isEmpty();
+  }
+
+  boolean open() {
+    return open;
+  }
+
+  boolean mayAsk(Ring.Fit fit) {
+    return !open && roundsInVain < ROUNDS_AT_ONCE && seen < fit.peers();
+  }
+
+  /** Begins a round, and answers the peers to ask. */
+  Set<PeerId> begin(
+      long serial, ShapeQueue queue, PoolPicture pool, Predicate<PeerId> wanted, long nowMs) {
+    Ring ring = pool.ring();
+    Set<PeerId> asked = new LinkedHashSet<>(reserved);
+    int first = ring.after(queue.point);
+    for (int count = 0; count < VACANCIES_ASKED && queue.fit.peers() > PEERS_ASKED; count++) {
+      Member vacant =
+          pool.vacancies()
+              .find(
+                  first, queue.shape, peer -> !asked.contains(peer.id()) && wanted.test(peer.id()));
+      if (vacant != null) {
+        asked.add(vacant.id());
+      }
+    }
+    BitSet places = queue.fit.places();
+    int place = (first + step) % ring.size();
+    for (int count = Math.min(PEERS_ASKED, queue.fit.peers()); count > 0; count--) {
+      int next = places.nextSetBit(place) < 0 ? places.nextSetBit(0) : places.nextSetBit(place);
+      step += Math.floorMod(next - place, ring.size()) + 1;
+      place = (next + 1) % ring.size();
+      seen++;
+      if (wanted.test(ring.at(next).id())) {
+        asked.add(ring.at(next).id());
+      }
+    }
+    step %= ring.size();
+    round = serial;
+    askedAtMs = nowMs;
+    open = true;
+    unanswered.clear();
+    unanswered.addAll(asked);
+    return asked;
+  }
+
+  /** Answers whether the price belongs to this round. */
+  boolean hear(Member peer, OwnerMessage.Price price) {
+    if (!open || price.round() != round || !unanswered.remove(peer.id())) {
+      return false;
+    }
+    quotes.add(new Quote(peer, price));
+    return true;
+  }
+
+  /** A silent peer holds the others up only for a moment, and a round is given up in the end. */
+  boolean answered(long patienceMs, long nowMs) {
+    long waitedMs = nowMs - askedAtMs;
+    return open
+        && (unanswered.isEmpty() || waitedMs >= (quotes.isEmpty() ? 20 * patienceMs : patienceMs));
+  }
+
+  List<Quote> end() {
+    open = false;
+    List<Quote> all = quotes;
+    quotes = new ArrayList<>();
+    return all;
+  }
+
+  /** A task has started, or none is owed a start any more. */
+  void reset() {
+    obstacle = null;
+    roundsInVain = 0;
+    seen = 0;
+  }
+
+  void failed(Obstacle cause, long nowMs) {
+    blockedSinceMs = obstacle == null ? nowMs : blockedSinceMs;
+    obstacle = cause;
+    roundsInVain++;
+  }
+
+  void tick() {
+    roundsInVain = obstacle == null ? 0 : ROUNDS_AT_ONCE - 1;
+    seen = 0;
+  }
+
+  /** Null unless the last round found no room. */
+  @Nullable Obstacle obstacle() {
+    return obstacle;
+  }
+
+  long blockedForMs(long nowMs) {
+    return obstacle == null ? 0 : nowMs - blockedSinceMs;
+  }
+}

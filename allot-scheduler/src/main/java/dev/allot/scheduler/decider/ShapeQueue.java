@@ -1,0 +1,61 @@
+package dev.allot.scheduler.decider;
+
+import dev.allot.scheduler.Ring;
+import dev.allot.task.Shape;
+import java.util.Comparator;
+
+/** A lane's tasks of one shape, on all its shards. Its decider counts them anew at each change. */
+final class ShapeQueue {
+  static final Comparator<ShapeQueue> TURNS =
+      Comparator.<ShapeQueue>comparingInt(queue -> queue.priority)
+          .reversed()
+          .thenComparingLong(queue -> queue.waitsSinceMs);
+
+  final Shape shape;
+  final RoomSearch search = new RoomSearch();
+
+  Ring.Fit fit;
+
+  /** Neither its shape nor its lane forbids slowing. */
+  boolean slowable;
+
+  /** Those that could start. */
+  long tasks;
+
+  /** The slots that count against caps. */
+  long claimed;
+
+  double held;
+  int priority;
+  long point;
+  long usualMs;
+
+  /** Since its last start, or since it had no task. */
+  long waitsSinceMs;
+
+  /** A narrower task of its lane has started before it in that time. */
+  boolean passed;
+
+  ShapeQueue(Shape shape, Ring.Fit fit) {
+    this.shape = shape;
+    this.fit = fit;
+  }
+
+  int width() {
+    return fit.width();
+  }
+
+  /** Whether what one task frees may be too little for it. */
+  boolean wide() {
+    return width() > 1 || shape.needsSeveralDevices();
+  }
+
+  /** Whether its tasks can start almost anywhere, and a start too many is easily made up for. */
+  boolean fluid() {
+    return slowable && width() == 1;
+  }
+
+  long demand() {
+    return claimed + Math.min(tasks * width(), fit.slots());
+  }
+}
