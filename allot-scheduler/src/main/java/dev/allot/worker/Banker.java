@@ -58,9 +58,17 @@ final class Banker {
     long neededMb = newcomer.limitMb() + keptMb;
     Predicate<Tenant> squeezable =
         task -> task.borrows() || (calls && !task.firm() && task.lane() != taker.lane());
-    return limitsMb + neededMb <= memoryMb.getAsLong()
-        || neededMb <= roomMb(squeezable)
-        || (awaited == null && newcomer.pausable() && nothingHeld(squeezable));
+    return awaited == null ? fits(newcomer, squeezable) : hasRoom(neededMb, squeezable);
+  }
+
+  /** Whether it fits, if the {@code squeezable} tasks count only for what they hold. */
+  boolean fits(Tenant newcomer, Predicate<Tenant> squeezable) {
+    return hasRoom(newcomer.limitMb(), squeezable)
+        || (newcomer.pausable() && nothingHeld(squeezable));
+  }
+
+  private boolean hasRoom(long neededMb, Predicate<Tenant> squeezable) {
+    return limitsMb + neededMb <= memoryMb.getAsLong() || neededMb <= roomMb(squeezable);
   }
 
   /** A limit of all the memory leaves no room for headroom, nor for what files in memory take. */

@@ -219,7 +219,7 @@ final class PeerRoom implements SlotKeeper {
     if (!surelyFits && (task.firm() ? task.slots() : 1) > firmRoom()) {
       return Obstacle.SLOTS;
     }
-    return banker.admits(task, null) ? null : Obstacle.MEMORY;
+    return banker.fits(task, other -> yieldsMemory(other, task)) ? null : Obstacle.MEMORY;
   }
 
   private boolean keptFrom(Tenant task) {
@@ -251,7 +251,7 @@ final class PeerRoom implements SlotKeeper {
           !other.firm()
               && other.lane() != task.lane()
               && other.standing().weight() < OUTRANKED * task.standing().weight();
-      yielded += yields && !other.paused() ? other.slots() * (1 - other.standing().floor()) : 0;
+      yielded += yields && !other.paused() ? other.slots() * Math.max(0, other.speed() - other.standing().floor()) : 0;
     }
     return task.urgency().atLeast(Urgency.CALLS)
         && yielded >= task.slots() * (1 - Standing.FLOOR) - ROUNDING;
@@ -334,8 +334,14 @@ final class PeerRoom implements SlotKeeper {
   }
 
   private static long countedMb(Tenant task, Tenant newcomer) {
-    boolean squeezed = task.settled() && !task.firm() && task.lane() != newcomer.lane();
+    boolean squeezed = task.settled() && yieldsMemory(task, newcomer);
     return squeezed ? Banker.withHeadroomMb(task) : task.limitMb();
+  }
+
+  /** Such a task counts only for what it holds, and may have to wait if it grows. */
+  private static boolean yieldsMemory(Tenant task, Tenant newcomer) {
+    return task.borrows()
+        || (!task.firm() && !task.standing().modest() && newcomer.standing().modest());
   }
 
   /**

@@ -299,6 +299,7 @@ public final class BudgetedPart {
             (float) meter.gainedSlots(),
             (float) meter.slowedSlots(),
             meter.lender(),
+ meter.inTheWay(),
             meter.suspendedSlots(),
             backlog.waitingTasks(),
             lagMs(),
@@ -386,7 +387,7 @@ public final class BudgetedPart {
     double share = plain ? Math.max(sure, pool.entitlement(lane)) : sure;
     long slots = Budgets.spare(share, settings);
     long demand = meter.claimedSlots() + backlog.waitingTasks();
-    boolean firm = !settings.maySlow() || demand <= Budgets.spare(sure, settings);
+    boolean firm = !settings.maySlow() || demand <= sure;
     boolean modest = meter.claimedSlots() <= slots;
     float weight =
         modest

@@ -48,7 +48,7 @@ final class Decider {
   private static final long AVOIDED_MS = 300;
 
   /** A claim takes about this long to reach its worker, whose prices are wrong until then. */
-  private static final long CLAIM_ARRIVES_MS = 20;
+  private static final long CLAIM_ARRIVES_MS = 10;
 
   /** A shard keeps the slots that its tasks free, until another has waited this long. */
   private static final long TURN_MS = 2_000;
@@ -64,9 +64,11 @@ final class Decider {
   private final Loop loop;
   private final LaneTally tally = new LaneTally();
   private final LaneAccount account = new LaneAccount();
+  private final LaneDebt debt = new LaneDebt();
   private final LaneGauges gauges = new LaneGauges();
   private final Map<PeerId, Long> avoidedUntilMs = new HashMap<>();
   private LaneSettings settings = LaneSettings.UNKNOWN;
+  private long askAgainAtMs;
   private long demand;
   private double sure;
   private double entitlement;
@@ -96,21 +98,27 @@ final class Decider {
     avoidedUntilMs.values().removeIf(untilMs -> untilMs <= nowMs);
     tally.queues.forEach(queue -> queue.search.tick());
     count();
+    boolean holdsFast =
+        tally.queues.stream().anyMatch(queue -> !queue.slowable && queue.claimed > 0)
+            || tally.parts.values().stream().anyMatch(part -> part.report.inTheWay());
+    debt.tick(account, tally.served, holdsFast && pool.othersHeldUp(lane), nowMs);
     return !tally.parts.isEmpty();
   }
 
   /** Brings its lag, its demand and its due up to date. */
   void count() {
     long nowMs = loop.nowMs();
-    account.advance(tally, rounds(), nowMs);
+    account.advance(tally, tally.slowable() && !account.modest ? pool.driftMs() : 0, rounds(), nowMs);
     settings = pool.settings(lane);
     tally.count(pool.ring(), settings, nowMs);
     demand = 0;
     sure = pool.sureShares().of(lane);
+    long asked = 0;
     int widest = 0;
     boolean fluid = true;
     for (ShapeQueue queue : tally.queues) {
       demand += demandOf(queue);
+      asked += queue.demand();
       sure = Math.min(sure, pool.sureShares(queue.fit.slots()).of(lane));
       widest = Math.max(widest, queue.width());
       fluid &= queue.fluid() && !queue.fit.scarce();
@@ -120,8 +128,8 @@ final class Decider {
       // Lanes that wake together each think themselves alone, and could not give this back.
       entitlement = Math.min(entitlement, Math.max(pool.due(lane), sure) + 2 * widest);
     }
-    boolean modest = demand <= Math.max(entitlement, sure) * (1 + Scarcity.PRECISION);
-    account.set(tally, modest ? (double) demand : entitlement, modest);
+    boolean modest = asked <= Math.max(entitlement, sure) * (1 + Scarcity.PRECISION);
+    account.set(tally, modest ? (double) demand : Math.min((double) demand, entitlement), modest);
   }
 
   /** Asks for room, uses the prices that have come, and renews its shards' budgets. */
@@ -133,7 +141,7 @@ final class Decider {
       if (!presses(queue)) {
         queue.search.reset();
         reserve(queue, List.of());
-      } else if (queue.search.mayAsk(queue.fit)) {
+      } else if (queue.search.mayAsk(queue.fit) && loop.nowMs() >= askAgainAtMs) {
         askPrices(queue);
       }
     }
@@ -230,6 +238,7 @@ final class Decider {
       }
       if (queue.tasks > 0
           && withinPinnedLimit(queue)
+          && !barred(queue)
           && owed(queue)
           && (asker != null || deadlineMs(queue) < deadlineMs)) {
         boolean lacks = peer.roomInCaps(lane) < queue.width();
@@ -290,7 +299,11 @@ final class Decider {
   }
 
   private boolean mayStart(ShapeQueue queue) {
-    return queue.tasks > 0 && withinPinnedLimit(queue) && roomInCaps(queue) >= queue.width();
+    return queue.tasks > 0 && withinPinnedLimit(queue) && !barred(queue) && roomInCaps(queue) >= queue.width();
+  }
+
+  private boolean barred(ShapeQueue queue) {
+    return debt.bars(tally.held, queue.width(), account.due);
   }
 
   private long roomInCaps(ShapeQueue queue) {
@@ -357,23 +370,31 @@ final class Decider {
   }
 
   private void usePrices(ShapeQueue queue, List<RoomSearch.Quote> quotes) {
-    boolean started = false;
     quotes.removeIf(quote -> avoids(quote.peer().id()));
+    double least = Double.NEGATIVE_INFINITY;
     while (presses(queue)) {
       quotes.removeIf(quote -> queue.shape.slotsOn(quote.peer()) > roomInCaps(queue));
       Prices prices = new Prices(pool, queue, account, bid(queue));
       RoomSearch.Quote best = prices.best(quotes);
-      if (best == null) {
-        if (!started) {
-          queue.search.failed(commonObstacle(queue, quotes), loop.nowMs());
-        }
+      if (best == null && least == Double.NEGATIVE_INFINITY) {
+        queue.search.failed(commonObstacle(queue, quotes), loop.nowMs());
         reserve(queue, queue.wide() ? prices.toReserve(quotes, peersWanted(queue)) : List.of());
+      }
+      // The next round may find more of the better kind.
+      if (best == null || prices.worth(best) < least) {
         return;
       }
+      least = Math.max(least, prices.worth(best) - Prices.ALIKE);
       quotes.remove(best);
-      avoidedUntilMs.put(best.peer().id(), loop.nowMs() + CLAIM_ARRIVES_MS);
-      grant(queue, best.peer(), Offer.NONE, Urgency.INSISTS, -1);
-      started = true;
+      RoomSearch.Quote rest = best.less(queue.shape);
+      if (rest != null) {
+        quotes.add(rest);
+      }
+      if (askAgainAtMs <= loop.nowMs()) {
+        askAgainAtMs = loop.nowMs() + CLAIM_ARRIVES_MS;
+        peer.decideAgain(this, CLAIM_ARRIVES_MS);
+      }
+      grant(queue, best.peer(), Offer.NONE, prices.urgency(best), -1);
     }
   }
 
@@ -450,7 +471,9 @@ final class Decider {
   private void renewBudget(PartState part) {
     List<ShapeQueue> waiting = tally.queues.stream().filter(queue -> queue.tasks > 0).toList();
     Budgets.Slots slots = Budgets.Slots.NONE;
-    if (account.modest) {
+    if (waiting.stream().anyMatch(this::barred)) {
+      slots = Budgets.Slots.NONE;
+    } else if (account.modest) {
       slots = Budgets.ofModest(part, Math.max(entitlement, sure) - (double) demand, settings);
     } else if (waiting.size() == 1 && waiting.getFirst().fluid() && tally.queues.size() == 1) {
       slots = Budgets.ofBacklog(part, tally, waiting.getFirst(), account);
@@ -495,7 +518,7 @@ final class Decider {
   }
 
   private @Nullable Obstacle obstacleTo(ShapeQueue queue) {
-    if (queue.tasks == 0 || !owed(queue) || !withinPinnedLimit(queue)) {
+    if (queue.tasks == 0 || !owed(queue) || !withinPinnedLimit(queue) || barred(queue)) {
       return null;
     }
     return mayStart(queue) ? queue.search.obstacle() : Obstacle.CAP;

@@ -31,6 +31,12 @@ final class LaneAccount {
   private static final double MOST_WEIGHT = 16;
   private static final double LEAST_DUE = 1e-3;
 
+  /** Workers tell of small differences late, so a tiny lane's lag counts as if it were due more. */
+  private static final double COARSE_SLOTS = 0.12;
+
+  /** Lag that all lanes have in common is taken out in this time. */
+  private static final double DRIFT_FADES_MS = 20_000;
+
   /** Its weighted max-min share. */
   double due;
 
@@ -48,15 +54,16 @@ final class LaneAccount {
   /**
    * Counts the time since the last call at the old due.
    *
+   * @param driftMs how far all lanes are behind, which gives none of them a claim on another
    * @param rounds the lane is within one rigid task of its due, and has more waiting
    */
-  void advance(LaneTally tally, boolean rounds, long nowMs) {
+  void advance(LaneTally tally, double driftMs, boolean rounds, long nowMs) {
     double elapsedMs = opened ? (double) (nowMs - countedAtMs) : 0;
     opened = true;
     countedAtMs = nowMs;
     unreportedDueMs += due * elapsedMs;
     double inLedgersMs = tally.lagMs(nowMs);
-    double nextMs = inLedgersMs + undelegatedMs + due * elapsedMs;
+    double nextMs = inLedgersMs + undelegatedMs + due * elapsedMs * (1 - driftMs / DRIFT_FADES_MS);
     if (modest) {
       // Its tasks may begin and end between two reports, and it was due all that they used.
       double waited = Math.max(0, due - served);
@@ -64,7 +71,7 @@ final class LaneAccount {
       unreportedDueMs += usedMs;
       nextMs = (nextMs + usedMs) * Math.max(0, 1 - elapsedMs / IDLE_FADES_MS);
     }
-    double boundMs = Math.max(BOUND_MS * due, Math.abs(lagMs) - EXCESS_FADES * due * elapsedMs);
+    double boundMs = Math.max(BOUND_MS * (due + COARSE_SLOTS), Math.abs(lagMs) - EXCESS_FADES * due * elapsedMs);
     boundMs = rounds ? ROUNDING_BOUND_MS * due : boundMs;
     lagMs = Math.clamp(nextMs, -boundMs, boundMs);
     undelegatedMs = lagMs - inLedgersMs;
@@ -73,7 +80,7 @@ final class LaneAccount {
   void set(LaneTally tally, double newDue, boolean nowModest) {
     // A lag is worth a time at the lane's due, so it shrinks with that.
     if (!modest && !nowModest && newDue < due) {
-      double keptMs = lagMs * newDue / due;
+      double keptMs = lagMs * (newDue + COARSE_SLOTS) / (due + COARSE_SLOTS);
       undelegatedMs += keptMs - lagMs;
       lagMs = keptMs;
     }
@@ -85,7 +92,7 @@ final class LaneAccount {
 
   /** For how long the lane has earned to run at its due; negative if it is ahead. */
   double behindMs() {
-    return lagMs / Math.max(due, LEAST_DUE);
+    return lagMs / (due + COARSE_SLOTS);
   }
 
   double lagMs() {
@@ -104,6 +111,11 @@ final class LaneAccount {
   /** Where it would stand with so many more slots: 1 is its due, and lower goes first. */
   double fill(double more) {
     return (used() + more) / Math.max(due, LEAST_DUE) - behindMs() / REPAID_MS;
+  }
+
+  /** The same by what it is given now, which is all that others could take from it. */
+  double givenFill() {
+    return served / Math.max(due, LEAST_DUE) - behindMs() / REPAID_MS;
   }
 
   /** The slots that it can pay for. */

@@ -52,6 +52,11 @@ final class LaneGauges {
         lenders.add(part.report.lender());
       }
     }
+    boolean level =
+        !account.modest
+            && tally.slowable()
+            && (account.behindMs() < LaneAccount.BOUND_MS * (1 - OFF)
+                || (obstacle == null && tally.queues.stream().anyMatch(queue -> queue.tasks > 0)));
     boolean stalled =
         tally.held >= account.due * (1 - OFF)
             && tally.queues.stream().anyMatch(queue -> queue.tasks > 0)
@@ -62,7 +67,8 @@ final class LaneGauges {
         tally.claimed,
         special,
         bids,
-        (float) Math.clamp(account.fill(0), -1e6, 1e6),
+        (float) Math.clamp(account.givenFill(), -1e6, 1e6),
+        level ? Float.valueOf((float) account.behindMs()) : null,
         (float) serving,
         (float) slowed,
         slowedSinceMs,

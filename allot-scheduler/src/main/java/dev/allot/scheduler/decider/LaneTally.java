@@ -91,6 +91,10 @@ final class LaneTally {
     return lagMs;
   }
 
+  boolean slowable() {
+    return queues.stream().allMatch(queue -> queue.slowable);
+  }
+
   double sum(ToDoubleFunction<PartReport> figure) {
     double sum = 0;
     for (PartState part : parts.values()) {

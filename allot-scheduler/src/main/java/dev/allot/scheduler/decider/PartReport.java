@@ -13,6 +13,7 @@ import java.util.List;
  * @param gained those that its slowed commands use all the same
  * @param slowed those that its running tasks have given up to others
  * @param lender the lane for which one of them was last slowed, or a negative number
+ * @param inTheWay another lane has lately been turned away for what one of its tasks holds
  * @param lagMs the lane's balance in this shard's ledger, with what its workers still hold
  * @param endedAtWallMs when a task last ended; 0 if none has
  * @param avoid workers that have just given a claim back, or that its next task shuns
@@ -27,6 +28,7 @@ public record PartReport(
     float gained,
     float slowed,
     int lender,
+    boolean inTheWay,
     long suspended,
     long waitingTasks,
     long lagMs,

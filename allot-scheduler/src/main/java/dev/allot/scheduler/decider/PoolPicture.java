@@ -1,5 +1,7 @@
 package dev.allot.scheduler.decider;
 
+import dev.allot.scheduler.Shares;
+
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -33,6 +35,8 @@ public final class PoolPicture implements LaneReadings {
   private LaneReport[] lanes;
   private Scarcity.Division dues;
   private double[] entitlements;
+  private long heldUpLanes;
+  private double driftMs;
   private @Nullable Vacancies vacancies;
 
   /** It knows no peer until it is told of a view. */
@@ -78,6 +82,16 @@ public final class PoolPicture implements LaneReadings {
             .divide(tree, demand, (double) ring.slots());
     entitlements = new double[lanes.length];
     Arrays.fill(entitlements, Double.NaN);
+    heldUpLanes = heard.stream().filter(report -> report.obstacle() != null).count();
+    double lagMs = 0;
+    double slots = Shares.ROUNDING;
+    for (LaneReport report : heard) {
+      if (report.behindMs() != null) {
+        lagMs += report.behindMs() * due(report.lane());
+        slots += due(report.lane());
+      }
+    }
+    driftMs = Math.clamp(lagMs / slots, -LaneAccount.BOUND_MS, LaneAccount.BOUND_MS);
     vacancies = null;
   }
 
@@ -152,6 +166,16 @@ public final class PoolPicture implements LaneReadings {
   /** Whether the lanes ask for all the slots. */
   public boolean full() {
     return dues.shares.usable(Lane.ROOT) >= ring.slots();
+  }
+
+  /** Whether another lane is under its due, and cannot start its next task. */
+  boolean othersHeldUp(int lane) {
+    return heldUpLanes > (of(lane).obstacle() == null ? 0 : 1);
+  }
+
+  /** How far the lanes that slowing evens out are behind, on average. */
+  double driftMs() {
+    return driftMs;
   }
 
   boolean backlogged(int lane) {

@@ -1,5 +1,7 @@
 package dev.allot.scheduler.decider;
 
+import dev.allot.task.Urgency;
+
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.Shares;
 import dev.allot.task.Bid;
@@ -13,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 /** Weighs what it would cost other lanes to start a task on a peer. */
 final class Prices {
   /** Any free slot is better than slowing a task. */
-  static final double FREE = 1_000;
+  private static final double FREE = 1_000;
+
+  /** Places whose worth differs by less are of one kind. */
+  static final double ALIKE = 25;
 
   /** A peer that others need counts for less than all but a free slot. */
   private static final double NEEDED = 100;
@@ -49,7 +54,13 @@ final class Prices {
     return best;
   }
 
-  boolean free(RoomSearch.Quote quote) {
+  /** A worker checks for itself that a slot is still free. */
+  Urgency urgency(RoomSearch.Quote quote) {
+    boolean plain = free(quote) && quote.price().occupancy().reserved() == null;
+    return plain ? Urgency.PAYS : Urgency.INSISTS;
+  }
+
+  private boolean free(RoomSearch.Quote quote) {
     return quote.price().freeSlots() >= queue.shape.slotsOn(quote.peer());
   }
 
@@ -68,6 +79,9 @@ final class Prices {
     double level = bid.modest() ? Double.NEGATIVE_INFINITY : account.fill(need / 2);
     double supply = occupancy.idleSlots();
     double surplus = 0;
+    double unfirm = supply + occupancy.slowable().stream().mapToDouble(Occupancy.Tenancy::givenSlots).sum();
+    // The others would stand still until it ends, long after the lags have changed.
+    boolean strands = !queue.slowable && !bid.modest() && unfirm < width + 0.5;
     for (Occupancy.Tenancy tenants : occupancy.slowable()) {
       if (tenants.lane() == bid.lane()) {
         continue;
@@ -83,8 +97,12 @@ final class Prices {
         }
         surplus -= 2 * tenants.widest();
       }
-      supply += Math.clamp((other.fill() - level) * due, 0, given);
       boolean modest = !pool.backlogged(tenants.lane());
+      double yields = modest && !bid.firm() ? 0 : (other.fill() - level) * due;
+      if (strands) {
+        yields = Math.min(yields, other.serving() - due);
+      }
+      supply += Math.clamp(yields, 0, given);
       surplus += given + Math.clamp((other.fill() - 1) * due - (modest ? given : 0), -given, given);
     }
     return supply >= need - 1e-3 ? 10 + (surplus + supply) / peer.slots() : -1;
@@ -106,7 +124,7 @@ final class Prices {
         * (needed(quote.peer()) ? 4 : 1);
   }
 
-  private double worth(RoomSearch.Quote quote) {
+  double worth(RoomSearch.Quote quote) {
     Occupancy occupancy = quote.price().occupancy();
     boolean admitted = occupancy.admits(bid, quote.peer());
     if (quote.price().obstacle() != null || (!admitted && !mayOverrule(quote))) {
@@ -118,6 +136,7 @@ final class Prices {
     if (worth < 0) {
       return Double.NEGATIVE_INFINITY;
     }
+    worth -= labelled(quote.peer()) ? NEEDED / 2 : 0;
     return worth - (needed(quote.peer()) ? NEEDED : 0) - (admitted ? 0 : 2 * FREE);
   }
 
@@ -126,6 +145,12 @@ final class Prices {
     return reserved == null
         || reserved.isFor(bid)
         || (reserved.bid().lane() != bid.lane() && bid.deadlineMs() < reserved.bid().deadlineMs());
+  }
+
+  /** Whether the peer has something that other tasks may come to need, and this one does not. */
+  private boolean labelled(Member peer) {
+    return peer.labels().size() + peer.devices().size()
+        > queue.shape.labels().size() + queue.shape.devices().size();
   }
 
   private boolean needed(Member peer) {

@@ -1,5 +1,7 @@
 package dev.allot.scheduler.decider;
 
+import dev.allot.task.Shape;
+
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.Ring;
 import dev.allot.task.Obstacle;
@@ -39,7 +41,16 @@ final class RoomSearch {
   private @Nullable Obstacle obstacle;
   private long blockedSinceMs;
 
-  record Quote(Member peer, OwnerMessage.Price price) {}
+  record Quote(Member peer, OwnerMessage.Price price) {
+    /** What is left once such a task has started; null unless another surely fits. */
+    @Nullable Quote less(Shape shape) {
+      int slots = shape.slotsOn(peer);
+      int free = price.freeSlots() - slots;
+      return free < slots || !shape.devices().isEmpty()
+          ? null
+          : new Quote(peer, new OwnerMessage.Price(price.lane(), price.round(), null, free, 0, price.occupancy()));
+    }
+  }
 
   boolean reserves() {
     return !reserved.isEmpty();
