@@ -4,6 +4,7 @@ package dev.allot.task;
  * A lane's wish to start tasks of one shape.
  *
  * @param deadlineMs the virtual deadline of the next task. The earliest goes first.
+ * @param behindMs the lag of its lane, as time at its due
  * @param slots those that it would take at about this deadline
  * @param firm the tasks will not be slowed
  * @param blocked it is owed a start, and has asked peers for room in vain
@@ -13,6 +14,7 @@ public record Bid(
     int lane,
     Shape shape,
     float deadlineMs,
+    float behindMs,
     int slots,
     boolean firm,
     boolean blocked,
@@ -20,6 +22,22 @@ public record Bid(
 
   /** The deadlines of modest lanes, of owed ones and of borrowers lie this far apart. */
   public static final float CLASS_MS = 1e7f;
+
+  private static final float STARVED_MS = 60_000;
+
+  /** For a task that a shard starts within its budget. */
+  public static Bid unasked(int lane, Shape shape, boolean firm, long usualMs) {
+    return new Bid(lane, shape, 0, 0, 1, firm, false, usualMs);
+  }
+
+  /**
+   * Whether it may have room that is being gathered for the other. A starved lane keeps its own.
+   */
+  public boolean overrules(Bid other) {
+    return lane != other.lane
+        && deadlineMs < other.deadlineMs
+        && other.behindMs <= Math.max(STARVED_MS, behindMs);
+  }
 
   /** Whether its lane asks for no more than its share. */
   public boolean modest() {

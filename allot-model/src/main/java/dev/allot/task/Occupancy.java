@@ -16,10 +16,11 @@ public record Occupancy(float idleSlots, List<Tenancy> slowable, @Nullable Reser
    * One lane's tasks that could be slowed.
    *
    * @param givenSlots those that they are given now
+   * @param slots those that they would take at full speed
    * @param widest the slots of the widest
    * @param mostLimitMb the largest of their memory limits
    */
-  public record Tenancy(int lane, float givenSlots, int widest, long mostLimitMb) {}
+  public record Tenancy(int lane, float givenSlots, int slots, int widest, long mostLimitMb) {}
 
   /**
    * Room that is being gathered for a bid.
@@ -28,11 +29,16 @@ public record Occupancy(float idleSlots, List<Tenancy> slowable, @Nullable Reser
    * @param spareMb the memory that it will leave to tasks which can be slowed
    */
   public record Reserved(Bid bid, long clearsInMs, long spareMb) {
+    /** Longer tasks vary too much, and the first of them to end are the shortest. */
+    private static final long BRIEF_MS = 10_000;
+
     /** Other tasks may backfill the room if they will make way, or should end in time. */
     public boolean admits(Bid other, long limitMb) {
       return isFor(other)
           || (!other.firm() && limitMb <= spareMb)
-          || (other.usualMs() > 0 && 2 * other.usualMs() < clearsInMs);
+          || (other.usualMs() > 0
+              && other.usualMs() < BRIEF_MS
+              && 2 * other.usualMs() < clearsInMs);
     }
 
     public boolean isFor(Bid other) {

@@ -85,9 +85,7 @@ final class PeerRoom implements SlotKeeper {
   /** The earlier deadline has the room. */
   void reserve(Prospect task) {
     Prospect before = awaited();
-    if (before == null
-        || before.lane() == task.lane()
-        || task.bid().deadlineMs() < before.bid().deadlineMs()) {
+    if (before == null || before.lane() == task.lane() || task.bid().overrules(before.bid())) {
       awaited = task;
       awaitedUntilMs = loop.nowMs() + RESERVED_MS;
     }
@@ -231,8 +229,7 @@ final class PeerRoom implements SlotKeeper {
     if (reserved == null || (reserved.bid().lane() == task.lane() && task.slots() > 1)) {
       return false;
     }
-    Bid bid =
-        new Bid(task.lane(), Shape.PLAIN, 0, 1, task.firm(), false, task.standing().usualMs());
+    Bid bid = Bid.unasked(task.lane(), Shape.PLAIN, task.firm(), task.standing().usualMs());
     return !reserved.admits(bid, task.limitMb());
   }
 
@@ -251,7 +248,10 @@ final class PeerRoom implements SlotKeeper {
           !other.firm()
               && other.lane() != task.lane()
               && other.standing().weight() < OUTRANKED * task.standing().weight();
-      yielded += yields && !other.paused() ? other.slots() * Math.max(0, other.speed() - other.standing().floor()) : 0;
+      yielded +=
+          yields && !other.paused()
+              ? other.slots() * Math.max(0, other.speed() - other.standing().floor())
+              : 0;
     }
     return task.urgency().atLeast(Urgency.CALLS)
         && yielded >= task.slots() * (1 - Standing.FLOOR) - ROUNDING;
@@ -286,11 +286,12 @@ final class PeerRoom implements SlotKeeper {
       if (!task.firm()) {
         byLane.merge(
             task.lane(),
-            new Occupancy.Tenancy(task.lane(), given, task.slots(), task.limitMb()),
+            new Occupancy.Tenancy(task.lane(), given, task.slots(), task.slots(), task.limitMb()),
             (one, other) ->
                 new Occupancy.Tenancy(
                     one.lane(),
                     one.givenSlots() + other.givenSlots(),
+                    one.slots() + other.slots(),
                     Math.max(one.widest(), other.widest()),
                     Math.max(one.mostLimitMb(), other.mostLimitMb())));
       }
@@ -341,7 +342,9 @@ final class PeerRoom implements SlotKeeper {
   /** Such a task counts only for what it holds, and may have to wait if it grows. */
   private static boolean yieldsMemory(Tenant task, Tenant newcomer) {
     return task.borrows()
-        || (!task.firm() && !task.standing().modest() && newcomer.standing().modest());
+        || (!task.firm()
+            && newcomer.standing().modest()
+            && (newcomer.firm() || !task.standing().modest()));
   }
 
   /**

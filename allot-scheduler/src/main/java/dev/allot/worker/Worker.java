@@ -141,7 +141,8 @@ public final class Worker {
   public void receive(PeerId decider, WorkerMessage.AskPrice ask) {
     Member self = router.view().member(context.self());
     if (queue instanceof PeerRoom room && self != null && takesWork()) {
-      OwnerMessage.Price price = room.price(ask.round(), new Prospect(ask.bid(), self), held.slots());
+      OwnerMessage.Price price =
+          room.price(ask.round(), new Prospect(ask.bid(), self), held.slots());
       if (price.obstacle() != null) {
         lenderRefusedUntilMs = context.loop().nowMs() + REFUSAL_MS;
       }

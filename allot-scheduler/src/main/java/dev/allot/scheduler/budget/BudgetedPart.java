@@ -176,7 +176,7 @@ public final class BudgetedPart {
         && mayStartWithin(offer.free() ? now.slots() : now.callSlots())) {
       Backlog.Line line = lines.getFirst();
       Standing standing = standing(now, line.shape());
-      Bid bid = new Bid(lane, line.shape(), 0, 1, standing.firm(), false, standing.usualMs());
+      Bid bid = Bid.unasked(lane, line.shape(), standing.firm(), standing.usualMs());
       if (!covered(line)
           || (line.near() && mayStartWithin(now.callSlots()))
           || !left.holds(line.shape(), worker)
@@ -299,7 +299,7 @@ public final class BudgetedPart {
             (float) meter.gainedSlots(),
             (float) meter.slowedSlots(),
             meter.lender(),
- meter.inTheWay(),
+            meter.inTheWay(),
             meter.suspendedSlots(),
             backlog.waitingTasks(),
             lagMs(),

@@ -108,12 +108,14 @@ final class Decider {
   /** Brings its lag, its demand and its due up to date. */
   void count() {
     long nowMs = loop.nowMs();
-    account.advance(tally, tally.slowable() && !account.modest ? pool.driftMs() : 0, rounds(), nowMs);
+    account.advance(
+        tally, tally.slowable() && !account.modest ? pool.driftMs() : 0, rounds(), nowMs);
     settings = pool.settings(lane);
     tally.count(pool.ring(), settings, nowMs);
     demand = 0;
     sure = pool.sureShares().of(lane);
     long asked = 0;
+    long reach = 0;
     int widest = 0;
     boolean fluid = true;
     for (ShapeQueue queue : tally.queues) {
@@ -121,9 +123,13 @@ final class Decider {
       asked += queue.demand();
       sure = Math.min(sure, pool.sureShares(queue.fit.slots()).of(lane));
       widest = Math.max(widest, queue.width());
-      fluid &= queue.fluid() && !queue.fit.scarce();
+      fluid &= queue.fluid();
+      reach = Math.max(reach, queue.fit.slots());
     }
-    entitlement = Math.max(pool.due(lane), pool.entitlement(lane));
+    entitlement =
+        Math.max(
+            pool.due(lane),
+            Math.min(pool.entitlement(lane), (double) (reach == 0 ? pool.ring().slots() : reach)));
     if (!fluid) {
       // Lanes that wake together each think themselves alone, and could not give this back.
       entitlement = Math.min(entitlement, Math.max(pool.due(lane), sure) + 2 * widest);
@@ -289,6 +295,7 @@ final class Decider {
         && owed(queue)
         && (account.modest
             || !queue.fluid()
+            || pool.anyFarAhead()
             || account.fill(Math.min(1, account.due) / 2) < 1 - PATIENCE);
   }
 
@@ -299,7 +306,10 @@ final class Decider {
   }
 
   private boolean mayStart(ShapeQueue queue) {
-    return queue.tasks > 0 && withinPinnedLimit(queue) && !barred(queue) && roomInCaps(queue) >= queue.width();
+    return queue.tasks > 0
+        && withinPinnedLimit(queue)
+        && !barred(queue)
+        && roomInCaps(queue) >= queue.width();
   }
 
   private boolean barred(ShapeQueue queue) {
@@ -327,7 +337,7 @@ final class Decider {
 
   private boolean rounds() {
     for (ShapeQueue queue : tally.queues) {
-      if (!queue.slowable
+      if ((!queue.slowable || tally.claimed == 0)
           && queue.tasks > 0
           && Math.abs(tally.served - account.due) < queue.width() - NEARLY) {
         return true;
@@ -345,6 +355,7 @@ final class Decider {
         lane,
         queue.shape,
         deadlineMs(queue),
+        (float) account.behindMs(),
         Math.clamp(
             Math.min(Math.round(wanted), queue.tasks * queue.width()),
             queue.width(),
@@ -507,9 +518,9 @@ final class Decider {
         || (now.slots() == 0 && told.slots() > 0)
         || now.standing().firm() != told.standing().firm()
         || now.standing().modest() != told.standing().modest()
-        || (part.report.slowed() > 0 || now.standing().weight() < 1)
+        || ((part.report.slowed() > 0 || now.standing().weight() < 1)
             && Math.abs(now.standing().weight() - told.standing().weight())
-                > NOTICEABLE * told.standing().weight();
+                > NOTICEABLE * told.standing().weight());
   }
 
   private void send(PartState part, PartOrder order) {

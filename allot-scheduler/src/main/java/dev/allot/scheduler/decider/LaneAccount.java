@@ -71,7 +71,8 @@ final class LaneAccount {
       unreportedDueMs += usedMs;
       nextMs = (nextMs + usedMs) * Math.max(0, 1 - elapsedMs / IDLE_FADES_MS);
     }
-    double boundMs = Math.max(BOUND_MS * (due + COARSE_SLOTS), Math.abs(lagMs) - EXCESS_FADES * due * elapsedMs);
+    double boundMs =
+        Math.max(BOUND_MS * (due + COARSE_SLOTS), Math.abs(lagMs) - EXCESS_FADES * due * elapsedMs);
     boundMs = rounds ? ROUNDING_BOUND_MS * due : boundMs;
     lagMs = Math.clamp(nextMs, -boundMs, boundMs);
     undelegatedMs = lagMs - inLedgersMs;

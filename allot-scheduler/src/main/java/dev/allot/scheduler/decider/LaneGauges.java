@@ -52,7 +52,7 @@ final class LaneGauges {
         lenders.add(part.report.lender());
       }
     }
-    boolean level =
+    boolean evensOut =
         !account.modest
             && tally.slowable()
             && (account.behindMs() < LaneAccount.BOUND_MS * (1 - OFF)
@@ -68,7 +68,8 @@ final class LaneGauges {
         special,
         bids,
         (float) Math.clamp(account.givenFill(), -1e6, 1e6),
-        level ? Float.valueOf((float) account.behindMs()) : null,
+        (float) account.behindMs(),
+        evensOut,
         (float) serving,
         (float) slowed,
         slowedSinceMs,

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param claimed those that count against caps
  * @param special the parts of that demand that not every slot can meet
  * @param fill how well off it is, lag included: 1 at its due, and more above it
- * @param behindMs its lag, as time at its due; null unless slowing evens it out with other lanes
+ * @param behindMs its lag, as time at its due
+ * @param evensOut it has a backlog, and slowing can bring it level with other lanes
  * @param serving those that its tasks are given, as a mean over a few ticks
  * @param obstacle null unless it is under its due, and cannot start its next task
  */
@@ -24,7 +25,8 @@ public record LaneReport(
     List<ShapeDemand> special,
     List<Bid> bids,
     float fill,
-    @Nullable Float behindMs,
+    float behindMs,
+    boolean evensOut,
     float serving,
     float slowed,
     long slowedSinceMs,
@@ -35,14 +37,13 @@ public record LaneReport(
     @Nullable Obstacle obstacle) {
 
   static final LaneReport NONE =
-      new LaneReport(0, 0, 0, List.of(), List.of(), 1, null, 0, 0, 0, List.of(), 0, 0, 0, null);
+      new LaneReport(0, 0, 0, List.of(), List.of(), 1, 0, false, 0, 0, 0, List.of(), 0, 0, 0, null);
 
   /** Every owner reckons with every report, so one with nonsense in it could stop them all. */
   public boolean sound() {
     return lane > 0
         && demand >= 0
-        && Float.isFinite(fill + serving + slowed)
-        && (behindMs == null || Float.isFinite(behindMs))
+        && Float.isFinite(fill + behindMs + serving + slowed)
         && special.stream().allMatch(part -> part.slots() >= 0 && part.shape().slots() > 0)
         && bids.stream().allMatch(bid -> bid.slots() > 0 && Float.isFinite(bid.deadlineMs()));
   }

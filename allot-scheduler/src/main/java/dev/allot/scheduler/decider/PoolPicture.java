@@ -1,7 +1,5 @@
 package dev.allot.scheduler.decider;
 
-import dev.allot.scheduler.Shares;
-
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -10,6 +8,7 @@ import dev.allot.scheduler.LaneSettings;
 import dev.allot.scheduler.Ring;
 import dev.allot.scheduler.Scarcity;
 import dev.allot.scheduler.ShapeDemand;
+import dev.allot.scheduler.Shares;
 import dev.allot.scheduler.SureShares;
 import dev.allot.scheduler.Vacancy;
 import dev.allot.task.Obstacle;
@@ -25,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The pool as one owner last heard of it: its peers, its lanes' deciders, and the dues. */
 public final class PoolPicture implements LaneReadings {
+  private static final double FAR_AHEAD_MS = 2_500;
+
   private final Map<Long, SureShares> sureBySlots = new HashMap<>();
   private final Map<Integer, LaneSettings> settings = new HashMap<>();
   private LaneTree tree;
@@ -37,6 +38,7 @@ public final class PoolPicture implements LaneReadings {
   private double[] entitlements;
   private long heldUpLanes;
   private double driftMs;
+  private boolean anyFarAhead;
   private @Nullable Vacancies vacancies;
 
   /** It knows no peer until it is told of a view. */
@@ -86,12 +88,15 @@ public final class PoolPicture implements LaneReadings {
     double lagMs = 0;
     double slots = Shares.ROUNDING;
     for (LaneReport report : heard) {
-      if (report.behindMs() != null) {
+      if (report.evensOut()) {
         lagMs += report.behindMs() * due(report.lane());
         slots += due(report.lane());
       }
     }
     driftMs = Math.clamp(lagMs / slots, -LaneAccount.BOUND_MS, LaneAccount.BOUND_MS);
+    anyFarAhead =
+        heard.stream()
+            .anyMatch(each -> each.evensOut() && each.behindMs() < driftMs - FAR_AHEAD_MS);
     vacancies = null;
   }
 
@@ -176,6 +181,11 @@ public final class PoolPicture implements LaneReadings {
   /** How far the lanes that slowing evens out are behind, on average. */
   double driftMs() {
     return driftMs;
+  }
+
+  /** Whether some lane's tasks have too little beside them to be slowed to its due. */
+  boolean anyFarAhead() {
+    return anyFarAhead;
   }
 
   boolean backlogged(int lane) {

@@ -1,11 +1,10 @@
 package dev.allot.scheduler.decider;
 
-import dev.allot.task.Urgency;
-
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.Shares;
 import dev.allot.task.Bid;
 import dev.allot.task.Occupancy;
+import dev.allot.task.Urgency;
 import dev.allot.view.Member;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -22,9 +21,6 @@ final class Prices {
 
   /** A peer that others need counts for less than all but a free slot. */
   private static final double NEEDED = 100;
-
-  /** A peer that is reserved already is left only for one that should clear this much sooner. */
-  private static final double MOVE = 0.5;
 
   private final PoolPicture pool;
   private final ShapeQueue queue;
@@ -79,11 +75,16 @@ final class Prices {
     double level = bid.modest() ? Double.NEGATIVE_INFINITY : account.fill(need / 2);
     double supply = occupancy.idleSlots();
     double surplus = 0;
-    double unfirm = supply + occupancy.slowable().stream().mapToDouble(Occupancy.Tenancy::givenSlots).sum();
+    double unfirm =
+        supply + occupancy.slowable().stream().mapToDouble(Occupancy.Tenancy::givenSlots).sum();
     // The others would stand still until it ends, long after the lags have changed.
     boolean strands = !queue.slowable && !bid.modest() && unfirm < width + 0.5;
     for (Occupancy.Tenancy tenants : occupancy.slowable()) {
       if (tenants.lane() == bid.lane()) {
+        // Where its own tasks are slowed, a lane gains by their speed and not by more of them.
+        if (!bid.firm() && tenants.slots() - tenants.givenSlots() >= need) {
+          return -1;
+        }
         continue;
       }
       LaneReport other = pool.of(tenants.lane());
@@ -119,9 +120,10 @@ final class Prices {
   }
 
   private double waitMs(RoomSearch.Quote quote) {
-    return (double) (quote.price().clearsInMs() + 1)
-        * (queue.search.reserved.contains(quote.peer().id()) ? MOVE : 1)
-        * (needed(quote.peer()) ? 4 : 1);
+    // To move a reservation on a guess would throw away the room that it has gathered.
+    return queue.search.reserved.contains(quote.peer().id())
+        ? -1
+        : (double) quote.price().clearsInMs() * (needed(quote.peer()) ? 4 : 1);
   }
 
   double worth(RoomSearch.Quote quote) {
@@ -142,9 +144,7 @@ final class Prices {
 
   private boolean mayOverrule(RoomSearch.Quote quote) {
     Occupancy.Reserved reserved = quote.price().occupancy().reserved();
-    return reserved == null
-        || reserved.isFor(bid)
-        || (reserved.bid().lane() != bid.lane() && bid.deadlineMs() < reserved.bid().deadlineMs());
+    return reserved == null || reserved.isFor(bid) || bid.overrules(reserved.bid());
   }
 
   /** Whether the peer has something that other tasks may come to need, and this one does not. */

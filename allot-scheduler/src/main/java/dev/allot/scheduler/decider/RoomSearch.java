@@ -1,11 +1,10 @@
 package dev.allot.scheduler.decider;
 
-import dev.allot.task.Shape;
-
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.Ring;
 import dev.allot.task.Obstacle;
 import dev.allot.task.OwnerMessage;
+import dev.allot.task.Shape;
 import dev.allot.view.Member;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -48,7 +47,10 @@ final class RoomSearch {
       int free = price.freeSlots() - slots;
       return free < slots || !shape.devices().isEmpty()
           ? null
-          : new Quote(peer, new OwnerMessage.Price(price.lane(), price.round(), null, free, 0, price.occupancy()));
+          : new Quote(
+              peer,
+              new OwnerMessage.Price(
+                  price.lane(), price.round(), null, free, 0, price.occupancy()));
     }
   }
 

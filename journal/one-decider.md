@@ -1,0 +1,3 @@
+# One decider for each lane
+
+Written as the work goes on.
