@@ -529,6 +529,24 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/ChangedPeers"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/forget:
+    post:
+      operationId: forget
+      summary: Declares a disk lost, so that no shard waits for it. No member may have it.
+      parameters:
+        - $ref: "#/components/parameters/revision"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [disk]
+              properties:
+                disk: {type: string, description: "Its id, as the list of peers or the status gives it."}
+      responses:
+        "200": {$ref: "#/components/responses/Notice"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/drain:
     post:
       operationId: drain
@@ -865,6 +883,7 @@ components:
       required: [id, address, slots, state]
       properties:
         id: {type: string, description: Names one incarnation.}
+        disk: {type: string, description: Names its data folder.}
         address: {type: string, description: Where it listens for other peers.}
         host: {type: string, description: Its machine's name.}
         url: {type: string, description: Where it serves clients.}

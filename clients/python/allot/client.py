@@ -331,6 +331,10 @@ class Client:
         """
         return list(self._transport.change("POST", "/v1/cordon", {"peer": peer})["peers"])
 
+    def forget(self, disk: str) -> None:
+        """Declares the disk with this id lost, so that no shard waits for it."""
+        self._transport.change("POST", "/v1/forget", {"disk": disk})
+
     def uncordon(self, peer: str) -> list[Json]:
         return list(self._transport.change("POST", "/v1/uncordon", {"peer": peer})["peers"])
 

@@ -37,6 +37,7 @@ public record Peers(long epoch, List<Peer> peers, List<Peer> gone) {
    * @param devices how many it has of each kind
    * @param cordoned it starts nothing new
    * @param sinceMs when it fell silent, began to drain, or left, if that is known
+   * @param disk the id of its data folder, which outlasts the incarnation
    */
   public record Peer(
       String id,
@@ -49,16 +50,18 @@ public record Peers(long epoch, List<Peer> peers, List<Peer> gone) {
       String url,
       Map<String, Integer> devices,
       boolean cordoned,
-      @Nullable Long sinceMs) {
+      @Nullable Long sinceMs,
+      String disk) {
 
     public Peer {
       devices = requireNonNullElse(devices, Map.of());
+      disk = requireNonNullElse(disk, "");
     }
 
     /** For a peer that has no machine of its own. */
     public Peer(
         String id, String address, int slots, String state, List<String> labels, String zone) {
-      this(id, address, slots, state, labels, zone, "", "", Map.of(), false, null);
+      this(id, address, slots, state, labels, zone, "", "", Map.of(), false, null, "");
     }
 
     public boolean takesTasks() {

@@ -15,6 +15,8 @@ import dev.allot.cli.command.local.UpCommand;
 import dev.allot.cli.command.operate.CertCommand;
 import dev.allot.cli.command.operate.CordonCommand;
 import dev.allot.cli.command.operate.DrainCommand;
+import dev.allot.cli.command.operate.FolderCommand;
+import dev.allot.cli.command.operate.ForgetCommand;
 import dev.allot.cli.command.operate.InitCommand;
 import dev.allot.cli.command.operate.KeygenCommand;
 import dev.allot.cli.command.operate.KeysCommand;
@@ -85,7 +87,9 @@ public final class Main implements CommandHost, Runnable {
           CordonCommand.class,
           UncordonCommand.class,
           DrainCommand.class,
+          ForgetCommand.class,
           RecoverCommand.class,
+          FolderCommand.class,
           CompletionCommand.class);
 
   private static final List<String> NEVER_EMPTY = List.of("LANE", "DIR", "PATH");

@@ -113,6 +113,11 @@ public final class PoolAdmin {
     return failover.change(Call.post("/v1/cordon", Map.of("peer", peer))).as(Changed.class).peers();
   }
 
+  /** Declares the disk with this id lost, so that no shard waits for it. */
+  public void forget(String disk) {
+    var _ = failover.change(Call.post("/v1/forget", Map.of("disk", disk)));
+  }
+
   public List<Peers.Peer> uncordon(String peer) {
     return failover
         .change(Call.post("/v1/uncordon", Map.of("peer", peer)))

@@ -25,9 +25,6 @@ import dev.allot.membership.MembershipMessage.Voted;
 import dev.allot.membership.MembershipMessage.WholeView;
 import dev.allot.membership.spread.ViewInstaller;
 import dev.allot.view.AgreedView;
-import dev.allot.view.Decree;
-import dev.allot.view.Member;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Hands each message to its part, and follows up any sign in it of a later view. */
@@ -45,13 +42,11 @@ final class Inbox {
   }
 
   void receive(PeerId from, MembershipMessage message) {
-    if (self.ended() || fromStranger(message) || fromCopies(from, message)) {
+    if (self.ended() || fromStranger(message)) {
       return;
     }
     parts.operator.overhear(from, message);
-    if (self.keepsAway()) {
-      leads(message).forEach(self::ledTo);
-    }
+
     switch (message) {
       case Beat beat -> beat(from, beat);
       case Petitions batch -> {
@@ -96,58 +91,6 @@ final class Inbox {
     };
   }
 
-  /**
-   * Copies of the voters' folders can be a quorum by themselves, and agree to replace the members.
-   * So a member that hears a majority takes such news only from another member. If the pool has
-   * really decided it, then one of that majority has voted for it, or they soon fall silent.
-   */
-  private boolean fromCopies(PeerId from, MembershipMessage message) {
-    if (!self.admitted() || parts.standing.adrift() || self.view().member(from) != null) {
-      return false;
-    }
-    return switch (message) {
-      case Proposal proposal -> displaces(proposal.decree());
-      case Promised promise -> displaces(promise.vote().accepted());
-      case Decided decided -> decided.decrees().stream().anyMatch(this::displaces);
-      case WholeView(AgreedView view) -> view.members().stream().anyMatch(this::displaces);
-      case Dismissed _ -> true;
-      default -> false;
-    };
-  }
-
-  private boolean displaces(@Nullable Decree decree) {
-    return decree != null
-        && decree.epoch() > self.epoch()
-        && decree.members().stream().anyMatch(this::displaces);
-  }
-
-  private boolean displaces(Member peer) {
-    return self.view().roster().incumbents(peer).stream()
-        .filter(member -> !member.address().equals(peer.address()))
-        .anyMatch(member -> self.view().trusts(member.id()));
-  }
-
-  /** The addresses at which a message shows that peers run. */
-  private static Stream<Address> leads(MembershipMessage message) {
-    return switch (message) {
-      case Beckon beckon -> Stream.of(beckon.member());
-      case Knock knock -> Stream.of(knock.peer().address());
-      case Invitation invitation ->
-          Stream.concat(
-              Stream.of(invitation.sponsor()),
-              invitation.witnesses().stream().map(Member::address));
-      case NewerView newer -> Stream.of(newer.holder());
-      case Petitions batch -> Stream.of(batch.replyTo());
-      case Proposal proposal -> Stream.of(proposal.replyTo());
-      case RollCall call -> Stream.of(call.replyTo());
-      case Referral referral ->
-          Stream.concat(
-              Stream.ofNullable(referral.next()),
-              referral.restarted().stream().map(sighting -> sighting.voter().address()));
-      default -> Stream.of();
-    };
-  }
-
   private void beat(PeerId from, Beat beat) {
     parts.heartbeats.receive(from, beat);
     if (!self.admitted() && beat.replyTo() == null) {
@@ -169,6 +112,9 @@ final class Inbox {
   }
 
   private void present(PeerId from, Present present) {
+    if (parts.joiner.receive(present)) {
+      return;
+    }
     parts.proposer.receive(from, present);
     parts.feed.heardOf(present.epoch(), present.peer().address());
   }

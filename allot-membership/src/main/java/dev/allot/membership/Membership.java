@@ -74,6 +74,12 @@ public interface Membership {
   /** The pool that the data folder was in before data format 4, or before it was damaged, or 0. */
   long formerPool();
 
+  /** The pools whose data folder this one is a copy of. Their shards are now this pool's. */
+  List<Long> refoundedFrom();
+
+  /** Zero if this peer knows of none. */
+  long pool();
+
   /** Whether the pool has let this incarnation go after a drain, and needs its disk no more. */
   boolean drained();
 

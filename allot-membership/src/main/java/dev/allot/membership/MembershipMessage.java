@@ -2,7 +2,6 @@ package dev.allot.membership;
 
 import dev.allot.env.Address;
 import dev.allot.env.Message;
-import dev.allot.env.PeerId;
 import dev.allot.membership.Petition.Application;
 import dev.allot.membership.Petition.Inquiry;
 import dev.allot.membership.consensus.Ballot;
@@ -143,12 +142,15 @@ public sealed interface MembershipMessage extends Message {
   /**
    * A member will sponsor the peer that knocked.
    *
+   * @param incumbents the members with its disk, node id or address
+   * @param restarted as in a {@link Referral}
    * @param witnesses the neighbours that it must first show it can reach
    * @param stuckBecause for an operator: why the sponsor gets no view agreed, or empty
    */
   record Invitation(
       long epoch,
-      List<PeerId> incumbents,
+      List<Member> incumbents,
+      List<Sighting> restarted,
       List<Member> witnesses,
       Address sponsor,
       String stuckBecause)

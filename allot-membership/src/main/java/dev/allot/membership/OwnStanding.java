@@ -198,7 +198,7 @@ public final class OwnStanding {
     if (adrift()) {
       reasons.add(
           ("This peer has been cut off from most of the pool for %d s. Start the peers that are down,"
-                  + " or check the network between them; `allot peers` lists them. If they run at new addresses, add this peer to their --join. If"
+                  + " or check the network between them; `allot peers` lists them. If"
                   + " their disks are gone for good, start peers on empty folders, and see `allot recover`.")
               .formatted((self.nowMs() - liveness.majorityAtMs()) / 1000));
     }

@@ -15,7 +15,6 @@ import dev.allot.membership.detector.VoterLiveness;
 import dev.allot.membership.detector.Witnesses;
 import dev.allot.membership.join.JoinSponsor;
 import dev.allot.membership.join.Joiner;
-import dev.allot.membership.join.Originals;
 import dev.allot.membership.spread.ViewFeed;
 import dev.allot.membership.spread.ViewRefresher;
 import dev.allot.view.AgreedView;
@@ -54,15 +53,7 @@ public final class Parts {
     Crowding crowding = new Crowding(self);
     removalPolicy = new RemovalPolicy(self, health, crowding);
     SuspicionPolicy suspicionPolicy = new SuspicionPolicy(self, witnesses, removalPolicy);
-    proposer =
-        new Proposer(
-            self,
-            suspicionPolicy,
-            removalPolicy,
-            crowding,
-            feed,
-            joiner,
-            new Originals(self, health));
+    proposer = new Proposer(self, suspicionPolicy, removalPolicy, crowding, feed, joiner);
     forwarder = new PetitionForwarder(self, proposer, health, liveness);
     standing = new OwnStanding(self, health, heartbeats, liveness, forwarder, feed);
     sponsor =

@@ -31,12 +31,18 @@ public sealed interface Petition {
    * An incarnation asks to be admitted.
    *
    * @param sinceEpoch an epoch before it first asked, which never changes
-   * @param replaces members that it has itself seen at its address or on its disk, which proves
-   *     that it is their successor and not a dead incarnation's late request
+   * @param ended incumbents that it has found not to be at their addresses
+   * @param silent those at whose addresses nothing answers. That it knows of them all proves that
+   *     it is their successor, and not a dead incarnation's late request.
    * @param starved as in a {@link Plea}
    */
-  record Application(Member member, long sinceEpoch, List<PeerId> replaces, boolean starved)
-      implements Petition {}
+  record Application(
+      Member member, long sinceEpoch, List<PeerId> ended, List<PeerId> silent, boolean starved)
+      implements Petition {
+    public boolean knowsOf(PeerId incumbent) {
+      return ended.contains(incumbent) || silent.contains(incumbent);
+    }
+  }
 
   /**
    * A member asks for a state other than the one that it has in that epoch. One whose disk hangs

@@ -29,7 +29,7 @@ public final class Self {
   private @Nullable AgreedView view;
   private @Nullable Member member;
   private boolean seated;
-  private boolean ledBack;
+
   private boolean ended;
   private long lastRound;
 
@@ -86,7 +86,8 @@ public final class Self {
         List.of(),
         false,
         disk.pool() == 0,
-        config.location());
+        0,
+        config.node());
   }
 
   public void hold(AgreedView next) {
@@ -165,51 +166,17 @@ public final class Self {
     return ended;
   }
 
-  /**
-   * Whether this peer must leave alone the addresses that its folder remembers. A folder at a new
-   * address may be a copy, and the pool there its original's, so it goes only where {@code --join}
-   * leads.
-   */
-  public boolean keepsAway() {
-    Address home = disk.home();
-    return !admitted()
-        && !ledBack
-        && home != null
-        && !home.equals(address())
-        && !remembers(address())
-        && seeds().stream().noneMatch(this::remembers);
-  }
-
-  /** For the operator of a peer that {@link #keepsAway}. */
-  public String whyItKeepsAway() {
-    return "The data folder of the peer at %s has moved from %s, so it does not call the peers that it knew. If any have stayed where they were, add one of those to its --join."
-        .formatted(address(), disk.home());
-  }
-
-  /**
-   * A peer that runs at this address has been in touch, with this peer or with one of its seeds.
-   */
-  public void ledTo(Address address) {
-    ledBack = ledBack || (!admitted() && remembers(address));
-  }
-
-  private boolean remembers(Address address) {
-    return disk.contacts().contains(address)
-        || (view != null
-            && (view.roster().at(address) != null
-                || view.voters().stream().anyMatch(voter -> voter.address().equals(address))));
-  }
-
   public void send(Address address, PeerId to, MembershipMessage message) {
-    if (keepsAway() && remembers(address)) {
-      return;
-    }
-    if (!address.equals(address())) {
-      context.send(address, to, message);
-    } else if (to.equals(id()) || to.equals(PeerId.ANY)) {
-      // An answer to whoever had this address before is not for this incarnation.
+    if (to.equals(id()) || (to.equals(PeerId.ANY) && address.equals(address()))) {
       afterMs(0, () -> inbox.accept(message));
+    } else {
+      context.send(address, to, message);
     }
+  }
+
+  /** Sends to whoever is found there, even if the address is this peer's own. */
+  public void dial(Address address, MembershipMessage message) {
+    context.send(address, PeerId.ANY, message);
   }
 
   /** Sends to whichever incarnation listens there. */

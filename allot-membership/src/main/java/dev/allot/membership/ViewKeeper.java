@@ -34,6 +34,9 @@ public final class ViewKeeper implements Membership {
 
   private static final int STEP_ASIDE_TICKS = 4;
 
+  private static final String MOVED_OR_COPIED =
+      "This data folder was last used on another machine, at another path or under another node id, so this peer waits to be told why. Stop it. If the folder was moved, run `allot folder moved DIR`. If it is a copy, empty it, or found a new pool on the copies with `allot folder refound DIR`. A folder that moves by design needs --node-id.";
+
   private final Self self;
   private final Parts parts;
   private final ViewInstaller installer;
@@ -42,13 +45,19 @@ public final class ViewKeeper implements Membership {
   private long ticks;
   private boolean wasSlow;
 
-  /** Why its state cannot be read yet. Meanwhile it does not know who it is, and does nothing. */
-  private @Nullable String unreadable;
+  /**
+   * Why it cannot use its data folder yet. Meanwhile it does not know who it is, and does nothing.
+   */
+  private @Nullable String heldUpBecause;
 
   public ViewKeeper(Context context, PeerConfig config, long memoryMb, Listener listener) {
     self =
         new Self(
-            context, config, memoryMb, new VoterDisk(context), own -> receive(context.self(), own));
+            context,
+            config,
+            memoryMb,
+            new VoterDisk(context, config.node()),
+            own -> receive(context.self(), own));
     context.network().identify(context.self());
     parts = new Parts(self, context.loop(), this::install);
     installer = new ViewInstaller(self, parts, listener);
@@ -63,16 +72,21 @@ public final class ViewKeeper implements Membership {
   public void start(@Nullable Address member, boolean onceWritable) {
     try {
       self.disk().load();
-      unreadable = null;
+      heldUpBecause = null;
     } catch (DiskException e) {
       String reason =
           "This peer waits until it can read its membership state (%s). Check its disk."
               .formatted(e.getMessage());
-      if (!reason.equals(unreadable)) {
+      if (!reason.equals(heldUpBecause)) {
         self.log(reason);
       }
-      unreadable = reason;
+      heldUpBecause = reason;
       self.afterMs(READ_AGAIN_MS, () -> start(member, onceWritable));
+      return;
+    }
+    if (self.disk().ofAnotherNode()) {
+      heldUpBecause = MOVED_OR_COPIED;
+      self.log(MOVED_OR_COPIED);
       return;
     }
     AgreedView stored = self.disk().view();
@@ -112,7 +126,7 @@ public final class ViewKeeper implements Membership {
     ticks++;
     watchSuspects(elapsedMs);
     stepAsideIfSlow();
-    // If the proposers have moved, they call nobody at an old address until one of those calls.
+    // Peers that have all moved may know no address but those of their seeds.
     if (ticks % CHORE_TICKS == 0 && (parts.proposer.warm() || (self.seated() && !inTouch()))) {
       parts.sponsor.beckonMissingSeeds();
     }
@@ -156,7 +170,7 @@ public final class ViewKeeper implements Membership {
 
   @Override
   public void receive(PeerId from, MembershipMessage message) {
-    if (unreadable == null) {
+    if (heldUpBecause == null) {
       inbox.receive(from, message);
     }
   }
@@ -188,16 +202,16 @@ public final class ViewKeeper implements Membership {
 
   @Override
   public void found(Lanes lanes, String adminTokenHash, int shards, Reply<View> reply) {
-    if (readable(reply)) {
+    if (started(reply)) {
       parts.operator.found(lanes, adminTokenHash, shards, reply);
     }
   }
 
-  private boolean readable(Reply<?> orElse) {
-    if (unreadable != null) {
-      orElse.fail(new ApiError(ApiError.Code.UNAVAILABLE, unreadable));
+  private boolean started(Reply<?> orElse) {
+    if (heldUpBecause != null) {
+      orElse.fail(new ApiError(ApiError.Code.UNAVAILABLE, heldUpBecause));
     }
-    return unreadable == null;
+    return heldUpBecause == null;
   }
 
   @Override
@@ -264,6 +278,16 @@ public final class ViewKeeper implements Membership {
   }
 
   @Override
+  public List<Long> refoundedFrom() {
+    return self.disk().refoundedFrom();
+  }
+
+  @Override
+  public long pool() {
+    return self.pool();
+  }
+
+  @Override
   public boolean drained() {
     return inbox.dismissedAsDrained
         || (self.hasView() && new LeaveRules(self.view()).drained(self.id()));
@@ -291,15 +315,13 @@ public final class ViewKeeper implements Membership {
 
   @Override
   public List<String> waitingFor() {
-    if (unreadable != null) {
-      return List.of(unreadable);
+    if (heldUpBecause != null) {
+      return List.of(heldUpBecause);
     }
     List<String> reasons =
         new ArrayList<>(
             self.admitted() ? parts.standing.waitingFor() : List.of(parts.joiner.waitingFor()));
-    if (self.keepsAway()) {
-      reasons.addFirst(self.whyItKeepsAway());
-    }
+
     parts.proposer.waitingFor().ifPresent(reasons::add);
     if (self.disk().hung()) {
       reasons.add(
@@ -313,7 +335,7 @@ public final class ViewKeeper implements Membership {
 
   @Override
   public void forceRecovery(boolean confirmed, Reply<String> whatCouldBeLost) {
-    if (readable(whatCouldBeLost)) {
+    if (started(whatCouldBeLost)) {
       parts.operator.forceRecovery(confirmed, whatCouldBeLost);
     }
   }

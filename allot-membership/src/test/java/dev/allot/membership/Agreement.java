@@ -53,7 +53,6 @@ public final class Agreement implements Observer {
 
   private void advance(AgreedView view) {
     assertThat(view.members().stream().map(Member::disk)).doesNotHaveDuplicates();
-    assertThat(view.members().stream().map(Member::address)).doesNotHaveDuplicates();
     assertThat(view.members().stream().map(Member::id).filter(removed::contains))
         .as("removed incarnations in epoch %s", view.epoch())
         .isEmpty();

@@ -217,14 +217,15 @@ class JoinAndLeaveTest {
   @CsvSource({"5, 3", "5, 0", "4, 0", "3, 0"})
   void aCopiedDataFolderDoesNotOustTheOriginal(int size, int place) {
     MembershipPool pool = MembershipPool.running(6, size);
-    Machine copy = pool.world.addMachine();
-    copy.disk().restore(pool.voter(place).disk().snapshot());
+    Machine copy = pool.cloneOf(pool.voter(place));
     pool.start(copy);
     pool.world.runForMs(20_000);
     assertThat(pool.agreement.removed()).isEmpty();
-    assertThat(pool.host(copy).keeper().waitingFor()).anyMatch(why -> why.contains("copied from"));
+    assertThat(pool.host(copy).keeper().waitingFor()).anyMatch(why -> why.contains("a copy of it"));
 
     pool.voter(place).crash();
+    copy.crash();
+    pool.start(copy);
     pool.settlesWithinMs(2000);
   }
 

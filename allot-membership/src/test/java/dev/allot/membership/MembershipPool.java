@@ -6,6 +6,7 @@ import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
 import dev.allot.codec.Codec;
 import dev.allot.env.Address;
+import dev.allot.env.NodeId;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.testkit.Disk;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +44,7 @@ final class MembershipPool {
   private final SplittableRandom random;
   private final Map<Machine, MembershipHost> hosts = new LinkedHashMap<>();
   private final Set<Machine> abandoned = new HashSet<>();
+  private final Map<Machine, NodeId> nodes = new HashMap<>();
   private final List<Address> seeds;
   private IntFunction<String> zones = _ -> "";
 
@@ -81,9 +84,31 @@ final class MembershipPool {
   }
 
   void start(Machine machine, List<Address> join) {
+    Address address = machine.address();
     PeerConfig config =
-        new PeerConfig(machine.address(), join, 8, List.of(), zones.apply(machine.index()));
+        new PeerConfig(
+            address,
+            join,
+            8,
+            List.of(),
+            zones.apply(machine.index()),
+            address.host(),
+            "",
+            Map.of(),
+            nodeOf(machine));
     hosts.put(machine, machine.start(environment -> new MembershipHost(environment, config)));
+  }
+
+  private NodeId nodeOf(Machine machine) {
+    return nodes.getOrDefault(machine, new NodeId(machine.index()));
+  }
+
+  /** A new machine with that one's disk and node id, so that nothing there tells it from that. */
+  Machine cloneOf(Machine original) {
+    Machine clone = world.addMachine();
+    clone.disk().restore(original.disk().snapshot());
+    nodes.put(clone, nodeOf(original));
+    return clone;
   }
 
   void startAllStopped() {
@@ -91,9 +116,9 @@ final class MembershipPool {
   }
 
   /**
-   * Stops these peers, and puts their disks in new machines, which are left to start. The old
-   * addresses refuse connections, or are silent. The seeds are known by names that follow them, as
-   * in DNS.
+   * Stops these peers, and puts their disks and node ids in new machines, which are left to start.
+   * The old addresses refuse connections, or are silent. The seeds are known by names that follow
+   * them, as in DNS.
    */
   List<Machine> move(List<Machine> movers, boolean silently) {
     List<Machine> homes = new ArrayList<>();
@@ -102,8 +127,7 @@ final class MembershipPool {
       if (silently) {
         mover.powerOff();
       }
-      Machine home = world.addMachine();
-      home.disk().restore(mover.disk().snapshot());
+      Machine home = cloneOf(mover);
       abandoned.add(mover);
       Collections.replaceAll(seeds, mover.address(), home.address());
       homes.add(home);
@@ -115,10 +139,12 @@ final class MembershipPool {
   List<Machine> swapAddresses(List<Machine> movers) {
     movers.forEach(Machine::crash);
     List<Disk.Snapshot> disks = movers.stream().map(mover -> mover.disk().snapshot()).toList();
+    List<NodeId> ids = movers.stream().map(this::nodeOf).toList();
     List<Machine> homes = new ArrayList<>(movers);
     Collections.rotate(homes, -1);
     for (int i = 0; i < disks.size(); i++) {
       homes.get(i).disk().restore(disks.get(i));
+      nodes.put(homes.get(i), ids.get(i));
     }
     return homes;
   }

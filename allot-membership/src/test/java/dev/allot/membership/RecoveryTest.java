@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Coming back when no majority of the voters is still running. */
 class RecoveryTest {
@@ -82,9 +81,7 @@ class RecoveryTest {
     pool.machines().forEach(Machine::powerOff);
     pool.start(pool.machine(0));
     for (int i = 1; i < 7; i++) {
-      Machine moved = pool.world.addMachine();
-      moved.disk().restore(pool.machine(i).disk().snapshot());
-      pool.start(moved);
+      pool.start(pool.cloneOf(pool.machine(i)));
     }
     pool.settlesWithinMs(30_000);
   }
@@ -141,8 +138,7 @@ class RecoveryTest {
       List<Machine> others = pool.allBut(List.of(original));
       List<Machine> survivors = List.of(original, others.get(seed % 2));
       List<PeerId> ids = pool.ids(survivors);
-      Machine copy = pool.world.addMachine();
-      copy.disk().restore(original.disk().snapshot());
+      Machine copy = pool.cloneOf(original);
       original.disk().setSlowMs(seed < 6 ? 20 : 0);
       survivors.getLast().disk().setSlowMs(50);
       pool.start(copy);
@@ -191,7 +187,6 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedToFail("recheck-copies-1: they look like a backup that is tried out, and keep away")
   void seedsThatMoveTogetherFindThePeersThatStayed() {
     MembershipPool pool = MembershipPool.running(1, 5);
     List<Machine> old = List.copyOf(pool.machines());
@@ -206,7 +201,6 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedToFail("keeper-8: to the pool, it looks like a folder that has moved")
   void aCopyThatReachesThePoolLeavesARestartingPeerItsPlace() {
     MembershipPool pool = MembershipPool.running(1, 5);
     List<Machine> live = List.copyOf(pool.machines());
@@ -221,12 +215,7 @@ class RecoveryTest {
   }
 
   private static List<Machine> copiesOf(MembershipPool pool, List<Machine> originals) {
-    List<Machine> copies = new ArrayList<>();
-    for (Machine original : originals) {
-      copies.add(pool.world.addMachine());
-      copies.getLast().disk().restore(original.disk().snapshot());
-    }
-    return copies;
+    return originals.stream().map(pool::cloneOf).toList();
   }
 
   @Test
@@ -273,7 +262,8 @@ class RecoveryTest {
 
     pool.settlesWithinMs(2000);
     assertThat(log).anyMatch(event -> event.contains("counts as empty: membership: checksum"));
-    assertThat(pool.latest().roster().at(before.address()).disk()).isNotEqualTo(before.disk());
+    assertThat(pool.latest().roster().at(before.address()).getFirst().disk())
+        .isNotEqualTo(before.disk());
   }
 
   @Test

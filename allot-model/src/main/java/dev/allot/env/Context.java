@@ -1,5 +1,6 @@
 package dev.allot.env;
 
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** What one incarnation's parts share. Its timers and disk callbacks end when it does. */
@@ -10,14 +11,26 @@ public record Context(
     Store store,
     StateFile stateFile,
     RandomGenerator random,
-    Trace trace) {
+    Trace trace,
+    LongSupplier pool) {
+  /** For a part that runs outside any pool. */
+  public Context(
+      PeerId self,
+      Loop loop,
+      Network network,
+      Store store,
+      StateFile stateFile,
+      RandomGenerator random,
+      Trace trace) {
+    this(self, loop, network, store, stateFile, random, trace, () -> 0);
+  }
 
   public Context on(Loop other) {
-    return new Context(self, other, network, store, stateFile, random, trace);
+    return new Context(self, other, network, store, stateFile, random, trace, pool);
   }
 
   /** Sends over a direct link. */
   public void send(Address address, PeerId to, Message message) {
-    network.send(address, new Envelope(self, to, message));
+    network.send(address, new Envelope(self, to, message, pool.getAsLong()));
   }
 }

@@ -9,8 +9,6 @@ import java.util.TreeMap;
  * What an operator says about a peer. {@code join} may include {@code listen}.
  *
  * @param devices the names of its devices, by kind
- * @param location a hash of what its machine is known by and of its data folder's path, or 0 if
- *     that is not known. Unlike an address or a host name, it is not handed on to another peer.
  */
 public record PeerConfig(
     Address listen,
@@ -21,11 +19,20 @@ public record PeerConfig(
     String host,
     String url,
     Map<String, List<String>> devices,
-    long location) {
-  /** A peer whose machine goes by the name in its address. */
+    NodeId node) {
+  /** A peer whose machine goes by the name in its address, as does its node id. */
   public PeerConfig(
       Address listen, List<Address> join, int slots, List<String> labels, String zone) {
-    this(listen, join, slots, labels, zone, listen.host(), "", Map.of(), 0);
+    this(
+        listen,
+        join,
+        slots,
+        labels,
+        zone,
+        listen.host(),
+        "",
+        Map.of(),
+        NodeId.named(listen.toString()));
   }
 
   /** How many devices it has of each kind. */

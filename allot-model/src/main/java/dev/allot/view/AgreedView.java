@@ -167,19 +167,18 @@ public final class AgreedView implements View {
     Stream<Member> going =
         decree.removed().stream()
             .filter(_ -> decree.wallMs() != 0)
-            .map(removed -> asGone(requireNonNull(roster.get(removed)), admitted, decree.wallMs()));
+            .map(removed -> asGone(requireNonNull(roster.get(removed)), decree.wallMs()));
     Multiset<Member.State> seen = EnumMultiset.create(Member.State.class);
     return Stream.concat(going, gone.stream())
-        .filter(member -> admitted.stream().noneMatch(member::samePeerAs))
+        .filter(member -> admitted.stream().noneMatch(newcomer -> newcomer.succeeds(member)))
+        .filter(member -> !decree.forgets(member.disk()))
         .filter(member -> seen.add(member.state(), 1) < MOST_GONE_LISTED)
         .toList();
   }
 
-  /** One whose address was taken was not let go, even if it had asked to be. */
-  private static Member asGone(Member member, List<Member> admitted, long wallMs) {
+  private static Member asGone(Member member, long wallMs) {
     boolean suspect = member.state() == Member.State.SUSPECT;
-    boolean displaced = admitted.stream().map(Member::address).anyMatch(member.address()::equals);
-    return (suspect || displaced) && !member.stopping()
+    return member.state() != Member.State.DRAINING && !member.stopping()
         ? member.in(
             Member.State.SUSPECT, suspect && member.sinceMs() != 0 ? member.sinceMs() : wallMs)
         : member.in(Member.State.DRAINING, wallMs);
@@ -198,8 +197,12 @@ public final class AgreedView implements View {
 
   @JsonValue
   public Image image() {
+    return imageIn(pool);
+  }
+
+  private Image imageIn(long poolId) {
     return new Image(
-        pool,
+        poolId,
         id,
         epoch,
         roster.all(),
@@ -217,7 +220,12 @@ public final class AgreedView implements View {
     return pool;
   }
 
-  /** Tells this view from every other, even from one of the same epoch in another pool. */
+  /** This view as the start of another pool, which is founded on copies of this one's disks. */
+  public AgreedView inPool(long other) {
+    return other == pool ? this : new AgreedView(imageIn(other), roster);
+  }
+
+  /** Tells this view from every other of its pool. */
   public long id() {
     return id;
   }
@@ -237,7 +245,8 @@ public final class AgreedView implements View {
     return voters;
   }
 
-  /** The last of the voters: those that are members no more, but are expected back. */
+  /** They are the last of the voters. */
+  @Override
   public List<Member> stoppedVoters() {
     return stoppedVoters;
   }
@@ -259,6 +268,20 @@ public final class AgreedView implements View {
   /** Whether an incarnation that was not yet a member in that epoch may since have been removed. */
   public boolean mayHaveRemoved(PeerId incarnation, long sinceEpoch) {
     return epoch - sinceEpoch > MEMORY_EPOCHS || removedIds.get().contains(incarnation);
+  }
+
+  /** Whether the disk may have been a member's in that epoch or later. */
+  public boolean mayHaveListed(long disk, long sinceEpoch) {
+    return roster.onDisk(disk) != null
+        || epoch - sinceEpoch > MEMORY_EPOCHS
+        || gone.stream()
+            .filter(peer -> peer.disk() == disk)
+            .anyMatch(peer -> removedAfter(peer.id(), sinceEpoch));
+  }
+
+  private boolean removedAfter(PeerId incarnation, long sinceEpoch) {
+    return removals.stream()
+        .anyMatch(removal -> removal.id().equals(incarnation) && removal.epoch() > sinceEpoch);
   }
 
   @Override

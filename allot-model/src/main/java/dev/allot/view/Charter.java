@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param revision counts the changes to anything but the mint
  * @param recentChanges the ids of the last few of them
  * @param retentionMs how long shards keep results and keys
- * @param cordons the peers that start nothing new, each with its latest disk and address. A cordon
+ * @param cordons the peers that start nothing new, each with its latest disk and node id. A cordon
  *     outlasts the member, so a peer that restarts or comes back from repair is still under it.
  */
 public record Charter(

@@ -15,6 +15,10 @@ public sealed interface CharterAmendment extends Amendment {
     return 16;
   }
 
+  default Revision.@Nullable LostDisk lostDisk() {
+    return this instanceof Revised change ? change.parts().lostDisk() : null;
+  }
+
   /** The totals after another round. It applies only if that round is the next. */
   record Minted(Mint mint) implements CharterAmendment {}
 
@@ -33,7 +37,7 @@ public sealed interface CharterAmendment extends Amendment {
     }
   }
 
-  /** The same cordons, with their peers' present disks and addresses. It is no new revision. */
+  /** The same cordons, with their peers' present disks and node ids. It is no new revision. */
   record CordonsMoved(List<Member> cordons) implements CharterAmendment {}
 
   /** A forced recovery passes over the revisions and serials that lost views may have used. */

@@ -40,6 +40,12 @@ public record Decree(
   /** A shard's new replicas. */
   public record ShardChange(int shard, ReplicaSet set) {}
 
+  boolean forgets(long disk) {
+    return amendments.stream()
+        .map(CharterAmendment::lostDisk)
+        .anyMatch(lost -> lost != null && lost.disk() == disk);
+  }
+
   /** A rough measure of its size, in members. */
   public int weight() {
     return 1

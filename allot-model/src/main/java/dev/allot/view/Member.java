@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.env.Address;
 import dev.allot.env.Contact;
+import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One admitted incarnation.
@@ -22,7 +25,8 @@ import java.util.Map;
  * @param refusedAccounts those of the pool's Unix accounts that it cannot run tasks as, in order
  * @param stopping whether it drains only to stop, and is expected back with its data folder
  * @param newDisk whether its data folder had never been in the pool before this incarnation
- * @param location see {@link dev.allot.env.PeerConfig#location}
+ * @param location unused; it keeps a place that data format 4 filled
+ * @param node null if data formats before 5 stored the member
  */
 public record Member(
     PeerId id,
@@ -41,7 +45,8 @@ public record Member(
     List<String> refusedAccounts,
     boolean stopping,
     boolean newDisk,
-    long location) {
+    long location,
+    @Nullable NodeId node) {
 
   /** A member that was stored without a host name goes by its address. */
   public Member {
@@ -76,7 +81,8 @@ public record Member(
         List.of(),
         false,
         false,
-        0);
+        0,
+        null);
   }
 
   public Contact contact() {
@@ -97,17 +103,21 @@ public record Member(
     return state == State.UP && !cordoned;
   }
 
-  /** Whether both are lives of one peer: of one data folder, or of a machine set up anew. */
+  /** Whether both are lives of one peer: they have one disk, or one node id. */
   public boolean samePeerAs(Member other) {
-    return disk == other.disk || (address.equals(other.address) && host.equals(other.host));
+    return disk == other.disk || (node != null && node.equals(other.node));
   }
 
   /**
-   * Whether this member may run on although that new peer has its address. One in its very location
-   * would show that it has ended.
+   * Whether it takes that member's place: it has its disk, or an empty folder under its node id.
    */
-  public boolean mayRunBeside(Member newcomer) {
-    return newcomer.newDisk && location != 0 && location != newcomer.location;
+  public boolean succeeds(Member earlier) {
+    return disk == earlier.disk || (newDisk && samePeerAs(earlier));
+  }
+
+  /** A disk's id, as people see and type it. */
+  public static String diskName(long disk) {
+    return HexFormat.of().toHexDigits(disk);
   }
 
   public Member in(State newState, long wallMs) {
@@ -130,7 +140,7 @@ public record Member(
       State newState, boolean cordon, long atMs, List<String> refused, boolean stops) {
     return new Member(
         id, address, disk, slots, labels, zone, newState, memoryMb, host, url, cordon, atMs,
-        devices, refused, stops, newDisk, location);
+        devices, refused, stops, newDisk, location, node);
   }
 
   /** A suspect and a draining peer get no new tasks and give up their shard duties. */

@@ -1,10 +1,11 @@
 package dev.allot.view;
 
-import dev.allot.env.Address;
+import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,33 +81,39 @@ public record ReplicaSet(
   }
 
   /**
-   * Follows disks to their members' places, and notes new disks as the replacements of those that
-   * were last seen at theirs.
+   * Follows disks to their members, and notes new disks as the replacements of their nodes' last.
    */
-  public ReplicaSet withReplacements(Map<Long, Member> byDisk, Map<Address, Member> newDisks) {
-    List<Earlier> sets =
-        earlier.stream()
-            .map(set -> new Earlier(set.term, replace(set.seats, byDisk, newDisks)))
-            .toList();
-    ReplicaSet noted =
-        new ReplicaSet(
-            term, replace(seats, byDisk, newDisks), sets, wholeTerm, forced, waiting, quarantine);
-    return noted.equals(this) ? this : noted;
+  public ReplicaSet withReplacements(Map<Long, Member> byDisk, Map<NodeId, Member> newDisks) {
+    return withEachSeat(
+        seat -> {
+          Member holder = byDisk.get(seat.disk());
+          if (holder != null) {
+            return seat.seenAt(holder);
+          }
+          Member newcomer = seat.node() == null ? null : newDisks.get(seat.node());
+          return newcomer == null ? seat : seat.replacedBy(newcomer);
+        });
   }
 
-  private static List<Seat> replace(
-      List<Seat> seats, Map<Long, Member> byDisk, Map<Address, Member> newDisks) {
-    return seats.stream()
-        .map(
-            seat -> {
-              Member holder = byDisk.get(seat.disk());
-              if (holder != null) {
-                return seat.seenAt(holder);
-              }
-              Member newcomer = newDisks.get(seat.address());
-              return newcomer == null ? seat : seat.replacedBy(newcomer);
-            })
-        .toList();
+  ReplicaSet forgetting(long disk) {
+    return withEachSeat(seat -> seat.disk() == disk ? seat.asForgotten() : seat);
+  }
+
+  private ReplicaSet withEachSeat(UnaryOperator<Seat> change) {
+    List<Earlier> sets =
+        earlier.stream()
+            .map(set -> new Earlier(set.term, set.seats.stream().map(change).toList()))
+            .toList();
+    ReplicaSet changed =
+        new ReplicaSet(
+            term,
+            seats.stream().map(change).toList(),
+            sets,
+            wholeTerm,
+            forced,
+            waiting,
+            quarantine);
+    return changed.equals(this) ? this : changed;
   }
 
   public ReplicaSet madeWhole() {

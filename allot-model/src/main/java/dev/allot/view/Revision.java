@@ -10,7 +10,23 @@ public record Revision(
     @Nullable List<Charter.TeamToken> tokens,
     @Nullable String adminTokenHash,
     @Nullable Long retentionMs,
-    @Nullable List<Member> cordons) {
+    @Nullable List<Member> cordons,
+    @Nullable LostDisk lostDisk) {
+  /** An operator's word that a disk is lost, given in that epoch. The view acts on it. */
+  public record LostDisk(long disk, long epoch) {}
+
+  public Revision(
+      LaneTree.@Nullable Change lanes,
+      @Nullable List<Charter.TeamToken> tokens,
+      @Nullable String adminTokenHash,
+      @Nullable Long retentionMs,
+      @Nullable List<Member> cordons) {
+    this(lanes, tokens, adminTokenHash, retentionMs, cordons, null);
+  }
+
+  public static Revision forgetting(LostDisk lost, List<Member> cordons) {
+    return new Revision(null, null, null, null, cordons, lost);
+  }
 
   public static Revision ofLanes(LaneTree.Change lanes) {
     return new Revision(lanes, null, null, null, null);

@@ -3,7 +3,9 @@ package dev.allot.view;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import dev.allot.env.Address;
+import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,7 +13,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -31,8 +33,10 @@ public final class Roster {
   private final long[] ids;
   private final int slots;
   private final List<Member> suspects;
-  private final Supplier<Map<Address, Member>> byAddress = index(Member::address);
-  private final Supplier<Map<Long, Member>> byDisk = index(Member::disk);
+  private final Supplier<Map<Address, List<Member>>> byAddress = index(Member::address);
+  private final Supplier<Map<Long, List<Member>>> byDisk = index(Member::disk);
+  private final Supplier<Map<Optional<NodeId>, List<Member>>> byNode =
+      index(member -> Optional.ofNullable(member.node()));
   private final Rings rings;
 
   private Roster(Member[] members, long[] ids, Rings rings) {
@@ -51,8 +55,8 @@ public final class Roster {
     suspects = List.copyOf(suspected);
   }
 
-  private <K> Supplier<Map<K, Member>> index(Function<Member, K> key) {
-    return Suppliers.memoize(() -> all().stream().collect(Collectors.toMap(key, m -> m)));
+  private <K> Supplier<Map<K, List<Member>>> index(Function<Member, K> key) {
+    return Suppliers.memoize(() -> all().stream().collect(Collectors.groupingBy(key)));
   }
 
   /** This roster with some members added or changed, and others removed. */
@@ -115,20 +119,33 @@ public final class Roster {
     return index < 0 ? null : members[index];
   }
 
-  public @Nullable Member at(Address address) {
-    return byAddress.get().get(address);
+  /** There are several while a dead member's address has been handed on. */
+  public List<Member> at(Address address) {
+    return byAddress.get().getOrDefault(address, List.of());
   }
 
-  /** The members that would have to go to make room for this one: at its address, on its disk. */
-  public List<Member> incumbents(Member newcomer) {
-    return Stream.of(at(newcomer.address()), byDisk.get().get(newcomer.disk()))
-        .filter(Objects::nonNull)
+  public @Nullable Member onDisk(long disk) {
+    return Iterables.getFirst(byDisk.get().getOrDefault(disk, List.of()), null);
+  }
+
+  /** The members with this peer's disk or node id, in that order. */
+  public List<Member> livesOf(Member peer) {
+    List<Member> ofNode =
+        peer.node() == null
+            ? List.of()
+            : byNode.get().getOrDefault(Optional.of(peer.node()), List.of());
+    return Stream.concat(Stream.ofNullable(onDisk(peer.disk())), ofNode.stream())
         .distinct()
         .toList();
   }
 
-  public List<PeerId> incumbentIds(Member newcomer) {
-    return incumbents(newcomer).stream().map(Member::id).toList();
+  /**
+   * The members that must not be running if this peer is to join: those, and any at its address.
+   */
+  public List<Member> incumbents(Member newcomer) {
+    return Stream.concat(livesOf(newcomer).stream(), at(newcomer.address()).stream())
+        .distinct()
+        .toList();
   }
 
   /** The members that this peer watches, or would watch once admitted. See {@link Rings}. */

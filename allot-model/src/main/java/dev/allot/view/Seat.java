@@ -1,6 +1,7 @@
 package dev.allot.view;
 
 import dev.allot.env.Address;
+import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
 import org.jspecify.annotations.Nullable;
 
@@ -10,9 +11,11 @@ import org.jspecify.annotations.Nullable;
  * @param address where its disk was last seen
  * @param whole whether its disk is believed to hold the shard's history; it guides only the choice
  *     of an owner, and no promise rests on it
- * @param replacement the new disk that has since joined at this address, host and location, or 0
+ * @param replacement the new disk that has since joined under its node id, or 0
  * @param host the name of the machine that had the disk then, which data formats before 4 lack
- * @param location the {@link Member#location} of the disk then, which they lack too
+ * @param location unused; it keeps a place that data format 4 filled
+ * @param node the node id under which the disk was last seen, which data formats before 5 lack
+ * @param forgotten whether an operator has since declared the disk lost
  */
 public record Seat(
     PeerId id,
@@ -21,35 +24,39 @@ public record Seat(
     boolean whole,
     long replacement,
     @Nullable String host,
-    long location) {
+    long location,
+    @Nullable NodeId node,
+    boolean forgotten) {
   public Seat(Member member, boolean whole) {
-    this(member.id(), member.disk(), member.address(), whole, 0, member.host(), member.location());
+    this(member.id(), member, whole);
+  }
+
+  private Seat(PeerId id, Member holder, boolean whole) {
+    this(id, holder.disk(), holder.address(), whole, 0, holder.host(), 0, holder.node(), false);
   }
 
   public Seat withWhole(boolean value) {
-    return new Seat(id, disk, address, value, replacement, host, location);
+    return new Seat(id, disk, address, value, replacement, host, 0, node, forgotten);
   }
 
-  /** A disk that has come back was not lost, whatever had joined where it was. */
+  /** A disk that has come back was not lost, whatever was said of it. */
   Seat seenAt(Member holder) {
-    return new Seat(id, disk, holder.address(), whole, 0, holder.host(), holder.location());
+    return new Seat(id, holder, whole);
   }
 
-  /**
-   * Another peer may have been handed the address, and the host name with it, while this disk's is
-   * still on its way up.
-   */
   Seat replacedBy(Member newcomer) {
-    boolean sameHost = host == null || host.equals(newcomer.host());
-    boolean sameLocation = location == 0 || location == newcomer.location();
-    return sameHost && sameLocation
-        ? new Seat(id, disk, address, whole, newcomer.disk(), host, location)
-        : this;
+    return new Seat(id, disk, address, whole, newcomer.disk(), host, 0, node, forgotten);
   }
 
-  /** For people: where a new disk must start to stand for this one. */
+  Seat asForgotten() {
+    return new Seat(id, disk, address, whole, replacement, host, 0, node, true);
+  }
+
+  /** For people: where its disk was last seen, and which that is. */
   public String place() {
-    return host == null ? address.toString() : Member.name(host, address);
+    return (host == null ? address.toString() : Member.name(host, address))
+        + " with id "
+        + Member.diskName(disk);
   }
 
   /** Whether the member has this seat's disk, or the one that has replaced it. */

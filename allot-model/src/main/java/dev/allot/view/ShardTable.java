@@ -47,6 +47,11 @@ public record ShardTable(
     return Room.AMPLE;
   }
 
+  public ShardTable forgetting(long disk) {
+    return new ShardTable(
+        sets.stream().map(set -> set.forgetting(disk)).toList(), sidelined, tightDisks);
+  }
+
   public int count() {
     return sets.size();
   }

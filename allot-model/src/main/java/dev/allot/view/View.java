@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One agreed state of the pool. Epochs count up by one, except that a forced recovery leaps. */
 public interface View {
-  /** The id of the pool's first view. */
+  /** The id of the pool's first view, unless it was founded on copies of another's disks. */
   long pool();
 
   long epoch();
@@ -34,6 +34,11 @@ public interface View {
    * suspect since it fell silent, and one that asked to leave is draining since it left.
    */
   default List<Member> gone() {
+    return List.of();
+  }
+
+  /** The voters that are members no more, but are expected back. */
+  default List<Member> stoppedVoters() {
     return List.of();
   }
 

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.env.Address;
+import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
 import java.util.List;
 import java.util.Map;
@@ -13,73 +14,62 @@ import org.junit.jupiter.api.Test;
 class ReplicaSetTest {
   private static final long DISK = 7;
   private static final long NEW_DISK = 8;
-  private static final Address FIRST = new Address("first", 7400);
-  private static final Address SECOND = new Address("second", 7400);
+  private static final Address ADDRESS = new Address("host", 7400);
+  private static final NodeId FIRST = new NodeId(1);
+  private static final NodeId SECOND = new NodeId(2);
 
   private final ReplicaSet set =
-      ReplicaSet.founding(1, List.of(new Seat(member(DISK, FIRST, "a"), true)));
+      ReplicaSet.founding(1, List.of(new Seat(member(DISK, FIRST), true)));
 
   @Test
   void aNewDiskStandsForNoneThatHasBeenSeenElsewhere() {
-    ReplicaSet replaced = joined(set, member(NEW_DISK, FIRST, "a"));
-    ReplicaSet moved = joined(replaced, member(DISK, SECOND, "a"), member(NEW_DISK, FIRST, "a"));
+    ReplicaSet replaced = joined(set, member(NEW_DISK, FIRST));
+    ReplicaSet moved = joined(replaced, member(DISK, SECOND), member(NEW_DISK, FIRST));
 
     assertThat(replacement(replaced)).isEqualTo(NEW_DISK);
     assertThat(replacement(moved)).isZero();
-    assertThat(replacement(joined(moved, member(NEW_DISK, FIRST, "a")))).isZero();
-    assertThat(replacement(joined(moved, member(NEW_DISK, SECOND, "a")))).isEqualTo(NEW_DISK);
+    assertThat(replacement(joined(moved, member(NEW_DISK, FIRST)))).isZero();
+    assertThat(replacement(joined(moved, member(NEW_DISK, SECOND)))).isEqualTo(NEW_DISK);
   }
 
   @Test
-  void aNewDiskStandsForNoneThatHasComeBackInItsPlace() {
-    ReplicaSet replaced = joined(set, member(NEW_DISK, FIRST, "a"));
+  void aDiskThatHasComeBackIsNeitherReplacedNorForgotten() {
+    ReplicaSet lost = joined(set, member(NEW_DISK, FIRST)).forgetting(DISK);
 
-    assertThat(replacement(joined(replaced, member(DISK, FIRST, "a")))).isZero();
+    assertThat(lost.seats().getFirst().forgotten()).isTrue();
+    assertThat(joined(lost, member(DISK, FIRST))).isEqualTo(set);
   }
 
   @Test
-  void aNewDiskStandsForNoneOfAnotherHost() {
-    assertThat(replacement(joined(set, member(NEW_DISK, FIRST, "b")))).isZero();
+  void aNewDiskStandsForNoneOfAnotherNodeThoughItHasItsAddressAndHostName() {
+    assertThat(replacement(joined(set, member(NEW_DISK, SECOND)))).isZero();
   }
 
   @Test
-  void aNewDiskStandsOnlyForOneThatWasLastSeenInItsLocation() {
-    ReplicaSet carried = joined(set, member(DISK, FIRST, "a", 2));
-
-    assertThat(replacement(joined(set, member(NEW_DISK, FIRST, "a", 2)))).isZero();
-    assertThat(replacement(joined(carried, member(NEW_DISK, FIRST, "a", 1)))).isZero();
-    assertThat(replacement(joined(carried, member(NEW_DISK, FIRST, "a", 2)))).isEqualTo(NEW_DISK);
-  }
-
-  @Test
-  void aSeatOfAnEarlierReleaseGoesByItsAddressAlone() {
-    Seat seat = new Seat(new PeerId(DISK), DISK, FIRST, true, 0, null, 0);
+  void norForASeatOfAnEarlierRelease() {
+    Seat seat = new Seat(new PeerId(DISK), DISK, ADDRESS, true, 0, null, 0, null, false);
     ReplicaSet stored = ReplicaSet.founding(1, List.of(seat));
 
-    assertThat(replacement(joined(stored, member(NEW_DISK, FIRST, "b")))).isEqualTo(NEW_DISK);
+    assertThat(replacement(joined(stored, member(NEW_DISK, FIRST)))).isZero();
   }
 
   private static ReplicaSet joined(ReplicaSet set, Member... members) {
     return set.withReplacements(
         Stream.of(members).collect(toMap(Member::disk, member -> member)),
-        Stream.of(members).filter(Member::newDisk).collect(toMap(Member::address, each -> each)));
+        Stream.of(members).filter(Member::newDisk).collect(toMap(Member::node, each -> each)));
   }
 
-  private static Member member(long disk, Address address, String host) {
-    return member(disk, address, host, 1);
-  }
-
-  private static Member member(long disk, Address address, String host, long location) {
+  private static Member member(long disk, NodeId node) {
     return new Member(
         new PeerId(disk),
-        address,
+        ADDRESS,
         disk,
         1,
         List.of(),
         "",
         Member.State.UP,
         0,
-        host,
+        "host",
         "",
         false,
         0,
@@ -87,7 +77,8 @@ class ReplicaSetTest {
         List.of(),
         false,
         disk == NEW_DISK,
-        location);
+        0,
+        node);
   }
 
   private static long replacement(ReplicaSet set) {

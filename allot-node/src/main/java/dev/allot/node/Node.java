@@ -7,7 +7,6 @@ import dev.allot.log.Log;
 import dev.allot.node.api.Metrics;
 import dev.allot.node.api.Routes;
 import dev.allot.node.disk.DataFolder;
-import dev.allot.node.disk.FolderLocation;
 import dev.allot.node.disk.RocksStore;
 import dev.allot.node.disk.StateFiles;
 import dev.allot.node.http.HttpServer;
@@ -96,8 +95,7 @@ public final class Node implements AutoCloseable {
     var endpoint = HttpEndpoint.of(config, machine);
     DataFolder data = own(DataFolder.open(config.data(), log));
     config.checkHiddenPaths();
-    PeerConfig peerConfig =
-        config.peerConfig(machine, endpoint.url(), FolderLocation.of(config.data()));
+    PeerConfig peerConfig = config.peerConfig(machine, endpoint.url());
     NettyLoop loop = own(new NettyLoop(crash));
     var network =
         own(

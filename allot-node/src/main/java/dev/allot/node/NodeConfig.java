@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.net.InetAddresses;
 import dev.allot.env.Address;
+import dev.allot.env.NodeId;
 import dev.allot.env.PeerConfig;
 import dev.allot.exec.ExecConfig;
 import dev.allot.exec.TaskLimits;
 import dev.allot.exec.account.TaskUsers;
 import dev.allot.exec.isolation.Exposure;
 import dev.allot.exec.isolation.HidingRules;
+import dev.allot.node.disk.NodeIdFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key the pool key's file
  * @param data the folder that holds everything the peer keeps
+ * @param nodeName what the node id is made from, if the operator has given it
+ * @param nodeIdFile what it is made from otherwise
  * @param advertise the address that other peers dial, if it is not {@code listen}
  * @param httpNames further names and addresses by which clients reach {@code http}
  * @param devices the names of its devices, by kind
@@ -35,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 public record NodeConfig(
     Path key,
     Path data,
+    @Nullable String nodeName,
+    Path nodeIdFile,
     Address listen,
     @Nullable Address advertise,
     Address http,
@@ -88,7 +94,9 @@ public record NodeConfig(
     return requireNonNullElse(advertise, listen);
   }
 
-  PeerConfig peerConfig(String host, String url, long location) {
-    return new PeerConfig(advertised(), join, slots, labels, zone, host, url, devices, location);
+  /** The data folder must exist. */
+  PeerConfig peerConfig(String host, String url) throws IOException {
+    NodeId node = nodeName == null ? new NodeIdFile(nodeIdFile).idOf(data) : NodeId.named(nodeName);
+    return new PeerConfig(advertised(), join, slots, labels, zone, host, url, devices, node);
   }
 }

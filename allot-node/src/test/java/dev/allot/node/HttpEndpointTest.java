@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.api.Lanes;
 import dev.allot.api.Peers;
 import dev.allot.env.Address;
+import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
 import dev.allot.exec.TaskLimits;
 import dev.allot.exec.account.TaskUsers;
@@ -52,6 +53,8 @@ class HttpEndpointTest {
     return new NodeConfig(
         Path.of("key"),
         Path.of("data"),
+        "node",
+        Path.of("node-id"),
         listen,
         null,
         http,
@@ -87,6 +90,7 @@ class HttpEndpointTest {
         List.of(),
         false,
         false,
-        0);
+        0,
+        new NodeId(peer));
   }
 }

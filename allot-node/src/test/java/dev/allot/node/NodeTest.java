@@ -63,6 +63,8 @@ class NodeTest {
     return new NodeConfig(
         folder.resolve("key"),
         folder.resolve("data-" + listen.port()),
+        null,
+        folder.resolve("node-id"),
         listen,
         null,
         http,

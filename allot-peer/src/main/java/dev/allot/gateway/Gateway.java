@@ -262,4 +262,8 @@ public final class Gateway {
       String peer, boolean on, Precondition condition, Reply<List<Peers.Peer>> reply) {
     peers.cordon(peer, on, condition, reply);
   }
+
+  public void forget(String disk, Precondition condition, Reply<Boolean> reply) {
+    peers.forget(disk, condition, reply);
+  }
 }

@@ -127,6 +127,9 @@ public interface PoolApi {
   /** Keeps new tasks from a peer or a host's peers, or lets them in again. Answers with them. */
   void cordon(String peer, boolean on, Reply<List<Peers.Peer>> reply);
 
+  /** Declares the disk with this id lost. No member may have it. */
+  void forget(String disk, Reply<Boolean> reply);
+
   void ledger(Reply<LedgerReport> reply);
 
   /** Answers even when the peer is not ready, to say what it waits for. */

@@ -194,6 +194,11 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
+  public void forget(String disk, Reply<Boolean> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
   public void ledger(Reply<LedgerReport> reply) {
     pool.ledger(reply.mapping(this::ownLedger));
   }

@@ -49,7 +49,9 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
     scope = new Scope(world.loop());
     ScopedDisk disk = new ScopedDisk(world.store(), world.stateFile(), scope);
     PeerId id = PeerId.draw(world.random(), runner.placeOfOutput(config.listen()));
-    context = new Context(id, scope, world.network(), disk, disk, world.random(), world.trace());
+    context =
+        new Context(
+            id, scope, world.network(), disk, disk, world.random(), world.trace(), this::pool);
     clock = new PoolClock(context);
     membership = new ViewKeeper(context.on(clock), config, runner.memoryMb(), this);
     replication = new ReplicaManager(context, membership, this);
@@ -62,7 +64,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
 
   void receive(Envelope envelope) {
     boolean forThis = envelope.to().equals(context.self());
-    if (scope.closed() || !(forThis || envelope.to().equals(PeerId.ANY))) {
+    if (scope.closed() || !(forThis || envelope.to().equals(PeerId.ANY)) || foreign(envelope)) {
       return;
     }
     switch (envelope.body()) {
@@ -75,6 +77,22 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
         }
       }
     }
+  }
+
+  private long pool() {
+    return membership.pool();
+  }
+
+  /**
+   * A pool that was founded on copies knows the original's ids and addresses. Only a knock and its
+   * answer pass between two pools, so that an operator learns why a peer stays out.
+   */
+  private boolean foreign(Envelope envelope) {
+    return envelope.pool() != pool()
+        && envelope.pool() != 0
+        && pool() != 0
+        && !(envelope.body() instanceof MembershipMessage.Knock
+            || envelope.body() instanceof MembershipMessage.Referral);
   }
 
   void refused(Address address) {

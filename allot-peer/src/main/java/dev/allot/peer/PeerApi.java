@@ -201,6 +201,11 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
+  public void forget(String disk, Reply<Boolean> reply) {
+    serve(reply, (gateway, once) -> gateway.forget(disk, condition, once));
+  }
+
+  @Override
   public void ledger(Reply<LedgerReport> reply) {
     serve(reply, Gateway::ledger);
   }

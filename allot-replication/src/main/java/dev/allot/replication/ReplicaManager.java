@@ -72,7 +72,7 @@ public final class ReplicaManager implements Replication {
 
   @Override
   public void viewChanged(View later) {
-    mark.viewChanged(later, membership.formerPool());
+    mark.viewChanged(later, membership.formerPool(), membership.refoundedFrom());
     if (view == null) {
       // What failed earlier is thrown at the store's first use.
       context.store().onFailure(disk::fault);

@@ -9,6 +9,7 @@ import dev.allot.env.Context;
 import dev.allot.env.Envelope;
 import dev.allot.env.Environment;
 import dev.allot.env.Network;
+import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
 import dev.allot.membership.Membership;
 import dev.allot.membership.MembershipMessage;
@@ -55,7 +56,8 @@ final class RigHost implements Network.Listener, ShardLog.Listener, Membership {
             List.of(),
             false,
             newDisk,
-            0);
+            0,
+            new NodeId(machine.index()));
     Context context =
         new Context(
             id,
@@ -190,6 +192,16 @@ final class RigHost implements Network.Listener, ShardLog.Listener, Membership {
 
   @Override
   public long formerPool() {
+    return 0;
+  }
+
+  @Override
+  public List<Long> refoundedFrom() {
+    return List.of();
+  }
+
+  @Override
+  public long pool() {
     return 0;
   }
 

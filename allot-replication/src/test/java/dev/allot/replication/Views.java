@@ -68,8 +68,7 @@ final class Views {
   }
 
   void mark(PeerId id, Member.State state) {
-    members.computeIfPresent(
-        id, (_, old) -> new Member(id, old.address(), old.disk(), 1, List.of(), old.zone(), state));
+    members.computeIfPresent(id, (_, old) -> old.in(state, 0));
     decideSoon();
   }
 

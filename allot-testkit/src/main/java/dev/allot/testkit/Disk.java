@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,16 @@ public final class Disk {
 
   public void wipe() {
     restore(new Snapshot(null, Map.of()));
+  }
+
+  /** A state file's durable content, if any. It ignores damage. */
+  public byte @Nullable [] file(String name) {
+    return files.get(name);
+  }
+
+  /** Rewrites a state file, as an operator's command does while no process runs. */
+  public void editFile(String name, UnaryOperator<byte[]> edit) {
+    files.computeIfPresent(name, (_, content) -> edit.apply(content));
   }
 
   /** What is durable now. */

@@ -49,7 +49,7 @@ public final class Machine {
   }
 
   void moveTo(Address other) {
-    checkState(!running(), "%s still runs", this);
+
     address = other;
   }
 

@@ -71,7 +71,10 @@ public final class World {
     return byAddress.get(address);
   }
 
-  /** Gives two machines that are down each other's addresses. */
+  /**
+   * Gives two machines each other's addresses. A running process keeps its links, and knows nothing
+   * of it.
+   */
   public void swapAddresses(Machine one, Machine other) {
     Address first = one.address();
     one.moveTo(other.address());

@@ -22,6 +22,10 @@ public interface CommandHost {
     return Path.of(variable("HOME").orElse(System.getProperty("user.home"))).toAbsolutePath();
   }
 
+  default Path stateHome() {
+    return variable("XDG_STATE_HOME").map(Path::of).orElse(home().resolve(".local/state"));
+  }
+
   /** An empty variable counts as unset. */
   default Optional<String> variable(String name) {
     return Optional.ofNullable(environment().get(name)).filter(value -> !value.isBlank());

@@ -17,11 +17,7 @@ public final class LocalPools {
   private @Nullable LocalPool current;
 
   public LocalPools(CommandHost host) {
-    stateDir =
-        host.variable("XDG_STATE_HOME")
-            .map(Path::of)
-            .orElse(host.home().resolve(".local/state"))
-            .resolve("allot");
+    stateDir = host.stateHome().resolve("allot");
   }
 
   /** A pool has a folder of its own inside {@code --dir}, as tasks must not see into it. */

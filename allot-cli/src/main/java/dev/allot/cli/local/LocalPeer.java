@@ -117,6 +117,8 @@ public final class LocalPeer {
       throw new LocalPoolException(this + " is already running");
     }
     var arguments = new ArrayList<>(List.of("peer", "--data", dataDir().toString()));
+    // The pool's folder may be moved, and a copy cannot run beside it, as it has the same ports.
+    arguments.add("--node-id=local-" + index());
     arguments.addAll(plan.argumentsIn(dir.resolve("..").normalize()));
     try {
       Files.createDirectories(dir);

@@ -49,7 +49,7 @@ public final class Acceptor {
     } else if (proposal.epoch() < self.epoch() || (founding && self.pool() != 0)) {
       reply(proposal, new NewerView(self.epoch(), self.address()));
     } else if (founding
-        || (self.seated() && !joiner.turnedAway() && proposal.viewId() == self.viewId())) {
+        || (self.seated() && joiner.mayVote() && proposal.viewId() == self.viewId())) {
       vote(proposal);
     }
   }
@@ -87,6 +87,9 @@ public final class Acceptor {
   }
 
   public void receive(PeerId from, RollCall call) {
+    if (joiner.hasTwin()) {
+      return;
+    }
     if (call.forcing()) {
       forcing.put(call.nonce(), call.nonce(), FORCING_REMEMBERED_MS);
     }

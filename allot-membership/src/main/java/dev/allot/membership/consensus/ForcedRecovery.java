@@ -156,8 +156,8 @@ public final class ForcedRecovery {
     for (Present present : byDisk.values()) {
       Member peer = present.peer();
       if (!present.admitted()) {
-        List<PeerId> incumbents = base.roster().incumbentIds(peer);
-        draft.admit(new Application(peer, base.epoch(), incumbents, false));
+        List<PeerId> ended = base.roster().livesOf(peer).stream().map(Member::id).toList();
+        draft.admit(new Application(peer, base.epoch(), ended, List.of(), false));
       }
       draft.mark(peer.id(), State.UP);
       heard += draft.member(peer.id()) == null ? 0 : 1;
@@ -177,13 +177,8 @@ public final class ForcedRecovery {
             + " Whatever only they knew is lost: later changes of lanes, tokens and cordons, the"
             + " tasks and results of lanes that were made since, minted allowance, and where"
             + " shards were moved to, with the tasks stored there since. If they are in fact running"
-            + " and only cut off, there will be two pools.%s")
-        .formatted(
-            self.epoch(),
-            voters.size() - missing.size(),
-            voters.size(),
-            missing,
-            self.keepsAway() ? " " + self.whyItKeepsAway() : "");
+            + " and only cut off, there will be two pools.")
+        .formatted(self.epoch(), voters.size() - missing.size(), voters.size(), missing);
   }
 
   private void succeed(String outcome) {

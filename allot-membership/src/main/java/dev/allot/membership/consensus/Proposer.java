@@ -22,7 +22,6 @@ import dev.allot.membership.detector.Crowding;
 import dev.allot.membership.detector.RemovalPolicy;
 import dev.allot.membership.detector.SuspicionPolicy;
 import dev.allot.membership.join.Joiner;
-import dev.allot.membership.join.Originals;
 import dev.allot.membership.spread.ViewFeed;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Amendment;
@@ -71,7 +70,7 @@ public final class Proposer implements PaxosRound.Question {
   private final Crowding crowding;
   private final ViewFeed feed;
   private final Joiner joiner;
-  private final Originals originals;
+
   private final QuorumRead quorumRead;
   private final Alarm sitting;
   private final Expiring<PeerId, Application> applications;
@@ -85,7 +84,6 @@ public final class Proposer implements PaxosRound.Question {
   private List<Petition> weighed = List.of();
 
   private long draftId;
-  private boolean needsAPair;
 
   public Proposer(
       Self self,
@@ -93,15 +91,14 @@ public final class Proposer implements PaxosRound.Question {
       RemovalPolicy removalPolicy,
       Crowding crowding,
       ViewFeed feed,
-      Joiner joiner,
-      Originals originals) {
+      Joiner joiner) {
     this.self = self;
     this.suspicionPolicy = suspicionPolicy;
     this.removalPolicy = removalPolicy;
     this.crowding = crowding;
     this.feed = feed;
     this.joiner = joiner;
-    this.originals = originals;
+
     quorumRead = new QuorumRead(self, this::settle);
     sitting = new Alarm(self, this::sit);
     applications = new Expiring<>(self, MAX_APPLICATIONS);
@@ -164,7 +161,7 @@ public final class Proposer implements PaxosRound.Question {
   }
 
   public void receive(PeerId from, MembershipMessage message) {
-    originals.heardFrom(from);
+
     if (message instanceof Present present) {
       quorumRead.receive(present);
     } else if (round != null) {
@@ -184,7 +181,7 @@ public final class Proposer implements PaxosRound.Question {
     lowestBallotSpent = false;
     installedAtMs = self.nowMs();
     quorumRead.viewChanged();
-    originals.viewChanged();
+
     // What came during the election must wait its turn too, counted from this view.
     sitting.cancel();
     Stream.of(suspicionPolicy.standing(), requests.values(), applications.values())
@@ -197,9 +194,7 @@ public final class Proposer implements PaxosRound.Question {
   private void sit() {
     Decree decree = round == null && self.seated() ? propose(List.of()) : null;
     if (decree == null) {
-      if (needsAPair) {
-        settle(); // The other voter's application comes with its promise.
-      }
+
       return;
     }
     round = new PaxosRound(self, this);
@@ -238,9 +233,7 @@ public final class Proposer implements PaxosRound.Question {
 
   @Override
   public @Nullable Decree propose(List<Application> fromVoters) {
-    if (round != null) {
-      originals.asked();
-    }
+
     try {
       return draft(fromVoters);
     } catch (RuntimeException defect) {
@@ -285,14 +278,10 @@ public final class Proposer implements PaxosRound.Question {
         default -> throw new IllegalStateException("not a request: " + request);
       }
     }
-    // Only a ballot can show a restarted voter who runs, so it needs a reason to start one.
-    boolean unasked = round == null && !self.admitted();
+
     // The newest first: of two incarnations on one disk, it is the likelier to be alive.
     Stream.concat(fromVoters.stream(), applications.values().reversed().stream())
-        .filter(application -> unasked || !originals.mayBeCopy(application.member(), draft))
-        .filter(application -> !removalPolicy.holdsBack(application.member()))
         .forEach(draft::admit);
-    needsAPair = draft.needsAPair();
     removalPolicy.removeOverdue(draft);
     draftId = self.random().nextLong();
     Decree decree = draft.finish(draftId);
@@ -321,17 +310,11 @@ public final class Proposer implements PaxosRound.Question {
     Map<Long, PeerId> answers = round.answers();
     List<Member> voters = self.view().voters();
     String missing = unanswered(answers).stream().map(Address::toString).collect(joining(", "));
-    String remedy =
-        self.keepsAway()
-            ? "The peers at %s have not been asked, as this data folder has moved. Run `allot recover` only if they are all lost, or this is a copy that is being tried out."
-                .formatted(missing)
-            : "Too few peers run for the pool to go on. Start the peers at %s on their data folders. If they run at new addresses, add this peer to their --join. If those are lost, run `allot recover`."
-                .formatted(missing);
     return Optional.of(
-        ("%s (The view after epoch %d needs %d of its %d voters still running, or %d of their"
+        ("Too few peers run for the pool to go on. Start the peers at %s on their data folders. If they run at new addresses, add this peer to their --join. If those are lost, run `allot recover`. (The view after epoch %d needs %d of its %d voters still running, or %d of their"
                 + " disks; %d answered.)")
             .formatted(
-                remedy,
+                missing,
                 self.epoch(),
                 Quorums.majority(voters.size()),
                 voters.size(),

@@ -1,7 +1,7 @@
 package dev.allot.membership.consensus;
 
 import dev.allot.api.Lanes;
-import dev.allot.env.Address;
+import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
 import dev.allot.membership.Petition.Application;
 import dev.allot.view.AccountsRefused;
@@ -12,6 +12,7 @@ import dev.allot.view.CharterAmendment;
 import dev.allot.view.Decree;
 import dev.allot.view.Member;
 import dev.allot.view.Member.State;
+import dev.allot.view.Revision;
 import dev.allot.view.Roster;
 import dev.allot.view.ShardAmendment;
 import dev.allot.view.ShardTable;
@@ -40,13 +41,12 @@ public final class ViewDraft {
   private final Map<PeerId, Member> changed = new LinkedHashMap<>();
   private final Set<PeerId> removed = new LinkedHashSet<>();
   private final Set<PeerId> unseated = new HashSet<>();
-  private final Set<Address> addressesTaken = new HashSet<>();
   private final Set<Long> disksTaken = new HashSet<>();
+  private final Set<NodeId> nodesTaken = new HashSet<>();
   private final List<Amendment> amendments = new ArrayList<>();
   private int size;
   private int trusted;
   private boolean afterRestart;
-  private @Nullable Member unpaired;
 
   public ViewDraft(AgreedView base, long wallMs) {
     this.base = base;
@@ -146,42 +146,37 @@ public final class ViewDraft {
   /** Admits the applicant in place of its predecessors, unless the request could be stale. */
   void admit(Application application) {
     Member newcomer = application.member();
-    List<PeerId> incumbents = base.roster().incumbentIds(newcomer);
-    // Where peers have swapped addresses, an earlier applicant may have replaced some of them.
-    List<Member> left = incumbents.stream().map(this::member).filter(Objects::nonNull).toList();
-    if (base.member(newcomer.id()) != null
-        || base.mayHaveRemoved(newcomer.id(), application.sinceEpoch())
-        || !application.replaces().containsAll(incumbents)
-        || addressesTaken.contains(newcomer.address())
-        || disksTaken.contains(newcomer.disk())) {
-      return;
-    }
-    if (size - left.size() + 1 >= MIN_TRUSTED) {
-      left.forEach(this::drop);
-      add(newcomer);
-    } else if (left.size() == MIN_TRUSTED) {
-      admitAsAPair(newcomer, left);
-    }
-  }
-
-  /** If the only two members have swapped addresses, each replaces both, so neither may alone. */
-  private void admitAsAPair(Member newcomer, List<Member> both) {
-    if (unpaired == null) {
-      unpaired = newcomer;
-    } else if (unpaired.disk() != newcomer.disk()) {
-      both.forEach(this::drop);
-      add(unpaired);
+    List<Member> lives = base.roster().livesOf(newcomer);
+    // An earlier applicant may have replaced some of them.
+    List<Member> replaced =
+        lives.stream()
+            .filter(newcomer::succeeds)
+            .map(life -> member(life.id()))
+            .filter(Objects::nonNull)
+            .toList();
+    if (base.member(newcomer.id()) == null
+        && !base.mayHaveRemoved(newcomer.id(), application.sinceEpoch())
+        && lives.stream().allMatch(life -> application.knowsOf(life.id()))
+        && replaced.stream().allMatch(life -> hasEnded(life, application))
+        && !disksTaken.contains(newcomer.disk())
+        && !nodesTaken.contains(newcomer.node())
+        && size - replaced.size() + 1 >= MIN_TRUSTED) {
+      replaced.forEach(this::drop);
       add(newcomer);
     }
   }
 
-  /** Whether an applicant can be admitted only together with the other member's successor. */
-  boolean needsAPair() {
-    return unpaired != null;
+  /**
+   * A silent member may be only cut off, and still run tasks, unless its very disk has turned up
+   * elsewhere. Even then the pool must miss it too, if the pool is at work.
+   */
+  private boolean hasEnded(Member life, Application successor) {
+    return successor.ended().contains(life.id())
+        || (life.disk() == successor.member().disk() && (afterRestart || !trusts(life.id())));
   }
 
   private void add(Member newcomer) {
-    addressesTaken.add(newcomer.address());
+    nodesTaken.add(newcomer.node());
     disksTaken.add(newcomer.disk());
     changed.put(newcomer.id(), newcomer);
     size++;
@@ -209,6 +204,7 @@ public final class ViewDraft {
     List<ShardAmendment> ofShards = new ArrayList<>();
     List<CharterAmendment> ofCharter = new ArrayList<>();
     Charter charter = base.charter();
+    ShardTable noted = base.shards();
     for (Amendment amendment : amendments) {
       switch (amendment) {
         case AccountsRefused(PeerId peer, List<String> accounts) -> {
@@ -220,9 +216,17 @@ public final class ViewDraft {
         case ShardAmendment ofShard -> ofShards.add(ofShard);
         case CharterAmendment change -> {
           Charter amended = charter.amend(change, base.slots());
-          if (!amended.equals(charter)) {
-            ofCharter.add(change);
-            charter = amended;
+          Revision.LostDisk lost = change.lostDisk();
+          if (amended.equals(charter) || (lost != null && isBack(lost))) {
+            continue;
+          }
+          ofCharter.add(change);
+          charter = amended;
+          if (lost != null) {
+            noted = noted.forgetting(lost.disk());
+            base.stoppedVoters().stream()
+                .filter(voter -> voter.disk() == lost.disk())
+                .forEach(voter -> unseat(voter.id()));
           }
         }
       }
@@ -236,7 +240,7 @@ public final class ViewDraft {
     }
     followCordons(charter, LeaveRules.halting(roster.all(), voters.size()));
     ShardTable before = base.shards();
-    ShardTable table = ShardPlanner.next(before, roster.all(), ofShards, epoch);
+    ShardTable table = ShardPlanner.next(noted, roster.all(), ofShards, epoch);
     if (table.sets().stream().anyMatch(set -> set.forced() && set.term() == epoch)) {
       ofCharter.add(new CharterAmendment.Recovered(epoch));
     }
@@ -263,6 +267,10 @@ public final class ViewDraft {
     return decree;
   }
 
+  private boolean isBack(Revision.LostDisk lost) {
+    return disksTaken.contains(lost.disk()) || base.mayHaveListed(lost.disk(), lost.epoch());
+  }
+
   private boolean sameMembers() {
     return changed.isEmpty() && removed.isEmpty() && unseated.isEmpty();
   }
@@ -275,30 +283,37 @@ public final class ViewDraft {
     List<PeerId> stopped =
         sitting.stream()
             .filter(voter -> voter.stopping() && !unseated.contains(voter.id()))
-            .filter(
-                voter ->
-                    roster.incumbents(voter).stream()
-                        .noneMatch(now -> now.disk() == voter.disk() || now.newDisk()))
+            .filter(voter -> roster.livesOf(voter).stream().noneMatch(now -> now.succeeds(voter)))
             .map(Member::id)
             .toList();
     int kept = Quorums.stoppedSeats(members.size(), stopped.size());
     return Stream.concat(members.stream(), stopped.stream().limit(kept)).toList();
   }
 
-  /** A cordon follows its peer to a new address or disk, or a change of both would shed it. */
+  /** A cordon follows its peer to a new disk or node id, or a change of both would shed it. */
   private static List<Member> presentCordons(Charter charter, Roster roster) {
     return charter.cordons().stream()
         .map(
             cordon ->
-                roster.incumbents(cordon).reversed().stream()
-                    .filter(
-                        now ->
-                            now.disk() == cordon.disk()
-                                || (now.newDisk() && now.samePeerAs(cordon)))
+                heirsOf(cordon, roster)
                     .findFirst()
-                    .filter(now -> now.disk() != cordon.disk() || !now.name().equals(cordon.name()))
+                    .filter(now -> differ(now, cordon))
                     .orElse(cordon))
         .toList();
+  }
+
+  /** Data formats before 5 have no node ids, and their cordons are of an address and a host too. */
+  private static Stream<Member> heirsOf(Member cordon, Roster roster) {
+    return Stream.concat(
+        roster.livesOf(cordon).stream().filter(now -> now.succeeds(cordon)),
+        roster.at(cordon.address()).stream()
+            .filter(now -> cordon.node() == null && now.host().equals(cordon.host())));
+  }
+
+  private static boolean differ(Member now, Member cordon) {
+    return now.disk() != cordon.disk()
+        || !Objects.equals(now.node(), cordon.node())
+        || !now.name().equals(cordon.name());
   }
 
   /** A pool that is about to halt starts no tasks, as it could not record their results. */

@@ -1,18 +1,17 @@
 package dev.allot.membership.consensus;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.codec.Codec;
 import dev.allot.env.Address;
 import dev.allot.env.Context;
 import dev.allot.env.DiskException;
+import dev.allot.env.NodeId;
 import dev.allot.env.StateFile;
 import dev.allot.membership.MembershipFact;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Ancestry;
 import dev.allot.view.Decree;
-import dev.allot.view.Member;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * must still find, on a quorum of that epoch's disks, that the pool moved on.
  */
 public final class VoterDisk {
-  private static final String STATE_FILE = "membership";
+  private static final String STATE_FILE = FolderState.FILE;
   private static final String VIEW_FILE = "view";
   private static final int MAX_TAIL_WEIGHT = 200;
   private static final int MAX_WAITERS = 256;
@@ -39,22 +38,10 @@ public final class VoterDisk {
   /** With the time that removal takes, as long as a peer whose process hangs is given. */
   private static final long HUNG_AFTER_MS = 30_000;
 
-  /** The small file. {@code viewId} names the view that the vote follows, or is zero. */
-  record Stored(
-      long disk,
-      long pool,
-      List<Address> contacts,
-      long epoch,
-      long viewId,
-      List<Decree> tail,
-      Vote vote,
-      @Nullable Ancestry ancestry,
-      long formerPool,
-      @Nullable Address home) {}
-
   private record Waiter(long changes, Runnable action) {}
 
   private final Context context;
+  private final NodeId node;
   private final Deque<Waiter> waiting = new ArrayDeque<>();
   private final List<Decree> tail = new ArrayList<>();
   private long id;
@@ -62,7 +49,8 @@ public final class VoterDisk {
   private long formerPool;
   private List<Address> contacts = List.of();
   private @Nullable AgreedView view;
-  private @Nullable Address home;
+  private boolean ofAnotherNode;
+  private List<Long> refoundedFrom = List.of();
   private Vote vote = Vote.NONE;
   private Ancestry ancestry = Ancestry.NONE;
   private boolean viewFileBehind;
@@ -73,7 +61,8 @@ public final class VoterDisk {
   private long writingSinceMs;
   private boolean drawn;
 
-  public VoterDisk(Context context) {
+  public VoterDisk(Context context, NodeId node) {
+    this.node = node;
     this.context = context;
   }
 
@@ -83,7 +72,7 @@ public final class VoterDisk {
    * @throws DiskException if they cannot be read now, but may be sound
    */
   public void load() {
-    boolean restored = readUnlessDamaged(STATE_FILE, Stored.class, this::restore);
+    boolean restored = readUnlessDamaged(STATE_FILE, FolderState.class, this::restore);
     if (pool == 0 && formerPool == 0) {
       readUnlessDamaged(VIEW_FILE, AgreedView.class, left -> formerPool = left.pool());
     }
@@ -112,23 +101,21 @@ public final class VoterDisk {
     }
   }
 
-  private void restore(Stored stored) {
-    // Data formats before 4 store no ancestry.
-    formerPool = stored.ancestry() == null ? stored.pool() : stored.formerPool();
+  private void restore(FolderState stored) {
+    formerPool = stored.formerPool();
     if (stored.viewId() != 0) {
-      view = replay(stored);
+      view = replay(stored).inPool(stored.pool());
     }
     id = stored.disk();
     pool = stored.pool();
     contacts = stored.contacts();
-    // Data formats before 4 store no home, but a voter's view has it.
-    Member voter = view == null ? null : view.voterOn(id);
-    home = stored.home() == null && voter != null ? voter.address() : stored.home();
-    ancestry = requireNonNullElse(stored.ancestry(), Ancestry.NONE);
+    ofAnotherNode = stored.node() != null && !stored.node().equals(node);
+    refoundedFrom = stored.refoundedFrom();
+    ancestry = stored.ancestry();
     vote = view == null || view.id() == stored.viewId() ? stored.vote() : Vote.NONE;
   }
 
-  private AgreedView replay(Stored stored) {
+  private AgreedView replay(FolderState stored) {
     byte[] bytes = context.stateFile().read(VIEW_FILE);
     if (bytes == null) {
       throw new DiskException("the file '" + VIEW_FILE + "' is missing", true, null);
@@ -170,16 +157,13 @@ public final class VoterDisk {
     return contacts;
   }
 
-  /** The address at which this disk was last a member's, if that is known. */
-  public @Nullable Address home() {
-    return home;
+  /** If so the folder was moved or copied, and nothing may be written or said in its name. */
+  public boolean ofAnotherNode() {
+    return ofAnotherNode;
   }
 
-  public void setHome(Address address) {
-    if (!address.equals(home)) {
-      home = address;
-      changed();
-    }
+  public List<Long> refoundedFrom() {
+    return refoundedFrom;
   }
 
   public @Nullable AgreedView view() {
@@ -280,8 +264,20 @@ public final class VoterDisk {
     }
     long epoch = view == null ? 0 : view.epoch();
     long viewId = view == null ? 0 : view.id();
-    Stored stored =
-        new Stored(id, pool, contacts, epoch, viewId, tail, vote, ancestry, formerPool, home);
+    FolderState stored =
+        new FolderState(
+            id,
+            pool,
+            contacts,
+            epoch,
+            viewId,
+            tail,
+            vote,
+            ancestry,
+            formerPool,
+            null,
+            node,
+            refoundedFrom);
     Write state = new Write(STATE_FILE, stored, () -> written(covered, epoch));
     if (viewFileBehind) {
       viewFileBehind = false;

@@ -212,8 +212,11 @@ public final class Heartbeats {
   }
 
   public void refused(Address address) {
-    Member member = self.view().roster().at(address);
-    WatchedLink link = member == null ? null : watch(member.id());
+    self.view().roster().at(address).forEach(this::refusedBy);
+  }
+
+  private void refusedBy(Member member) {
+    WatchedLink link = watch(member.id());
     if (link == null || link.refused()) {
       return;
     }

@@ -123,18 +123,6 @@ public final class RemovalPolicy {
     }
   }
 
-  /**
-   * Whether the applicant must wait until the member at its address is removed. That one may be
-   * only cut off, and have yet to suspend its tasks.
-   */
-  public boolean holdsBack(Member applicant) {
-    Member holder = self.view().roster().at(applicant.address());
-    if (holder == null || !holder.mayRunBeside(applicant)) {
-      return false;
-    }
-    return true;
-  }
-
   /** Grants a member's wish to drain or to be suspected, or a suspect's to be restored. */
   public void weigh(Plea plea, boolean manyAccused, ViewDraft draft) {
     if (plea.stopping()) {

@@ -4,6 +4,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
 import dev.allot.env.Address;
+import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
 import dev.allot.membership.Alarm;
 import dev.allot.membership.MembershipMessage;
@@ -20,7 +21,7 @@ import dev.allot.view.Decree;
 import dev.allot.view.Member;
 import dev.allot.view.View;
 import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -110,20 +111,25 @@ public final class Founder implements PaxosRound.Question {
 
   @Override
   public @Nullable Decree propose(List<Application> fromVoters) {
-    Map<Address, Member> founders = new LinkedHashMap<>();
-    fromVoters.forEach(
-        application -> founders.put(application.member().address(), application.member()));
+    Set<Address> addresses = new HashSet<>();
+    Set<NodeId> nodes = new HashSet<>();
+    List<Member> founders =
+        fromVoters.stream()
+            .map(Application::member)
+            .filter(peer -> addresses.add(peer.address()) && nodes.add(peer.node()))
+            .toList();
     if (founders.size() < Quorums.MIN) {
       return null;
     }
-    return ViewDraft.founding(
-        self.random().nextLong(), List.copyOf(founders.values()), lanes, adminTokenHash, shards);
+    return ViewDraft.founding(self.random().nextLong(), founders, lanes, adminTokenHash, shards);
   }
 
   @Override
   public void closed(@Nullable Decree chosen) {
     if (chosen == null) {
-      fail(ApiError.Code.INVALID, "a pool needs 3 peers or more, each with a --listen of its own");
+      fail(
+          ApiError.Code.INVALID,
+          "a pool needs 3 peers or more, each with an address and a node id of its own");
     } else {
       feed.announce(chosen, electorate);
     }

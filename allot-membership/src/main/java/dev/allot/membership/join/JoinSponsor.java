@@ -32,6 +32,11 @@ public final class JoinSponsor {
   private static final long MIN_WAIT_MS = 200;
   private static final long MAX_WAIT_MS = 10_000;
 
+  /**
+   * A refounded folder remembers the addresses of its original, and has yet to try its own seeds.
+   */
+  private static final long OTHER_POOL_WAIT_MS = 1000;
+
   /** Those turned away are spread out to come back at this interval. */
   private static final long RETURN_SPACING_MS = 3;
 
@@ -69,7 +74,7 @@ public final class JoinSponsor {
     if (knock.pool() != 0 && self.pool() != 0 && knock.pool() != self.pool()) {
       String reason =
           "Its data folder belongs to another pool than the one at " + self.address() + ".";
-      reply(peer, new Referral(null, MAX_WAIT_MS, List.of(), reason));
+      reply(peer, new Referral(null, OTHER_POOL_WAIT_MS, List.of(), reason));
       return;
     }
     if (knock.ancestry().partsFrom(self.ancestry())) {
@@ -124,12 +129,7 @@ public final class JoinSponsor {
       reply(peer, new Dismissed(self.address(), false));
       return;
     }
-    if (view.roster().incumbents(peer).stream().anyMatch(other -> isOriginalOf(peer, other))) {
-      String reason =
-          "A running member has the same data folder, or the one that it was copied from.";
-      reply(peer, new Referral(null, waitMs(), joiner.sightings(), reason));
-      return;
-    }
+
     if (!guests.put(peer.id(), peer, GUEST_LIFE_MS)) {
       reply(peer, new Referral(nextDoor(), waitMs(), List.of(), "Many peers are joining at once."));
       return;
@@ -137,20 +137,31 @@ public final class JoinSponsor {
     if (application != null) {
       submit.accept(application);
     }
-    List<PeerId> incumbents = view.roster().incumbentIds(peer);
+
     // A peer that was removed may sit behind a partial cut, and would only be removed again.
-    boolean wasRemoved = knock.pool() != 0 && incumbents.isEmpty();
+    boolean wasRemoved = !peer.newDisk() && view.roster().onDisk(peer.disk()) == null;
     List<Member> witnesses = wasRemoved ? view.roster().neighbours(peer.id()) : List.of();
-    String delay = stuckBecause.get().orElseGet(() -> addressInUse(peer));
-    reply(peer, new Invitation(view.epoch(), incumbents, witnesses, self.address(), delay));
+    List<Sighting> restarted = view.voterOn(peer.disk()) == null ? List.of() : joiner.sightings();
+    String delay = stuckBecause.get().orElseGet(() -> awaited(peer));
+    reply(
+        peer,
+        new Invitation(
+            view.epoch(),
+            view.roster().incumbents(peer),
+            restarted,
+            witnesses,
+            self.address(),
+            delay));
   }
 
-  private String addressInUse(Member applicant) {
-    Member holder = self.view().roster().at(applicant.address());
-    return holder == null || !holder.mayRunBeside(applicant)
-        ? ""
-        : "%s is still a member, and must be removed first. If it runs, correct this peer's --advertise."
-            .formatted(holder.name());
+  private String awaited(Member applicant) {
+    return self.view().roster().livesOf(applicant).stream()
+        .findFirst()
+        .map(
+            member ->
+                member.name()
+                    + " is still a member with its disk or node id. If that does not answer, the pool gives it up within seconds.")
+        .orElse("");
   }
 
   /**
@@ -169,10 +180,6 @@ public final class JoinSponsor {
     }
     sentOn++;
     return self.anyOf(members).address();
-  }
-
-  private boolean isOriginalOf(Member applicant, Member member) {
-    return !member.address().equals(applicant.address()) && self.view().trusts(member.id());
   }
 
   private long waitMs() {
@@ -197,7 +204,7 @@ public final class JoinSponsor {
   /** A seed that comes back with an empty disk may know no address but its own. */
   public void beckonMissingSeeds() {
     for (Address seed : self.seeds()) {
-      if (self.view().roster().at(seed) == null) {
+      if (self.view().roster().at(seed).isEmpty()) {
         self.send(seed, new Beckon(self.address()));
       }
     }

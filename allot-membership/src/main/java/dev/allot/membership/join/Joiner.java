@@ -1,5 +1,7 @@
 package dev.allot.membership.join;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.membership.Alarm;
@@ -8,6 +10,7 @@ import dev.allot.membership.MembershipMessage.Beat;
 import dev.allot.membership.MembershipMessage.Beckon;
 import dev.allot.membership.MembershipMessage.Invitation;
 import dev.allot.membership.MembershipMessage.Knock;
+import dev.allot.membership.MembershipMessage.Present;
 import dev.allot.membership.MembershipMessage.Referral;
 import dev.allot.membership.MembershipMessage.Sighting;
 import dev.allot.membership.Petition.Application;
@@ -49,7 +52,7 @@ public final class Joiner {
   private final LocalHealth health;
   private final Alarm nextKnock;
   private final Expiring<Long, Seen> restarted;
-  private final Set<PeerId> predecessors = new LinkedHashSet<>();
+  private final Incumbents incumbents;
   private final Set<PeerId> witnessesHeard = new HashSet<>();
   private final long startedAtMs;
   private @Nullable Invitation invitation;
@@ -73,6 +76,7 @@ public final class Joiner {
     this.self = self;
     this.health = health;
     nextKnock = new Alarm(self, this::knock);
+    incumbents = new Incumbents(self, this::applyIfInvited);
     restarted = new Expiring<>(self, 2 * Quorums.MAX);
     startedAtMs = self.nowMs();
   }
@@ -84,9 +88,31 @@ public final class Joiner {
     }
     turn = self.random().nextInt(1 << 16);
     answered = true;
+    viewChanged();
     // The disk's id must be durable before any view names it.
     self.disk().whenDurable(this::knock);
     self.afterMs(EXPLAIN_AFTER_MS, this::explainWait);
+  }
+
+  public void viewChanged() {
+    if (self.hasView() && !self.admitted()) {
+      incumbents.learnOf(self.view().roster().incumbents(self.description()));
+    }
+  }
+
+  /** Returns whether it is for this part. */
+  public boolean receive(Present present) {
+    return incumbents.receive(present);
+  }
+
+  private boolean mayApply() {
+    return invitation != null && vouchedFor(invitation) && incumbents.clear();
+  }
+
+  private void applyIfInvited() {
+    if (mayApply()) {
+      nextKnock.setWithinMs(0);
+    }
   }
 
   private void explainWait() {
@@ -108,9 +134,7 @@ public final class Joiner {
     if (self.hasView()) {
       remembered.add(self.anyOf(self.view().voters()).address());
     }
-    if (self.keepsAway()) {
-      remembered.clear();
-    }
+
     List<List<Address>> kinds =
         Stream.of(told, restartedVoters().stream().map(Member::address).toList(), remembered)
             .map(kind -> kind.stream().filter(other -> !other.equals(self.address())).toList())
@@ -128,7 +152,7 @@ public final class Joiner {
     if (self.admitted()) {
       return;
     }
-    if (self.disk().hung()) {
+    if (self.disk().hung() || incumbents.objection().isPresent()) {
       nextKnock.setInMs(KNOCK_EVERY_MS);
       return;
     }
@@ -139,7 +163,7 @@ public final class Joiner {
     }
     answered = contact == null;
     if (contact != null) {
-      Application application = invitation != null && vouchedFor(invitation) ? application() : null;
+      Application application = mayApply() ? application() : null;
       self.send(
           contact,
           new Knock(self.description(), self.pool(), self.ancestry(), self.epoch(), application));
@@ -159,8 +183,9 @@ public final class Joiner {
   }
 
   public void receive(Invitation offer) {
-    boolean couldApply = invitation != null && vouchedFor(invitation);
-    boolean news = predecessors.addAll(offer.incumbents()) || !couldApply;
+    boolean couldApply = mayApply();
+    incumbents.learnOf(offer.incumbents());
+    offer.restarted().forEach(this::sighted);
     answered = true;
     failures = 0;
     invitation = offer;
@@ -168,7 +193,7 @@ public final class Joiner {
     if (vouchedFor(offer)) {
       lastReason =
           ("It has applied through " + offer.sponsor() + ". " + offer.stuckBecause()).strip();
-      nextKnock.setWithinMs(news ? 0 : KNOCK_EVERY_MS);
+      nextKnock.setWithinMs(!couldApply && mayApply() ? 0 : KNOCK_EVERY_MS);
       return;
     }
     List<Member> unheard =
@@ -180,11 +205,8 @@ public final class Joiner {
   }
 
   public void heardFrom(PeerId member) {
-    if (invitation != null
-        && !vouchedFor(invitation)
-        && witnessesHeard.add(member)
-        && vouchedFor(invitation)) {
-      nextKnock.setWithinMs(0);
+    if (invitation != null && !vouchedFor(invitation) && witnessesHeard.add(member)) {
+      applyIfInvited();
     }
   }
 
@@ -210,9 +232,14 @@ public final class Joiner {
     nextKnock.setInMs(jittered(referral.waitMs()));
   }
 
-  /** If so it must not vote, or enough such folders would go on as a second pool. */
-  public boolean turnedAway() {
-    return !self.admitted() && turnedAwayBecause != null;
+  /** Otherwise enough copies, or folders that a restore left out, would go on as a second pool. */
+  public boolean mayVote() {
+    return self.admitted() || (turnedAwayBecause == null && incumbents.clear());
+  }
+
+  /** If so it must not answer for its disk, not even in a forced recovery. */
+  public boolean hasTwin() {
+    return !self.admitted() && incumbents.foundTwin();
   }
 
   public void receive(Beckon beckon) {
@@ -220,6 +247,7 @@ public final class Joiner {
   }
 
   public void refused(Address address) {
+    incumbents.refused(address);
     if (address.equals(contact)) {
       contact = null;
       answered = false;
@@ -256,7 +284,7 @@ public final class Joiner {
     return self.seated()
         && !self.admitted()
         && !self.disk().hung()
-        && !turnedAway()
+        && mayVote()
         && self.nowMs() - startedAtMs >= RECOVER_AFTER_MS;
   }
 
@@ -273,11 +301,12 @@ public final class Joiner {
     if (sinceEpoch < 0) {
       sinceEpoch = Math.max(self.epoch(), invitation == null ? 0 : invitation.epoch());
     }
-    if (self.hasView()) {
-      predecessors.addAll(self.view().roster().incumbentIds(self.description()));
-    }
     return new Application(
-        self.description(), sinceEpoch, List.copyOf(predecessors), health.starved(self.nowMs()));
+        self.description(),
+        sinceEpoch,
+        incumbents.ended(),
+        incumbents.silent(),
+        health.starved(self.nowMs()));
   }
 
   public String waitingFor() {
@@ -290,14 +319,13 @@ public final class Joiner {
                 + self.seeds()
                 + ". Start one, or check --join, the firewall, and that all peers run one release. A new pool needs `allot init`."
             : lastReason;
-    return "This peer is not a member yet. " + (turnedAway() ? turnedAwayBecause : why);
+    return "This peer is not a member yet. "
+        + incumbents.objection().orElse(requireNonNullElse(turnedAwayBecause, why));
   }
 
   /** Lets a restart find the pool even if its seeds are gone. Rewritten once half have left. */
   public void rememberContacts() {
-    if (self.admitted()) {
-      self.disk().setHome(self.address());
-    }
+
     List<Address> voters = self.view().voters().stream().map(Member::address).toList();
     long current = self.disk().contacts().stream().filter(voters::contains).count();
     if (2 * current <= Math.min(CONTACTS, voters.size())) {

@@ -47,6 +47,7 @@ public final class ViewInstaller {
       self.disk().whenDurable(() -> end("this incarnation's request to join has lapsed"));
       return;
     }
+    parts.joiner.viewChanged();
     parts.acceptor.viewChanged();
     if (self.admitted()) {
       if (!wasAdmitted || !next.ancestry().restarts().equals(self.disk().ancestry().restarts())) {

@@ -2,7 +2,7 @@ package dev.allot.view.plan;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.allot.env.Address;
+import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
 import dev.allot.env.Room;
 import dev.allot.view.Member;
@@ -68,10 +68,10 @@ public final class ShardPlanner {
       Collection<Member> members,
       List<ShardAmendment> amendments,
       long newEpoch) {
-    Map<Address, Member> newDisks =
+    Map<NodeId, Member> newDisks =
         members.stream()
             .filter(Member::newDisk)
-            .collect(Collectors.toMap(Member::address, member -> member));
+            .collect(Collectors.toMap(Member::node, member -> member, (one, _) -> one));
     Map<Long, Member> byDisk =
         members.stream().collect(Collectors.toMap(Member::disk, member -> member, (one, _) -> one));
     List<SetDraft> drafts =

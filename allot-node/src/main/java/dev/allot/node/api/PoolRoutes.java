@@ -31,6 +31,8 @@ final class PoolRoutes {
 
   private record Named(String peer) {}
 
+  private record Lost(String disk) {}
+
   private record Changed(List<Peers.Peer> peers) {}
 
   private record Revision(long revision) {}
@@ -74,6 +76,7 @@ final class PoolRoutes {
             .withQuery(Revisions.PARAMETER),
         Route.post("/v1/uncordon", Access.ADMIN, in -> cordon(in, false))
             .withQuery(Revisions.PARAMETER),
+        Route.post("/v1/forget", Access.ADMIN, PoolRoutes::forget).withQuery(Revisions.PARAMETER),
         Route.post("/v1/drain", Access.ADMIN, this::drain));
   }
 
@@ -148,6 +151,14 @@ final class PoolRoutes {
     return Revisions.namedIn(request)
         .<List<Peers.Peer>>change((api, reply) -> api.cordon(peer, on, reply))
         .thenApply(peers -> ApiResponse.json(new Changed(peers)));
+  }
+
+  private static CompletableFuture<ApiResponse> forget(ApiRequest request) {
+    String disk = request.json(Lost.class).disk();
+    ApiRequest.required(disk, "disk");
+    return Revisions.namedIn(request)
+        .<Boolean>change((api, reply) -> api.forget(disk, reply))
+        .thenApply(_ -> ApiResponse.json(new Notice("the disk is forgotten")));
   }
 
   private CompletableFuture<ApiResponse> drain(ApiRequest request) {

@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
 /** The folder that holds all that a peer keeps. It is private to its user and to one process. */
 public final class DataFolder implements AutoCloseable {
   private static final String FORMAT = "format";
+  static final String STATE = "state";
   private static final String LOCK = "lock";
   private static final Pattern FORMAT_LINE = Pattern.compile("allot data format (\\d{1,9})");
 
@@ -65,7 +66,7 @@ public final class DataFolder implements AutoCloseable {
   }
 
   public Path state() {
-    return root.resolve("state");
+    return root.resolve(STATE);
   }
 
   public Path store() {

@@ -73,7 +73,8 @@ final class CannedPool implements PoolApi {
                   "https://h:2",
                   Map.of("gpu", 2),
                   true,
-                  5L)));
+                  5L,
+                  "d")));
 
   final BlockingQueue<Object> asked = new LinkedBlockingQueue<>();
   final BlockingQueue<Reply<Task>> held = new LinkedBlockingQueue<>();
@@ -167,6 +168,11 @@ final class CannedPool implements PoolApi {
   @Override
   public void cordon(String peer, boolean on, Reply<List<Peers.Peer>> reply) {
     reply.ok(PEERS.peers());
+  }
+
+  @Override
+  public void forget(String disk, Reply<Boolean> reply) {
+    reply.ok(true);
   }
 
   @Override

@@ -37,6 +37,7 @@ class OpenApiTest {
           Map.entry("addToken", "{\"name\": \"ci\", \"lane\": \"a\"}"),
           Map.entry("init", LANES),
           Map.entry("cordon", "{\"peer\": \"h\"}"),
+          Map.entry("forget", "{\"disk\": \"d\"}"),
           Map.entry("uncordon", "{\"peer\": \"h\"}"),
           Map.entry("recover", "{\"shard\": 3, \"confirm\": true}"));
 

@@ -1,5 +1,7 @@
 package dev.allot.gateway.pool;
 
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
 import dev.allot.api.Peers;
 import dev.allot.api.Reply;
 import dev.allot.env.Loop;
@@ -10,6 +12,7 @@ import dev.allot.routing.Router;
 import dev.allot.view.Charter;
 import dev.allot.view.Member;
 import dev.allot.view.Revision;
+import dev.allot.view.Seat;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +20,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Lists peers, and cordons them. */
+/** Lists peers, cordons them, and forgets their disks. */
 public final class PeerCalls {
   private final Loop loop;
   private final Router router;
@@ -48,6 +51,44 @@ public final class PeerCalls {
                   return revision(charter, named, on);
                 })),
         reply.mapping(_ -> describe(named)));
+  }
+
+  /** Declares a disk lost. Nothing then waits for it, and its peer's cordon and listing end. */
+  public void forget(String name, Precondition condition, Reply<Boolean> reply) {
+    editor.change(
+        condition.guard(CharterEditor.Edit.of(charter -> forgetting(lostDisk(name), charter))),
+        reply.mapping(_ -> true));
+  }
+
+  private Revision forgetting(long disk, Charter charter) {
+    return Revision.forgetting(
+        new Revision.LostDisk(disk, router.view().epoch()),
+        charter.cordons().stream().filter(cordon -> cordon.disk() != disk).toList());
+  }
+
+  private long lostDisk(String name) {
+    View view = router.view();
+    Stream<Long> ofPeers = Stream.concat(known(), view.stoppedVoters().stream()).map(Member::disk);
+    Stream<Long> ofSeats =
+        view.shards().sets().stream().flatMap(set -> set.everySeat().stream()).map(Seat::disk);
+    long disk =
+        Stream.concat(ofPeers, ofSeats)
+            .filter(each -> Member.diskName(each).equalsIgnoreCase(name.strip()))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new ApiException(
+                        ApiError.Code.NOT_FOUND,
+                        "the pool knows no disk with the id '%s'; `allot status` and `allot peers` give their ids"
+                            .formatted(name)));
+    Member holder = view.roster().onDisk(disk);
+    if (holder != null) {
+      throw new ApiException(
+          ApiError.Code.CONFLICT,
+          "that disk is in %s, which is still a member; drain that peer, or if it is dead, try again once `allot peers` says so"
+              .formatted(holder.name()));
+    }
+    return disk;
   }
 
   private List<Member> find(String name) {

@@ -67,7 +67,8 @@ public record PeerList(View view, Membership.@Nullable Outlook outlook, long wal
         HTTPS + HostAndPort.fromParts(host, port),
         peer.devices(),
         peer.cordoned(),
-        peer.sinceMs());
+        peer.sinceMs(),
+        peer.disk());
   }
 
   /** However long ago they went. */
@@ -141,6 +142,7 @@ public record PeerList(View view, Membership.@Nullable Outlook outlook, long wal
         peer.url(),
         peer.devices(),
         cordoned,
-        sinceMs == 0 ? null : sinceMs);
+        sinceMs == 0 ? null : sinceMs,
+        Member.diskName(peer.disk()));
   }
 }

@@ -42,13 +42,21 @@ public final class PeerNames {
     return onOneHost(typed, all).getFirst().host();
   }
 
-  /** Those that are down too. But one whose address a member has taken gives way to that member. */
+  /**
+   * Those that are down too. One whose address a member has taken gives way to that member, unless
+   * its own cordon is on a host of the very name.
+   */
   static List<Peers.Peer> toCordon(String typed, Peers pool) {
     Set<String> taken = pool.peers().stream().map(Peers.Peer::address).collect(toSet());
     List<Peers.Peer> present =
         Stream.concat(
                 pool.peers().stream(),
-                pool.gone().stream().filter(peer -> !taken.contains(peer.address())))
+                pool.gone().stream()
+                    .filter(
+                        peer ->
+                            !taken.contains(peer.address())
+                                || (peer.cordoned()
+                                    && peer.host().equalsIgnoreCase(cleaned(typed)))))
             .toList();
     return onOneHost(typed, search(typed, present).isEmpty() ? pool.withGone() : present);
   }

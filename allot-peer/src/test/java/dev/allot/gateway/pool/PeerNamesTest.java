@@ -22,7 +22,8 @@ class PeerNamesTest {
               peer("d4", "twin", "10.0.0.3:7500", "")));
 
   private static Peers.Peer peer(String id, String host, String address, String url) {
-    return new Peers.Peer(id, address, 1, "up", List.of(), "", host, url, Map.of(), false, null);
+    return new Peers.Peer(
+        id, address, 1, "up", List.of(), "", host, url, Map.of(), false, null, "");
   }
 
   @Test

@@ -15,10 +15,10 @@ final class Blockage {
     String unheard = unheard(survey, survey.unsealed().stream().map(ReplicaSet.Earlier::seats));
     String cause =
         unheard.isEmpty()
-            ? "finds all its disks empty, damaged or old, and waits for a good one"
+            ? "finds all its disks empty, damaged, old or lost, and waits for a good one"
             : "waits for the disks at "
                 + unheard
-                + ", as those it has heard may be old. If one is lost, start its peer on an empty folder, with the same machine, path, address and host name. If the machine is gone for good too, the shard must be forced";
+                + ", as those it has heard may be old. If one is lost, start its peer on an empty folder, or run `allot forget` with its id";
     return cause + ". " + lossByForce(survey);
   }
 

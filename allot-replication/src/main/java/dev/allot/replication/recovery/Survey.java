@@ -27,9 +27,9 @@ import java.util.stream.Stream;
  * of a set of four. That many witnesses therefore end their term, and hold every committed batch. A
  * witness still has all that it synced, which is certain only of the very incarnation that was
  * seated. The term's owner is enough by itself, as no batch exists that it did not write. After
- * restarts any two disks may be old ones, so all must be heard. A new disk at a seat's address, in
- * the same folder of the same machine, stands for a lost one. A disk that has only moved there does
- * not, and none stands for two seats.
+ * restarts any two disks may be old ones, so all must be heard. The exception is a disk that is
+ * known to be lost: an operator has said so, or a new disk has joined under its node id and answers
+ * in its place.
  */
 record Survey(ReplicaSet set, List<Report> reports) {
   /** One disk's answer. */
@@ -77,10 +77,10 @@ record Survey(ReplicaSet set, List<Report> reports) {
             .noneMatch(seat -> answered.contains(seat.id()));
   }
 
-  /** The seats of one set that no disk has answered for. */
+  /** The seats of one set that no disk has answered for, and that are not forgotten. */
   List<Seat> unheard(List<Seat> seats) {
     Set<Seat> heard = match(seats).keySet();
-    return seats.stream().filter(seat -> !heard.contains(seat)).toList();
+    return seats.stream().filter(seat -> !seat.forgotten() && !heard.contains(seat)).toList();
   }
 
   /** The whole copy that is furthest on. */
@@ -139,7 +139,7 @@ record Survey(ReplicaSet set, List<Report> reports) {
     Seat owner = old.seats().getFirst();
     return witnesses >= needed
         || any(report -> report.from(owner) && report.lapses().faultlessSince(term))
-        || (intact >= needed && heard.size() == old.seats().size());
+        || (intact >= needed && unheard(old.seats()).isEmpty());
   }
 
   /** Gives seats and reports to each other one to one, each seat's own disk first. */

@@ -21,6 +21,7 @@ public final class PoolMark {
   private final Store store;
   private @Nullable Origin present;
   private long formerPool;
+  private List<Long> refoundedFrom = List.of();
   private boolean read;
   private @Nullable Origin stored;
   private @Nullable String foreign;
@@ -33,7 +34,8 @@ public final class PoolMark {
   }
 
   /** A store from before data format 4 has no mark, and only {@code formerPool} to speak for it. */
-  public void viewChanged(View view, long formerPool) {
+  public void viewChanged(View view, long formerPool, List<Long> refoundedFrom) {
+    this.refoundedFrom = refoundedFrom;
     present = new Origin(view.pool(), view.ancestry());
     this.formerPool = formerPool;
   }
@@ -52,7 +54,7 @@ public final class PoolMark {
     if (!read) {
       byte[] row = store.exists() ? store.get(KEY) : null;
       stored = row == null ? null : Replica.decode(row, Origin.class);
-      if (stored == null && formerPool != requireNonNull(present).pool() && holdsShards()) {
+      if (stored == null && !isOwn(formerPool) && holdsShards()) {
         // Once the rest of the folder is this pool's, it could come to speak for the store.
         write(new Origin(formerPool, Ancestry.NONE));
         store.sync(() -> {});
@@ -81,12 +83,16 @@ public final class PoolMark {
     if (stored == null) {
       return null;
     }
-    if (stored.pool() != own.pool()) {
+    if (!isOwn(stored.pool())) {
       return "the shards of another pool";
     }
     return stored.ancestry().partsFrom(own.ancestry())
         ? "shards that were left out of a restore"
         : null;
+  }
+
+  private boolean isOwn(long pool) {
+    return pool == requireNonNull(present).pool() || refoundedFrom.contains(pool);
   }
 
   private boolean holdsShards() {

@@ -19,8 +19,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Which answers seal a term. Each seat is a letter, owner first: {@code W} for a witness, {@code F}
- * for one whose disk has failed, {@code R} for a restarted peer, {@code D} for a damaged store, and
- * {@code -} for silence.
+ * for one whose disk has failed, {@code R} for a restarted peer, {@code D} for a damaged store,
+ * {@code X} for a forgotten disk, and {@code -} for silence.
  */
 class SurveyTest {
   private static final long TERM = 5;
@@ -45,15 +45,33 @@ class SurveyTest {
     "RRRR, true",
     "DDRR, true",
     "DDDR, false",
-    "DDDW, false"
+    "DDDW, false",
+    "XRR, true",
+    "XXR, true",
+    "XR-, false",
+    "XXRR, true",
+    "XDRR, true",
+    "XRR-, false",
+    "XXXR, false",
+    "XXDR, false"
   })
   void aTermIsSealedOnlyIfNoCommittedBatchCanHaveBeenMissed(String answers, boolean sealed) {
     List<Seat> seats = new ArrayList<>();
     List<Survey.Report> reports = new ArrayList<>();
     for (int disk = 1; disk <= answers.length(); disk++) {
-      Seat seat = new Seat(new PeerId(disk), disk, new Address("m" + disk, 1), true, 0, null, 0);
+      Seat seat =
+          new Seat(
+              new PeerId(disk),
+              disk,
+              new Address("m" + disk, 1),
+              true,
+              0,
+              null,
+              0,
+              null,
+              answers.charAt(disk - 1) == 'X');
       seats.add(seat);
-      if (answers.charAt(disk - 1) != '-') {
+      if ("-X".indexOf(answers.charAt(disk - 1)) < 0) {
         reports.add(report(seat, answers.charAt(disk - 1)));
       }
     }
@@ -64,15 +82,15 @@ class SurveyTest {
 
   @Test
   void aDiskThatAnswersForItsOwnSeatLeavesAnotherUnheard() {
-    Seat lost = new Seat(new PeerId(1), 1, new Address("m1", 1), true, 2, null, 0);
-    Seat own = new Seat(new PeerId(2), 2, new Address("m1", 1), true, 0, null, 0);
-    Seat third = new Seat(new PeerId(3), 3, new Address("m3", 1), true, 0, null, 0);
+    Seat lost = new Seat(new PeerId(1), 1, new Address("m1", 1), true, 2, null, 0, null, false);
+    Seat own = new Seat(new PeerId(2), 2, new Address("m1", 1), true, 0, null, 0, null, false);
+    Seat third = new Seat(new PeerId(3), 3, new Address("m3", 1), true, 0, null, 0, null, false);
     List<Seat> seats = List.of(lost, own, third);
     ReplicaSet set = ReplicaSet.founding(TERM, seats).succeededBy(TERM + 1, seats, false);
 
     assertThat(
             Blockage.ofUnheardDisks(new Survey(set, List.of(report(own, 'R'), report(third, 'R')))))
-        .startsWith("waits for the disks at m1:1,");
+        .startsWith("waits for the disks at m1:1 with id 0000000000000001,");
   }
 
   private static Survey.Report report(Seat seat, char kind) {

@@ -2,13 +2,16 @@ package dev.allot.sim.pool;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.Reply;
 import dev.allot.env.Address;
+import dev.allot.env.NodeId;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.SchedulerKind;
 import dev.allot.gateway.PoolApi;
+import dev.allot.membership.consensus.FolderState;
 import dev.allot.peer.Peer;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.World;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that runs a peer, and the clients' connections to it. */
@@ -32,7 +36,8 @@ public final class SimulatedHost {
   private Map<String, List<String>> devices;
   private @Nullable Peer peer;
   private @Nullable String ownName;
-  private long location;
+  private NodeId node;
+  private @Nullable Address advertised;
   private boolean hibernating;
 
   SimulatedHost(World world, Machine machine, Workload.Group group, SchedulerKind scheduler) {
@@ -41,7 +46,7 @@ public final class SimulatedHost {
     this.machine = machine;
     this.group = group;
     devices = group.deviceNames();
-    location = machine.index() + 1L;
+    node = new NodeId(machine.index());
     machine.commands().setMemoryMb(group.memoryMbOrDefault());
   }
 
@@ -68,9 +73,27 @@ public final class SimulatedHost {
     ownName = "host" + machine.index();
   }
 
-  /** From its next start it is like every other such host: it has no id, and the usual folder. */
-  public void loseMachineId() {
-    location = -1;
+  /** From its next start it has that host's node id, as a clone of its image would. */
+  public void takeNodeIdOf(SimulatedHost other) {
+    node = other.node;
+  }
+
+  /** From its next start it gives this address, wherever that leads. */
+  public void advertise(Address address) {
+    advertised = address;
+  }
+
+  /** Stops its process, if any, and changes its folder as `allot folder` does. */
+  public void editFolder(UnaryOperator<FolderState> edit) {
+    machine.crash();
+    machine
+        .disk()
+        .editFile(FolderState.FILE, file -> edit.apply(FolderState.decode(file)).encode());
+  }
+
+  /** From its next start its folder is as if in another machine. */
+  public void takeNodeId(NodeId other) {
+    node = other;
   }
 
   public String name() {
@@ -84,7 +107,7 @@ public final class SimulatedHost {
   void start(List<Address> join) {
     PeerConfig config =
         new PeerConfig(
-            machine.address(),
+            requireNonNullElse(advertised, machine.address()),
             join,
             group.slots(),
             group.labels(),
@@ -92,7 +115,7 @@ public final class SimulatedHost {
             name(),
             "",
             devices,
-            location);
+            node);
     Peer started = machine.start(environment -> new Peer(config, environment, scheduler));
     peer = started;
     machine.run(started::start);

@@ -104,7 +104,7 @@ final class Faults {
     return new Strike(how + " " + hosts, () -> hosts.forEach(this::restartSoon));
   }
 
-  private void restartSoon(SimulatedHost host) {
+  void restartSoon(SimulatedHost host) {
     pool.world().afterMs(dice.logBetween(1, LONGEST_RESTART_MS), () -> restart(host));
   }
 
@@ -187,7 +187,11 @@ final class Faults {
   private void empty(SimulatedHost victim, Runnable harm) {
     harm.run();
     losses.noteEmptied();
-    backups.removeIf(backup -> backup.host().equals(victim));
+    discardBackups(victim);
+  }
+
+  void discardBackups(SimulatedHost host) {
+    backups.removeIf(backup -> backup.host().equals(host));
   }
 
   private Strike rollBack(SimulatedHost victim) {
@@ -271,7 +275,7 @@ final class Faults {
   private void wipeFreely(SimulatedHost host) {
     host.machine().disk().wipe();
     losses.noteHarmed(host.machine());
-    backups.removeIf(backup -> backup.host().equals(host));
+    discardBackups(host);
   }
 
   /** It does most harm if a replica that has missed some writes comes back before the others. */
@@ -288,7 +292,7 @@ final class Faults {
                   lag.heal();
                   machines(List.copyOf(movers)).forEach(Machine::powerOff);
                   shuffleAddresses(movers.stream().filter(pool.hosts()::contains).toList());
-                  losses.noteMoved();
+
                   movers.stream().skip(replicas.size() - 1).forEach(this::restartSoon);
                 });
     return new Strike(

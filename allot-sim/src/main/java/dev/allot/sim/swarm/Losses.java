@@ -15,7 +15,8 @@ final class Losses {
   private int disksLeftToLose;
   private int disksEmptied;
   private boolean machineLost;
-  private boolean moved;
+  private boolean folderMoved;
+
   private boolean oldDiskUsed;
 
   /** Every shard is whole on three disks again, so more may be lost. */
@@ -24,7 +25,8 @@ final class Losses {
     disksEmptied = 0;
     harmedDisks.clear();
     machineLost = false;
-    moved = false;
+    folderMoved = false;
+
     oldDiskUsed = false;
   }
 
@@ -52,8 +54,8 @@ final class Losses {
     disksEmptied++;
   }
 
-  void noteMoved() {
-    moved = true;
+  void noteFolderMoved() {
+    folderMoved = true;
   }
 
   void noteMachineLost() {
@@ -70,8 +72,8 @@ final class Losses {
     return harmedDisks.containsAll(machines);
   }
 
-  /** An empty disk that is not at the address of the lost one cannot stand for it. */
+  /** An empty folder that is not under the node id of the lost one cannot stand for it. */
   boolean machineLost() {
-    return machineLost || (moved && disksEmptied > 0);
+    return machineLost || (folderMoved && disksEmptied > 0);
   }
 }

@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Decides when faults strike and end. Some come at random times. The rest are ambushes, which wait
@@ -102,13 +103,27 @@ final class Nemesis implements Observer {
 
   private void strike(SimulatedHost victim) {
     if (raging) {
-      Faults.Strike strike = faults.strike(dice.oneOf(scenario.faults()), victim);
-      log.accept("fault: " + strike.description());
-      strikes++;
-      inForce.add(strike);
-      int shortestMs = dice.chance(0.5) ? 10 : 2000;
-      world.afterMs(dice.logBetween(shortestMs, LONGEST_FAULT_MS), () -> undo(strike));
+      hold(faults.strike(dice.oneOf(scenario.faults()), victim));
     }
+  }
+
+  /** Adds one more fault to the storm, if it still rages by then. */
+  void strikeAfterMs(long delayMs, Supplier<Faults.Strike> fault) {
+    world.afterMs(
+        delayMs,
+        () -> {
+          if (raging) {
+            hold(fault.get());
+          }
+        });
+  }
+
+  private void hold(Faults.Strike strike) {
+    log.accept("fault: " + strike.description());
+    strikes++;
+    inForce.add(strike);
+    int shortestMs = dice.chance(0.5) ? 10 : 2000;
+    world.afterMs(dice.logBetween(shortestMs, LONGEST_FAULT_MS), () -> undo(strike));
   }
 
   private void undo(Faults.Strike strike) {

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Watches a pool recover, and gives the operator's word when the pool asks for it. */
 final class Operator {
@@ -56,8 +55,8 @@ final class Operator {
   }
 
   /**
-   * Forces a membership that waits, or the shards that wait for a disk which is gone for good. No
-   * other shard may need a word: two lost disks always leave a copy that can be brought forward.
+   * Forces a membership that waits, or forgets the disks of machines that are gone for good. No
+   * shard may need force: two lost disks always leave a copy that can be brought forward.
    */
   void intervene(boolean machineLost) {
     if (pool.hosts().stream().noneMatch(SimulatedHost::ready)) {
@@ -66,25 +65,36 @@ final class Operator {
           complaints.stream().anyMatch(complaint -> complaint.contains("allot recover")),
           "the pool is down, and no status asks for an operator: %s",
           complaints);
-      force(pool.hosts().getFirst(), null);
+      force(pool.hosts().getFirst());
       return;
     }
     SimulatedHost member =
         pool.hosts().stream().filter(SimulatedHost::ready).findFirst().orElseThrow();
-    for (int shard = 0; shard < views.latest().shards().count(); shard++) {
-      String wait = views.latest().shards().set(shard).waiting();
-      if (machineLost && wait != null && wait.startsWith("waits for the disks at")) {
-        force(member, shard);
-      }
+    View view = views.latest();
+    if (machineLost && pool.hosts().stream().allMatch(host -> isUp(host, view))) {
+      view.shards().sets().stream()
+          .filter(set -> set.waiting() != null)
+          .flatMap(
+              set ->
+                  set.everySeat().stream()
+                      .map(seat -> Member.diskName(seat.disk()))
+                      .filter(requireNonNull(set.waiting())::contains))
+          .distinct()
+          .forEach(disk -> forget(member, disk));
     }
   }
 
-  private void force(SimulatedHost host, @Nullable Integer shard) {
+  private void forget(SimulatedHost host, String disk) {
     acted = true;
-    String subject = shard == null ? "membership" : "shard " + shard;
+    boolean done = this.<Boolean>ask(host, (api, reply) -> api.forget(disk, reply)).isPresent();
+    log.accept("operator: forgot disk " + disk + " at " + host + ": " + done);
+  }
+
+  private void force(SimulatedHost host) {
+    acted = true;
     String answer =
-        this.<String>ask(host, (api, reply) -> api.forceRecovery(shard, true, reply)).orElse("no");
-    log.accept("operator: forced " + subject + " at " + host + ": " + answer);
+        this.<String>ask(host, (api, reply) -> api.forceRecovery(null, true, reply)).orElse("no");
+    log.accept("operator: forced membership at " + host + ": " + answer);
   }
 
   /** Whether no peer has got beyond this epoch, and some peer's status says so. */

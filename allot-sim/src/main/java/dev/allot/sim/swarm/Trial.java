@@ -23,6 +23,7 @@ import dev.allot.view.View;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -46,6 +47,7 @@ public final class Trial {
   private static final double LONG_OUTAGES = 0.1;
   private static final double SHORT_RETENTIONS = 0.1;
   private static final double EACH_AIMED_FAULT = 0.05;
+  private static final double STORMS_WITH_IDENTITY_FAULTS = 0.3;
 
   /**
    * The real limit is 1 GiB, too much to simulate. This is just over what a shard may send at once:
@@ -73,6 +75,7 @@ public final class Trial {
   private final Losses losses = new Losses();
   private final Faults faults;
   private final AimedFaults aimed;
+  private final IdentityFaults identities;
   private final Consumer<String> log;
   private final Nemesis nemesis;
   private final Operator operator;
@@ -115,6 +118,9 @@ public final class Trial {
     admin = new Admin(pool, views, scenario);
     teams = new Teams(pool, scenario, tasks, runs, jobs, admin);
     aimed = new AimedFaults(pool, targets, teams, faultDice);
+    // Dice from outside the world, so that these faults shift no other draw.
+    identities =
+        new IdentityFaults(pool, targets, faults, losses, new Dice(new SplittableRandom(~seed)));
     List.of(
             fingerprint,
             copies,
@@ -179,6 +185,9 @@ public final class Trial {
     if (dice.chance(EACH_AIMED_FAULT)) {
       aim(0, aimed::loseLargeTasksTogether);
     }
+    if (identities.dice().chance(EACH_AIMED_FAULT)) {
+      aim(0, identities::startDoubles);
+    }
     if (dice.chance(SHORT_RETENTIONS)) {
       ShortRetention retention = makeFreshResults();
       // Their checks allow for no result that has expired, so this comes last.
@@ -192,6 +201,11 @@ public final class Trial {
   private void weatherAStorm() {
     losses.recovered(pool.hosts().size());
     nemesis.begin();
+    if (identities.dice().chance(STORMS_WITH_IDENTITY_FAULTS)) {
+      for (int left = identities.dice().between(1, 4); left > 0; left--) {
+        nemesis.strikeAfterMs(identities.dice().logBetween(100, 15_000), identities::strike);
+      }
+    }
     world.runForMs(dice.logBetween(scenario.crowded() ? 10_000 : 3000, LONGEST_STORM_MS));
     long stormEpoch = views.latest().epoch();
     nemesis.heal();

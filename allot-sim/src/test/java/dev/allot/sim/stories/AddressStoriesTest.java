@@ -6,19 +6,24 @@ import static dev.allot.sim.stories.Stage.sleep;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.ApiError;
+import dev.allot.api.Peers;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
+import dev.allot.gateway.PoolApi;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Disk;
 import dev.allot.testkit.Machine;
+import dev.allot.view.Member;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a power cut, peers come back at each other's addresses, and some come late. */
 class AddressStoriesTest {
@@ -68,25 +73,6 @@ class AddressStoriesTest {
     assertNewMachinesAtTheAddressesLoseNothing();
   }
 
-  @Test
-  void orHaveNoIdsButKeepTheirNames() {
-    form(
-        host -> {
-          host.loseMachineId();
-          host.takeOwnName();
-        });
-
-    assertNewMachinesAtTheAddressesLoseNothing();
-  }
-
-  @Test
-  @ExpectedToFail("swarm-4910: nothing tells such a machine from one whose disk was emptied")
-  void orHaveNeitherIdsNorNamesOfTheirOwn() {
-    form(SimulatedHost::loseMachineId);
-
-    assertNewMachinesAtTheAddressesLoseNothing();
-  }
-
   private void assertNewMachinesAtTheAddressesLoseNothing() {
     Disk.Snapshot old = set.get(2).machine().disk().snapshot();
     List<String> ids = storeWithoutTheFourthAndCutPower();
@@ -100,22 +86,38 @@ class AddressStoriesTest {
   }
 
   @Test
-  void aShardSaysWhereAndUnderWhatNameALostDiskIsReplaced() {
+  void aShardNamesALostDiskAndOpensWholeOnceThatIsForgotten() {
     form(SimulatedHost::takeOwnName);
-    storeWithoutTheFourthAndCutPower();
+    String disk = Member.diskName(stage.view().shards().set(0).seats().getFirst().disk());
+    List<String> ids = storeWithoutTheFourthAndCutPower();
     SimulatedHost lost = set.get(0);
-    String place = "%s (%s)".formatted(lost.name(), lost.machine().address());
+    String place = "%s (%s) with id %s".formatted(lost.name(), lost.machine().address(), disk);
+
     stage.pool.retire(lost);
     swap(lost, newMachine());
-
     stage.pool.hosts().forEach(stage.pool::start);
     stage.world.runForMs(40_000);
-
     assertThat(stage.waitingFor(set.get(1)))
-        .contains(
-            "waits for the disks at " + place,
-            "same machine, path, address and host name",
-            "allot recover");
+        .contains("waits for the disks at " + place, "allot forget", "allot recover");
+
+    forget(disk);
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+    assertThat(stage.call(set.get(1), PoolApi::peers).gone()).isEmpty();
+  }
+
+  @Test
+  void onlyADiskThatThePoolKnowsAndNoMemberHasCanBeForgotten() {
+    formNamedByAddress();
+
+    Stage.assertFails(
+        () -> forget(stage.call(PoolApi::peers).peers().getFirst().disk()), ApiError.Code.CONFLICT);
+    Stage.assertFails(() -> forget(set.get(0).name()), ApiError.Code.NOT_FOUND);
+  }
+
+  private void forget(String disk) {
+    stage.<Boolean>call(set.get(1), (api, reply) -> api.forget(disk, reply));
   }
 
   @Test
@@ -136,21 +138,83 @@ class AddressStoriesTest {
   }
 
   /** A peer that is cut off is as silent, and takes 10 s to suspend its tasks. */
-  @Test
-  void anotherMachineGetsASilentMembersAddressOnlyOnceThatIsRemoved() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStandbyThatTakesACutOffPeersAddressStartsNoneOfItsTasksEarly(boolean usedBefore) {
     formNamedByAddress();
-    SimulatedHost silent = strangers.getLast();
-    PeerId member = requireNonNull(silent.peer()).id();
     SimulatedHost standby = newMachine();
-    stage.pool.retire(silent);
-    swap(silent, standby);
+    if (usedBefore) {
+      stage.pool.start(standby);
+      stage.world.runForMs(5_000);
+      standby.machine().crash();
+      stage.world.runForMs(20_000);
+    }
+    SimulatedHost active = stage.pool.add(peers(1, 1, "only"));
+    stage.pool.start(active);
+    stage.submit(1, sleep("a", 600_000, 0, 1, "only"));
+    stage.world.runForMs(5_000);
+    PeerId member = requireNonNull(active.peer()).id();
 
+    stage.world.network().split(List.of(active.machine()));
+    swap(active, standby);
     stage.pool.start(standby);
-    stage.world.runForMs(10_000);
+    stage.world.runForMs(11_000);
 
+    assertThat(standby.ready()).isTrue();
     assertThat(stage.view().member(member)).isNotNull();
-    assertThat(stage.waitingFor(standby)).contains("is still a member", "--advertise");
-    assertThat(stage.pool.await(standby::ready, 50_000)).isTrue();
+    assertThat(stage.running()).isEmpty();
+    assertThat(stage.pool.await(() -> stage.view().member(member) == null, 6_000)).isTrue();
+  }
+
+  @Test
+  void aPeerThatGivesARunningPeersAddressStaysOutAndSaysWhy() {
+    form(SimulatedHost::takeOwnName);
+    SimulatedHost rightful = strangers.getLast();
+    List<Member> members = List.copyOf(stage.view().members());
+    SimulatedHost second = newMachine();
+
+    second.advertise(rightful.machine().address());
+    stage.pool.start(second);
+    stage.world.runForMs(60_000);
+
+    assertThat(stage.view().members()).isEqualTo(members);
+    assertThat(stage.waitingFor(second)).contains(rightful.name(), "--advertise");
+  }
+
+  @Test
+  void soDoesOneWithARunningPeersNodeIdEvenWhileThatRestarts() {
+    formNamedByAddress();
+    SimulatedHost rightful = strangers.getLast();
+    SimulatedHost clone = newMachine();
+    clone.takeNodeIdOf(rightful);
+    stage.pool.start(clone);
+    stage.world.runForMs(5_000);
+
+    rightful.machine().crash();
+    stage.world.runForMs(30_000);
+    stage.pool.start(rightful);
+    stage.world.runForMs(5_000);
+
+    assertThat(rightful.ready()).isTrue();
+    assertThat(stage.waitingFor(clone)).contains(rightful.name(), "same node id", "--node-id");
+  }
+
+  @Test
+  void aNewMachineWithACordonedOnesAddressAndHostNameTakesTasks() {
+    formNamedByAddress();
+    SimulatedHost old = strangers.getLast();
+    stage.<List<Peers.Peer>>call((api, reply) -> api.cordon(old.name(), true, reply));
+    old.leave(() -> stage.pool.retire(old));
+    stage.world.runForMs(10_000);
+    SimulatedHost next = newMachine();
+
+    swap(old, next);
+    stage.pool.start(next);
+    stage.world.runForMs(5_000);
+
+    assertThat(stage.view().members()).hasSize(12).allMatch(Member::takesTasks);
+    stage.<List<Peers.Peer>>call((api, reply) -> api.cordon(next.name(), false, reply));
+    assertThat(stage.view().charter().cordons()).isEmpty();
   }
 
   /** The harder case, as a host's name then tells no more than its address. */

@@ -6,8 +6,12 @@ import static dev.allot.sim.stories.Stage.sleep;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import dev.allot.api.ApiError;
+import dev.allot.api.Reply;
 import dev.allot.api.Task;
 import dev.allot.env.PeerId;
+import dev.allot.membership.consensus.FolderState;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Fabric;
 import dev.allot.testkit.Machine;
@@ -16,12 +20,12 @@ import dev.allot.view.Member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies of a pool's data folders are started at other addresses, under the pool's key. */
 class CopiedFolderStoriesTest {
@@ -38,17 +42,21 @@ class CopiedFolderStoriesTest {
   }
 
   static Stream<Arguments> meetings() {
-    return Stream.of(Meeting.values())
-        .flatMap(meeting -> Stream.of(1, 2, 3).map(seed -> Arguments.of(meeting, seed)));
+    return Lists.cartesianProduct(List.of(Meeting.values()), List.of(1, 2, 3), List.of(false, true))
+        .stream()
+        .map(values -> Arguments.of(values.toArray()));
   }
 
   @ParameterizedTest
   @MethodSource("meetings")
-  void copiesPutOutNoPeerThatRunsAndIsInTouch(Meeting meeting, int seed) {
+  void copiesPutOutNoPeerThatRunsAndIsInTouch(Meeting meeting, int seed, boolean refounded) {
     form(seed, meeting == Meeting.ONE_HAS_A_DRAINED_PEERS_ADDRESS ? 6 : 5);
     List<PeerId> ids = live.stream().limit(5).map(CopiedFolderStoriesTest::id).toList();
     List<SimulatedHost> copies =
         copiesOf(live.subList(0, meeting == Meeting.THEY_ARE_FORCED_AND_ONE_NAMES_IT ? 3 : 5));
+    if (refounded) {
+      tell(copies, state -> state.refounded("trial"));
+    }
     List<String> tasks = new ArrayList<>(stage.submit(20, sleep("a", 1)));
 
     meet(meeting, copies);
@@ -90,7 +98,8 @@ class CopiedFolderStoriesTest {
       }
       case THEY_ARE_FORCED_AND_ONE_NAMES_IT -> {
         start(copies, copies, 10_000);
-        stage.<String>call(one, (api, reply) -> api.forceRecovery(null, true, reply));
+        one.<String>call(
+            (api, reply) -> api.forceRecovery(null, true, reply), Reply.of(_ -> {}, _ -> {}));
         stage.world.runForMs(5_000);
         one.machine().crash();
         stage.pool.start(one, live);
@@ -99,7 +108,6 @@ class CopiedFolderStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("recheck-copies-3: to the fifth, they look like four peers that have moved")
   void aPeerWhoseFolderWasNotCopiedDoesNotJoinTheCopies() {
     form(1, 5);
     machines(live).forEach(Machine::crash);
@@ -114,29 +122,71 @@ class CopiedFolderStoriesTest {
   }
 
   @Test
-  void seedsThatMovedTogetherAndThePeersThatStayedSayHowToMeet() {
+  void foldersOnOtherMachinesWaitUntilTheyAreSaidToHaveMovedAndThenFindThePeersThatStayed() {
     form(1, 5);
+    List<String> tasks = stage.submit(20, sleep("a", 1));
     machines(live.subList(0, 3)).forEach(Machine::crash);
     List<SimulatedHost> moved = copiesOf(live.subList(0, 3));
-    List<SimulatedHost> stayed = live.subList(3, 5);
-    start(moved, moved, 30_000);
-
+    start(moved, live.subList(3, 5), 30_000);
     assertThat(moved)
         .map(stage::waitingFor)
-        .allMatch(status -> status.contains("add one of those to its --join"))
-        .allMatch(status -> status.contains(stayed.getFirst().machine().address().toString()))
-        .noneMatch(status -> status.contains("If those are lost, run `allot recover`"));
-    assertThat(stayed)
-        .map(stage::waitingFor)
-        .allMatch(status -> status.contains("run at new addresses, add this peer to their --join"));
-    String warning =
-        stage.call(moved.getFirst(), (api, reply) -> api.forceRecovery(null, false, reply));
-    assertThat(warning).contains("add one of those to its --join");
+        .allMatch(
+            status ->
+                status.contains("allot folder moved") && status.contains("allot folder refound"));
 
-    moved.getFirst().machine().crash();
-    start(moved.subList(0, 1), List.of(moved.get(1), moved.get(2), stayed.getFirst()), 30_000);
+    tell(moved, FolderState::moved);
+    start(moved, moved, 30_000);
+
     assertThat(moved).allMatch(SimulatedHost::ready);
-    assertThat(stayed).allMatch(SimulatedHost::ready);
+    assertThat(live.subList(3, 5)).allMatch(SimulatedHost::ready);
+    assertThat(stage.states(tasks)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void copiesThatAreWronglySaidToHaveMovedFindTheirOriginalsAndStayOut() {
+    form(1, 5);
+    List<SimulatedHost> copies = copiesOf(live);
+    machines(live).forEach(Machine::crash);
+    start(live, live, 10_000);
+    List<Member> members = List.copyOf(stage.view().members());
+
+    tell(copies, FolderState::moved);
+    start(copies, copies, 60_000);
+
+    assertThat(stage.view().members()).isEqualTo(members);
+    assertThat(copies)
+        .map(stage::waitingFor)
+        .allMatch(status -> status.contains("or on a copy of it"));
+  }
+
+  /** The copies' view lists incarnations that still run, at addresses where those still answer. */
+  @Test
+  void aRefoundedPoolHasTheTasksAndSharesNothingWithItsOriginal() {
+    form(1, 5);
+    List<String> before = stage.submit(20, sleep("a", 1));
+    stage.world.runForMs(5_000);
+    List<SimulatedHost> copies = copiesOf(live.subList(0, 4));
+    List<Member> members = List.copyOf(stage.view().members());
+
+    tell(copies, state -> state.refounded("mistyped").refounded("trial"));
+    start(copies, copies, 60_000);
+    SimulatedHost copy = copies.getLast();
+    stage.<Boolean>call(copy, (api, reply) -> api.forget(diskOf(live.getLast()), reply));
+    String later = stage.submit(1, sleep("a", 1)).getFirst();
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.view().members()).isEqualTo(members);
+    assertThat(requireNonNull(requireNonNull(copy.peer()).view()).members()).hasSize(4);
+    assertThat(stage.states(before)).containsOnly(Task.State.SUCCEEDED);
+    Stage.assertFails(() -> stage.states(List.of(later)), ApiError.Code.NOT_FOUND);
+  }
+
+  private String diskOf(SimulatedHost host) {
+    return Member.diskName(requireNonNull(stage.view().member(id(host))).disk());
+  }
+
+  private static void tell(List<SimulatedHost> hosts, UnaryOperator<FolderState> word) {
+    hosts.forEach(host -> host.editFolder(word));
   }
 
   private void form(int seed, int size) {

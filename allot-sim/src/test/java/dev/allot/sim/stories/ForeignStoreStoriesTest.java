@@ -60,7 +60,7 @@ class ForeignStoreStoriesTest {
 
     Stage stage = new Stage(FormatSample.PEERS, sample.disks());
     stage.<String>call((api, reply) -> api.forceRecovery(null, true, reply));
-    stage.world.runForMs(30_000);
+    forgetTheFormerDisk(stage);
 
     assertThat(stage.waitingFor(stage.pool.hosts().getLast())).isEmpty();
     assertThat(sample.finished()).allMatch(task -> task.equals(stage.task(task.id())));
@@ -74,7 +74,7 @@ class ForeignStoreStoriesTest {
     sample.disks().getLast().files().put("membership", new byte[] {-1});
     Stage stage = new Stage(FormatSample.PEERS, sample.disks());
     stage.<String>call((api, reply) -> api.forceRecovery(null, true, reply));
-    stage.world.runForMs(30_000);
+    forgetTheFormerDisk(stage);
     SimulatedHost host = stage.pool.hosts().getLast();
     assertThat(stage.waitingFor(host)).contains("move `store` out of its data folder");
 
@@ -85,6 +85,14 @@ class ForeignStoreStoriesTest {
 
     assertThat(stage.waitingFor(host)).isEmpty();
     assertThat(sample.finished()).allMatch(task -> task.equals(stage.task(task.id())));
+  }
+
+  /** Its seats have no node id, so the folder's new id does not stand for it unasked. */
+  private static void forgetTheFormerDisk(Stage stage) {
+    stage.world.runForMs(20_000);
+    String disk = stage.call(PoolApi::peers).gone().getFirst().disk();
+    stage.<Boolean>call((api, reply) -> api.forget(disk, reply));
+    stage.world.runForMs(10_000);
   }
 
   private static DiskImage storeOfAnOlderPool(boolean withItsName) {

@@ -25,7 +25,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an operator sees of five peers, and does to them. */
 class PeerStoriesTest {
@@ -77,7 +76,6 @@ class PeerStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("kit-3: a cordon knows its peer by its disk, or by its address and host")
   void aCordonOutlastsANewDiskAndANewAddressAtOnce() {
     last.machine().crash();
     last.takeOwnName();

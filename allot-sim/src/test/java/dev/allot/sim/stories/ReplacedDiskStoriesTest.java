@@ -137,6 +137,32 @@ class ReplacedDiskStoriesTest {
   }
 
   @Test
+  void foldersThatARefoundedRestoreLeftOutNeitherOverruleNorBlockIt() {
+    Stage stage = new Stage(2, Map.of("a", lane(1)), peers(4, 1));
+    List<SimulatedHost> restored = List.copyOf(stage.pool.hosts());
+    List<String> ids = stage.submit(20, sleep("a", 1));
+    stage.world.runForMs(5_000);
+    restored.forEach(host -> host.machine().crash());
+    List<Disk.Snapshot> backup =
+        restored.stream().map(host -> host.machine().disk().snapshot()).toList();
+    start(stage, restored);
+    List<SimulatedHost> late =
+        IntStream.range(0, 12).mapToObj(_ -> stage.pool.add(peers(1, 1))).toList();
+    start(stage, late);
+    stage.forceLanes(Map.of("undone", lane(1)));
+    stage.pool.hosts().forEach(host -> host.machine().crash());
+    IntStream.range(0, 4).forEach(i -> restored.get(i).machine().disk().restore(backup.get(i)));
+
+    restored.forEach(host -> host.editFolder(state -> state.refounded("restore")));
+    start(stage, late);
+    start(stage, restored);
+
+    assertThat(stage.call(PoolApi::lanes).lanes()).containsOnlyKeys("a");
+    assertThat(stage.view().members()).hasSize(4);
+    assertThat(ids).map(id -> stage.task(id).state()).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
   @ExpectedToFail("recheck-votes-1: with the restored pool down, nothing tells them of it")
   void norGoOnAsASecondPoolWhileItIsDown() {
     Stage stage = new Stage(2, Map.of("a", lane(1)), peers(3, 1));

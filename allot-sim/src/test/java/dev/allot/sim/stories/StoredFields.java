@@ -25,7 +25,7 @@ final class StoredFields {
   /** By file name, by a row's key in hex, or by what follows the shard's number in it. */
   private static final Map<String, String> TYPES =
       Map.ofEntries(
-          Map.entry("membership", "membership.consensus.VoterDisk$Stored"),
+          Map.entry("membership", "membership.consensus.FolderState"),
           Map.entry("view", "view.AgreedView"),
           Map.entry("42", "shard.usage.ChargeTally$Mark"),
           Map.entry("43", "shard.usage.LaneCharges"),

@@ -116,11 +116,17 @@ enum PlantedBug {
   LET_AN_ADDRESS_STAND_FOR_A_DISK(
       Promise.DURABILITY,
       new Patch("view/plan/ShardPlanner", ".filter(Member::newDisk)", ""),
-      new Patch("view/Seat", "sameHost && sameLocation", "true")),
+      new Patch(
+          "view/ReplicaSet",
+          "newDisks.get(seat.node())",
+          "newDisks.values().stream().filter(peer -> peer.address().equals(seat.address())).findFirst().orElse(null)")),
   COUNT_A_MOVED_DISK_TWICE(
       Promise.DURABILITY,
       new Patch("view/plan/ShardPlanner", ".filter(Member::newDisk)", ""),
-      new Patch("view/Seat", "sameHost && sameLocation", "true"),
+      new Patch(
+          "view/ReplicaSet",
+          "newDisks.get(seat.node())",
+          "newDisks.values().stream().filter(peer -> peer.address().equals(seat.address())).findFirst().orElse(null)"),
       new Patch("replication/recovery/Survey", "free.remove(at)", "free.get(at)")),
   WRITE_A_BATCH_THAT_CANNOT_BE_SENT(
       "shard/store/ShardBatch",

@@ -40,6 +40,13 @@ public class PeerCommand extends Subcommand {
   Path data;
 
   @Option(
+      names = "--node-id",
+      paramLabel = "NAME",
+      description =
+          "A name that no other peer has, and that follows --data to any machine. Default: one for this machine and path.")
+  @Nullable String nodeName;
+
+  @Option(
       names = "--listen",
       paramLabel = ADDRESS,
       required = true,
@@ -193,6 +200,9 @@ public class PeerCommand extends Subcommand {
     if (slotCount < 0) {
       throw usage("--slots must not be negative");
     }
+    if (nodeName != null && nodeName.isBlank()) {
+      throw usage("--node-id must not be empty");
+    }
     for (Path part = data; part != null; part = part.getParent()) {
       if (Files.exists(part) && !Files.isDirectory(part)) {
         throw usage("--data: " + part + " is not a folder");
@@ -204,6 +214,8 @@ public class PeerCommand extends Subcommand {
     return new NodeConfig(
         key,
         data,
+        nodeName,
+        host().stateHome().resolve("allot-node-id"),
         listen,
         advertise,
         http,

@@ -23,7 +23,7 @@ public final class PeersCommand extends ReportCommand<Peers> {
   public void print(Peers peers, AllotClient client) {
     var table =
         new Table(
-            "ID", "ADDRESS", "STATE", ">SLOTS", "HOST", "URL", "ZONE", "LABELS", "DEVICES",
+            "ID", "ADDRESS", "STATE", ">SLOTS", "HOST", "URL", "ZONE", "LABELS", "DEVICES", "DISK",
             "SINCE");
     for (Peers.Peer peer : peers.withGone()) {
       if (peer.state().equals("left") && !peer.cordoned()) {
@@ -39,6 +39,7 @@ public final class PeersCommand extends ReportCommand<Peers> {
           peer.zone(),
           String.join(",", peer.labels()),
           Joiner.on(",").withKeyValueSeparator("=").join(peer.devices()),
+          peer.disk(),
           PeerText.since(peer));
     }
     table.print(out());
