@@ -38,7 +38,9 @@ class OpenApiTest {
           Map.entry("init", LANES),
           Map.entry("cordon", "{\"peer\": \"h\"}"),
           Map.entry("forget", "{\"disk\": \"d\"}"),
-          Map.entry("uncordon", "{\"peer\": \"h\"}"),
+          Map.entry("closeJob", "{\"lane\": \"a\", \"job\": \"j\", \"part\": \"p\"}"),
+ Map.entry("rerunJob", "{\"lane\": \"a\", \"job\": \"j\", \"states\": [\"lost\"]}"),
+Map.entry("uncordon", "{\"peer\": \"h\"}"),
           Map.entry("recover", "{\"shard\": 3, \"confirm\": true}"));
 
   private static JsonNode document;
@@ -95,7 +97,7 @@ class OpenApiTest {
     for (Route route : server.routes) {
       JsonNode operation = operation(route);
       String method = route.method().name();
-      String path = route.path().replaceAll("\\{\\w+}", "x");
+      String path = route.path().replaceAll("\\{\\w+}", "1");
       String body = BODIES.getOrDefault(operation.get("operationId").asText(), "");
       if (operation.has("requestBody")) {
         assertFits(operation.get("requestBody"), body);

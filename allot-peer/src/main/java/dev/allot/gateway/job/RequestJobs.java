@@ -1,5 +1,6 @@
 package dev.allot.gateway.job;
 
+import dev.allot.env.Countdown;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -56,7 +57,10 @@ import org.jspecify.annotations.Nullable;
  * its own at their homes before any task is stored, and settles with them afterwards.
  */
 public final class RequestJobs {
-  private static final int SETTLE_TRIES = 5;
+  /** The sender waits this long, so that it can read what it wrote. No promise rests on it. */
+ private static final long SETTLE_PATIENCE_MS = 250;
+
+private static final int SETTLE_TRIES = 5;
   private static final long SETTLE_AGAIN_MS = 2_000;
 
   private final Loop loop;
@@ -409,7 +413,13 @@ public final class RequestJobs {
       }
     }
     send(later, SETTLE_TRIES, () -> {});
-    send(waited, SETTLE_TRIES, then);
+    if (waited.isEmpty()) {
+      then.run();
+      return;
+    }
+    Countdown first = new Countdown(1, then);
+    Loop.Timer patience = loop.afterMs(SETTLE_PATIENCE_MS, first::done);
+    send(waited, SETTLE_TRIES, () -> { patience.cancel(); first.done(); });
   }
 
   /** If this fails, the homes look for the tasks themselves, and the jobs lack the refused ones. */

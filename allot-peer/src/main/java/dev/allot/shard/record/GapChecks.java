@@ -22,7 +22,7 @@ import java.util.Map;
 
 /**
  * Looks for the tasks of requests that were opened and never settled. Their peer may have died
- * after it stored them, and their sender need not send them again.
+ * after it stored them, and their sender need not send them again. A settled gap is looked at once, as a resend may have overtaken its settlement.
  */
 final class GapChecks {
   /** Longer than a request takes, unless a shard is away. */
@@ -56,8 +56,7 @@ final class GapChecks {
   }
 
   void expect(JobRecord record, long request) {
-    if (isUnsettled(record, request)) {
-      schedule(new Unsettled(record.ref, request), FIRST_WAIT_MS);
+    if (record.gaps.containsKey(request)) { schedule(new Unsettled(record.ref, request), FIRST_WAIT_MS);
     }
   }
 
@@ -81,10 +80,10 @@ final class GapChecks {
   private int check(Unsettled gap) {
     long waitMs = requireNonNull(checks.remove(gap)).waitMs();
     JobRecord record = records.find(gap.job());
-    if (record == null || !isUnsettled(record, gap.request()) || !gap.job().livesIn(state.lanes)) {
+    if (record == null || !record.gaps.containsKey(gap.request()) || !gap.job().livesIn(state.lanes)) {
       return 0;
     }
-    schedule(gap, Math.min(2 * waitMs, LONGEST_WAIT_MS));
+    if (isUnsettled(record, gap.request())) { schedule(gap, Math.min(2 * waitMs, LONGEST_WAIT_MS)); }
     record.markOverdue(gap.request());
     records.save(record);
     Lane lane = state.lanes.get(gap.job().lane());
