@@ -39,8 +39,8 @@ class OpenApiTest {
           Map.entry("cordon", "{\"peer\": \"h\"}"),
           Map.entry("forget", "{\"disk\": \"d\"}"),
           Map.entry("closeJob", "{\"lane\": \"a\", \"job\": \"j\", \"part\": \"p\"}"),
- Map.entry("rerunJob", "{\"lane\": \"a\", \"job\": \"j\", \"states\": [\"lost\"]}"),
-Map.entry("uncordon", "{\"peer\": \"h\"}"),
+          Map.entry("rerunJob", "{\"lane\": \"a\", \"job\": \"j\", \"states\": [\"lost\"]}"),
+          Map.entry("uncordon", "{\"peer\": \"h\"}"),
           Map.entry("recover", "{\"shard\": 3, \"confirm\": true}"));
 
   private static JsonNode document;

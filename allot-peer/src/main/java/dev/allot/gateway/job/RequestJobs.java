@@ -1,6 +1,5 @@
 package dev.allot.gateway.job;
 
-import dev.allot.env.Countdown;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -16,6 +15,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
+import dev.allot.env.Countdown;
 import dev.allot.env.Loop;
 import dev.allot.gateway.submit.Admissibility;
 import dev.allot.lane.Lane;
@@ -58,9 +58,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestJobs {
   /** The sender waits this long, so that it can read what it wrote. No promise rests on it. */
- private static final long SETTLE_PATIENCE_MS = 250;
+  private static final long SETTLE_PATIENCE_MS = 250;
 
-private static final int SETTLE_TRIES = 5;
+  private static final int SETTLE_TRIES = 5;
   private static final long SETTLE_AGAIN_MS = 2_000;
 
   private final Loop loop;
@@ -419,7 +419,13 @@ private static final int SETTLE_TRIES = 5;
     }
     Countdown first = new Countdown(1, then);
     Loop.Timer patience = loop.afterMs(SETTLE_PATIENCE_MS, first::done);
-    send(waited, SETTLE_TRIES, () -> { patience.cancel(); first.done(); });
+    send(
+        waited,
+        SETTLE_TRIES,
+        () -> {
+          patience.cancel();
+          first.done();
+        });
   }
 
   /** If this fails, the homes look for the tasks themselves, and the jobs lack the refused ones. */

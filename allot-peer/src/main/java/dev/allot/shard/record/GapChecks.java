@@ -22,7 +22,8 @@ import java.util.Map;
 
 /**
  * Looks for the tasks of requests that were opened and never settled. Their peer may have died
- * after it stored them, and their sender need not send them again. A settled gap is looked at once, as a resend may have overtaken its settlement.
+ * after it stored them, and their sender need not send them again. A settled gap is looked at once,
+ * as a resend may have overtaken its settlement.
  */
 final class GapChecks {
   /** Longer than a request takes, unless a shard is away. */
@@ -56,7 +57,8 @@ final class GapChecks {
   }
 
   void expect(JobRecord record, long request) {
-    if (record.gaps.containsKey(request)) { schedule(new Unsettled(record.ref, request), FIRST_WAIT_MS);
+    if (record.gaps.containsKey(request)) {
+      schedule(new Unsettled(record.ref, request), FIRST_WAIT_MS);
     }
   }
 
@@ -80,10 +82,14 @@ final class GapChecks {
   private int check(Unsettled gap) {
     long waitMs = requireNonNull(checks.remove(gap)).waitMs();
     JobRecord record = records.find(gap.job());
-    if (record == null || !record.gaps.containsKey(gap.request()) || !gap.job().livesIn(state.lanes)) {
+    if (record == null
+        || !record.gaps.containsKey(gap.request())
+        || !gap.job().livesIn(state.lanes)) {
       return 0;
     }
-    if (isUnsettled(record, gap.request())) { schedule(gap, Math.min(2 * waitMs, LONGEST_WAIT_MS)); }
+    if (isUnsettled(record, gap.request())) {
+      schedule(gap, Math.min(2 * waitMs, LONGEST_WAIT_MS));
+    }
     record.markOverdue(gap.request());
     records.save(record);
     Lane lane = state.lanes.get(gap.job().lane());

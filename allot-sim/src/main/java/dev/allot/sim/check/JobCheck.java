@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Holds jobs to their order, limits and states. It must watch the world after the runs' check. */
 public final class JobCheck implements Observer {
@@ -28,6 +29,7 @@ public final class JobCheck implements Observer {
   private final Map<String, Long> idsByName = new HashMap<>();
   private final Set<String> saidToSucceed = new HashSet<>();
   private final Set<String> ended = new HashSet<>();
+  private final Map<String, Job> unended = new TreeMap<>();
 
   public JobCheck(TaskCheck tasks, RunCheck runs) {
     this.tasks = tasks;
@@ -79,6 +81,9 @@ public final class JobCheck implements Observer {
       JOB_ORDER.require(job.succeeded() == planned.size(), "%s has %d tasks", job, planned.size());
       saidToSucceed.add(job.job());
     }
+    if (!ended.contains(job.job())) {
+      unended.put(job.job(), job);
+    }
     if (allSeen && job.state().ended()) {
       boolean succeeded = planned.stream().allMatch(story -> ended(story, Task.State.SUCCEEDED));
       JOB_ORDER.require(
@@ -88,7 +93,13 @@ public final class JobCheck implements Observer {
           "every task of %s has succeeded",
           job);
       ended.add(job.job());
+      unended.remove(job.job());
     }
+  }
+
+  /** As they were last read. */
+  public List<Job> unended() {
+    return List.copyOf(unended.values());
   }
 
   public boolean seenToEnd(String job) {

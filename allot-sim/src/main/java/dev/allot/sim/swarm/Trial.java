@@ -309,8 +309,11 @@ public final class Trial {
     AuditCheck.checkReclaimed(audit(_ -> true), whole);
     if (!pool.await(this::everyTaskHasEnded, DRAIN_MS)) {
       throw PROGRESS.broken(
-          "%s are only stored or only ended, and there is no result for %s; %s",
-          commits.unmatched(tasks.outcomes()), tasks.unfinished(), operator.complaints());
+          "%s are only stored or only ended, and there is no result for %s, and no end of %s; %s",
+          commits.unmatched(tasks.outcomes()),
+          tasks.unfinished(),
+          jobs.unended(),
+          operator.complaints());
     }
     jobs.checkAtRest();
     // A cancelled task keeps its deposit until its worker says that it has stopped.

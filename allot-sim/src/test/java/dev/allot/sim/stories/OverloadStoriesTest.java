@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
+import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.PeerId;
+import dev.allot.gateway.PoolApi;
 import dev.allot.replication.ReplicationMessage;
 import dev.allot.replication.ShardMessage;
 import dev.allot.rpc.CallMessage;
@@ -28,6 +30,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** More tasks are sent than the pool can store or run. */
 class OverloadStoriesTest {
@@ -77,8 +81,10 @@ class OverloadStoriesTest {
     assertThat(quiet.longestMs).isLessThan(150);
   }
 
-  @Test
-  void slowSyncsNeitherLimitABusyLaneNorMakeCallsBeSentTwice() {
+  /** A job's tasks wait for one more commit, which takes up to two syncs under load. */
+  @ParameterizedTest
+  @CsvSource({"false, 4000", "true, 5800"})
+  void slowSyncsNeitherLimitABusyLaneNorMakeCallsBeSentTwice(boolean inJob, long answeredWithinMs) {
     Stage stage = new Stage(4, LANES, peers(3, 0));
     SentTasks sent = new SentTasks();
     stage.world.watch(sent);
@@ -90,9 +96,9 @@ class OverloadStoriesTest {
     assertThat(flood.longestMs).isLessThan(1_000);
 
     stage.world.machines().forEach(machine -> machine.disk().setSlowMs(900));
-    Flood slower = new Flood(stage, "b", 10_000);
+    Flood slower = new Flood(stage, inJob ? Stage.inJob("b", "b") : Stage.sleep("b", 10), 10_000);
     stage.world.runForMs(10_000);
-    slower.stop();
+    slower.stop(answeredWithinMs);
     assertThat(slower.longestMs).as("some call outlasts an attempt").isGreaterThan(1_500);
     assertThat(slower.accepted).isGreaterThan(80_000);
     assertThat(sent.copies).isZero();
@@ -115,20 +121,36 @@ class OverloadStoriesTest {
     long longestMs;
 
     Flood(Stage stage, String lane, int perSecond) {
+      this(stage, Stage.inJob(lane, lane), perSecond);
+    }
+
+    Flood(Stage stage, TaskRequest task, int perSecond) {
       this.stage = stage;
-      this.lane = lane;
-      tasks = Collections.nCopies(TASKS_PER_REQUEST, Stage.inJob(lane, lane));
+      lane = task.lane();
+      tasks = Collections.nCopies(TASKS_PER_REQUEST, task);
       gapMicros = 1_000_000L * TASKS_PER_REQUEST / perSecond;
       send();
     }
 
     void stop() {
+      stop(4_000);
+    }
+
+    void stop(long answeredWithinMs) {
       stopped = true;
-      assertThat(stage.world.runUntil(() -> answered == requests, 4_000)).isTrue();
+      assertThat(stage.world.runUntil(() -> answered == requests, answeredWithinMs)).isTrue();
     }
 
     void assertAnswersAreTrue() {
       assertThat(accepted + refused).isEqualTo((long) requests * TASKS_PER_REQUEST);
+      if (tasks.getFirst().job() == null) {
+        // No peer has a slot, so all of them wait.
+        assertThat(stage.call(PoolApi::status).lanes())
+            .filteredOn(each -> each.lane().equals(lane))
+            .map(PoolStatus.Lane::waiting)
+            .containsExactly(accepted);
+        return;
+      }
       Job job = stage.jobs(lane).getFirst();
       assertThat(job.waiting() + job.running() + job.succeeded()).isEqualTo(accepted);
     }
