@@ -26,6 +26,9 @@ public final class PlaceholderCheck {
               + "|(?:perl|ruby|node|Rscript)(?: -\\S*)*? -[a-zA-Z]*[eE])"
               + "(?: [-+][a-zA-Z]*[oO] \\S+| [-+]\\S*)*\\z");
 
+  /** Bounds the look back for an interpreter, as a command may have thousands of words. */
+  private static final int MOST_OPTIONS = 16;
+
   private static final Pattern SIGN_OF_CODE = Pattern.compile("[;|&<>()$`'\"]");
   private static final Pattern SPACE = Pattern.compile("\\s");
 
@@ -80,7 +83,7 @@ public final class PlaceholderCheck {
       // A bare placeholder there says that the item is itself the code.
       boolean isProgram =
           !command.get(i).equals(placeholder.text())
-              && BEFORE_CODE.matcher(String.join(" ", command.subList(0, i))).find();
+              && BEFORE_CODE.matcher(String.join(" ", command.subList(Math.max(0, i - MOST_OPTIONS), i))).find();
       words.add(new Word(command.get(i), isProgram || hasSignOfCode(command.get(i))));
     }
     requireNonNullElse(template.env(), Map.<String, String>of()).entrySet().stream()

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -175,6 +176,12 @@ class PlaceholderTest {
 
     assertThat(warnings(task.build(), BRACES, false)).hasSize(1);
     assertThat(warnings(task.command(List.of("{}")).build(), BRACES, false)).isEmpty();
+  }
+
+  @Test
+  @Timeout(20)
+  void aCommandOfManyWordsIsCheckedQuickly() {
+    assertThat(warnings(command("python3  run" + "  word".repeat(20_000)), BRACES, true)).isEmpty();
   }
 
   @Test
