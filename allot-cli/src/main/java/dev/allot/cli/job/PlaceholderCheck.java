@@ -83,7 +83,9 @@ public final class PlaceholderCheck {
       // A bare placeholder there says that the item is itself the code.
       boolean isProgram =
           !command.get(i).equals(placeholder.text())
-              && BEFORE_CODE.matcher(String.join(" ", command.subList(Math.max(0, i - MOST_OPTIONS), i))).find();
+              && BEFORE_CODE
+                  .matcher(String.join(" ", command.subList(Math.max(0, i - MOST_OPTIONS), i)))
+                  .find();
       words.add(new Word(command.get(i), isProgram || hasSignOfCode(command.get(i))));
     }
     requireNonNullElse(template.env(), Map.<String, String>of()).entrySet().stream()
