@@ -15,6 +15,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
+import dev.allot.env.Countdown;
 import dev.allot.env.Loop;
 import dev.allot.gateway.submit.Admissibility;
 import dev.allot.lane.Lane;
@@ -56,6 +57,9 @@ import org.jspecify.annotations.Nullable;
  * its own at their homes before any task is stored, and settles with them afterwards.
  */
 public final class RequestJobs {
+  /** The sender waits this long, so that it can read what it wrote. No promise rests on it. */
+  private static final long SETTLE_PATIENCE_MS = 250;
+
   private static final int SETTLE_TRIES = 5;
   private static final long SETTLE_AGAIN_MS = 2_000;
 
@@ -221,7 +225,8 @@ public final class RequestJobs {
                 new Request.OpenJobs(
                     lanes.version(),
                     number,
-                    some.stream().map(entry -> entry.opening(rerun)).toList()),
+                    some.stream().map(entry -> entry.opening(rerun)).toList(),
+                    isLocal()),
             Response.JobsOpened.class,
             (some, answer) ->
                 Streams.forEachPair(
@@ -236,6 +241,16 @@ public final class RequestJobs {
           noteRefusals();
           seekCycles(then, error -> withdraw(() -> onError.accept(error)));
         });
+  }
+
+  private boolean isLocal() {
+    Member only = members.size() == 1 && entries.size() == 1 ? members.getFirst() : null;
+    return only != null
+        && only.entry != null
+        && only.entry.parts.isEmpty()
+        && only.lane
+            .shardsOf(requireNonNull(only.spec.key()))
+            .equals(List.of(only.entry.name.homeIn(lanes)));
   }
 
   /** Resends may still get their ids, unless the record had to note a part or a sibling. */
@@ -398,7 +413,19 @@ public final class RequestJobs {
       }
     }
     send(later, SETTLE_TRIES, () -> {});
-    send(waited, SETTLE_TRIES, then);
+    if (waited.isEmpty()) {
+      then.run();
+      return;
+    }
+    Countdown first = new Countdown(1, then);
+    Loop.Timer patience = loop.afterMs(SETTLE_PATIENCE_MS, first::done);
+    send(
+        waited,
+        SETTLE_TRIES,
+        () -> {
+          patience.cancel();
+          first.done();
+        });
   }
 
   /** If this fails, the homes look for the tasks themselves, and the jobs lack the refused ones. */
