@@ -115,6 +115,7 @@ public final class Tasks {
   private List<Admitted> admit(List<NewTask> tasks) {
     long wallMs = loop.wallMs();
     Map<JobRef, Boolean> damaged = new HashMap<>();
+    Map<JobRef, Boolean> unrecorded = new HashMap<>();
     List<Admitted> answers = new ArrayList<>(tasks.size());
     for (NewTask task : tasks) {
       JobRef job = task.jobIn(state.lanes);
@@ -126,7 +127,10 @@ public final class Tasks {
       }
       long acceptedBefore = state.acceptedInTerm;
       long nextQueueBefore = state.nextQueue;
-      Admitted answer = backlog.admit(task, wallMs);
+      Admitted answer =
+          job != null && unrecorded.computeIfAbsent(job, jobs::hasLostOpening)
+              ? Admitted.UNRECORDED
+              : backlog.admit(task, wallMs);
       answers.add(answer);
       if (state.acceptedInTerm > acceptedBefore) {
         TaskQueue queue = state.queueOf(requireNonNull(answer.task()));

@@ -1,0 +1,54 @@
+package dev.allot.task;
+
+import dev.allot.view.Member;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a worker tells deciders of the tasks that it runs.
+ *
+ * @param idleSlots those that no task is given now
+ * @param slowable the tasks that could be slowed, by lane
+ * @param reserved null unless it keeps what comes free for a wide task
+ */
+public record Occupancy(float idleSlots, List<Tenancy> slowable, @Nullable Reserved reserved) {
+  /**
+   * One lane's tasks that could be slowed.
+   *
+   * @param givenSlots those that they are given now
+   * @param slots those that they would take at full speed
+   * @param widest the slots of the widest
+   * @param mostLimitMb the largest of their memory limits
+   */
+  public record Tenancy(int lane, float givenSlots, int slots, int widest, long mostLimitMb) {}
+
+  /**
+   * Room that is being gathered for a bid.
+   *
+   * @param clearsInMs a guess at when it will fit
+   * @param spareMb the memory that it will leave to tasks which can be slowed
+   */
+  public record Reserved(Bid bid, long clearsInMs, long spareMb) {
+    /** Longer tasks vary too much, and the first of them to end are the shortest. */
+    private static final long BRIEF_MS = 10_000;
+
+    /** Other tasks may backfill the room if they will make way, or should end in time. */
+    public boolean admits(Bid other, long limitMb) {
+      return isFor(other)
+          || (!other.firm() && limitMb <= spareMb)
+          || (other.usualMs() > 0
+              && other.usualMs() < BRIEF_MS
+              && 2 * other.usualMs() < clearsInMs);
+    }
+
+    public boolean isFor(Bid other) {
+      return other.lane() == bid.lane() && other.shape().equals(bid.shape());
+    }
+  }
+
+  /** Whether no reservation keeps such a task out. */
+  public boolean admits(Bid bid, Member peer) {
+    return reserved == null
+        || reserved.admits(bid, bid.shape().limitMb(peer.memoryMb(), peer.slots()));
+  }
+}
