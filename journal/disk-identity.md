@@ -70,10 +70,12 @@ Two findings of the design review were in the same code:
 - A refounded pool took 12.7 s to form, as the original told each copy to come back in 10 s. It now says 1 s.
 - A member that a refounded pool lacks, and that still runs in the original, answers probes. So it stays a suspect for 40 s and not 13. That is left as it is.
 - The swarm's new fault copied folders that were empty, and then destroyed the "copy", which had rightly joined as a new peer. It also copied folders between `allot folder moved` and their next start. That window is real: such a folder belongs to whoever starts it first, and the other is refused.
+- A peer that repeats an `--advertise` before its rightful owner has joined meets nobody, so both become members. Ballots went to the address and reached only one of them, and a story of five voters stalled with three running. Messages for a shared address now also go to each member by its id, and both statuses name the mistake.
 - The checker of views required that no two members share an address, which is what was given up.
 
 ## Costs
 
+- **The code grew, where it was meant to shrink.** The product has about 830 more lines. About 230 are in links, probes and the two findings, and about 400 in the new commands with their way through the API. The inference that was deleted, some 260 lines, was about paid back by `Incumbents` and the node id. There are fewer rules, but asking and recording take as many lines as guessing did. `Ancestry`, and its guess by clocks about which side was restored, stay for restores that are not refounded and for `allot recover`.
 - A folder that moves to another machine or path needs one command, and a container needs `--node-id`.
 - Seats that older releases stored have no node id until their disk has joined once. A disk that is lost during the upgrade itself therefore needs `allot forget`. Going by the address there was one of the ways to lose tasks.
 - A copy that was made before the upgrade has no node id, so it does not wait. It stays out if it finds its original running.

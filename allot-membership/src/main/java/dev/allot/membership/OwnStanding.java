@@ -10,6 +10,7 @@ import dev.allot.membership.detector.Heartbeats;
 import dev.allot.membership.detector.LocalHealth;
 import dev.allot.membership.detector.VoterLiveness;
 import dev.allot.membership.spread.ViewFeed;
+import dev.allot.view.Member;
 import dev.allot.view.Member.State;
 import java.util.ArrayList;
 import java.util.List;
@@ -205,6 +206,13 @@ public final class OwnStanding {
     if (suspect && !self.disk().hung() && !steppingDown()) {
       reasons.add(
           "Other peers lost touch with this one, so it gets no work until its links are steady. If this lasts, check its network and its load.");
+    }
+    for (Member other : self.view().roster().at(self.address())) {
+      if (!other.id().equals(self.id()) && self.view().trusts(other.id())) {
+        reasons.add(
+            "The peer on the host %s gives the address %s too, so only one of the two can be dialled. If both run, correct the other's --advertise or this one's."
+                .formatted(other.host(), self.address()));
+      }
     }
     LeaveRules rules = new LeaveRules(self.view());
     reasons.addAll(rules.waitingFor());

@@ -179,9 +179,13 @@ public final class Self {
     context.send(address, PeerId.ANY, message);
   }
 
-  /** Sends to whichever incarnation listens there. */
+  /** Sends to whichever incarnation listens there, and by their links to members that share it. */
   public void send(Address address, MembershipMessage message) {
     send(address, PeerId.ANY, message);
+    List<Member> there = admitted() ? view().roster().at(address) : List.of();
+    if (there.size() > 1) {
+      there.forEach(peer -> send(address, peer.id(), message));
+    }
   }
 
   public void keepLinksTo(List<Member> members) {

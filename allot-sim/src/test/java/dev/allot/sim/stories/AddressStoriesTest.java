@@ -181,8 +181,30 @@ class AddressStoriesTest {
     assertThat(stage.waitingFor(second)).contains(rightful.name(), "--advertise");
   }
 
+  /** Nothing shows the mistake when it joins, so it is a member that nobody can dial. */
   @Test
-  void soDoesOneWithARunningPeersNodeIdEvenWhileThatRestarts() {
+  void oneThatGaveTheAddressFirstSaysSoAndBothKeepTheirVotes() {
+    stage = new Stage(1, Map.of("a", lane(1)), SimulatedHost::takeOwnName, peers(3, 1));
+    naming = SimulatedHost::takeOwnName;
+    SimulatedHost early = newMachine();
+    SimulatedHost rightful = newMachine();
+    early.advertise(rightful.machine().address());
+    stage.pool.start(early);
+    stage.world.runForMs(100);
+    stage.pool.start(rightful);
+    stage.world.runForMs(30_000);
+    assertThat(stage.waitingFor(early)).contains(rightful.name(), "--advertise");
+
+    stage.pool.hosts().subList(1, 3).forEach(host -> host.machine().crash());
+    stage.world.runForMs(20_000);
+
+    assertThat(stage.view().members())
+        .map(Member::host)
+        .containsExactlyInAnyOrder(stage.pool.host(0).name(), early.name(), rightful.name());
+  }
+
+  @Test
+  void aPeerWithARunningPeersNodeIdStaysOutEvenWhileThatRestarts() {
     formNamedByAddress();
     SimulatedHost rightful = strangers.getLast();
     SimulatedHost clone = newMachine();
