@@ -2,6 +2,7 @@ package dev.allot.lab;
 
 import dev.allot.cli.output.ProgressBar;
 import dev.allot.cli.output.Text;
+import dev.allot.lane.LaneTree;
 import dev.allot.sim.Simulation;
 import dev.allot.sim.shares.Family;
 import dev.allot.sim.shares.ShareTally;
@@ -172,6 +173,7 @@ final class ShareSweep {
   }
 
   private void checkRunnable(Case each) {
+    LaneTree.validate(adjusted(each).initialLanes());
     if (twin) {
       Twin.checkRunnable(adjusted(each));
     } else {

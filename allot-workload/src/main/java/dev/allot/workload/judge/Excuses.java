@@ -28,7 +28,7 @@ final class Excuses {
   private final Layout layout;
   private final Snapshots snapshots;
   private final Debts debts;
-  private final Drains drains = new Drains();
+  private final Drains drains;
   private final List<Totals> byLane;
   private final List<Totals> heldUpByLane;
   private final List<Totals> onWaking;
@@ -44,7 +44,8 @@ final class Excuses {
 
   private final Map<Integer, List<Group>> peersOfLane = new HashMap<>();
 
-  Excuses(Layout layout, Snapshots snapshots, Debts debts) {
+  Excuses(Layout layout, Snapshots snapshots, Debts debts, Drains drains) {
+    this.drains = drains;
     this.snapshots = snapshots;
     this.layout = layout;
     this.debts = debts;

@@ -79,7 +79,7 @@ final class Fairness {
     ShareWalk shares = new ShareWalk(meter);
     CpuLimits cpu = new CpuLimits(layout, shares, fullSeconds(runs), slotSecondsOfTask());
     Debts debts = new Debts(layout);
-    Excuses excuses = new Excuses(layout, snapshots, debts);
+    Excuses excuses = new Excuses(layout, snapshots, debts, new Drains(snapshots, shares));
     IdleSlots idle = new IdleSlots(layout, debts, cpu);
     snapshots.replay(
         pool -> {

@@ -51,6 +51,10 @@ final class Occupant {
     return legs.getFirst().fromMicros();
   }
 
+  long endedAt() {
+    return legs.getLast().toMicros();
+  }
+
   /** False if it has ended by then. */
   boolean advanceTo(long micros) {
     while (legs.get(leg).toMicros() <= micros) {

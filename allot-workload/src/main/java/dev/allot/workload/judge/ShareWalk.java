@@ -7,6 +7,7 @@ import dev.allot.workload.format.Span;
 import dev.allot.workload.format.Workload;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -79,6 +80,13 @@ final class ShareWalk {
 
   double service(Span span) {
     return tallies.stream().mapToDouble(tally -> tally.got.over(span)).sum();
+  }
+
+  /** The slots that the lane was short of its due, on average over that second. */
+  double shortfall(int lane, int second) {
+    Tally tally = tallies.get(Arrays.binarySearch(layout.leaves, lane));
+    Span span = new Span(Workload.micros(second), Workload.micros(second + 1));
+    return tally.due.over(span) - tally.got.over(span);
   }
 
   double utilisation(Span span) {

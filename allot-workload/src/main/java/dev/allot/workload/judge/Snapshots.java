@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Rebuilds, for one moment of each second, what ran on each peer and what waited. The moments fall
@@ -125,6 +126,11 @@ final class Snapshots {
                   legs,
                   tasks.durationMs(task)));
     }
+  }
+
+  /** The runs that some snapshot finds, in the order of the first that does. */
+  Stream<Occupant> runs() {
+    return arrivals.stream().flatMap(List::stream);
   }
 
   void replay(Consumer<PoolSnapshot> viewer) {

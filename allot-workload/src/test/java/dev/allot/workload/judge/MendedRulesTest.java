@@ -68,6 +68,25 @@ class MendedRulesTest {
     assertThat(scene.broken(MENDED).contains(OFF)).isEqualTo(fails);
   }
 
+  /** Each task waits 9 s for earlier ones, and is then passed over for so many rounds of 10 s. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "7, true"})
+  void aTrickleThatIsHeldUpMayWaitThreeTimesAsLongAsUnderTheIdeal(int rounds, boolean fails) {
+    Scene scene =
+        new Scene(
+            "", GPU + ", 'arrival': {'outstanding': 40}", GPU + ", 'arrival': {'per_s': 0.02}");
+    scene.backlog(0, 0, END).runs(0, "00001111222", 0, END, 10);
+    for (int at = 0; at < END; at += 100) {
+      int startsAt = at + 10 + 10 * rounds;
+      scene.runs(0, "2", at, startsAt, 10).runs(0, "2", startsAt + 10, at + 100, 10);
+      scene.runAfterWaiting(1, "2", startsAt - at - 1, startsAt, startsAt + 10);
+    }
+
+    assertThat(scene.broken(OLD)).contains(OFF);
+    assertThat(scene.broken(MENDED))
+        .matches(broken -> fails ? broken.contains(OFF) : broken.isEmpty());
+  }
+
   /** The first lane holds every device until 700 s, with tasks that began at 0. */
   @ParameterizedTest
   @CsvSource({"0, true", "10, false"})

@@ -87,6 +87,26 @@ class TwinTest {
         .contains(OFF);
   }
 
+  /** Among so many peers, a few always look as if they drained. */
+  @Test
+  void aPeerThatDrainsByChanceAndIsRefilledExcusesNothing() {
+    Workload steady =
+        WorkloadFile.parse(
+            """
+          {"seed": 1, "run_s": 620, "warmup_s": 20, "pool": [{"peers": 100, "slots": 8}],
+           "lanes": {"narrow": 9, "wide": 1},
+           "streams": [
+             {"lane": "narrow", "arrival": {"outstanding": 1600}, "duration_ms": {"log_uniform": [60000, 600000]}},
+             {"lane": "wide", "arrival": {"outstanding": 20}, "duration_ms": {"fixed": 20000}, "from_s": 10,
+              "slots": 8, "memory_mb": 16000, "memory_limit_mb": 32768}]}
+          """);
+
+    assertThat(mended(steady).violations()).isEmpty();
+    assertThat(mended(steady, TwinRule.RESERVE).violations())
+        .extracting(Violation::what)
+        .contains(OFF);
+  }
+
   @Test
   void evictionGivesItItsShareSoonerAndOnlyByOptIn() {
     Report waiting = mended(WIDE_WAKES);
