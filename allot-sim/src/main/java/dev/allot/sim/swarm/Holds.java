@@ -6,6 +6,7 @@ import dev.allot.api.Reply;
 import dev.allot.sim.check.HoldCheck;
 import dev.allot.sim.pool.SimulatedPool;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Holds and releases jobs, each time through any peer, with one call about a job at a time. */
 final class Holds {
@@ -37,8 +38,27 @@ final class Holds {
         });
   }
 
-  /** If it was sent held, the pool must have all its tasks. */
-  void releaseSoon(String lane, String job) {
+  /**
+   * Tasks that come after a release are held again, and may have to wait for room in their lane.
+   */
+  void releaseUntil(BooleanSupplier allStored, String lane, String job) {
+    pool.world()
+        .afterMs(
+            dice.between(1, LONGEST_GAP_MS),
+            () -> {
+              boolean last = allStored.getAsBoolean();
+              check.released(job);
+              insist(
+                  new JobChange(lane, job, false, null),
+                  () -> {
+                    if (!last) {
+                      releaseUntil(allStored, lane, job);
+                    }
+                  });
+            });
+  }
+
+  private void releaseSoon(String lane, String job) {
     pool.world()
         .afterMs(
             dice.between(1, LONGEST_GAP_MS),

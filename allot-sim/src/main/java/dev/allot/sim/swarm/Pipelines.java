@@ -135,7 +135,11 @@ final class Pipelines {
     }
     if (sentHeld) {
       holds.willBeSentHeld(name);
-      onceAllKnown(job, () -> holds.releaseSoon(lane, name));
+      onceKnown(
+          job,
+          () ->
+              holds.releaseUntil(
+                  () -> job.stream().allMatch(story -> story.id() != null), lane, name));
     } else if (dice.chance(0.3)) {
       onceKnown(job, () -> holds.holdForAWhile(lane, name));
     }
