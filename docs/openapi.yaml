@@ -1126,6 +1126,10 @@ components:
         as: {type: string, description: "The new job's name. By default, the old one with `.rerun-1`."}
         after: {type: array, items: {type: string}, description: "Jobs to wait for, in place of those that the tasks waited for."}
         cursor: {type: string, description: The last answer's `next`.}
+        memory_mb: {type: integer, description: In place of the tasks' own.}
+        slots: {type: integer, description: In place of the tasks' own.}
+        time_limit_ms: {type: integer, description: In place of the tasks' own.}
+        followers: {type: boolean, default: false, description: "Also reruns the tasks that were cancelled behind it, with their own limits. The rerun must mend the job."}
     RerunProgress:
       type: object
       required: [job, tasks]
@@ -1133,6 +1137,16 @@ components:
         job: {type: string, description: The new job's name.}
         tasks: {type: integer, description: "How many tasks it repeats in all. If there are none, no job was made."}
         next: {type: string, description: Missing once all the tasks are stored.}
+        followers:
+          type: array
+          description: The followers' reruns, in the last answer, if they were asked for.
+          items:
+            type: object
+            required: [lane, job, tasks]
+            properties:
+              lane: {type: string}
+              job: {type: string}
+              tasks: {type: integer}
     Charges:
       type: object
       required: [from_ms, to_ms, rows, unreachable_shards]

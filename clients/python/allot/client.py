@@ -291,13 +291,20 @@ class Client:
         *,
         name: str | None = None,
         after: Sequence[str] | None = None,
+        memory_mb: int | None = None,
+        slots: int | None = None,
+        time_limit_ms: int | None = None,
+        followers: bool = False,
     ) -> str | None:
         """Runs an ended job's tasks in these states again, and returns the new job's name.
 
-        It returns None if there are none. `after` replaces the jobs that they waited for.
+        It returns None if there are none. `after` replaces the jobs that they waited for, and the
+        limits replace their own. `followers` also reruns the tasks that were cancelled behind it.
         """
         states = [state] if isinstance(state, str) else list(state)
         body: Json = {"lane": lane, "job": job, "states": states, "as": name, "after": after}
+        body |= {"memory_mb": memory_mb, "slots": slots, "time_limit_ms": time_limit_ms}
+        body["followers"] = followers or None
         while True:
             given = {field: value for field, value in body.items() if value is not None}
             reply = self._transport.call(

@@ -1,5 +1,6 @@
 package dev.allot.api;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,5 +9,15 @@ import org.jspecify.annotations.Nullable;
  * @param job the new job's name
  * @param tasks how many tasks it repeats in all. If there are none, no job was made.
  * @param next the cursor with which to call again; null once all the tasks are stored
+ * @param followers in the last answer, if they were asked for
  */
-public record RerunProgress(String job, long tasks, @Nullable String next) {}
+public record RerunProgress(
+    String job, long tasks, @Nullable String next, @Nullable List<Follower> followers) {
+
+  /** The rerun of a job that was cancelled behind it. */
+  public record Follower(String lane, String job, long tasks) {}
+
+  public RerunProgress(String job, long tasks, @Nullable String next) {
+    this(job, tasks, next, null);
+  }
+}

@@ -30,6 +30,7 @@ import dev.allot.api.Waits;
 import dev.allot.env.Context;
 import dev.allot.env.Loop;
 import dev.allot.gateway.forecast.Forecasts;
+import dev.allot.gateway.job.ChainRerunner;
 import dev.allot.gateway.job.JobCalls;
 import dev.allot.gateway.job.JobChanger;
 import dev.allot.gateway.job.Rerunner;
@@ -77,7 +78,7 @@ public final class Gateway {
   private final TaskLister lister;
   private final ChargeReader charges;
   private final JobCalls jobs;
-  private final Rerunner rerunner;
+  private final ChainRerunner rerunner;
   private final JobChanger changer;
   private final Forecasts forecasts;
   private final Auditor auditor;
@@ -109,7 +110,13 @@ public final class Gateway {
     jobs = new JobCalls(context.loop(), router, rpc, fresh);
     forecasts = new Forecasts(context.loop(), router, rpc);
     submitter = new Submitter(context, router, rpc, fresh);
-    rerunner = new Rerunner(context.loop(), router, rpc, jobs, lister, submitter);
+    rerunner =
+        new ChainRerunner(
+            context.loop(),
+            router,
+            rpc,
+            jobs,
+            new Rerunner(context.loop(), router, rpc, jobs, lister, submitter));
     changer = new JobChanger(router, rpc, jobs);
     auditor = new Auditor(context.loop(), router, rpc, fresh);
     usage = new UsageReader(context.loop(), router, rpc);

@@ -26,6 +26,7 @@ final class JobServer {
           case Request.CloseJob close -> IntStream.of(close.name().lane());
           case Request.CancelJob cancel -> IntStream.of(cancel.lane());
           case Request.FindJobs find -> find.names().stream().mapToInt(JobRef::lane);
+          case Request.ReadSuccessors read -> read.names().stream().mapToInt(JobRef::lane);
           case Request.ReadWaits read -> read.names().stream().mapToInt(JobRef::lane);
           case Request.CountJobs count -> count.lanes().stream().mapToInt(Integer::intValue);
           default -> IntStream.empty();
@@ -96,6 +97,11 @@ final class JobServer {
 
   static Response readWaits(ShardJobs jobs, Request.ReadWaits read) {
     return new Response.WaitsRead(read.names().stream().map(jobs.home.waits::awaitedBy).toList());
+  }
+
+  static Response readSuccessors(ShardJobs jobs, Request.ReadSuccessors read) {
+    return new Response.SuccessorsRead(
+        read.names().stream().map(jobs.home.successors::read).filter(Objects::nonNull).toList());
   }
 
   static Response deliver(ShardJobs jobs, Request.Deliver mail) {

@@ -111,6 +111,9 @@ public sealed interface Request {
   /** Answered with {@link Response.Records}. */
   record FindJobs(long laneVersion, List<JobRef> names, List<Long> ids) implements Request {}
 
+  /** Answered with {@link Response.SuccessorsRead}. */
+  record ReadSuccessors(long laneVersion, List<JobRef> names) implements Request {}
+
   /** Answered with {@link Response.WaitsRead}. */
   record ReadWaits(long laneVersion, List<JobRef> names) implements Request {}
 

@@ -17,6 +17,7 @@ import dev.allot.shard.queue.QueueWork;
 import dev.allot.shard.queue.Unfinished;
 import dev.allot.shard.record.Opening;
 import dev.allot.shard.record.RecordRow;
+import dev.allot.shard.record.Successors;
 import dev.allot.shard.result.FeedPart;
 import dev.allot.shard.result.ListedPart;
 import dev.allot.shard.upgrade.OldRows;
@@ -76,6 +77,9 @@ public sealed interface Response {
 
   /** For each job in order, the names of those that it waits for. */
   record WaitsRead(List<List<JobRef>> awaited) implements Response {}
+
+  /** Leaves out the jobs that have no record. */
+  record SuccessorsRead(List<Successors.Node> jobs) implements Response {}
 
   record Exported(OldRows.Shares shares) implements Response {}
 

@@ -144,6 +144,7 @@ public final class RpcServer {
       case Request.CloseJob close -> close.laneVersion() <= lanes.version();
       case Request.SetControl set -> set.laneVersion() <= lanes.version();
       case Request.ApplyControl apply -> apply.laneVersion() <= lanes.version();
+      case Request.ReadSuccessors read -> read.laneVersion() <= lanes.version();
       case Request.FindJobs find -> find.laneVersion() <= lanes.version();
       case Request.ReadWaits read -> read.laneVersion() <= lanes.version();
       case Request.Deliver mail -> mail.laneVersion() <= lanes.version();
@@ -227,6 +228,8 @@ public final class RpcServer {
       case Request.SetControl set ->
           onceCommitted.accept(JobServer.setControl(jobs, router.view().charter().lanes(), set));
       case Request.ApplyControl apply -> onceCommitted.accept(JobServer.applyControl(jobs, apply));
+      case Request.ReadSuccessors read ->
+          onceCommitted.accept(JobServer.readSuccessors(jobs, read));
       case Request.FindJobs find -> onceCommitted.accept(JobServer.find(jobs, find));
       case Request.ReadWaits read -> onceCommitted.accept(JobServer.readWaits(jobs, read));
       case Request.Deliver mail -> onceCommitted.accept(JobServer.deliver(jobs, mail));

@@ -19,6 +19,11 @@ public record SentJob(String job, Set<String> lanes, long tasks, long known) {
    * succeed.
    */
   public boolean report(AllotClient client, boolean wait, PrintWriter out, PrintWriter err) {
+    announce(out, err);
+    return !wait || await(client, err);
+  }
+
+  public void announce(PrintWriter out, PrintWriter err) {
     out.println(Text.printable(job));
     out.flush();
     if (known == tasks) {
@@ -28,7 +33,11 @@ public record SentJob(String job, Set<String> lanes, long tasks, long known) {
       String earlier = known == 0 ? "" : ", " + Text.count(known) + " of them earlier";
       err.println(Text.count(tasks, "task") + " accepted" + earlier + ".");
     }
-    return !wait || JobWatcher.await(client, () -> parts(client), err);
+  }
+
+  /** Returns whether it has succeeded. */
+  public boolean await(AllotClient client, PrintWriter err) {
+    return JobWatcher.await(client, () -> parts(client), err);
   }
 
   private List<Job> parts(AllotClient client) {

@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  * cursor. The new tasks' keys follow from the old ones' ids, so any step is safe to repeat.
  */
 public final class Rerunner {
-  private static final long WORK_MS = 5_000;
+  static final long WORK_MS = 5_000;
   private static final Set<Task.State> UNSUCCESSFUL =
       Set.of(Task.State.FAILED, Task.State.CANCELLED, Task.State.LOST);
 
@@ -65,8 +66,9 @@ public final class Rerunner {
    * @param listing the cursor of the tasks' listing
    * @param seen how many this pass has found
    * @param wanted how many it must find
+   * @param chosen how many of those that the first pass has found are to be sent
    */
-  record Cursor(boolean sending, @Nullable String listing, long seen, long wanted) {}
+  record Cursor(boolean sending, @Nullable String listing, long seen, long wanted, long chosen) {}
 
   public Rerunner(
       Loop loop,
@@ -89,6 +91,16 @@ public final class Rerunner {
       @Nullable Sender caller,
       Precondition condition,
       Reply<RerunProgress> reply) {
+    rerun(request, _ -> true, caller, condition, reply);
+  }
+
+  /** Of the tasks in the request's states, it takes only those that pass {@code choice}. */
+  void rerun(
+      JobRerun request,
+      Predicate<Task> choice,
+      @Nullable Sender caller,
+      Precondition condition,
+      Reply<RerunProgress> reply) {
     Set<Task.State> states = requireNonNullElse(request.states(), Set.of(Task.State.FAILED));
     if (states.isEmpty() || !states.stream().allMatch(s -> s != null && UNSUCCESSFUL.contains(s))) {
       throw ApiException.invalid("states: takes failed, cancelled and lost");
@@ -96,10 +108,15 @@ public final class Rerunner {
     if (request.job().equals(request.as())) {
       throw ApiException.invalid("as: must differ from the job's own name");
     }
+    String problem =
+        TaskRules.problem(withNewLimits(TaskRequest.sleep("any", null, 0), request).build());
+    if (problem != null) {
+      throw ApiException.invalid(problem);
+    }
     JobRef origin = jobs.nameOf(request.lane(), request.job());
     TaskRules.checkName("as", requireNonNullElse(request.as(), Reruns.nameAfter(request.job())));
-    Cursor cursor = request.cursor() == null ? null : parse(request.cursor());
-    Call call = new Call(request, states, caller, condition, reply);
+    Cursor cursor = request.cursor() == null ? null : parse(request.cursor(), Cursor.class);
+    Call call = new Call(request, states, choice, caller, condition, reply);
     jobs.countOne(
         origin,
         Reply.of(
@@ -111,9 +128,20 @@ public final class Rerunner {
             reply::fail));
   }
 
-  private static Cursor parse(String text) {
+  private static TaskRequest.Builder withNewLimits(TaskRequest task, JobRerun request) {
+    return task.toBuilder()
+        .memoryMb(request.memoryMb() != null ? request.memoryMb() : task.memoryMb())
+        .slots(request.slots() != null ? request.slots() : task.slots())
+        .timeLimitMs(request.timeLimitMs() != null ? request.timeLimitMs() : task.timeLimitMs());
+  }
+
+  static String textOf(Record cursor) {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(Codec.PLAIN.encode(cursor));
+  }
+
+  static <T> T parse(String text, Class<T> type) {
     try {
-      Cursor cursor = Codec.PLAIN.decode(Base64.getUrlDecoder().decode(text), Cursor.class);
+      T cursor = Codec.PLAIN.decode(Base64.getUrlDecoder().decode(text), type);
       checkArgument(cursor != null);
       return cursor;
     } catch (IllegalArgumentException | UncheckedIOException e) {
@@ -124,6 +152,7 @@ public final class Rerunner {
   private final class Call {
     private final JobRerun request;
     private final Set<Task.State> states;
+    private final Predicate<Task> choice;
     private final String name;
     private final @Nullable Sender caller;
     private final Precondition condition;
@@ -131,15 +160,18 @@ public final class Rerunner {
     private final long untilMs = loop.nowMs() + WORK_MS;
     private final Set<Task.State> present = EnumSet.noneOf(Task.State.class);
     private Opening.@Nullable Rerun link;
+    private long unsuccessful;
 
     Call(
         JobRerun request,
         Set<Task.State> states,
+        Predicate<Task> choice,
         @Nullable Sender caller,
         Precondition condition,
         Reply<RerunProgress> reply) {
       this.request = request;
       this.states = states;
+      this.choice = choice;
       this.caller = caller;
       this.condition = condition;
       this.reply = reply;
@@ -167,17 +199,20 @@ public final class Rerunner {
             "the job lost tasks or its record in a recovery; submit the work under a new name");
       } else if (!record.whole()) {
         conflict("the job is not whole; send it again under its name first, or close it");
+      } else if (Boolean.TRUE.equals(request.followers()) && wanted < job.unsuccessful()) {
+        conflict(
+            "its followers would be cancelled again, as this leaves out tasks that did not succeed; take the states failed, cancelled and lost");
       } else if (wanted == 0) {
         reply.ok(new RerunProgress(name, 0, null));
       } else {
         boolean own = name.equals(Reruns.nameAfter(request.job()));
-        boolean all = wanted == job.unsuccessful();
-        link = new Opening.Rerun(record.ref, own, own && all ? wanted : 0);
+        unsuccessful = job.unsuccessful();
+        link = new Opening.Rerun(record.ref, own, 0);
         // If the job has changed since the last call, the listing must begin again.
         read(
             cursor != null && cursor.wanted() == wanted
                 ? cursor
-                : new Cursor(false, null, 0, wanted));
+                : new Cursor(false, null, 0, wanted, 0));
       }
     }
 
@@ -213,17 +248,21 @@ public final class Rerunner {
               .toList();
       long seen = at.seen() + tasks.size();
       boolean last = page.next() == null;
+      List<Task> taken = tasks.stream().filter(choice).toList();
+      long chosen = at.chosen() + (at.sending() ? 0 : taken.size());
       if (last && seen < at.wanted()) {
         conflict(
             "%d of the %d tasks to run again have expired; submit the work under a new name"
                 .formatted(at.wanted() - seen, at.wanted()));
+      } else if (last && chosen == 0) {
+        reply.ok(new RerunProgress(name, 0, null));
       } else if (at.sending() || (last && at.listing() == null)) {
-        send(tasks, new Cursor(true, page.next(), seen, at.wanted()));
+        send(taken, new Cursor(true, page.next(), seen, at.wanted(), chosen));
       } else {
         goOn(
             last
-                ? new Cursor(true, null, 0, at.wanted())
-                : new Cursor(false, page.next(), seen, at.wanted()));
+                ? new Cursor(true, null, 0, at.wanted(), chosen)
+                : new Cursor(false, page.next(), seen, at.wanted(), chosen));
       }
     }
 
@@ -241,9 +280,12 @@ public final class Rerunner {
                               request.lane(),
                               name,
                               part,
-                              Math.max(0, next.wanted() - next.seen()),
+                              Math.clamp(
+                                  next.wanted() - next.seen(), 0, Math.max(0, next.chosen())),
                               last))
                   .toList();
+      Opening.Rerun to = requireNonNull(link);
+      long mends = to.own() && next.chosen() == unsuccessful ? unsuccessful : 0;
       Consumer<List<Submission>> onAnswers =
           answers -> {
             ApiError error =
@@ -255,7 +297,7 @@ public final class Rerunner {
             if (error != null) {
               reply.fail(error);
             } else if (last) {
-              reply.ok(new RerunProgress(name, next.wanted(), null));
+              reply.ok(new RerunProgress(name, next.chosen(), null));
             } else {
               goOn(next);
             }
@@ -263,7 +305,7 @@ public final class Rerunner {
       try {
         submitter.submit(
             new TaskBatch(tasks.stream().map(this::again).toList(), parts),
-            link,
+            new Opening.Rerun(to.origin(), to.own(), mends),
             condition,
             Reply.of(onAnswers, reply::fail));
       } catch (ApiException e) {
@@ -275,9 +317,7 @@ public final class Rerunner {
       if (loop.nowMs() < untilMs) {
         read(next);
       } else {
-        String text =
-            Base64.getUrlEncoder().withoutPadding().encodeToString(Codec.PLAIN.encode(next));
-        reply.ok(new RerunProgress(name, next.wanted(), text));
+        reply.ok(new RerunProgress(name, next.wanted(), textOf(next)));
       }
     }
 
@@ -310,7 +350,7 @@ public final class Rerunner {
       boolean keepsWaits =
           task.attempts() == 0
               && namesOnlyRerunsOf(requireNonNullElse(first.after(), List.<String>of()));
-      return first.toBuilder()
+      return withNewLimits(first, request)
           .job(name)
           .key(Reruns.keyOf(name, task.id()))
           .after(keepsWaits ? first.after() : request.after())

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a task that is run again under the account that it had. The admin's rerun counts as the
  * first sender's, and any other token must have that sender's account.
  */
-final class Senders {
+public final class Senders {
   private Senders() {}
 
   /** The tasks with the senders as which they run. Throws {@link ApiException} if one may not. */
@@ -32,16 +32,20 @@ final class Senders {
 
   /** The lane or group that the token of a task's caller can see. */
   static String visibleTo(TaskRequest task, Charter charter) {
-    Sender sender = task.sender();
+    return visibleTo(task.sender(), task.lane(), charter);
+  }
+
+  /** The same of a token that has been allowed to use this lane. */
+  public static String visibleTo(@Nullable Sender sender, String used, Charter charter) {
     if (sender == null || sender.equals(Sender.ADMIN)) {
       return "";
     }
     return charter.tokens().stream()
         .filter(token -> token.name().equals(sender.name()))
         .map(Charter.TeamToken::lane)
-        .filter(lane -> Lane.within(task.lane(), lane))
+        .filter(lane -> Lane.within(used, lane))
         .findFirst()
-        .orElse(task.lane());
+        .orElse(used);
   }
 
   private static TaskRequest settle(TaskRequest task, String field, Charter charter) {

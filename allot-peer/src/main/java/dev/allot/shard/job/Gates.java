@@ -153,7 +153,13 @@ public final class Gates {
 
   private void follow(QueueRow queue) {
     for (Dependency on : awaitedBy(queue)) {
-      mail.post(homeOf(on), new Letter.Follow(on, queue.id(), queue.tail()));
+      mail.post(
+          homeOf(on),
+          new Letter.Follow(
+              on,
+              queue.id(),
+              queue.tail(),
+              queue.key().jobIn(state.lanePart(queue.key().lane()).serial)));
     }
   }
 

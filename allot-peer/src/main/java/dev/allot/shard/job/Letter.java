@@ -27,7 +27,7 @@ public sealed interface Letter {
   record SiblingExpired(JobRef job, JobRef sibling) implements Letter {}
 
   /** To the home: a queue of this many tasks waits for the job. It asks for a {@link Verdict}. */
-  record Follow(Dependency on, long queue, long tasks) implements Letter {}
+  record Follow(Dependency on, long queue, long tasks, JobRef follower) implements Letter {}
 
   /** From the home. */
   record Control(JobRef job, JobControl control) implements Letter {}

@@ -24,12 +24,19 @@ final class Followers {
   private final ShardBatch batch;
   private final RecordStore records;
   private final JobMail mail;
+  private final Successors successors;
 
-  Followers(ShardState state, ShardBatch batch, RecordStore records, JobMail mail) {
+  Followers(
+      ShardState state,
+      ShardBatch batch,
+      RecordStore records,
+      Successors successors,
+      JobMail mail) {
     this.state = state;
     this.batch = batch;
     this.records = records;
     this.mail = mail;
+    this.successors = successors;
   }
 
   void receive(int shard, Letter.Follow follow) {
@@ -91,10 +98,12 @@ final class Followers {
     }
   }
 
-  private static Letter.@Nullable Verdict verdictOn(
-      @Nullable JobRecord record, Letter.Follow follow) {
-    return record == null
-        ? new Letter.Verdict(follow, Gates.FORGOTTEN, false)
-        : record.verdictOn(follow);
+  private Letter.@Nullable Verdict verdictOn(@Nullable JobRecord record, Letter.Follow follow) {
+    if (record == null) {
+      return new Letter.Verdict(follow, Gates.FORGOTTEN, false);
+    }
+    Letter.Verdict verdict = record.verdictOn(follow);
+    successors.note(follow, verdict);
+    return verdict;
   }
 }

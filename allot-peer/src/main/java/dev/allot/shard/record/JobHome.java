@@ -26,6 +26,7 @@ public final class JobHome {
   public final RecordStore records;
   public final Registry registry;
   public final WaitGraph waits;
+  public final Successors successors;
 
   private final ShardState state;
   private final JobMail mail;
@@ -43,7 +44,8 @@ public final class JobHome {
     waits = new WaitGraph(batch, records);
     checks = new GapChecks(state, batch, records, mail, loop);
     registry = new Registry(state, batch, records, waits, checks);
-    followers = new Followers(state, batch, records, mail);
+    successors = new Successors(batch, records);
+    followers = new Followers(state, batch, records, successors, mail);
     sweptAtAgeMs = state.ageMs;
   }
 
@@ -105,7 +107,8 @@ public final class JobHome {
 
   public void receive(Letter.Notify notify) {
     followers.receive(notify);
-    if (records.find(notify.job()) == null && !waits.deleteSome(notify.job())) {
+    if (records.find(notify.job()) == null
+        && !(waits.deleteSome(notify.job()) && successors.deleteSome(notify.job()))) {
       mail.post(state.shard, notify);
     }
   }

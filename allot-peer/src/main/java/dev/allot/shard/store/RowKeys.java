@@ -38,9 +38,11 @@ public final class RowKeys {
   private static final byte BEGIN_TIME = 'b';
   private static final byte PARKED_COUNTS = 'c';
   private static final byte CONTROL = 'h';
+
   private static final byte PARKED_OF_JOB = 'j';
   private static final byte PARKED_IN_LINE = 'l';
   private static final byte PARKED = 'q';
+  private static final byte SUCCESSOR = 's';
 
   /** No UTF-8 text has this byte, so it sorts after every name. */
   private static final byte AFTER_TEXT = (byte) 0xff;
@@ -205,6 +207,10 @@ public final class RowKeys {
 
   public static byte[] beginTime(long wallMs, long queue) {
     return paired(BEGIN_TIME, wallMs, queue);
+  }
+
+  public static byte[] successor(JobRef job, int lane, String name) {
+    return Bytes.concat(ofJob(SUCCESSOR, job), Ints.toByteArray(lane), name.getBytes(UTF_8));
   }
 
   public static byte[] edge(JobRef job, int awaitedLane, String awaited) {

@@ -55,6 +55,7 @@ final class StoredFields {
           Map.entry("6a", "shard.queue.Parking$Entry"),
           Map.entry("6c", "shard.queue.Parking$Entry"),
           Map.entry("71", "shard.store.QueueRow"),
+          Map.entry("73", "shard.record.Successors$Successor"),
           Map.entry("ffff50", "replication.storage.PoolMark$Origin"),
           Map.entry("ff00", "replication.storage.Replica$Header"),
           Map.entry("ff01", "replication.storage.UndoRecord"));

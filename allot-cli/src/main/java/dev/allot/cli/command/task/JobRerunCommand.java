@@ -1,5 +1,6 @@
 package dev.allot.cli.command.task;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiError;
@@ -7,12 +8,15 @@ import dev.allot.api.ApiException;
 import dev.allot.api.Job;
 import dev.allot.api.JobRerun;
 import dev.allot.api.OpenPart;
+import dev.allot.api.RerunProgress;
 import dev.allot.api.Task;
 import dev.allot.api.TaskBatch;
 import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.ExitGuard;
 import dev.allot.cli.command.Subcommand;
+import dev.allot.cli.input.Sizes;
+import dev.allot.cli.input.TimeLimits;
 import dev.allot.cli.job.JobWatcher;
 import dev.allot.cli.job.SentJob;
 import dev.allot.cli.output.JobText;
@@ -20,6 +24,8 @@ import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import dev.allot.task.Reruns;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -56,7 +62,30 @@ final class JobRerunCommand extends Subcommand {
       description = "Wait for this job, in place of those that the tasks waited for.")
   @Nullable List<String> after;
 
-  @Option(names = "--wait", description = "Wait for the new job to end.")
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = Sizes.class,
+      description = "A new memory limit, as in 8G.")
+  @Nullable Integer memoryMb;
+
+  @Option(names = "--slots", paramLabel = "N", description = "A new number of slots.")
+  @Nullable Integer slots;
+
+  @Option(
+      names = {"--time-limit", "--time"},
+      paramLabel = "TIME",
+      converter = TimeLimits.class,
+      description = "A new time limit, as in 2h. A bare number is minutes.")
+  @Nullable Duration timeLimit;
+
+  @Option(
+      names = "--followers",
+      description =
+          "Also rerun what was cancelled behind it, with its own limits, and print those names too.")
+  boolean followers;
+
+  @Option(names = "--wait", description = "Wait for the new jobs to end.")
   boolean wait;
 
   @Mixin final ConnectionOptions connection = new ConnectionOptions();
@@ -68,6 +97,12 @@ final class JobRerunCommand extends Subcommand {
     }
     if (job.name.equals(newName)) {
       throw usage("--as must differ from the job's own name");
+    }
+    if (followers && newName != null) {
+      throw usage("--followers wait only for a rerun that has the default name; drop --as");
+    }
+    if (timeLimit != null && timeLimit.isZero()) {
+      throw usage("--time-limit must be more than 0");
     }
     AllotClient client = connection.open(host());
     List<Job> parts = job.partsToChange(client);
@@ -82,6 +117,11 @@ final class JobRerunCommand extends Subcommand {
     }
     String name = requireNonNullElse(newName, Reruns.nameAfter(job.name));
     long others = counts.unsuccessful() - wanted;
+    if (others > 0 && followers) {
+      throw new CommandException(
+          "the followers would be cancelled again, as this leaves out %s that did not succeed; give --state failed,cancelled,lost"
+              .formatted(Text.count(others, "task")));
+    }
     if (others > 0) {
       err()
           .println(
@@ -98,8 +138,7 @@ final class JobRerunCommand extends Subcommand {
                 .filter(other -> part.job().equals(other.rerunOf()))
                 .mapToLong(Job::total)
                 .sum();
-        var rerun = new JobRerun(part.lane(), part.job(), states, newName, after, null);
-        long repeated = send(client, rerun);
+        long repeated = send(client, rerunOf(part)).tasks();
         tasks += repeated;
         known += Math.min(earlier, repeated);
         lanes.add(part.lane());
@@ -111,12 +150,39 @@ final class JobRerunCommand extends Subcommand {
           lanes.stream().map(lane -> new OpenPart(lane, name, "lanes", null, true)).toList();
       var _ = client.submit(new TaskBatch(List.of(), together));
     }
-    return new SentJob(name, lanes, tasks, known).report(client, wait, out(), err()) ? OK : FAILED;
+    List<SentJob> sent = new ArrayList<>(List.of(new SentJob(name, lanes, tasks, known)));
+    if (followers) {
+      // Only now is the job mended in all its lanes.
+      parts.stream()
+          .flatMap(
+              part ->
+                  requireNonNull(send(client, rerunOf(part).withFollowers()).followers()).stream())
+          .distinct()
+          .forEach(one -> sent.add(new SentJob(one.job(), Set.of(one.lane()), one.tasks(), 0)));
+    }
+    sent.forEach(each -> each.announce(out(), err()));
+    return !wait || sent.stream().filter(each -> !each.await(client, err())).count() == 0
+        ? OK
+        : FAILED;
   }
 
-  private long send(AllotClient client, JobRerun rerun) {
+  private JobRerun rerunOf(Job part) {
+    return new JobRerun(
+        part.lane(),
+        part.job(),
+        states,
+        newName,
+        after,
+        null,
+        memoryMb,
+        slots,
+        timeLimit == null ? null : timeLimit.toMillis(),
+        null);
+  }
+
+  private RerunProgress send(AllotClient client, JobRerun rerun) {
     try (var _ = new ExitGuard(() -> err().println("\nallot: " + HOW_TO_RESUME))) {
-      return client.rerunJob(rerun).tasks();
+      return client.rerunJob(rerun);
     } catch (ApiException e) {
       ApiError error = e.error();
       // The pool names the field at fault, which here is an option or the argument.
