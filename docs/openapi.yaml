@@ -786,6 +786,7 @@ components:
         after: {type: array, items: {type: string}, description: "It starts once every task of these jobs has succeeded, and is cancelled if one does not."}
         after_any: {type: array, items: {type: string}, description: "It starts once these jobs have ended, in any way. Here and in `after`, a job's id will do if no job has that name."}
         after_failure: {type: array, items: {type: string}, description: "It starts once these jobs have ended without succeeding. If one succeeds it is cancelled, with a reason that starts with `skipped: `."}
+        after_each: {type: string, description: "It starts once the task of that job whose key is `JOB:NUMBER` has succeeded, where the number is its own `position`, or the one in its own key. It is cancelled if that task does not succeed or does not exist."}
         hold: {type: boolean, default: false, description: "It waits until its job is released. It is not compared in a resend."}
         begin_at_ms: {type: integer, description: "It waits until this time, by the pool's date. It is not compared in a resend."}
         max_running: {type: integer, description: The most tasks of its job that run at once.}

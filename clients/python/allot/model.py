@@ -39,6 +39,7 @@ class TaskRequest:
     `stdout` and `stderr` name files on the peer. `after` names jobs that must succeed first,
     `after_any` jobs that must end, and `after_failure` jobs that must fail, or it is skipped.
     With `hold` it waits for `Client.release_job`, and with `begin_at_ms` for that time.
+    With `after_each`, the task with the key "JOB:7" or `position` 7 waits for that job's item 7.
     `max_running` limits the task's job. `job_size` says how many tasks the job has in this lane,
     which is needed only if several calls of `submit` send it.
     """
@@ -77,11 +78,14 @@ class TaskRequest:
     after_failure: Sequence[str] | None = None
     hold: bool | None = None
     begin_at_ms: int | None = None
+    after_each: str | None = None
+    position: int | None = None
 
     @property
     def awaited_jobs(self) -> list[str]:
         """Every job that it waits for, in whatever way."""
-        return [*(self.after or ()), *(self.after_any or ()), *(self.after_failure or ())]
+        each = [self.after_each] if self.after_each else []
+        return [*(self.after or ()), *(self.after_any or ()), *(self.after_failure or ()), *each]
 
     @staticmethod
     def from_json(body: Json) -> "TaskRequest":

@@ -85,6 +85,11 @@ public record Task(
    * keys are.
    */
   public @Nullable Long item() {
+    return itemOf(job, key, position);
+  }
+
+  public static @Nullable Long itemOf(
+      @Nullable String job, @Nullable String key, @Nullable Long position) {
     if (position != null) {
       return position;
     }

@@ -44,6 +44,8 @@ import org.jspecify.annotations.Nullable;
  *     succeeds
  * @param hold it waits until its job is released
  * @param beginAtMs it waits until this time, by the pool's date
+ * @param afterEach it starts once the same item of this job has succeeded, and is cancelled if that
+ *     does not, or does not exist
  */
 public record TaskRequest(
     String lane,
@@ -81,7 +83,8 @@ public record TaskRequest(
     @Nullable List<String> afterAny,
     @Nullable List<String> afterFailure,
     @Nullable Boolean hold,
-    @Nullable Long beginAtMs) {
+    @Nullable Long beginAtMs,
+    @Nullable String afterEach) {
 
   public static final long DEFAULT_GRACE_MS = 10_000;
 
@@ -137,6 +140,7 @@ public record TaskRequest(
         .afterFailure(afterFailure)
         .hold(hold)
         .beginAtMs(beginAtMs)
+        .afterEach(afterEach)
         .followed(followed)
         .sender(sender);
   }
@@ -169,7 +173,7 @@ public record TaskRequest(
 
   /** Every job that it waits for, in whatever way. */
   public List<String> awaitedJobs() {
-    return Stream.of(after, afterAny, afterFailure)
+    return Stream.of(after, afterAny, afterFailure, afterEach == null ? null : List.of(afterEach))
         .filter(Objects::nonNull)
         .flatMap(List::stream)
         .toList();
@@ -223,6 +227,7 @@ public record TaskRequest(
     private @Nullable Boolean hold;
 
     private @Nullable Long beginAtMs;
+    private @Nullable String afterEach;
 
     private Builder(String lane) {
       this.lane = lane;
@@ -408,6 +413,11 @@ public record TaskRequest(
       return this;
     }
 
+    public Builder afterEach(@Nullable String afterEach) {
+      this.afterEach = afterEach;
+      return this;
+    }
+
     public TaskRequest build() {
       return new TaskRequest(
           lane,
@@ -445,7 +455,8 @@ public record TaskRequest(
           afterAny,
           afterFailure,
           hold,
-          beginAtMs);
+          beginAtMs,
+          afterEach);
     }
   }
 }

@@ -61,6 +61,6 @@ public record FlatRequest(
             null),
         new Resources(slots, memoryMb, devices, needs, near, suspend),
         new RunPolicy(priority, timeLimitMs, graceMs, retries, atMostOnce),
-        new JobLink(job, position, after, maxRunning, null, null, null, null));
+        new JobLink(job, position, after, maxRunning, null, null, null, null, null));
   }
 }

@@ -15,7 +15,8 @@ public record JobLink(
     @Nullable List<String> afterAny,
     @Nullable List<String> afterFailure,
     @Nullable Boolean hold,
-    @Nullable Long beginAtMs) {
+    @Nullable Long beginAtMs,
+    @Nullable String afterEach) {
 
   public static JobLink of(TaskRequest task) {
     return new JobLink(
@@ -26,7 +27,8 @@ public record JobLink(
         task.afterAny(),
         task.afterFailure(),
         task.hold(),
-        task.beginAtMs());
+        task.beginAtMs(),
+        task.afterEach());
   }
 
   void copyTo(TaskRequest.Builder request) {
@@ -38,7 +40,8 @@ public record JobLink(
         .afterAny(afterAny)
         .afterFailure(afterFailure)
         .hold(hold)
-        .beginAtMs(beginAtMs);
+        .beginAtMs(beginAtMs)
+        .afterEach(afterEach);
   }
 
   /** The names or ids of the jobs that it waits for in this way. */
@@ -48,12 +51,13 @@ public record JobLink(
           case SUCCESS -> after;
           case END -> afterAny;
           case FAILURE -> afterFailure;
+          case EACH -> afterEach == null ? null : List.of(afterEach);
         };
     return requireNonNullElse(jobs, List.of());
   }
 
   public List<String> awaited() {
-    return after == null && afterAny == null && afterFailure == null
+    return after == null && afterAny == null && afterFailure == null && afterEach == null
         ? List.of()
         : WaitKind.ALL.stream().flatMap(kind -> awaited(kind).stream()).toList();
   }

@@ -3,6 +3,7 @@ package dev.allot.spec;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Sender;
+import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -46,5 +47,10 @@ public record TaskSpec(
   /** The Unix account of its sender's token, or empty if that has none. */
   public String accountOrNone() {
     return sender == null ? "" : requireNonNullElse(sender.account(), "");
+  }
+
+  /** See {@link Task#item}. */
+  public @Nullable Long item() {
+    return Task.itemOf(job.name(), key, job.position());
   }
 }

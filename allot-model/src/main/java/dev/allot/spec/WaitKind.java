@@ -6,7 +6,8 @@ import com.google.common.collect.ImmutableList;
 public enum WaitKind {
   SUCCESS("after"),
   END("after_any"),
-  FAILURE("after_failure");
+  FAILURE("after_failure"),
+  EACH("after_each");
 
   public static final ImmutableList<WaitKind> ALL = ImmutableList.copyOf(values());
 

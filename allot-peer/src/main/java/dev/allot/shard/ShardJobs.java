@@ -8,6 +8,8 @@ import dev.allot.shard.claim.Cancellations;
 import dev.allot.shard.job.BeginTimes;
 import dev.allot.shard.job.Controls;
 import dev.allot.shard.job.Gates;
+import dev.allot.shard.job.ItemWaits;
+import dev.allot.shard.job.ItemWatches;
 import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobCounts;
 import dev.allot.shard.job.JobMail;
@@ -30,7 +32,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins a shard's two sides of jobs: it has tasks of some, and is the home of some. */
 public final class ShardJobs {
-  /** Verdicts wait while this many jobs are being cancelled, as each holds its queues in memory. */
+  /**
+   * Verdicts wait while this many jobs are being cancelled or are yet to ask for their items, as
+   * each holds its queues in memory.
+   */
   private static final int MOST_CANCELS = 1_000;
 
   private static final long NEVER = -1;
@@ -51,6 +56,8 @@ public final class ShardJobs {
   final BeginTimes beginTimes;
   final JobReports reports;
   final Gates gates;
+  final ItemWaits items;
+  private final ItemWatches watches;
 
   private final ShardState state;
   private final ShardBatch batch;
@@ -81,13 +88,16 @@ public final class ShardJobs {
     counts = new JobCounts(state, batch, rows, home.records, results, context.loop());
     oldRows = new OldRows(state, batch, rows, flush);
     reports = new JobReports(state, batch, rows, mail);
-    gates = new Gates(state, parking, mail, cancellations);
+    items = new ItemWaits(state, batch, parking, mail, cancellations);
+    watches = new ItemWatches(state, batch, parking, rows, results, mail);
+    gates = new Gates(state, parking, mail, cancellations, items);
     controls = new Controls(state, batch, parking, mail);
     beginTimes = new BeginTimes(state, batch, parking, context.loop());
     results.onFinish(
         (queue, task) -> {
           reports.finished(queue, task);
           gates.finished(queue);
+          watches.finished(queue, task);
         });
     Mark stored = batch.get(RowKeys.jobsMark(), Mark.class);
     mark = stored != null ? stored : firstMark();
@@ -135,7 +145,8 @@ public final class ShardJobs {
                       case Letter.Report report -> hasRecordsOf(report.job().lane());
                       case Letter.Follow follow -> hasRecordsOf(follow.on().lane());
                       case Letter.MayExpire question -> hasRecordsOf(question.sibling().lane());
-                      case Letter.Verdict _ -> cancellations.jobsUnderWay() < MOST_CANCELS;
+                      case Letter.Verdict _ ->
+                          cancellations.jobsUnderWay() + items.queuesToAsk() < MOST_CANCELS;
                       default -> true;
                     });
   }
@@ -173,6 +184,8 @@ public final class ShardJobs {
       case Letter.Control(JobRef job, JobControl control) -> controls.apply(job, control);
       case Letter.Unpark unpark -> controls.receive(unpark);
       case Letter.Verdict verdict -> gates.receive(verdict);
+      case Letter.AskItems asked -> watches.receive(asked);
+      case Letter.ItemsEnded ended -> items.receive(ended);
       case Letter.Census census -> reports.receive(census);
       case Letter.CensusReturn answer -> home.receive(from, answer);
     }
@@ -199,6 +212,7 @@ public final class ShardJobs {
 
   void tick(long retentionMs) {
     beginTimes.tick();
+    items.askSome();
     home.tick(retentionMs);
     if (recovery != null && recovery.step()) {
       setMark(recovery.era, mark.toImport());
@@ -208,6 +222,7 @@ public final class ShardJobs {
 
   void seal() {
     reports.seal();
+    watches.seal();
     mail.seal();
   }
 

@@ -313,6 +313,9 @@ public final class Tasks {
       return new Explanation(
           Explanation.Cause.AFTER_JOB, "It is being cancelled: " + queue.gate.failure() + ".");
     }
+    if (queue.awaitsItem(task.index())) {
+      return new Explanation(Explanation.Cause.AFTER_JOB, jobs.items.explain(queue, task.index()));
+    }
     if (queue.limit == null
         || queue.limit.spare() > 0
         || scheduled.cause() == Explanation.Cause.PAUSED

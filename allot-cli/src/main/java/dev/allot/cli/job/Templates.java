@@ -87,6 +87,7 @@ public final class Templates {
         .afterFailure(either(task.afterFailure(), defaults.afterFailure()))
         .hold(either(task.hold(), defaults.hold()))
         .beginAtMs(either(task.beginAtMs(), defaults.beginAtMs()))
+        .afterEach(either(task.afterEach(), defaults.afterEach()))
         .jobSize(task.jobSize())
         .firstSender(task.firstSender())
         .maxRunning(either(task.maxRunning(), defaults.maxRunning()))

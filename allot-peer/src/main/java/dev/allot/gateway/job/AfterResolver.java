@@ -114,7 +114,7 @@ final class AfterResolver {
     return leaves.stream().map(lane -> JobRef.named(lane, job));
   }
 
-  /** Reads these jobs and their siblings. */
+  /** Reads these jobs, their siblings and their reruns. */
   private void learn(Collection<JobRef> names, Runnable then, Consumer<ApiError> onError) {
     List<JobRef> unknown = names.stream().filter(asked::add).toList();
     if (unknown.isEmpty()) {
@@ -128,7 +128,12 @@ final class AfterResolver {
             found -> {
               records.putAll(found);
               List<JobRef> next =
-                  unknown.stream().flatMap(job -> siblingsOf(job).stream()).toList();
+                  unknown.stream()
+                      .flatMap(
+                          job ->
+                              Stream.concat(
+                                  siblingsOf(job).stream(), Stream.ofNullable(rerunOf(job))))
+                      .toList();
               learn(next, then, onError);
             },
             onError));
@@ -145,6 +150,20 @@ final class AfterResolver {
             record == null ? Stream.empty() : record.siblings().stream())
         .distinct()
         .toList();
+  }
+
+  private @Nullable JobRef rerunOf(JobRef name) {
+    JobRef rerun = records.containsKey(name) ? recordOf(name).rerun() : null;
+    return rerun == null ? null : rerun.name();
+  }
+
+  /** The job, the rerun that mends it, the one that mends that, and so on. */
+  List<JobRef> withReruns(JobRef name) {
+    return Stream.iterate(name, job -> job != null && exists(job), this::rerunOf).toList();
+  }
+
+  boolean isRerun(JobRef name) {
+    return records.containsKey(name) && recordOf(name).origin() != null;
   }
 
   /** The jobs that a name means, given in the task's own lane. Empty if there is no such job. */
@@ -175,7 +194,7 @@ final class AfterResolver {
           case SUCCESS ->
               recordOf(name).state() == Job.State.SUCCEEDED && !recordOf(name).skipped();
           case END -> recordOf(name).over();
-          case FAILURE -> false;
+          case FAILURE, EACH -> false;
         };
   }
 

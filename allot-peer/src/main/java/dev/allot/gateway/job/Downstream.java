@@ -2,8 +2,10 @@ package dev.allot.gateway.job;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import dev.allot.api.ApiError;
@@ -16,6 +18,7 @@ import dev.allot.rpc.Response;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.Successors;
+import dev.allot.spec.WaitKind;
 import dev.allot.task.Reruns;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -43,6 +46,8 @@ final class Downstream {
   private final Map<JobRef, JobRecord> records = new LinkedHashMap<>();
 
   private final ListMultimap<JobRef, Successors.Successor> successors = LinkedListMultimap.create();
+
+  private final SetMultimap<JobRef, JobRef> links = HashMultimap.create();
 
   /** It leaves out the lanes that are not {@code visible}, and what lies behind their jobs. */
   Downstream(Homes homes, LaneTree lanes, String visible) {
@@ -96,6 +101,7 @@ final class Downstream {
     JobRecord record = new JobRecord(node.record());
     records.put(record.ref.name(), record);
     successors.putAll(record.ref, node.successors());
+    node.successors().forEach(one -> links.put(record.ref, one.job()));
     dependentsOf(record.ref).forEach(job -> next.add(job.name()));
     next.add(nameOfRerun(record.ref));
   }
@@ -123,11 +129,20 @@ final class Downstream {
     return records.values().stream()
         .filter(record -> record.failure() == null)
         .flatMap(
-            record -> successors.get(record.ref).stream().filter(Successors.Successor::cancelled))
+            record ->
+                successors.get(record.ref).stream()
+                    .filter(one -> one.cancelled() || missesRerun(record, one)))
         .map(Successors.Successor::job)
         .distinct()
         .map(this::recordOf)
         .filter(Objects::nonNull);
+  }
+
+  /** Whether it follows the job item by item, and was sent before the job's rerun. */
+  private boolean missesRerun(JobRecord job, Successors.Successor successor) {
+    return successor.kind() == WaitKind.EACH
+        && job.rerun() != null
+        && !links.containsEntry(job.rerun(), successor.job());
   }
 
   private @Nullable JobRecord wholeRerunOf(JobRecord job) {

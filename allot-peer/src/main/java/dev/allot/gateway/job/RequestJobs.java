@@ -37,6 +37,7 @@ import dev.allot.spec.TaskDigest;
 import dev.allot.spec.TaskSpec;
 import dev.allot.spec.WaitKind;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -87,6 +88,7 @@ public final class RequestJobs {
     final Lane lane;
     @Nullable JobEntry entry;
     List<Wait> waits = List.of();
+    boolean waitsAreOver = true;
     List<JobRef> awaited = List.of();
     @Nullable String problem;
 
@@ -180,10 +182,18 @@ public final class RequestJobs {
         }
         meaning.stream().filter(job -> !resolver.isDone(job, kind)).forEach(jobs::add);
       }
-      jobs.forEach(job -> waits.add(new Wait(job, kind)));
+      Collection<JobRef> inOrder =
+          kind == WaitKind.EACH && !jobs.isEmpty() ? sourcesOfItem(member, jobs, resolver) : jobs;
+      inOrder.forEach(job -> waits.add(new Wait(job, kind)));
     }
     List<JobRef> awaited = waits.stream().map(Wait::name).distinct().toList();
     member.waits = waits;
+    member.waitsAreOver =
+        waits.stream()
+            .allMatch(
+                wait ->
+                    !entries.containsKey(wait.name())
+                        && resolver.recordOf(wait.name()).hasVerdictOn(wait.kind()));
     member.awaited = awaited;
     awaited.forEach(
         job -> siblingsKnown.computeIfAbsent(job, _ -> resolver.siblingsOf(job).size()));
@@ -193,6 +203,24 @@ public final class RequestJobs {
     if (member.entry != null) {
       member.entry.awaited.addAll(awaited);
     }
+  }
+
+  /** The jobs in which the member's item is sought, each if it has failed in the one before. */
+  private static List<JobRef> sourcesOfItem(
+      Member member, Set<JobRef> named, AfterResolver resolver) {
+    JobRef job = named.iterator().next();
+    if (member.spec.item() == null) {
+      member.problem =
+          "after_each: is for the items of a job, which have a position or the key JOB:NUMBER";
+    } else if (named.size() > 1) {
+      member.problem =
+          "after_each: there is a job '%s' in several lanes; give the id of one"
+              .formatted(job.job());
+    } else if (resolver.isRerun(job)) {
+      member.problem =
+          "after_each: '%s' is a rerun; name the job that it mends".formatted(job.job());
+    }
+    return resolver.withReruns(job);
   }
 
   /** Why the task's waits are invalid, starting with the field, or null. */
@@ -373,6 +401,7 @@ public final class RequestJobs {
         opened == null ? JobRef.UNNUMBERED : opened.job().id(),
         opened == null ? 0 : opened.tallies().getOrDefault(shard, JobTally.NONE).tasks(),
         after,
+        member.waitsAreOver,
         invalid != null || opened == null ? invalid : opened.refusal(),
         member.entry == null ? null : member.entry.control.orNull());
   }

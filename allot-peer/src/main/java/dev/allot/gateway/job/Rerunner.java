@@ -356,6 +356,7 @@ public final class Rerunner {
           .after(keepsWaits ? first.after() : request.after())
           .afterAny(keepsWaits ? first.afterAny() : null)
           .afterFailure(keepsWaits ? first.afterFailure() : null)
+          .afterEach(keepsWaits ? first.afterEach() : null)
           .hold(null)
           .position(task.item())
           .firstSender(sender)

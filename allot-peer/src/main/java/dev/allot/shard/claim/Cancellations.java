@@ -97,16 +97,21 @@ public final class Cancellations {
     TaskRef task = open.ref();
     Claim claim = state.claims.get(task);
     if (claim == null || claim.worker() == null) {
-      TaskQueue queue = state.queueOf(task);
-      if (claim == null) {
-        queue.leave(open);
-      }
-      claims.cancel(open, WHILE_WAITING);
-      backlog.skipCancelled(queue);
+      cancelWaiting(open, WHILE_WAITING);
     } else if (!claim.stopAsked()) {
       claims.askToStop(claim);
       awaitStop(open);
     }
+  }
+
+  /** The task must be with no worker. */
+  public void cancelWaiting(OpenTask open, String reason) {
+    TaskQueue queue = state.queueOf(open.ref());
+    if (!state.claims.containsKey(open.ref())) {
+      queue.leave(open);
+    }
+    claims.cancel(open, reason);
+    backlog.skipCancelled(queue);
   }
 
   private void awaitStop(OpenTask task) {

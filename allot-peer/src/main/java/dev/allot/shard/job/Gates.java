@@ -30,9 +30,16 @@ public final class Gates {
   private final Parking parking;
   private final JobMail mail;
   private final Cancellations cancellations;
+  private final ItemWaits items;
   private final Set<TaskQueue> grown = new LinkedHashSet<>();
 
-  public Gates(ShardState state, Parking parking, JobMail mail, Cancellations cancellations) {
+  public Gates(
+      ShardState state,
+      Parking parking,
+      JobMail mail,
+      Cancellations cancellations,
+      ItemWaits items) {
+    this.items = items;
     this.state = state;
     this.parking = parking;
     this.mail = mail;
@@ -66,6 +73,9 @@ public final class Gates {
     page.queues().stream()
         .filter(queue -> queue.awaitsJobs() && queue.unfinished() > 0)
         .forEach(queue -> follow(queue.row()));
+    page.queues().stream()
+        .filter(queue -> queue.items != null && queue.items.asked && queue.items.anyAwaits())
+        .forEach(queue -> items.askAgain(queue.id));
     return page.next();
   }
 
@@ -92,6 +102,8 @@ public final class Gates {
     state.decide(queue, failure);
     if (failure != null) {
       cancellations.cancelQueue(queue);
+    } else {
+      items.opened(queue);
     }
   }
 
@@ -146,6 +158,7 @@ public final class Gates {
     String have = String.join(" and ", jobs) + (jobs.size() == 1 ? " has" : " have");
     return switch (kind) {
       case SUCCESS -> "every task of " + String.join(" and of ", jobs) + " has succeeded";
+      case EACH -> have + " been sent whole, and its own item there has succeeded";
       case END -> have + " ended, in any way";
       case FAILURE -> have + " ended and failed (and is skipped otherwise)";
     };

@@ -2,6 +2,7 @@ package dev.allot.shard.job;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What shards tell each other of jobs, through {@link JobMail}. Each may come twice, or late. */
@@ -34,6 +35,18 @@ public sealed interface Letter {
 
   /** From a shard to itself: the job's parked queues from this one on lack its latest control. */
   record Unpark(JobRef job, long fromQueue) implements Letter {}
+
+  /**
+   * To a shard that may have these tasks of a job. A queue of another shard waits for them.
+   *
+   * @param jobs that job, and then the reruns in which to seek a task that has failed
+   * @param items by the waiting task's index, what follows {@code JOB:} in the awaited one's key
+   */
+  record AskItems(List<JobRef> jobs, int shard, long queue, Map<Integer, String> items)
+      implements Letter {}
+
+  /** The answer for the queue's tasks that have these indexes. */
+  record ItemsEnded(long queue, ItemEnding ending, List<Integer> indexes) implements Letter {}
 
   /** To the home: the queue waits no longer. */
   record Unfollow(JobRef job, long queue) implements Letter {}

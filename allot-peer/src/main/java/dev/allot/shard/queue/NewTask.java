@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param origin is the same in every retry of one submission
  * @param jobId see {@link JobRef#id}
  * @param tasksKnown how many tasks of its job the record has counted on this shard
+ * @param waitsAreOver whether each job in {@code after} had its verdict ready when the task was
+ *     sent
  * @param refusalIfNew why it is not taken, unless its shard has it already
  * @param control its job's, for a shard that the lane has gained since that was set
  */
@@ -26,6 +28,7 @@ public record NewTask(
     long jobId,
     long tasksKnown,
     List<Dependency> after,
+    boolean waitsAreOver,
     @Nullable ApiError refusalIfNew,
     @Nullable JobControl control) {
   private static final int CHARS_PER_UNIT = 1_024;

@@ -60,11 +60,12 @@ public final class ShardBacklog {
     QueueKey key = QueueKey.of(task);
     TaskQueue queue = state.queuesByKey.get(key);
     String refusal =
-        task.refusalIfNew() != null ? task.refusalIfNew().message() : refusal(key, queue);
+        task.refusalIfNew() != null ? task.refusalIfNew().message() : refusal(task, key, queue);
     if (refusal != null) {
       return Admitted.refused(refusal);
     }
-    if (queue == null) {
+    if (queue == null || queue.full()) {
+      state.queuesByKey.remove(key);
       queue = state.addQueue(QueueRow.empty(state.nextQueue++, key));
     }
     TaskRef ref = queue.append(spec, nowMs);
@@ -135,7 +136,7 @@ public final class ShardBacklog {
         : Submission.Status.DUPLICATE;
   }
 
-  private @Nullable String refusal(QueueKey key, @Nullable TaskQueue queue) {
+  private @Nullable String refusal(NewTask task, QueueKey key, @Nullable TaskQueue queue) {
     Lane lane = state.lanes.get(key.lane());
     if (!lane.open()) {
       return "lane " + lane.path() + " was removed, and takes no new tasks";
@@ -148,15 +149,15 @@ public final class ShardBacklog {
       return "job " + key.job() + " is still being cancelled; wait, or use another name";
     }
     String limit = limitReached(lane, key);
-    return limit == null || mustMakeRoom(key)
+    return limit == null || mustMakeRoom(task)
         ? null
         : "lane " + lane.path() + " is at its limit of " + limit;
   }
 
   /** A lane that is full of tasks that wait for a job must still take the rest of that job. */
-  private boolean mustMakeRoom(QueueKey key) {
-    LaneQueues queues = state.lanePart(key.lane()).waiting();
-    return key.after().isEmpty()
+  private boolean mustMakeRoom(NewTask task) {
+    LaneQueues queues = state.lanePart(task.lane()).waiting();
+    return task.waitsAreOver()
         && queues.waitingTasks() > 0
         && queues.waitingTasks() == queues.awaitingJobs();
   }

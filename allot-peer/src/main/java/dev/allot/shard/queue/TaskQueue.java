@@ -14,6 +14,7 @@ import dev.allot.shard.store.QueueRow;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.shard.upgrade.JobNotes;
 import dev.allot.spec.TaskSpec;
+import dev.allot.spec.WaitKind;
 import dev.allot.task.TaskRef;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -36,6 +37,9 @@ public final class TaskQueue {
 
   /** Tasks that come later than this after the first are taken for a stream, and not one job. */
   private static final long SENT_WITHIN_MS = 5_000;
+
+  /** All the tasks of a queue that waits by item are read in one turn. */
+  private static final long MOST_BYTES_BY_ITEM = 1 << 20;
 
   public final long id;
   final LaneQueues.Entry entry = new LaneQueues.Entry();
@@ -73,6 +77,14 @@ public final class TaskQueue {
   /** Null unless its tasks have a {@code max_running}. */
   public @Nullable JobLimit limit;
 
+  /**
+   * Null unless its tasks each wait for an item of another job. It then stands in for the front.
+   */
+  public final @Nullable ItemFront items;
+
+  /** See {@link QueueRow#watched}. */
+  public boolean watched;
+
   public int claims;
   public long running;
   public long usedAtMs;
@@ -81,6 +93,7 @@ public final class TaskQueue {
   private final ShardBatch batch;
   private final QueueFront front;
   private final RecentWork recent = new RecentWork();
+  private @Nullable OpenTask peeked;
   private QueueTimes times;
   private long appendedAtMs;
   private long waitingBytes;
@@ -113,6 +126,11 @@ public final class TaskQueue {
     gate = row.gate();
     control = requireNonNullElse(row.control(), JobControl.NONE);
     begun = row.begun();
+    watched = row.watched();
+    items =
+        key.after().stream().anyMatch(on -> on.kind() == WaitKind.EACH)
+            ? new ItemFront(row.items())
+            : null;
   }
 
   public LanePart lanePart() {
@@ -147,8 +165,9 @@ public final class TaskQueue {
   /** How many could, but for their job's limit. */
   public long ready() {
     boolean mayStart = (key.after().isEmpty() || gate.open()) && !held() && !early();
-    boolean anyDue = waiting() > pausing.size() && pausing.size() < MAX_PAUSING;
-    return holds == 0 && mayStart && anyDue ? waiting() - pausing.size() : 0;
+    long due =
+        items == null ? waiting() - pausing.size() : (long) items.readyTasks() + returned.size();
+    return holds == 0 && mayStart && due > 0 && pausing.size() < MAX_PAUSING ? due : 0;
   }
 
   public boolean awaitsJobs() {
@@ -171,7 +190,29 @@ public final class TaskQueue {
 
   /** Whether its tasks wait for something that they, or a user, have asked for. */
   public boolean keptBack() {
-    return awaitsJobs() || held() || early();
+    return awaitsJobs()
+        || held()
+        || early()
+        || (items != null && items.anyAwaits() && items.readyTasks() == 0);
+  }
+
+  public boolean awaitsItem(long index) {
+    return items != null && items.awaits(index);
+  }
+
+  public boolean mustAskForItems() {
+    return items != null && gate.open() && !items.asked && items.anyAwaits();
+  }
+
+  /** Whether later tasks of its kind need a new queue. */
+  boolean full() {
+    return items != null
+        && (front.tail() >= ItemFront.MOST_TASKS || waitingBytes >= MOST_BYTES_BY_ITEM);
+  }
+
+  /** Reads a task that must have no result yet. */
+  public OpenTask load(long index) {
+    return OpenTask.load(new TaskRef(id, index), batch);
   }
 
   /** Whether they may ever have. Such a wait says nothing of the pool. */
@@ -208,7 +249,12 @@ public final class TaskQueue {
 
   /** Whether it has waiting tasks, and all that is known of them is in its row and on the disk. */
   boolean still() {
-    return waiting() > 0 && claims == 0 && holds == 0 && !cancelling && front.appended();
+    return waiting() > 0
+        && claims == 0
+        && holds == 0
+        && !cancelling
+        && front.appended()
+        && !mustAskForItems();
   }
 
   void dropCache() {
@@ -236,7 +282,9 @@ public final class TaskQueue {
         skipped,
         held() ? waiting() : 0,
         control.orNull(),
-        begun);
+        begun,
+        items == null ? null : items.row(),
+        watched);
   }
 
   TaskRef append(TaskSpec spec, long nowMs) {
@@ -246,6 +294,10 @@ public final class TaskQueue {
     appendedAtMs = nowMs;
     OpenTask task = front.append(spec, nowMs);
     waitingBytes += task.row().length;
+    if (items != null) {
+      items.add(task.ref().index());
+      front.evict();
+    }
     return task.ref();
   }
 
@@ -254,7 +306,10 @@ public final class TaskQueue {
     if (!returned.isEmpty() || waiting() == pausing.size()) {
       return next();
     }
-    OpenTask task = front.removeFirst();
+    OpenTask task = items == null ? front.removeFirst() : next();
+    if (items != null) {
+      drop(task.ref());
+    }
     leave(task);
     return task;
   }
@@ -266,13 +321,18 @@ public final class TaskQueue {
 
   /** Forgets a task that was cancelled in its place. */
   public void drop(TaskRef task) {
-    front.drop(task);
+    if (items == null) {
+      front.drop(task);
+    } else {
+      items.remove(task.index());
+      peeked = null;
+    }
   }
 
   /** Does a bounded part of finding the next task, and answers whether the rest is quick. */
   boolean seek() {
     long cancelledInPlace = front.tail() - head() - (waiting() - returned.size() - pausing.size());
-    return cancelledInPlace <= MAX_SKIPPED || front.skipCancelled(MAX_SKIPPED);
+    return items != null || cancelledInPlace <= MAX_SKIPPED || front.skipCancelled(MAX_SKIPPED);
   }
 
   /** Call it besides {@link #finished}. */
@@ -305,7 +365,7 @@ public final class TaskQueue {
     return new QueueWork(
         key.withPriority(priority()),
         cancelling ? 0 : waiting(),
-        keptBack(),
+        keptBack() || (items != null && items.anyAwaits()),
         times.acceptedAtMs() == 0 ? 0 : succeeded + failed,
         times,
         stream ? Math.max(0, nowMs - appendedAtMs) : -1,
@@ -317,6 +377,15 @@ public final class TaskQueue {
 
   private OpenTask next() {
     Set<TaskRef> first = returned.isEmpty() && waiting() == pausing.size() ? pausing : returned;
-    return first.isEmpty() ? front.first() : OpenTask.load(first.iterator().next(), batch);
+    if (!first.isEmpty()) {
+      return OpenTask.load(first.iterator().next(), batch);
+    }
+    if (items == null) {
+      return front.first();
+    }
+    if (peeked == null || peeked.ref().index() != items.first()) {
+      peeked = load(items.first());
+    }
+    return peeked;
   }
 }

@@ -11,6 +11,7 @@ import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.Letter;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
+import dev.allot.spec.WaitKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,7 @@ final class Followers {
     if (known == null || known.asked().tasks() < follow.tasks()) {
       batch.put(key, new Follower(shard, follow));
       record.followers += known == null ? 1 : 0;
+      record.followedByItem |= follow.on().kind() == WaitKind.EACH;
       records.save(record);
     }
   }

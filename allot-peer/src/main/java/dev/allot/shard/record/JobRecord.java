@@ -10,6 +10,7 @@ import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.JobTally;
 import dev.allot.shard.job.Letter;
+import dev.allot.spec.WaitKind;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -85,6 +86,9 @@ public final class JobRecord {
 
   JobControl control = JobControl.NONE;
 
+  /** Whether a queue has waited for it to be whole, in order to ask for its items. */
+  boolean followedByItem;
+
   /** As it was read; null if it is new. */
   final @Nullable RecordRow stored;
 
@@ -116,6 +120,7 @@ public final class JobRecord {
     endings = row.endings();
     sentAtAgeMs = row.sentAtAgeMs();
     census = row.census();
+    followedByItem = row.followedByItem();
     control = requireNonNullElse(row.control(), JobControl.NONE);
   }
 
@@ -141,7 +146,8 @@ public final class JobRecord {
         endings,
         sentAtAgeMs,
         census,
-        control.orNull());
+        control.orNull(),
+        followedByItem);
   }
 
   public List<JobRef> siblings() {
@@ -337,14 +343,21 @@ public final class JobRecord {
       return new Letter.Verdict(
           follower, "which has gained a lane since; rerun this task to wait for all of it", false);
     }
+    if (!hasVerdictOn(follower.on().kind())) {
+      return null;
+    }
     return switch (follower.on().kind()) {
-      case SUCCESS ->
-          failure() != null || state() == Job.State.SUCCEEDED
-              ? new Letter.Verdict(follower, failure(), skipped())
-              : null;
-      case END -> over() ? new Letter.Verdict(follower, null, false) : null;
-      case FAILURE ->
-          over() ? new Letter.Verdict(follower, null, state() == Job.State.SUCCEEDED) : null;
+      case SUCCESS -> new Letter.Verdict(follower, failure(), skipped());
+      case FAILURE -> new Letter.Verdict(follower, null, state() == Job.State.SUCCEEDED);
+      case END, EACH -> new Letter.Verdict(follower, null, false);
+    };
+  }
+
+  public boolean hasVerdictOn(WaitKind kind) {
+    return switch (kind) {
+      case SUCCESS -> failure() != null || state() == Job.State.SUCCEEDED;
+      case END, FAILURE -> over();
+      case EACH -> whole() || state().ended();
     };
   }
 }

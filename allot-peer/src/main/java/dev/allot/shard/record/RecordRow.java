@@ -30,7 +30,8 @@ public record RecordRow(
     long endings,
     long sentAtAgeMs,
     @Nullable Census census,
-    @Nullable JobControl control) {
+    @Nullable JobControl control,
+    boolean followedByItem) {
 
   /**
    * The tasks of one request that are not known to be stored. A row of their own lists them.

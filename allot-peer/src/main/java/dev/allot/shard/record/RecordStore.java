@@ -180,7 +180,10 @@ public final class RecordStore {
     if (!row.equals(record.stored)) {
       batch.put(RowKeys.jobRecord(record.ref.lane(), record.ref.job()), row);
     }
-    if (moved && record.followers > 0 && (record.state().ended() || record.failure() != null)) {
+    boolean itemsKnown =
+        record.followedByItem && before != null && !before.whole() && record.whole();
+    if (record.followers > 0
+        && (itemsKnown || (moved && (record.state().ended() || record.failure() != null)))) {
       mail.post(state.shard, new Letter.Notify(record.ref, 0, 0));
     }
     if (moved) {

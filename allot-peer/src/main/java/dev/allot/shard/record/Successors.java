@@ -36,7 +36,8 @@ public final class Successors {
 
   void note(Letter.Follow follow, Letter.@Nullable Verdict verdict) {
     JobRef follower = follow.follower();
-    if (follow.on().kind() != WaitKind.SUCCESS || follower.job().isEmpty()) {
+    WaitKind kind = follow.on().kind();
+    if ((kind != WaitKind.SUCCESS && kind != WaitKind.EACH) || follower.job().isEmpty()) {
       return;
     }
     byte[] key = RowKeys.successor(follow.on().ref(), follower.lane(), follower.job());
@@ -44,7 +45,7 @@ public final class Successors {
     boolean cancelled =
         (verdict != null && verdict.failure() != null)
             || (known != null && known.job().equals(follower) && known.cancelled());
-    Successor now = new Successor(follower, follow.on().kind(), cancelled);
+    Successor now = new Successor(follower, kind, cancelled);
     if (!now.equals(known)) {
       batch.put(key, now);
     }

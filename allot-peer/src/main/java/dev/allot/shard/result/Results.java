@@ -31,6 +31,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -191,17 +192,25 @@ public final class Results {
     return findWithLane(task, block).getKey();
   }
 
+  public Map<String, Task> tasksById(long block) {
+    return lanesOf(block)
+        .flatMap(lane -> lane.getValue().stream())
+        .collect(Collectors.toMap(Task::id, task -> task));
+  }
+
+  private Stream<Map.Entry<Integer, List<Task>>> lanesOf(long block) {
+    return block == state.nextBlock
+        ? open.entrySet().stream()
+        : Codec.PLAIN
+            .decode(batch.require(RowKeys.results(block)), ResultBlock.class)
+            .lanes()
+            .stream()
+            .map(part -> Map.entry(part.lane(), part.tasks()));
+  }
+
   private Map.Entry<Integer, Task> findWithLane(TaskRef task, long block) {
-    Stream<Map.Entry<Integer, List<Task>>> lanes =
-        block == state.nextBlock
-            ? open.entrySet().stream()
-            : Codec.PLAIN
-                .decode(batch.require(RowKeys.results(block)), ResultBlock.class)
-                .lanes()
-                .stream()
-                .map(part -> Map.entry(part.lane(), part.tasks()));
     String id = new TaskId(state.shard, task).toString();
-    return lanes
+    return lanesOf(block)
         .flatMap(
             lane ->
                 lane.getValue().stream()

@@ -174,7 +174,9 @@ public final class TaskListing {
           }
         }
         long index = Math.max(queue.head(), queue.id == from.at() ? from.passed() : 0);
-        Bookmark next = wantsWaiting() && queue.waiting() > 0 ? neverClaimed(queue, index) : null;
+        boolean any =
+            (wantsWaiting() && queue.waiting() > 0) || (queue.items != null && queue.claims > 0);
+        Bookmark next = any ? inPlace(queue, index) : null;
         if (next != null) {
           return next;
         }
@@ -184,7 +186,11 @@ public final class TaskListing {
 
     /** The first that have left their places in these queues, which is before each one's head. */
     private List<TaskRef> claimed(List<TaskQueue> queues, Bookmark from) {
-      Set<Long> ids = queues.stream().map(queue -> queue.id).collect(Collectors.toSet());
+      Set<Long> ids =
+          queues.stream()
+              .filter(queue -> queue.items == null)
+              .map(queue -> queue.id)
+              .collect(Collectors.toSet());
       TaskRef first = new TaskRef(from.at(), from.passed());
       return state.claims.values().stream()
           .filter(claim -> wanted(claim) && ids.contains(claim.task().queue()))
@@ -193,10 +199,14 @@ public final class TaskListing {
           .collect(Comparators.least(limit, BY_PLACE));
     }
 
-    /** Null once it has passed them all. */
-    private @Nullable Bookmark neverClaimed(TaskQueue queue, long fromIndex) {
+    /**
+     * Those from the head on, which were never claimed unless they start in any order. Null once it
+     * has passed them all.
+     */
+    private @Nullable Bookmark inPlace(TaskQueue queue, long fromIndex) {
       byte[] end = RowKeys.task(new TaskRef(queue.id, Long.MAX_VALUE));
       Explanation.Cause cause = null;
+      Explanation.Cause causeByItem = null;
       long index = fromIndex;
       while (!full()) {
         work += WORK_PER_READ;
@@ -211,15 +221,27 @@ public final class TaskListing {
           index = ref.index() + 1;
           work += rows.get(i).value().length + WORK_PER_READ / 4;
           OpenTask open = OpenTask.read(ref, rows.get(i).value());
-          if (open != null) {
+          Claim claim = state.claims.get(ref);
+          if (claim != null) {
+            if (wanted(claim)) {
+              offer(ref, Bookmark.after(ref));
+            }
+          } else if (open != null && wantsWaiting() && queue.awaitsItem(ref.index())) {
+            causeByItem = causeByItem == null ? explain(ref) : causeByItem;
+            addWaiting(open, causeByItem);
+          } else if (open != null && wantsWaiting()) {
             // Behind the first, a queue's tasks all wait for the same thing.
             cause = cause == null || cause == Explanation.Cause.NEXT_IN_LINE ? explain(ref) : cause;
-            Task task = results.describe(open, Task.State.WAITING, Claim.first(ref), null);
-            found.add(new ListedPart.Entry(task.withCause(cause), Bookmark.after(ref)));
+            addWaiting(open, cause);
           }
         }
       }
       return Bookmark.unfinished(queue.id, index);
+    }
+
+    private void addWaiting(OpenTask open, Explanation.Cause cause) {
+      Task task = results.describe(open, Task.State.WAITING, Claim.first(open.ref()), null);
+      found.add(new ListedPart.Entry(task.withCause(cause), Bookmark.after(open.ref())));
     }
 
     /** The queues' counts tell which blocks can have a wanted result. */

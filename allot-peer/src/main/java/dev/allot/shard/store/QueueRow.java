@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.allot.api.Job;
 import dev.allot.shard.job.Gate;
 import dev.allot.shard.job.JobControl;
+import dev.allot.shard.queue.ItemFront;
 import dev.allot.shard.queue.QueueKey;
 import dev.allot.shard.queue.QueueTimes;
 import dev.allot.shard.upgrade.JobNotes;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param heldTasks those of the waiting ones that are held
  * @param control its job's; null if that was never changed
  * @param begun whether its begin time has come
+ * @param items null unless its tasks each wait for an item of another job
+ * @param watched whether tasks of another job may wait for single ones of its own
  */
 public record QueueRow(
     long id,
@@ -45,7 +48,9 @@ public record QueueRow(
     long skipped,
     long heldTasks,
     @Nullable JobControl control,
-    boolean begun) {
+    boolean begun,
+    ItemFront.@Nullable Row items,
+    boolean watched) {
 
   /** Data formats 1 and 2 have no times or gate. */
   public QueueRow {
@@ -74,6 +79,8 @@ public record QueueRow(
         Gate.UNDECIDED,
         0,
         0,
+        null,
+        false,
         null,
         false);
   }
@@ -113,6 +120,8 @@ public record QueueRow(
         skipped + sign * other.skipped,
         heldTasks + sign * other.heldTasks,
         null,
+        false,
+        null,
         false);
   }
 
@@ -134,7 +143,9 @@ public record QueueRow(
 
   /** How many of a parked queue's tasks wait only for their turn. */
   public long ready() {
-    return awaitsJobs() || heldTasks > 0 || (key.beginAtMs() > 0 && !begun) ? 0 : unfinished();
+    return awaitsJobs() || heldTasks > 0 || (key.beginAtMs() > 0 && !begun)
+        ? 0
+        : items != null ? items.readyTasks() : unfinished();
   }
 
   public Job toJob(String lane) {

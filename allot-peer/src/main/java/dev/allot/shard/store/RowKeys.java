@@ -43,6 +43,7 @@ public final class RowKeys {
   private static final byte PARKED_IN_LINE = 'l';
   private static final byte PARKED = 'q';
   private static final byte SUCCESSOR = 's';
+  private static final byte WATCHERS = 'w';
 
   /** No UTF-8 text has this byte, so it sorts after every name. */
   private static final byte AFTER_TEXT = (byte) 0xff;
@@ -108,6 +109,10 @@ public final class RowKeys {
                 .put(TASK)
                 .putLong(task.queue() | Long.MIN_VALUE);
     return key.putLong(task.index()).array();
+  }
+
+  public static byte[] watchers(TaskRef task) {
+    return paired(WATCHERS, task.queue(), task.index());
   }
 
   public static byte[] key(int lane, String key) {

@@ -190,7 +190,7 @@ public final class ShardBatch {
     }
   }
 
-  private boolean hasRoom() {
+  public boolean hasRoom() {
     return uncommittedBytes() < MAX_UNCOMMITTED_BYTES;
   }
 

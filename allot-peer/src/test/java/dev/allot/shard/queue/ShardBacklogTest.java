@@ -191,6 +191,8 @@ class ShardBacklogTest {
             0,
             0,
             null,
+            false,
+            null,
             false));
     accept(task("j").stdin("x".repeat(1_000)));
 
@@ -223,7 +225,7 @@ class ShardBacklogTest {
   }
 
   private NewTask newTask(TaskRequest.Builder task) {
-    return new NewTask(lane, keys, TaskSpec.of(task.build()), 1, 0, List.of(), null, null);
+    return new NewTask(lane, keys, TaskSpec.of(task.build()), 1, 0, List.of(), true, null, null);
   }
 
   private TaskRef accept(TaskRequest.Builder task) {

@@ -11,6 +11,7 @@ import dev.allot.api.Job;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
+import dev.allot.spec.TaskSpec;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import java.util.HashMap;
@@ -124,7 +125,9 @@ public final class JobCheck implements Observer {
   public void checkAtRest() {
     for (TaskStory story : byJob.values()) {
       boolean due =
-          awaitedBy(story.request()).stream().allMatch(each -> ended(each, Task.State.SUCCEEDED));
+          !lacksItsItem(story.request())
+              && awaitedBy(story.request()).stream()
+                  .allMatch(each -> ended(each, Task.State.SUCCEEDED));
       JOB_ORDER.require(
           isNoFailure(story) || !saidToSucceed.contains(story.request().job()),
           "%s is of a job that read as succeeded",
@@ -170,7 +173,8 @@ public final class JobCheck implements Observer {
   /** A job that is cancelled while it is being sent ends the wait, though the rest may yet come. */
   private boolean followsJobCutShort(TaskStory story) {
     String reason = String.valueOf(requireNonNull(requireNonNull(story.outcome).result()).reason());
-    return reason.endsWith("was cancelled before all its tasks were sent")
+    return (reason.endsWith("was cancelled before all its tasks were sent")
+            || reason.endsWith("does not exist, or has expired"))
         && awaitedBy(story.request()).stream()
             .anyMatch(
                 each ->
@@ -183,7 +187,16 @@ public final class JobCheck implements Observer {
   }
 
   private List<TaskStory> awaitedBy(TaskRequest request) {
-    return tasksOf(request.after());
+    if (request.afterEach() == null) {
+      return tasksOf(request.after());
+    }
+    List<TaskStory> items = byJob.get(request.afterEach());
+    int item = Math.toIntExact(requireNonNull(TaskSpec.of(request).item()));
+    return item < items.size() ? List.of(items.get(item)) : List.of();
+  }
+
+  private boolean lacksItsItem(TaskRequest request) {
+    return request.afterEach() != null && awaitedBy(request).isEmpty();
   }
 
   private List<TaskStory> tasksOf(@Nullable List<String> jobs) {

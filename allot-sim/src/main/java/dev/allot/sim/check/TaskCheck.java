@@ -61,11 +61,17 @@ public final class TaskCheck {
     this.views = views;
   }
 
-  /** Gives the task a key, and opens its story. Its lane's time limit must never change. */
+  /**
+   * Gives the task a key if it has none, and opens its story. Its lane's time limit must never
+   * change.
+   */
   public TaskStory create(TaskRequest request, long laneLimitMs) {
     int number = names++;
     return open(
-        Copies.marked(request.toBuilder(), number).key(nameOf(number)).build(), laneLimitMs);
+        Copies.marked(request.toBuilder(), number)
+            .key(requireNonNullElse(request.key(), nameOf(number)))
+            .build(),
+        laneLimitMs);
   }
 
   /** Marks a task that is to be sent with no key. Its story opens once a peer has made one up. */

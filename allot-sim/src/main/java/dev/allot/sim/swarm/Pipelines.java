@@ -92,10 +92,11 @@ final class Pipelines {
   /** A last job, which waits for something else than success. */
   private TaskRequest drawSequel(String lane, String before) {
     TaskRequest.Builder sequel = TaskRequest.builder(lane).job("step" + names++);
-    return (dice.chance(0.5)
-            ? sequel.afterAny(List.of(before))
-            : sequel.afterFailure(List.of(before)))
-        .build();
+    return switch (dice.between(1, 3)) {
+      case 1 -> sequel.afterAny(List.of(before)).build();
+      case 2 -> sequel.afterFailure(List.of(before)).build();
+      default -> sequel.afterEach(before).build();
+    };
   }
 
   private List<TaskStory> drawJob(TaskRequest template) {
@@ -115,6 +116,7 @@ final class Pipelines {
       boolean fails = dice.chance(0.02);
       TaskRequest task =
           template.toBuilder()
+              .key(name + ":" + job.size())
               .jobSize(inPart ? null : Integer.valueOf(size))
               .maxRunning(limit)
               .hold(sentHeld ? true : null)

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.api.ApiError;
 import dev.allot.api.Job;
 import dev.allot.api.JobClose;
+import dev.allot.api.Lanes;
 import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
@@ -21,6 +22,7 @@ import dev.allot.api.Token;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Request;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -139,6 +141,20 @@ class HandlerStoriesTest {
     stage.world.runForMs(4_000);
     assertThat(stage.task(clean).state()).isEqualTo(Task.State.SUCCEEDED);
     assertThat(stage.task(alert).wasSkipped()).isTrue();
+  }
+
+  @Test
+  void aLaneThatIsFullOfHandlersTakesTheRestOfAJobThatIsDoomed() {
+    stage.forceLanes(Map.of("a", new Lanes.Node(1.0, null, null, 1, null, 3L)));
+    stage.submit(1, failing("first").build());
+    TaskRequest doomed = sleep("main", 10).after(List.of("first")).jobSize(2).build();
+    stage.submit(1, doomed);
+    stage.world.runForMs(1_000);
+    stage.submit(3, sleep("clean", 10).afterAny(MAIN).build());
+    stage.submit(1, doomed);
+    stage.world.runForMs(3_000);
+
+    assertThat(job(stage, "clean").succeeded()).isEqualTo(3);
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
+import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
@@ -28,6 +29,7 @@ import dev.allot.testkit.Observer;
 import dev.allot.testkit.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,33 @@ class HoldStoriesTest {
     stage.world.runForMs(10_000);
 
     assertThat(before).isLessThan(40);
+    assertThat(job(stage, "j").held()).isEqualTo(40 - before);
+  }
+
+  @Test
+  void aRequestThatAHoldAndASpreadOvertakeIsHeldOnTheNewShards() {
+    stage
+        .world
+        .network()
+        .lose(
+            envelope ->
+                envelope.body() instanceof CallMessage.Call call
+                    && call.request() instanceof Request.Submit);
+    List<TaskRequest> tasks =
+        IntStream.range(0, 40).mapToObj(i -> sleep("j", 10).key("k" + i).build()).toList();
+    stage
+        .pool
+        .host(0)
+        .<List<Submission>>call(
+            (api, reply) -> api.submit(tasks, reply), Reply.of(_ -> {}, _ -> {}));
+    stage.world.runForMs(300);
+    change("j", true, null);
+    long before = job(stage, "j").total();
+    stage.forceLanes(Map.of("a", new Lanes.Node(1, null, null, 8, null, null)));
+    stage.world.network().lose(_ -> false);
+    stage.world.runForMs(10_000);
+
+    assertThat(before).isLessThan(20);
     assertThat(job(stage, "j").held()).isEqualTo(40 - before);
   }
 

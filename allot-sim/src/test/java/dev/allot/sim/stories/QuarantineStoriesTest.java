@@ -183,7 +183,8 @@ class QuarantineStoriesTest {
     var keyless =
         new Request.Submit(
             List.of(
-                new NewTask(1, 1, TaskSpec.of(Stage.sleep("a", 1)), 0, 0, List.of(), null, null)));
+                new NewTask(
+                    1, 1, TaskSpec.of(Stage.sleep("a", 1)), 0, 0, List.of(), true, null, null)));
 
     for (int shard = 0; shard < 4; shard++) {
       var call = new CallMessage.Call(shard - 4, stage.view().epoch(), shard, keyless);

@@ -56,6 +56,7 @@ final class StoredFields {
           Map.entry("6c", "shard.queue.Parking$Entry"),
           Map.entry("71", "shard.store.QueueRow"),
           Map.entry("73", "shard.record.Successors$Successor"),
+          Map.entry("77", "shard.job.ItemWatches$Watchers"),
           Map.entry("ffff50", "replication.storage.PoolMark$Origin"),
           Map.entry("ff00", "replication.storage.Replica$Header"),
           Map.entry("ff01", "replication.storage.UndoRecord"));
@@ -65,7 +66,7 @@ final class StoredFields {
 
   /** Rows of older formats, and those of a busy moment, which {@code JobRowFormatTest} pins. */
   private static final Set<String> UNSAMPLED =
-      Set.of("47", "58", "4d", "62", "68", "63", "6a", "6c", "71");
+      Set.of("47", "58", "77", "4d", "62", "68", "63", "6a", "6c", "71");
 
   private static final int SHARD_DIGITS = 4;
 

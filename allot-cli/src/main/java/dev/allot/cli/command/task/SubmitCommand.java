@@ -73,6 +73,9 @@ public final class SubmitCommand extends Subcommand {
     if (task.hold != null && task.job == null && job.given() == 0) {
       throw usage("--hold needs --job, as `allot job release` takes a job's name");
     }
+    if (task.afterEach != null && job.given() == 0) {
+      throw usage("--after-each needs --array, --each-line or --json-lines");
+    }
     if (task.lane == null && job.jsonLines == null) {
       throw usage("--lane is missing; `allot lanes` lists them");
     }

@@ -72,6 +72,13 @@ final class TaskOptions {
           "Start once this job has ended and failed. If it succeeds, be skipped, which is no failure.")
   @Nullable List<String> afterFailure;
 
+  @Option(
+      names = "--after-each",
+      paramLabel = "JOB",
+      description =
+          "Start each item once the same item of this job has succeeded. If that does not, end as cancelled.")
+  @Nullable String afterEach;
+
   @Option(names = "--hold", description = "Wait for `allot job release`.")
   @Nullable Boolean hold;
 
@@ -249,6 +256,7 @@ final class TaskOptions {
         .after(after)
         .afterAny(afterAny)
         .afterFailure(afterFailure)
+        .afterEach(afterEach)
         .hold(hold)
         .beginAtMs(beginAtMs)
         .maxRunning(maxRunning)
