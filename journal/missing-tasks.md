@@ -1,5 +1,7 @@
 # Knowing which tasks a job lacks
 
+A [record](job-records.md) has since replaced all of this.
+
 **The problem.** A job knew its declared size and its count. Any task could therefore stand in for a missing one: one that joined later, or one that the job had before it was extended. See [the bug](bugs/later-part-fills-the-gap.md).
 
 **What makes it hard.** Release 0.5.0 lets anybody resend a refused task, in any grouping, through any peer, and even under a new key. Each such resend must still complete the job. The missing task's own shard may be the one that is away. And whether one set holds another cannot be told from a summary of fixed size.

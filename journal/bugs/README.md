@@ -34,10 +34,8 @@ These have no expected failure, for the reason given. None was mended unless a f
 
 These were seen while other bugs were mended, mostly by reading. They have no test.
 
-- An expired job's counts can join the next use of its name if a new task reaches their shard just as that returns from an outage.
 - A peer of 0.5.0 that never voted has one state file. If that is damaged at the upgrade, its store is [taken for another pool's](store-of-another-pool.md) and must be moved away by hand. Nothing tells the two apart, so `ForeignStoreStoriesTest` asks only that it says so and loses nothing.
 - A dead peer keeps its vote until it is removed, 13 s later, even if a new peer has joined meanwhile. So four deaths within that time can stop a pool that never had fewer than four running. That is more than the two failures that five peers promise, and a suspect must keep its vote while it may still be restored.
-- [The notes of a job's missing tasks](../missing-tasks.md) have bounds, beyond which only the job's size holds it back. An extension whose request for a second lane is never sent cannot be told from one of a single lane.
 - A follower that another program sends does not wait for [an `Executor`'s unsent calls](gaps-in-sending-jobs.md). The pool cannot know of them.
 - A running task misses a later mount on a host with private mounts. That is what private means, and the manual says so.
 - A killed peer loses what its running tasks printed, if that is under 4 KiB, and reading it then fails. It is the stated price of [writing no file](../whole-output.md) for little output.

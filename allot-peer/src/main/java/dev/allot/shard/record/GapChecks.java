@@ -21,19 +21,20 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Looks for the tasks of requests that were opened and never settled. Their peer may have died
- * after it stored them, and their sender need not send them again. A settled gap is looked at once,
- * as a resend may have overtaken its settlement.
+ * Looks for the tasks of gaps. A request's peer may have died after it stored them, or not have
+ * heard that it did, and its sender need not send them again.
  */
 final class GapChecks {
   /** Longer than a request takes, unless a shard is away. */
   private static final long FIRST_WAIT_MS = 5_000;
 
   private static final long LONGEST_WAIT_MS = 3_600_000;
+  private static final long LAST_WAIT_IF_SETTLED_MS = 300_000;
+  private static final int GROWTH = 4;
   private static final int TASKS_PER_LETTER = 250;
   private static final int TASKS_PER_TICK = 1_000;
 
-  private record Unsettled(JobRef job, long request) {}
+  private record GapRef(JobRef job, long request) {}
 
   private record Check(long atMs, long waitMs) {}
 
@@ -41,7 +42,7 @@ final class GapChecks {
   private final RecordStore records;
   private final JobMail mail;
   private final Loop loop;
-  private final Map<Unsettled, Check> checks = new LinkedHashMap<>();
+  private final Map<GapRef, Check> checks = new LinkedHashMap<>();
 
   GapChecks(ShardState state, ShardBatch batch, RecordStore records, JobMail mail, Loop loop) {
     this.state = state;
@@ -52,22 +53,22 @@ final class GapChecks {
     byte[] to = RowKeys.gap(false, Long.MAX_VALUE, 0);
     for (Store.Row row : batch.scan(from, to, Integer.MAX_VALUE, Integer.MAX_VALUE)) {
       RecordStore.GapRow gap = Codec.PLAIN.decode(row.value(), RecordStore.GapRow.class);
-      schedule(new Unsettled(gap.job(), gap.request()), FIRST_WAIT_MS);
+      schedule(new GapRef(gap.job(), gap.request()), FIRST_WAIT_MS);
     }
   }
 
   void expect(JobRecord record, long request) {
     if (record.gaps.containsKey(request)) {
-      schedule(new Unsettled(record.ref, request), FIRST_WAIT_MS);
+      schedule(new GapRef(record.ref, request), FIRST_WAIT_MS);
     }
   }
 
   void forget(JobRecord record, long request) {
-    checks.remove(new Unsettled(record.ref, request));
+    checks.remove(new GapRef(record.ref, request));
   }
 
   void tick() {
-    List<Unsettled> due =
+    List<GapRef> due =
         checks.entrySet().stream()
             .filter(check -> check.getValue().atMs() <= loop.nowMs())
             .map(Map.Entry::getKey)
@@ -79,7 +80,7 @@ final class GapChecks {
   }
 
   /** A peer that was only paused may store them at any time, so it asks again, ever more rarely. */
-  private int check(Unsettled gap) {
+  private int check(GapRef gap) {
     long waitMs = requireNonNull(checks.remove(gap)).waitMs();
     JobRecord record = records.find(gap.job());
     if (record == null
@@ -87,15 +88,19 @@ final class GapChecks {
         || !gap.job().livesIn(state.lanes)) {
       return 0;
     }
-    if (isUnsettled(record, gap.request())) {
-      schedule(gap, Math.min(2 * waitMs, LONGEST_WAIT_MS));
+    RecordRow.Gap entry = requireNonNull(record.gaps.get(gap.request()));
+    List<DeclaredTask> tasks = records.tasksOfGap(record, gap.request());
+    if (entry.stage().settled() && waitMs >= LAST_WAIT_IF_SETTLED_MS) {
+      records.setGap(record, gap.request(), RecordRow.Stage.AT_REST, entry.size(), tasks);
+    } else {
+      schedule(gap, Math.min(GROWTH * waitMs, LONGEST_WAIT_MS));
     }
     record.markOverdue(gap.request());
     records.save(record);
     Lane lane = state.lanes.get(gap.job().lane());
     ListMultimap<Integer, DeclaredTask> byShard =
         MultimapBuilder.treeKeys().arrayListValues().build();
-    for (DeclaredTask task : records.tasksOfGap(record, gap.request())) {
+    for (DeclaredTask task : tasks) {
       if (task.key() != null) {
         lane.shardsOf(task.key()).forEach(shard -> byShard.put(shard, task));
       }
@@ -108,12 +113,7 @@ final class GapChecks {
     return byShard.size();
   }
 
-  private static boolean isUnsettled(JobRecord record, long request) {
-    RecordRow.Gap gap = record.gaps.get(request);
-    return gap != null && gap.stage() != RecordRow.Stage.SETTLED;
-  }
-
-  private void schedule(Unsettled gap, long waitMs) {
+  private void schedule(GapRef gap, long waitMs) {
     checks.put(gap, new Check(loop.nowMs() + waitMs, waitMs));
   }
 }

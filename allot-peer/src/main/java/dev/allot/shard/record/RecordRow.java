@@ -42,7 +42,14 @@ public record RecordRow(
     UNDER_WAY,
     /** The same, but that is taking long, or the job has been cancelled since. */
     OVERDUE,
-    SETTLED
+    /** Its peer has, but a try that got no answer, or a resend, may have stored some unseen. */
+    SETTLED,
+    /** Nothing looks for its tasks any more. */
+    AT_REST;
+
+    boolean settled() {
+      return this == SETTLED || this == AT_REST;
+    }
   }
 
   /**

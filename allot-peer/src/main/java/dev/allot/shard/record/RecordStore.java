@@ -159,7 +159,7 @@ public final class RecordStore {
   }
 
   private static byte[] keyOfGap(JobRecord record, long request, RecordRow.Gap gap) {
-    return RowKeys.gap(gap.stage() == RecordRow.Stage.SETTLED, record.id, request);
+    return RowKeys.gap(gap.stage() == RecordRow.Stage.AT_REST, record.id, request);
   }
 
   void save(JobRecord record) {

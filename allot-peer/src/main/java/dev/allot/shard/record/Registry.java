@@ -164,7 +164,7 @@ public final class Registry {
             ? records.named(outcome.job())
             : records.find(outcome.job());
     RecordRow.Gap gap = record == null ? null : record.gaps.get(request);
-    if (!first || record == null || (gap != null && gap.stage() == RecordRow.Stage.SETTLED)) {
+    if (!first || record == null || (gap != null && gap.stage().settled())) {
       return false;
     }
     boolean routine =
@@ -206,7 +206,7 @@ public final class Registry {
   void list(JobRecord record, long request, RecordRow.Stage stage, List<DeclaredTask> tasks) {
     LongSummaryStatistics listed =
         record.gaps.values().stream()
-            .filter(gap -> gap.stage() == RecordRow.Stage.SETTLED)
+            .filter(gap -> gap.stage().settled())
             .mapToLong(RecordRow.Gap::tasks)
             .summaryStatistics();
     if (listed.getCount() < MOST_GAPS && listed.getSum() + tasks.size() <= MOST_LISTED) {
@@ -282,8 +282,7 @@ public final class Registry {
       return;
     }
     // A task of a request that is dropped here may still be stored, and must find its record.
-    boolean mayGrow =
-        record.gaps.values().stream().anyMatch(gap -> gap.stage() != RecordRow.Stage.SETTLED);
+    boolean mayGrow = record.gaps.values().stream().anyMatch(gap -> !gap.stage().settled());
     record.abandoned = abandon || (record.abandoned && part != null);
     if (part != null) {
       record.closePart(part);

@@ -185,10 +185,10 @@ public final class RowKeys {
     return numbered(JOB_ID, id);
   }
 
-  /** Gaps that are not settled sort first, so that a new owner can find them. */
-  public static byte[] gap(boolean settled, long jobId, long request) {
+  /** Gaps that are not at rest sort first, so that a new owner can find them. */
+  public static byte[] gap(boolean atRest, long jobId, long request) {
     return Bytes.concat(
-        new byte[] {GAP, (byte) (settled ? 1 : 0)},
+        new byte[] {GAP, (byte) (atRest ? 1 : 0)},
         Longs.toByteArray(jobId),
         Longs.toByteArray(request));
   }
