@@ -145,16 +145,17 @@ class HandlerStoriesTest {
 
   @Test
   void aLaneThatIsFullOfHandlersTakesTheRestOfAJobThatIsDoomed() {
-    stage.forceLanes(Map.of("a", new Lanes.Node(1.0, null, null, 1, null, 3L)));
-    stage.submit(1, failing("first").build());
+    Stage narrow =
+        new Stage(8, Map.of("a", new Lanes.Node(1.0, null, null, 1, null, 3L)), Stage.peers(4, 8));
+    narrow.submit(1, failing("first").build());
     TaskRequest doomed = sleep("main", 10).after(List.of("first")).jobSize(2).build();
-    stage.submit(1, doomed);
-    stage.world.runForMs(1_000);
-    stage.submit(3, sleep("clean", 10).afterAny(MAIN).build());
-    stage.submit(1, doomed);
-    stage.world.runForMs(3_000);
+    narrow.submit(1, doomed);
+    narrow.world.runForMs(1_000);
+    narrow.submit(3, sleep("clean", 10).afterAny(MAIN).build());
+    narrow.submit(1, doomed);
+    narrow.world.runForMs(3_000);
 
-    assertThat(job(stage, "clean").succeeded()).isEqualTo(3);
+    assertThat(job(narrow, "clean").succeeded()).isEqualTo(3);
   }
 
   @Test

@@ -61,57 +61,49 @@ class HoldStoriesTest {
     assertThat(job(stage, "j").succeeded()).isEqualTo(520);
   }
 
-  @Test
-  void aRequestThatAHoldOvertakesIsHeld() {
-    stage
-        .world
-        .network()
-        .lose(
-            envelope ->
-                envelope.body() instanceof CallMessage.Call call
-                    && call.request() instanceof Request.Submit);
+  @ParameterizedTest
+  @ValueSource(ints = {4, 8})
+  void aRequestThatAHoldOvertakesIsHeldEvenOnShardsThatItsLaneGainsLater(int shards) {
+    List<SimulatedHost> owners =
+        requireNonNull(stage.view().charter().lanes().leaf("a")).shards().stream()
+            .map(shard -> stage.replicas(shard).getFirst())
+            .toList();
+    SimulatedHost gateway =
+        stage.pool.hosts().stream()
+            .skip(1)
+            .filter(host -> !owners.contains(host))
+            .findFirst()
+            .orElseThrow();
+    stage.world.watch(
+        new Observer() {
+          @Override
+          public void sent(Machine from, Address to, Envelope envelope) {
+            if (envelope.body() instanceof CallMessage.Call call
+                && call.request() instanceof Request.OpenJobs) {
+              stage.world.afterMicros(1, from::pause);
+            }
+          }
+        });
     List<TaskRequest> tasks =
         IntStream.range(0, 40).mapToObj(i -> sleep("j", 10).key("k" + i).build()).toList();
-    stage.plainWorkers().stream()
-        .findFirst()
-        .orElse(stage.pool.host(0))
-        .<List<Submission>>call(
-            (api, reply) -> api.submit(tasks, reply), Reply.of(_ -> {}, _ -> {}));
-    stage.world.runForMs(300);
+    gateway.<List<Submission>>call(
+        (api, reply) -> api.submit(tasks, reply), Reply.of(_ -> {}, _ -> {}));
+    stage.world.runForMs(100);
     change("j", true, null);
-    long before = job(stage, "j").total();
-    stage.world.network().lose(_ -> false);
-    stage.world.runForMs(10_000);
-
-    assertThat(before).isLessThan(40);
-    assertThat(job(stage, "j").held()).isEqualTo(40 - before);
-  }
-
-  @Test
-  void aRequestThatAHoldAndASpreadOvertakeIsHeldOnTheNewShards() {
-    stage
-        .world
-        .network()
-        .lose(
-            envelope ->
-                envelope.body() instanceof CallMessage.Call call
-                    && call.request() instanceof Request.Submit);
-    List<TaskRequest> tasks =
-        IntStream.range(0, 40).mapToObj(i -> sleep("j", 10).key("k" + i).build()).toList();
+    assertThat(job(stage, "j").total()).isZero();
+    Lanes lanes =
+        new Lanes(
+            Map.of("a", new Lanes.Node(1, null, null, shards, null, null), "b", Stage.lane(1)));
     stage
         .pool
         .host(0)
-        .<List<Submission>>call(
-            (api, reply) -> api.submit(tasks, reply), Reply.of(_ -> {}, _ -> {}));
-    stage.world.runForMs(300);
-    change("j", true, null);
-    long before = job(stage, "j").total();
-    stage.forceLanes(Map.of("a", new Lanes.Node(1, null, null, 8, null, null)));
-    stage.world.network().lose(_ -> false);
-    stage.world.runForMs(10_000);
+        .<Lanes>call((api, reply) -> api.setLanes(lanes, reply), Reply.of(_ -> {}, _ -> {}));
+    stage.world.runForMs(500);
+    gateway.machine().resume();
+    stage.world.runForMs(5_000);
 
-    assertThat(before).isLessThan(20);
-    assertThat(job(stage, "j").held()).isEqualTo(40 - before);
+    assertThat(requireNonNull(stage.view().charter().lanes().leaf("a")).shards()).hasSize(shards);
+    assertThat(job(stage, "j").held()).isEqualTo(40);
   }
 
   @Test
