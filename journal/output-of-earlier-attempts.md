@@ -15,7 +15,7 @@ A test that was written for the mend showed a second fault. An attempt on a peer
 | Copy the old file, and empty it | It keeps the inode, but costs the file's size, and an attempt that still runs writes into the new output. |
 | **Move it to a hidden name beside it** | Chosen. It takes one `rename`, and an attempt that still runs follows its file. |
 
-The name holds the task's id, so no other task's file is replaced, and `allot logs` can trust one that it finds on its own machine. The new file gets the old one's mode. A link must stay a link, and a file in a sticky folder may not be movable, so those are copied. If neither works, the attempt fails, as it must not destroy what it cannot keep. A first attempt makes no further call.
+The name holds the task's id and the time of its acceptance, so no other task's file is replaced, and `allot logs` can trust one that it finds on its own machine. The new file gets the old one's mode. A link must stay a link, and a file in a sticky folder may not be movable, so those are copied. If neither works, the attempt fails, as it must not destroy what it cannot keep. A kept file also [stops an attempt that has stalled](trying-task-endings.md).
 
 **Telling a file from `/dev/null`.** The calls are made by the task's process, under its account, from a list that can only compare a call's result with a word of memory. `lseek` would pass over an empty file, into which the earlier attempt may yet flush its buffer. So the list compares the result of `statx` with the eight bytes that end with the mode, whose top bit is set for a regular file.
 
@@ -23,8 +23,6 @@ The name holds the task's id, so no other task's file is replaced, and `allot lo
 
 **Limits.**
 
-- If attempt 2 died before it opened the file, attempt 3 keeps the first one's output under the number 2.
-- An attempt whose peer stalls between its orders and its launch can still open the file after a later attempt has.
 - `job rerun` makes new tasks, which empty their files as any new submission does.
 - The hidden files are never deleted. None of this was tried on NFS.
 

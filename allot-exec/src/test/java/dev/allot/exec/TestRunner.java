@@ -122,6 +122,7 @@ public final class TestRunner implements AutoCloseable {
             : Map.of("gpu", Splitter.on(',').omitEmptyStrings().splitToList(gpus));
     return Runner.Launch.of(
         id,
+        0,
         attempt,
         TaskSpec.of(request),
         request.slotsOrDefault(),

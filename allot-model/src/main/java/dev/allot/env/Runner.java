@@ -72,6 +72,7 @@ public interface Runner {
    */
   record Launch(
       TaskName name,
+      long acceptedAtMs,
       int attempt,
       @Nullable Sender sender,
       ProcessSpec process,
@@ -87,6 +88,7 @@ public interface Runner {
     /** At full speed. */
     public static Launch of(
         String taskId,
+        long acceptedAtMs,
         int attempt,
         TaskSpec task,
         int slots,
@@ -97,6 +99,7 @@ public interface Runner {
       TaskName name = new TaskName(taskId, task.lane(), task.key());
       return new Launch(
           name,
+          acceptedAtMs,
           attempt,
           task.sender(),
           task.process(),
@@ -111,7 +114,7 @@ public interface Runner {
 
     public Launch withSpeed(double first) {
       return new Launch(
-          name, attempt, sender, process, policy, slots, devices, laneId, account, memoryMb, first);
+          name, acceptedAtMs, attempt, sender, process, policy, slots, devices, laneId, account, memoryMb, first);
     }
 
     public String taskId() {

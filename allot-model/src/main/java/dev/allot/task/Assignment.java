@@ -18,6 +18,7 @@ public record Assignment(
     long claim,
     int attempt,
     TaskSpec spec,
+    long acceptedAtMs,
     Team team,
     int slots,
     long allowanceMs,

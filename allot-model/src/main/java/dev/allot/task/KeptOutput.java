@@ -7,10 +7,13 @@ import java.util.Locale;
 public final class KeptOutput {
   private KeptOutput() {}
 
-  /** It is hidden, or {@code cat out/*} would take in an unfinished attempt's rows too. */
-  public static String pathOf(String file, String taskId, int attempt, Output.Stream stream) {
+  /**
+   * It is hidden, or {@code cat out/*} would take in an unfinished attempt's rows too. Every pool
+   * gives out the same ids, so the time tells their tasks apart.
+   */
+  public static String pathOf(String file, String taskId, long acceptedAtMs, int attempt, Output.Stream stream) {
     String folder = file.substring(0, file.lastIndexOf('/') + 1);
     String suffix = stream.name().toLowerCase(Locale.ROOT);
-    return folder + ".allot-" + taskId + ".attempt-" + attempt + "." + suffix;
+    return folder + ".allot-" + taskId + "." + acceptedAtMs + ".attempt-" + attempt + "." + suffix;
   }
 }

@@ -92,6 +92,7 @@ final class TaskRun {
       int shard, Assignment assignment, Map<String, List<String>> devices, long limitMb) {
     return Runner.Launch.of(
         new TaskId(shard, assignment.task()).toString(),
+        assignment.acceptedAtMs(),
         assignment.attempt(),
         assignment.spec(),
         assignment.slots(),

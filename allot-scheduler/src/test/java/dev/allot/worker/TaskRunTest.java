@@ -227,6 +227,7 @@ class TaskRunTest {
             1,
             1,
             TaskSpec.of(request),
+            0,
             new Assignment.Team(1, 1, 1, null, null, true),
             1,
             60_000,

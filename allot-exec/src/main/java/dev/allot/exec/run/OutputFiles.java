@@ -8,14 +8,20 @@ import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Syscall;
 import dev.allot.spec.ProcessSpec;
 import dev.allot.task.KeptOutput;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 
 /** The calls that send a task's streams to its files. See journal/output-of-earlier-attempts.md. */
 final class OutputFiles {
   private static final int SEEK_END = 2;
+  private static final int O_EXCL = 0x80;
   private static final int O_APPEND = 0x400;
+  private static final int RENAME_NOREPLACE = 1;
   private static final int WRITING = Linux.O_WRONLY | Linux.O_NOCTTY | Linux.O_CLOEXEC;
+
+  /** How many attempts in a row may have failed to begin. A list has no loop that counts. */
+  private static final int MOST_STALLED = 10;
 
   private static final int STATX_TYPE_AND_MODE = 3;
   private static final int STATX_BYTES = 256;
@@ -48,21 +54,21 @@ final class OutputFiles {
     String stderr = process.stderr();
     boolean oneName =
         stdout != null && stderr != null && partsOf(folder, stdout).equals(partsOf(folder, stderr));
-    if (launch.attempt() > 1 && !process.appends()) {
+    if (!process.appends()) {
       if (stdout != null) {
-        keepEarlier(folder, stdout, Output.Stream.STDOUT);
+        takeOver(folder, stdout, Output.Stream.STDOUT);
       }
       if (stderr != null && !oneName) {
-        keepEarlier(folder, stderr, Output.Stream.STDERR);
+        takeOver(folder, stderr, Output.Stream.STDERR);
       }
     }
     if (stdout != null) {
-      redirect(1, folder, stdout);
+      redirect(1, folder, stdout, Output.Stream.STDOUT);
     }
     if (oneName) {
       list.call(Syscall.DUP3, 1, 2);
     } else if (stderr != null) {
-      redirect(2, folder, stderr);
+      redirect(2, folder, stderr, Output.Stream.STDERR);
       if (stdout != null && !process.appends()) {
         shareIfOneFile();
       }
@@ -70,18 +76,51 @@ final class OutputFiles {
   }
 
   /**
+   * Gives a kept file to each earlier attempt that lacks one. The first of them was the last to
+   * write. The others get an empty one, which stops them if they have only stalled.
+   */
+  private void takeOver(String folder, String file, Output.Stream stream) {
+    failIfOvertaken(folder, file, stream);
+    int first = Math.max(1, launch.attempt() - MOST_STALLED);
+    List<CallList.Label> after = new ArrayList<>();
+    for (int attempt = launch.attempt() - 1; attempt >= first; attempt--) {
+      after.addFirst(new CallList.Label());
+      ifExists(list.text(keptFile(file, attempt, stream)), after.getFirst());
+    }
+    for (int attempt = first; attempt < launch.attempt(); attempt++) {
+      keep(folder, file, keptFile(file, attempt, stream), after.get(attempt - first));
+    }
+  }
+
+  /** This attempt has a kept file only once a later one has begun. */
+  private void failIfOvertaken(String folder, String file, Output.Stream stream) {
+    String keptFile = keptFile(file, launch.attempt(), stream);
+    int kept = list.text(keptFile);
+    CallList.Label latest = new CallList.Label();
+    list.call(Syscall.FACCESSAT, Linux.AT_FDCWD, kept).ifLess(latest);
+    // Only a call that fails can give a reason.
+    need(
+        list.open(kept, WRITING | Linux.O_CREAT | O_EXCL),
+        "take %s from a later attempt, which has made %s"
+            .formatted(Command.absolute(folder, file), Command.absolute(folder, keptFile)));
+    list.mark(latest);
+  }
+
+  /**
    * Moves the file if it can, since the earlier attempt may still be writing, on a peer that was
    * cut off. A link, or a file that the account may write but not move, is copied.
    */
-  private void keepEarlier(String folder, String file, Output.Stream stream) {
-    String keptFile = KeptOutput.pathOf(file, launch.taskId(), launch.attempt() - 1, stream);
+  private void keep(String folder, String file, String keptFile, CallList.Label done) {
     int path = list.text(file);
     int kept = list.text(keptFile);
     int status = list.words(new long[STATX_BYTES / Long.BYTES]);
+    CallList.Label exists = new CallList.Label();
+    CallList.Label moved = new CallList.Label();
     CallList.Label copy = new CallList.Label();
-    CallList.Label done = new CallList.Label();
-    // An attempt that never began gives its number to the next.
-    list.call(Syscall.FACCESSAT, Linux.AT_FDCWD, kept).ifEqual(done);
+    CallList.Label filled = new CallList.Label();
+    ifExists(path, exists);
+    list.open(path, WRITING | Linux.O_CREAT);
+    list.mark(exists);
     list.call(Syscall.STATX, Linux.AT_FDCWD, path, 0, STATX_TYPE_AND_MODE, status)
         .comparedWith(status + TYPE_WORD_OFFSET)
         .ifLess(done)
@@ -89,16 +128,24 @@ final class OutputFiles {
     // What the task could not write is not its own to move.
     CallList.Call earlier = list.open(path, WRITING).ifLess(done);
     list.call(Syscall.READLINKAT, Linux.AT_FDCWD, path, list.words(0), 1).ifGreater(copy);
+    list.call(Syscall.RENAMEAT2, Linux.AT_FDCWD, path, Linux.AT_FDCWD, kept, RENAME_NOREPLACE)
+        .ifEqual(moved);
+    // Either a later attempt came first, or the file system lacks that flag, as NFS does.
+    ifExists(kept, done);
     list.call(Syscall.RENAMEAT2, Linux.AT_FDCWD, path, Linux.AT_FDCWD, kept).ifLess(copy);
+    list.mark(moved);
     giveMode(list.open(path, WRITING | Linux.O_CREAT).ifLess(done), status).then(done);
 
     list.mark(copy);
-    list.call(Syscall.LSEEK, 0, 0, SEEK_END).argumentFrom(0, earlier.result()).ifEqual(done);
+    int anew = WRITING | Linux.O_CREAT | O_EXCL;
+    list.call(Syscall.LSEEK, 0, 0, SEEK_END).argumentFrom(0, earlier.result()).ifGreater(filled);
+    list.open(kept, anew).then(done);
+    list.mark(filled);
     String purpose =
         "keep an earlier attempt's %s as %s, which --append would make needless"
             .formatted(file, Command.absolute(folder, keptFile));
     CallList.Call from = need(list.open(path, Linux.O_RDONLY | Linux.O_CLOEXEC), purpose);
-    CallList.Call to = need(list.open(kept, WRITING | Linux.O_CREAT), purpose);
+    CallList.Call to = need(list.open(kept, anew), purpose);
     giveMode(to, status);
     CallList.Label more = new CallList.Label();
     list.mark(more);
@@ -107,7 +154,16 @@ final class OutputFiles {
         .argumentFrom(1, from.result())
         .ifGreater(more);
     need(list.call(Syscall.CLOSE).argumentFrom(0, to.result()), purpose);
+    list.call(Syscall.FTRUNCATE).argumentFrom(0, earlier.result());
     list.mark(done);
+  }
+
+  private String keptFile(String file, int attempt, Output.Stream stream) {
+    return KeptOutput.pathOf(file, launch.taskId(), launch.acceptedAtMs(), attempt, stream);
+  }
+
+  private void ifExists(int path, CallList.Label next) {
+    list.call(Syscall.FACCESSAT, Linux.AT_FDCWD, path).ifEqual(next);
   }
 
   private CallList.Call giveMode(CallList.Call open, int status) {
@@ -116,11 +172,23 @@ final class OutputFiles {
         .argumentFrom(1, status + MODE_OFFSET);
   }
 
-  private void redirect(int stream, String folder, String file) {
-    int flags = WRITING | Linux.O_CREAT | (process.appends() ? O_APPEND : Linux.O_TRUNC);
-    CallList.Call open =
-        need(list.open(list.text(file), flags), "write " + Command.absolute(folder, file));
-    list.call(Syscall.DUP3, 0, stream).argumentFrom(0, open.result()).require("dup3");
+  /**
+   * Empties the file only after a second look for a later attempt. One that comes after that look
+   * moves this very file, so no stall can make this attempt empty the other's.
+   */
+  private void redirect(int descriptor, String folder, String file, Output.Stream stream) {
+    String purpose = "write " + Command.absolute(folder, file);
+    int flags = WRITING | Linux.O_CREAT | (process.appends() ? O_APPEND : 0);
+    CallList.Call open = need(list.open(list.text(file), flags), purpose);
+    list.call(Syscall.DUP3, 0, descriptor).argumentFrom(0, open.result()).require("dup3");
+    if (!process.appends()) {
+      failIfOvertaken(folder, file, stream);
+      CallList.Label done = new CallList.Label();
+      // A device or a pipe cannot be emptied, and need not be.
+      list.call(Syscall.FTRUNCATE, descriptor, 0).comparedWith(list.words(-Linux.EINVAL)).ifEqual(done);
+      need(list.call(Syscall.FTRUNCATE, descriptor, 0), purpose);
+      list.mark(done);
+    }
   }
 
   /**

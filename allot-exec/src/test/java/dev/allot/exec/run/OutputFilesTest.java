@@ -11,6 +11,9 @@ import dev.allot.exec.Folders;
 import dev.allot.exec.RunnerCase;
 import dev.allot.exec.TestRunner;
 import dev.allot.exec.account.TaskUser;
+import dev.allot.spec.TaskSpec;
+import java.util.List;
+import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,8 +102,55 @@ class OutputFilesTest extends RunnerCase {
     assertThat(shared.toFile().list()).hasSize(2);
   }
 
+  @Test
+  void anAttemptThatBeginsAfterALaterOneLeavesItsFilesAlone() {
+    task.stderr("err");
+    assertEnded(run(3), 0, "");
+
+    for (int stale : List.of(2, 1)) {
+      Runner.Exit exit = run(stale);
+      assertThat(shared.resolve("out")).hasContent("out3");
+      assertThat(shared.resolve("err")).hasContent("err3");
+      assertThat(exit.code()).isEqualTo(126);
+      assertThat(exit.reason()).contains("later attempt");
+    }
+  }
+
+  @Test
+  void alsoIfTheFileIsALink() throws IOException {
+    Files.createSymbolicLink(shared.resolve("out"), Path.of("real"));
+    assertThat(run(2).code()).isZero();
+
+    assertThat(run(1).code()).isEqualTo(126);
+    assertThat(shared.resolve("real")).hasContent("out2");
+  }
+
+  @Test
+  void outputKeepsItsNumberThoughTheNextAttemptNeverBegan() {
+    for (int attempt : List.of(1, 2, 5)) {
+      assertThat(run(attempt).code()).isZero();
+    }
+
+    assertThat(kept(1, "stdout")).hasContent("out1");
+    assertThat(kept(2, "stdout")).hasContent("out2");
+    assertThat(kept(4, "stdout")).isEmptyFile();
+    assertThat(shared.resolve("out")).hasContent("out5");
+  }
+
+  @Test
+  void aTaskOfAnotherPoolWithTheSameIdIsAnotherTask() {
+    for (long acceptedAtMs : List.of(5L, 0L)) {
+      for (int attempt : List.of(1, 2)) {
+        assertThat(start(acceptedAtMs, attempt).exit().join().code()).isZero();
+      }
+    }
+
+    assertThat(shared.toFile().list()).hasSize(3);
+    assertThat(kept(1, "stdout")).hasContent("out1");
+  }
+
   private Path kept(int attempt, String stream) {
-    return shared.resolve(".allot-7-1.attempt-" + attempt + "." + stream);
+    return shared.resolve(".allot-7-1.0.attempt-" + attempt + "." + stream);
   }
 
   private Runner.Exit run(int attempt) {
@@ -108,6 +158,12 @@ class OutputFilesTest extends RunnerCase {
   }
 
   private TestRunner.Started start(int attempt) {
-    return peer.start(TestRunner.launch("7-1", attempt, task.build(), 1, null, 256));
+    return start(0, attempt);
+  }
+
+  private TestRunner.Started start(long acceptedAtMs, int attempt) {
+    TaskSpec spec = TaskSpec.of(task.build());
+    return peer.start(
+        Runner.Launch.of("7-1", acceptedAtMs, attempt, spec, 1, Map.of(), 1, null, 256));
   }
 }

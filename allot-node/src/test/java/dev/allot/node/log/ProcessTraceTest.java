@@ -22,7 +22,7 @@ class ProcessTraceTest {
   private static final TaskSpec TASK = TaskSpec.of(TaskRequest.sleep("a", null, 5));
 
   private static Runner.Launch launch(int attempt) {
-    return Runner.Launch.of("t1", attempt, TASK, 1, Map.of(), 0, null, 64);
+    return Runner.Launch.of("t1", 0, attempt, TASK, 1, Map.of(), 0, null, 64);
   }
 
   @Test

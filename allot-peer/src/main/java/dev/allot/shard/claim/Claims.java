@@ -129,6 +129,7 @@ public final class Claims {
             claim.number(),
             claim.attempts().size(),
             task.spec(),
+            task.acceptedAtMs(),
             queue.lanePart.team(),
             slots,
             claim.allowanceMs(),

@@ -33,7 +33,7 @@ class MemoryUseTest {
   }
 
   private static Runner.Launch launch(String id, TaskRequest request) {
-    return Runner.Launch.of(id, 1, TaskSpec.of(request), 1, Map.of(), 0, null, 900);
+    return Runner.Launch.of(id, 0, 1, TaskSpec.of(request), 1, Map.of(), 0, null, 900);
   }
 
   private Environment suspendFirstForSecondAfterMs(long ms) {

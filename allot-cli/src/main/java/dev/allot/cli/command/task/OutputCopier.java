@@ -50,7 +50,7 @@ final class OutputCopier {
     for (Copy copy : copies) {
       String file = copy.stream == Output.Stream.STDOUT ? task.stdoutFile() : task.stderrFile();
       if (file != null && attempt < task.attempts()) {
-        copy.takeFromKept(file);
+        copy.takeFromKept(file, task.acceptedAtMs());
       }
     }
     copy(copies, follow);
@@ -114,10 +114,10 @@ final class OutputCopier {
     }
 
     /** The kept file has the task's id in its name, so one that is found here is the peer's. */
-    void takeFromKept(String file) throws IOException {
+    void takeFromKept(String file, long acceptedAtMs) throws IOException {
       inFile = true;
       ended = true;
-      Path kept = Path.of(KeptOutput.pathOf(file, id, attempt, stream));
+      Path kept = Path.of(KeptOutput.pathOf(file, id, acceptedAtMs, attempt, stream));
       if (Files.isRegularFile(kept, NOFOLLOW_LINKS) && Files.isReadable(kept)) {
         Files.copy(kept, out);
         out.flush();
