@@ -152,7 +152,8 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   /** Runs a command in the background, so that the first real one finds cells and loaded code. */
   public void prepare() {
     TaskSpec task = TaskSpec.of(TaskRequest.command("", null, List.of("true")));
-    Launch rehearsal = Launch.of("rehearsal", 0, 0, task, 1, Map.of(), 0, null, REHEARSAL_MEMORY_MB);
+    Launch rehearsal =
+        Launch.of("rehearsal", 0, 0, task, 1, Map.of(), 0, null, REHEARSAL_MEMORY_MB);
     // If it fails, the first real command tries again, and reports the fault.
     new Attempt(rehearsal).begin().go(1, _ -> outputs.forget(rehearsal.taskId(), 0));
   }

@@ -114,7 +114,18 @@ public interface Runner {
 
     public Launch withSpeed(double first) {
       return new Launch(
-          name, acceptedAtMs, attempt, sender, process, policy, slots, devices, laneId, account, memoryMb, first);
+          name,
+          acceptedAtMs,
+          attempt,
+          sender,
+          process,
+          policy,
+          slots,
+          devices,
+          laneId,
+          account,
+          memoryMb,
+          first);
     }
 
     public String taskId() {

@@ -11,7 +11,8 @@ public final class KeptOutput {
    * It is hidden, or {@code cat out/*} would take in an unfinished attempt's rows too. Every pool
    * gives out the same ids, so the time tells their tasks apart.
    */
-  public static String pathOf(String file, String taskId, long acceptedAtMs, int attempt, Output.Stream stream) {
+  public static String pathOf(
+      String file, String taskId, long acceptedAtMs, int attempt, Output.Stream stream) {
     String folder = file.substring(0, file.lastIndexOf('/') + 1);
     String suffix = stream.name().toLowerCase(Locale.ROOT);
     return folder + ".allot-" + taskId + "." + acceptedAtMs + ".attempt-" + attempt + "." + suffix;

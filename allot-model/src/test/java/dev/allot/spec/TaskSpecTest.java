@@ -50,7 +50,8 @@ class TaskSpecTest {
     Map<String, List<String>> devices = Map.of("gpu", List.of("1", "0"), "fpga", List.of());
 
     assertThat(
-            Runner.Launch.of("t", 0, 1, TaskSpec.of(EMPTY), 1, devices, 0, null, 64).deviceVariables())
+            Runner.Launch.of("t", 0, 1, TaskSpec.of(EMPTY), 1, devices, 0, null, 64)
+                .deviceVariables())
         .isEqualTo(
             Map.of(
                 "CUDA_VISIBLE_DEVICES",

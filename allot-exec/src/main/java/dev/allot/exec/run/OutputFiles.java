@@ -185,7 +185,9 @@ final class OutputFiles {
       failIfOvertaken(folder, file, stream);
       CallList.Label done = new CallList.Label();
       // A device or a pipe cannot be emptied, and need not be.
-      list.call(Syscall.FTRUNCATE, descriptor, 0).comparedWith(list.words(-Linux.EINVAL)).ifEqual(done);
+      list.call(Syscall.FTRUNCATE, descriptor, 0)
+          .comparedWith(list.words(-Linux.EINVAL))
+          .ifEqual(done);
       need(list.call(Syscall.FTRUNCATE, descriptor, 0), purpose);
       list.mark(done);
     }
