@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * drops a cover when the host replaces the file under it, but the host never replaces these names.
  */
 final class Shield {
-  private static final int MODE = 040755;
-  private static final int OWNER_WRITES = 0200;
+  private static final int ALL_READ = 0555;
+  private static final int GROUP_OR_OTHERS_WRITE = 0022;
 
   /** Each takes a mount. */
   private static final int MOST_ENTRIES = 256;
@@ -46,8 +46,7 @@ final class Shield {
     int room = MOST_ENTRIES;
     while (!folders.isEmpty() && top.getNameCount() >= 2) {
       Path folder = folders.removeFirst();
-      FileStatus status = Stamp.of(folder).status();
-      if (status == null || status.uid() != 0 || (status.mode() | OWNER_WRITES) != MODE) {
+      if (!isReadOnlyForTasks(folder)) {
         return false;
       }
       try (Stream<Path> all = Files.list(folder)) {
@@ -65,6 +64,16 @@ final class Shield {
       }
     }
     return folders.isEmpty();
+  }
+
+  /** Kubernetes gives a secret's folder mode 1777, and mounts it read-only. */
+  private static boolean isReadOnlyForTasks(Path folder) {
+    FileStatus status = Stamp.of(folder).status();
+    return status != null
+        && status.isFolder()
+        && status.uid() == 0
+        && (status.mode() & ALL_READ) == ALL_READ
+        && ((status.mode() & GROUP_OR_OTHERS_WRITE) == 0 || !Files.isWritable(folder));
   }
 
   /** Returns the host's folder as it was copied. Covered files are left empty. */

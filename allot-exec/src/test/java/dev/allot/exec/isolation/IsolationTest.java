@@ -158,6 +158,31 @@ class IsolationTest extends RunnerCase {
     assertThat(task.exit().join().output()).isEqualTo("ordinary\n");
   }
 
+  /** Its folder has mode 1777 and is mounted read-only, and each version has a new folder. */
+  @Test
+  void aTaskThatPriesWithoutPauseMissesEveryRotationOfAKubernetesSecret()
+      throws IOException, InterruptedException {
+    assumeTrue(TaskUser.PEER_IS_ROOT);
+    Path volume = Folders.create(peer.data.resolve("volume"), "rwxrwxrwx");
+    Path mounted = Folders.create(peer.secret.getParent(), "rwxr-xr-x");
+    String rotate =
+        "cd $1; mkdir -m 755 ..$2; echo SECRET >..$2/current; chmod 644 ..$2/current;"
+            + " ln -s ..$2 ..next; mv -T ..next ..data; rm -rf ..$(($2 - 1))";
+    TestRunner.onHost(rotate + "; ln -s ..data/current; chmod +t .", volume, 0);
+    assertThat(TestRunner.onHost("mount --bind -o ro $1 $2", volume, mounted)).isEmpty();
+    try {
+      TestRunner.Started task = pry("echo begun", "read line <$1 && echo $line && break", "");
+      for (int version = 1; version < 10; version++) {
+        TestRunner.onHost(rotate, volume, version);
+      }
+      Files.createFile(folder.resolve("done"));
+
+      assertThat(task.exit().join().output()).isEqualTo("begun\n");
+    } finally {
+      TestRunner.onHost("umount --lazy $1", mounted);
+    }
+  }
+
   @Test
   void aSecretThatIsReplacedInAFolderThatTasksMayWriteIsHiddenAgain()
       throws IOException, InterruptedException {
