@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import dev.allot.api.Sender;
 import dev.allot.env.Runner;
 import dev.allot.exec.account.TaskUser.Role;
+import dev.allot.exec.linux.FileStatus;
 import dev.allot.exec.linux.UnixAccount;
 import dev.allot.lane.Identities;
 import java.io.IOException;
@@ -32,6 +33,8 @@ public final class TaskUsers {
   /** For a container that has only 65,536 numbers. Its accounts begin at 1,000. */
   private static final int FIRST_LANE_UID_IN_CONTAINER = 30_000;
 
+  private static final int OTHER_BITS = 0007;
+  private static final int GROUP_AND_OTHER_BITS = 0077;
   private static final String ALL_LANES = "";
   private static final String GROUP_MARK = "@";
   private static final UnixAccount PEER =
@@ -128,6 +131,22 @@ public final class TaskUsers {
   /** The lanes and groups that the operator named. */
   public Set<String> subtrees() {
     return Set.copyOf(bySubtree.keySet().stream().filter(lane -> !lane.equals(ALL_LANES)).toList());
+  }
+
+  /** Whether the file's owner and mode keep out every account but root that this peer gives. */
+  public boolean areShutOutBy(FileStatus file) {
+    // A named account may have, or later join, any group.
+    boolean named = !TaskUser.PEER_IS_ROOT || !bySubtree.isEmpty() || !allowed.isEmpty();
+    return (file.mode() & (named ? GROUP_AND_OTHER_BITS : OTHER_BITS)) == 0 && !mayGive(file.uid());
+  }
+
+  private boolean mayGive(int uid) {
+    int firstLane = UidMap.FULL ? FIRST_LANE_UID : FIRST_LANE_UID_IN_CONTAINER;
+    return TaskUser.mayBe(uid)
+        && (!TaskUser.PEER_IS_ROOT
+            || !allowed.isEmpty()
+            || uid >= firstLane
+            || bySubtree.values().stream().anyMatch(account -> account.uid() == uid));
   }
 
   /** Whether a task whose token or lane names this account could not start here just now. */

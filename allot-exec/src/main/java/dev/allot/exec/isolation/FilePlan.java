@@ -111,7 +111,7 @@ public record FilePlan(
   }
 
   /** Whether its owner and mode keep out every task that does not run as root. */
-  static boolean shutsTasksOut(FileStatus file) {
+  private static boolean shutsTasksOut(FileStatus file) {
     return !TaskUser.mayBe(file.uid()) && (file.mode() & GROUP_AND_OTHER_BITS) == 0;
   }
 }

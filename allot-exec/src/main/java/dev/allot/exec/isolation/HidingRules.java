@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.exec.ExecConfig;
 import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.account.TaskUsers;
 import dev.allot.exec.linux.FileStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,15 +23,18 @@ public final class HidingRules {
 
   /** Why the peer must not start with these hidden paths, or null if it can keep them all. */
   public static @Nullable String objection(ExecConfig config) throws IOException {
-    if (!config.isolate() || config.slots() == 0) {
-      return null;
-    }
+    String objection = config.isolate() && config.slots() > 0 ? objectionToCovers(config) : null;
+    // Landlock has no covers, and refuses whatever comes under a hidden name.
+    return objection != null && Isolation.NAMESPACES.problem() == null ? objection : null;
+  }
+
+  private static @Nullable String objectionToCovers(ExecConfig config) throws IOException {
     List<Path> all = config.hidden().stream().map(Path::toAbsolutePath).toList();
     List<Path> folders = all.stream().filter(Files::isDirectory).map(HiddenPaths::resolve).toList();
     FilePlan plan = FilePlan.of(ResolvedPath.ofAll(all), List.of(), FilePlan.Viewer.USUAL);
     for (Path path : all) {
       Path real = HiddenPaths.resolve(path);
-      if (folders.stream().anyMatch(real::startsWith) || isClosedToTasks(real)) {
+      if (folders.stream().anyMatch(real::startsWith) || isClosed(real, config.taskUsers())) {
         continue;
       }
       if (Files.notExists(real)) {
@@ -40,21 +44,33 @@ public final class HidingRules {
       }
       // No mode keeps an ordinary user's key from their own tasks, and every peer needs a key.
       boolean ownKey = !TaskUser.PEER_IS_ROOT && path.normalize().equals(config.pool());
-      if (!ownKey && !plan.shielded().contains(requireNonNull(real.getParent()))) {
+      if (!ownKey && !isShielded(path, plan)) {
         return "running tasks could read %s whenever it is replaced; %s"
             .formatted(
                 path,
                 (TaskUser.PEER_IS_ROOT ? "make it root's with mode 600, or " : "")
-                    + "move it to a folder of its own and give that to --hide");
+                    + "keep it in a folder of its own and give that to --hide");
       }
     }
     return null;
   }
 
-  private static boolean isClosedToTasks(Path real) throws IOException {
+  /** Each link on the way counts too, as it may be pointed at a file that has no shield yet. */
+  private static boolean isShielded(Path path, FilePlan plan) {
+    Path real = HiddenPaths.resolve(path);
+    Stream<Path> links =
+        ResolvedPath.ofAll(List.of(path)).stream()
+            .flatMap(each -> each.links().stream())
+            // One such as /var/run belongs to the system, and not to the secret.
+            .filter(link -> !path.startsWith(link) || path.equals(link));
+    return Stream.concat(Stream.of(real), links)
+        .allMatch(name -> plan.shielded().contains(requireNonNull(name.getParent())));
+  }
+
+  private static boolean isClosed(Path real, TaskUsers users) throws IOException {
     for (Path part : Stream.concat(Stream.of(real), HiddenPaths.ancestors(real)).toList()) {
       FileStatus status = FileStatus.of(part);
-      if (status != null && FilePlan.shutsTasksOut(status)) {
+      if (status != null && users.areShutOutBy(status)) {
         return true;
       }
     }

@@ -1,17 +1,20 @@
 package dev.allot.exec.isolation;
 
+import static dev.allot.exec.TestRunner.onHost;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.allot.exec.ExecConfig;
 import dev.allot.exec.Folders;
 import dev.allot.exec.TaskLimits;
+import dev.allot.exec.TestRunner;
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.account.TaskUsers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,9 +59,58 @@ class HidingRulesTest {
     }
   }
 
-  private String objectionTo(Path... hidden) throws IOException {
+  @Test
+  void aModeNeedOnlyKeepOutTheAccountsThatThePeerGives() throws IOException {
+    assumeTrue(TaskUser.PEER_IS_ROOT);
+    TaskUsers daemon = TaskUsers.parse(List.of("daemon"), List.of(), null);
+    TaskUsers bin = TaskUsers.parse(List.of("bin"), List.of(), null);
+    TaskUsers people = TaskUsers.parse(List.of(), List.of("@daemon"), null);
+
+    onHost("chown daemon $1; chmod 600 $1", secret);
+    assertThat(objectionTo(secret)).isNull();
+    assertThat(objection(bin, secret)).isNull();
+    assertThat(objection(daemon, secret)).isNotNull();
+    assertThat(objection(people, secret)).isNotNull();
+
+    onHost("chown root:daemon $1; chmod 640 $1", secret);
+    assertThat(objectionTo(secret)).isNull();
+    assertThat(objection(daemon, secret)).isNotNull();
+    assertThat(objection(people, secret)).isNotNull();
+
+    onHost("chown 2100000001 $1; chmod 600 $1", secret);
+    assertThat(objectionTo(secret)).as("a lane's own").isNotNull();
+  }
+
+  @Test
+  void underLandlockNoPathIsRefusedAsItsRulesGoByName() throws IOException {
+    assumeTrue(TaskUser.PEER_IS_ROOT && Isolation.LANDLOCK.problem() == null);
+    List<String> java = TestRunner.java(HidingRulesTest.class, secret, secrets.resolve("later"));
+
+    assertThat(onHost("setpriv --bounding-set -sys_admin \"$@\"", java.toArray())).endsWith("null");
+  }
+
+  public static void main(String[] paths) throws IOException {
+    System.out.print(objectionTo(Stream.of(paths).map(Path::of).toArray(Path[]::new)));
+  }
+
+  @Test
+  void aShieldDoesNotDoIfALinkOnTheWayHasNone() throws IOException {
+    assumeTrue(TaskUser.PEER_IS_ROOT);
+    Path version = Folders.create(secrets.resolve("..1"), "rwxr-xr-x");
+    Path target = Folders.replace(version.resolve("key"), "SECRET", "rw-r--r--");
+
+    assertThat(objectionTo(target)).isNull();
+    assertThat(objectionTo(Files.createSymbolicLink(secrets.resolve("key"), target)))
+        .contains("whenever it is replaced");
+  }
+
+  private static String objectionTo(Path... hidden) throws IOException {
+    return objection(TaskUsers.DEFAULT, hidden);
+  }
+
+  private static String objection(TaskUsers users, Path... hidden) throws IOException {
+    Path unused = Path.of("unused");
     return HidingRules.objection(
-        new ExecConfig(
-            folder, folder, List.of(hidden), 1, true, TaskUsers.DEFAULT, TaskLimits.DEFAULT));
+        new ExecConfig(unused, unused, List.of(hidden), 1, true, users, TaskLimits.DEFAULT));
   }
 }
