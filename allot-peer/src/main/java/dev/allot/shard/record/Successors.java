@@ -19,6 +19,8 @@ public final class Successors {
   private static final int ROWS_PER_DELETION = 500;
 
   /**
+   * A job that has waited.
+   *
    * @param cancelled whether some of its tasks were told that the job had failed
    */
   public record Successor(JobRef job, WaitKind kind, boolean cancelled) {}

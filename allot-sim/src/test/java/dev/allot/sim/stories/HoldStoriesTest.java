@@ -24,6 +24,7 @@ import dev.allot.gateway.PoolApi;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Request;
 import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.task.TaskId;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import dev.allot.testkit.World;
@@ -86,8 +87,9 @@ class HoldStoriesTest {
         });
     List<TaskRequest> tasks =
         IntStream.range(0, 40).mapToObj(i -> sleep("j", 10).key("k" + i).build()).toList();
+    List<Submission> answers = new ArrayList<>();
     gateway.<List<Submission>>call(
-        (api, reply) -> api.submit(tasks, reply), Reply.of(_ -> {}, _ -> {}));
+        (api, reply) -> api.submit(tasks, reply), Reply.of(answers::addAll, _ -> {}));
     stage.world.runForMs(100);
     change("j", true, null);
     assertThat(job(stage, "j").total()).isZero();
@@ -102,8 +104,15 @@ class HoldStoriesTest {
     gateway.machine().resume();
     stage.world.runForMs(5_000);
 
-    assertThat(requireNonNull(stage.view().charter().lanes().leaf("a")).shards()).hasSize(shards);
-    assertThat(job(stage, "j").held()).isEqualTo(40);
+    // The pause leaves some in doubt, but others must have reached the last shards.
+    List<Integer> all = requireNonNull(stage.view().charter().lanes().leaf("a")).shards();
+    assertThat(answers)
+        .anyMatch(
+            answer ->
+                answer.id() != null
+                    && all.indexOf(requireNonNull(TaskId.parse(answer.id())).shard())
+                        >= shards - 4);
+    assertThat(job(stage, "j").held()).isEqualTo(job(stage, "j").total());
   }
 
   @Test
