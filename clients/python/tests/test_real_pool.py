@@ -108,6 +108,24 @@ class RealPoolTest(PoolTestCase):
         self.client.submit([step])
         self.assertEqual(self.client.wait(link.id).state, "succeeded")
 
+    def test_a_held_pipeline_is_released_and_mended(self) -> None:
+        nap = TaskRequest("batch", key="nap:0", job="nap", sleep_ms=300, time_limit_ms=1, hold=True)
+        each = TaskRequest("batch", job="each", position=0, sleep_ms=1, after_each="nap")
+        alert = TaskRequest("batch", job="alert", sleep_ms=1, after_failure=["nap"])
+        unneeded = TaskRequest("batch", sleep_ms=1, after_failure=["alert"])
+        ids = [str(sent.id) for sent in self.client.submit([nap, each, alert, unneeded])]
+        [held] = self.client.set_job("batch", "nap", priority=2)
+        self.assertEqual((held.held, held.priority, self.client.why(ids[0]).cause), (1, 2, "held"))
+        self.client.hold_job("batch", "nap")
+        self.client.release_job("batch", "nap")
+        ended = [self.client.wait(task_id) for task_id in ids]
+        self.assertEqual(
+            [(task.state, task.skipped) for task in ended],
+            [("failed", False), ("cancelled", False), ("succeeded", False), ("cancelled", True)],
+        )
+        self.client.rerun_job("batch", "nap", time_limit_ms=60_000, followers=True)
+        self.assertEqual(self.client.wait_for_job("batch", "each")[0].state, "succeeded")
+
     def test_a_link_waits_for_the_end_of_a_generator(self) -> None:
         links: list[str] = []
 

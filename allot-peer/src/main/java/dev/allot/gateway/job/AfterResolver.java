@@ -168,7 +168,8 @@ final class AfterResolver {
 
   /** The jobs that a name means, given in the task's own lane. Empty if there is no such job. */
   List<JobRef> meaningOf(JobRef name) {
-    return named(name).isEmpty() ? Stream.ofNullable(byId.get(idOf(name))).toList() : named(name);
+    JobRef withId = byId.get(idOf(name));
+    return withId != null && named(name).isEmpty() ? List.of(withId) : named(name);
   }
 
   private List<JobRef> named(JobRef name) {

@@ -114,7 +114,9 @@ public final class ItemWaits {
     if (queue == null || queue.items == null) {
       return;
     }
-    List<Integer> indexes = ended.indexes().stream().filter(queue.items::awaits).toList();
+    // A question that came twice in one batch is answered twice in one letter.
+    List<Integer> indexes =
+        ended.indexes().stream().distinct().filter(queue.items::awaits).toList();
     if (ended.ending() == ItemEnding.SUCCEEDED) {
       indexes.forEach(queue.items::release);
       state.changed(queue);

@@ -16,6 +16,10 @@ public final class ItemFront {
   /** The sets as {@link BitSet#toLongArray} gives them. */
   public record Row(List<Long> awaiting, List<Long> ready, boolean asked) {
 
+    public long awaitingTasks() {
+      return awaiting.stream().mapToInt(Long::bitCount).sum();
+    }
+
     public long readyTasks() {
       return ready.stream().mapToInt(Long::bitCount).sum();
     }
@@ -51,6 +55,10 @@ public final class ItemFront {
 
   int readyTasks() {
     return ready.cardinality();
+  }
+
+  int awaitingTasks() {
+    return awaiting.cardinality();
   }
 
   void add(long index) {

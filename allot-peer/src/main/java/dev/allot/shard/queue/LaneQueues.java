@@ -196,7 +196,10 @@ public final class LaneQueues {
     if (entry.waitingTasks != waiting || entry.startableTasks != startable) {
       updateShape(queue, entry, waiting, startable);
     }
-    long awaiting = queue.awaitsJobs() ? waiting : 0;
+    long awaiting =
+        queue.awaitsJobs()
+            ? waiting
+            : queue.items == null ? 0 : Math.min(waiting, queue.items.awaitingTasks());
     awaitingJobs += awaiting - entry.awaitingJobs;
     entry.awaitingJobs = awaiting;
     waitingBytes += bytes - entry.waitingBytes;

@@ -67,7 +67,7 @@ public final class ParkedCounts {
     long startable = limit == 0 ? queue.ready() : Math.min(queue.ready(), limit);
     tasks += sign * waiting;
     bytes += sign * queue.waitingBytes();
-    awaitingJobs += queue.awaitsJobs() ? sign * waiting : 0;
+    awaitingJobs += sign * queue.awaitingJobs();
     Shape shape = queue.key().shape();
     Line before = lines.getOrDefault(shape, new Line(shape, queue.id(), 0, 0, 0));
     if (before.queues() + sign == 0) {

@@ -137,6 +137,11 @@ public record QueueRow(
     return !key.after().isEmpty() && !gate.decided();
   }
 
+  /** How many of a parked queue's tasks wait for other jobs, or for items of one. */
+  public long awaitingJobs() {
+    return awaitsJobs() ? unfinished() : items == null ? 0 : items.awaitingTasks();
+  }
+
   public int priority() {
     return requireNonNullElse(control, JobControl.NONE).priorityOf(key);
   }

@@ -170,6 +170,22 @@ class AfterEachStoriesTest {
   }
 
   @Test
+  void aLaneThatIsFullOfTasksThatWaitForItemsTakesTheRestOfAnEarlierJob() {
+    Stage narrow =
+        new Stage(8, Map.of("a", new Lanes.Node(1.0, null, null, 1, null, 2L)), Stage.peers(4, 8));
+    TaskRequest start = sleep("start", 10).jobSize(2).build();
+    narrow.submit(1, start);
+    narrow.world.runForMs(1_000);
+    narrow.submit(List.of(sleep("first", 10).key("first:0").after(List.of("start")).build()));
+    narrow.submit(List.of(second(10).key("second:0").build()));
+    narrow.world.runForMs(1_000);
+    narrow.submit(1, start);
+    narrow.world.runForMs(1_000);
+
+    assertThat(job(narrow, "second").succeeded()).isEqualTo(1);
+  }
+
+  @Test
   void aTaskThatIsNoItemIsRefused() {
     array(1, _ -> sleep("first", 10));
 

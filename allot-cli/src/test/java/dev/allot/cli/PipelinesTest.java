@@ -1,0 +1,87 @@
+package dev.allot.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.Job;
+import dev.allot.cli.local.LocalPool;
+import dev.allot.client.AllotClient;
+import dev.allot.client.ClientConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Pipelines through the command line and the Java client, against real peers. */
+@Timeout(180)
+class PipelinesTest {
+
+  @TempDir static Path home;
+  private static Shell shell;
+
+  @BeforeAll
+  static void up() throws IOException {
+    shell = new Shell(home);
+    shell.ok(
+        "up --peers 3 --slots 4 --lanes", shell.write("lanes.yaml", "lanes: {a: {weight: 1}}"));
+  }
+
+  @AfterAll
+  static void down() {
+    shell.ok("down");
+  }
+
+  @Test
+  void aHeldJobStartsItsCleanUpAndSkipsItsHandler() {
+    shell.ok("submit --lane a --job main --array 1-3 --hold --sleep 1ms");
+    long id = client().jobs("a", "main").getFirst().id();
+    shell.ok("submit --lane a --job alert --after-failure main -- true");
+    shell.ok("submit --lane a --job tidy --after-any " + id + " -- echo tidied");
+
+    assertThat(shell.ok("why main:1")).contains("Job main is held");
+    assertThat(shell.ok("job set main --priority 4")).contains("(3 held)");
+    assertThat(client().holdJob("a", "main")).map(Job::priority).containsExactly(4);
+    shell.ok("job release " + id);
+
+    assertThat(shell.run("job wait alert")).isEqualTo(new Shell.Outcome(0, "", "1 skipped\n"));
+    assertThat(shell.ok("job logs tidy --follow")).isEqualTo("tidied");
+    assertThat(shell.ok("job logs alert")).isEmpty();
+    assertThat(shell.ok("submit --lane a --after-failure main --wait -- echo never")).isEmpty();
+    assertThat(shell.fails("submit --lane a --hold -- true")).contains("--hold needs --job");
+  }
+
+  @Test
+  void aRerunWithMoreTimeMendsAChainOfArrays() {
+    shell.ok("submit --lane a --job nap --array 0-1 --time-limit 500ms -- sleep {}");
+    shell.ok("submit --lane a --job each --array 0-1 --after-each nap -- echo {}");
+    shell.ok("submit --lane a --job sum --after each -- true");
+    assertThat(shell.run("job wait nap").exitCode()).isEqualTo(1);
+    assertThat(shell.run("job wait each").exitCode()).isEqualTo(1);
+    assertThat(shell.ok("why each:1"))
+        .contains("item 1 of job nap in lane a, which did not succeed");
+
+    assertThat(shell.ok("job rerun nap --time-limit 1 --memory 200M --followers --wait").lines())
+        .containsExactlyInAnyOrder("nap.rerun-1", "each.rerun-1", "sum.rerun-1");
+    shell.ok("job wait sum");
+    assertThat(shell.ok("job logs each")).isEqualTo("0\n1");
+  }
+
+  @Test
+  void aJobThatBeginsLaterCanBeSentAgain() {
+    shell.ok("submit --lane a --job night --array 1-2 --begin now+1h --sleep 1ms");
+
+    assertThat(
+            shell.run("submit --lane a --job night --array 1-2 --begin now+1h --sleep 1ms").err())
+        .contains("has all of these tasks already");
+    assertThat(shell.ok("why night:1")).contains("may not begin before");
+    shell.ok("submit --lane a --begin 1s --wait --sleep 1ms");
+  }
+
+  private static AllotClient client() {
+    LocalPool pool = LocalPool.open(home.resolve(".local/state/allot/pool"));
+    return new AllotClient(
+        new ClientConfig(pool.urls(), pool.token(), null, ClientConfig.DEFAULT_PATIENCE));
+  }
+}
