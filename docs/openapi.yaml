@@ -773,7 +773,6 @@ components:
         after: {type: array, items: {type: string}, description: "It starts once every task of these jobs has succeeded, and is cancelled if one does not."}
         max_running: {type: integer, description: The most tasks of its job that run at once.}
         job_size: {type: integer, description: "How many tasks its job has in this lane. No task starts after a job that has fewer."}
-        sender: {readOnly: true, description: "The pool's own note of the token. It is never shown, and is refused in a request."}
         first_sender: {$ref: "#/components/schemas/FirstSender"}
         position: {type: integer, description: "Its place in its job, for a task whose key is not `JOB:NUMBER`. It is not compared in a resend."}
     FirstSender:

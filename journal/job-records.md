@@ -16,7 +16,7 @@ The plan was that a submission registers a part with a count, and each task stor
 
 So there are two kinds of part. A sender's named part holds no keys, and only its sender closes it. Each request is also a gap of keys, which closes by itself. Tasks store only the job's id.
 
-This departs from "refusals need no rows". A partly refused request leaves one packed row, and a job lists at most 50,000 tasks. Beyond that it only counts them, and must be closed by hand. A request that stores nothing leaves nothing, and nothing rereads a row after seven minutes.
+This departs from "refusals need no rows". A partly refused request leaves one packed row, and a job lists at most 50,000 tasks. Beyond that it only counts them, and waits for their part to be closed, or else must be closed by hand. A request that stores nothing leaves nothing, and nothing rereads a row after seven minutes.
 
 One guess remains. A task with no key, or a made-up one, has no identity but its content, so a later identical task counts as its resend. An earlier one no longer does.
 
@@ -31,6 +31,8 @@ A story with 300 lists of 30 awaited jobs allowed 0.6.0 to ask about 40,000 jobs
 ## 100,000 jobs
 
 Raising the limit would have put 25,000 queues in each snapshot, and in each report of permits. So queues beyond 1 MiB are parked in rows. The price is that only about the first 1,000 jobs on a shard alternate, and the rest wait by priority and age.
+
+With the room in memory cut to 2,500 bytes a lane, so that nearly every queue was parked, 1,000 swarm seeds broke no promise.
 
 One run on three real peers with 1 GiB heaps, which shared four cores of a machine at a load of about 100. There were 50,000 jobs of one empty task, and 50,000 that each waited for one of them and had a limit.
 

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * @param near tasks with the same text prefer the same peers
  * @param followed its sender reads the output as it comes, so the task waits for that reader where
  *     its peer would otherwise drop unread bytes
- * @param sender set by the pool, which refuses it from a client and never shows it
  * @param devices how many of its peer's devices of each kind it has to itself
  * @param graceMs when it is stopped, the time from SIGTERM to SIGKILL
  * @param after it starts once every task of these jobs has succeeded, and is cancelled if one does
@@ -61,7 +60,6 @@ public record TaskRequest(
     @Nullable Boolean suspend,
     @Nullable String near,
     @Nullable Boolean followed,
-    @Nullable Sender sender,
     @Nullable Map<String, Integer> devices,
     @Nullable Long graceMs,
     @Nullable List<String> after,
@@ -122,21 +120,11 @@ public record TaskRequest(
         .position(position)
         .killLeftovers(killLeftovers)
         .append(append)
-        .followed(followed)
-        .sender(sender);
+        .followed(followed);
   }
 
   public TaskRequest withKey(String newKey) {
     return toBuilder().key(newKey).build();
-  }
-
-  public TaskRequest sentBy(@Nullable Sender who) {
-    return toBuilder().sender(who).build();
-  }
-
-  /** The Unix account of its sender's token, or empty if that has none. */
-  public String accountOrNone() {
-    return sender == null || sender.account() == null ? "" : sender.account();
   }
 
   public int slotsOrDefault() {
@@ -188,7 +176,7 @@ public record TaskRequest(
     private @Nullable Boolean suspend;
     private @Nullable String near;
     private @Nullable Boolean followed;
-    private @Nullable Sender sender;
+
     private @Nullable Map<String, Integer> devices;
     private @Nullable Long graceMs;
     private @Nullable List<String> after;
@@ -313,11 +301,6 @@ public record TaskRequest(
       return this;
     }
 
-    private Builder sender(@Nullable Sender sender) {
-      this.sender = sender;
-      return this;
-    }
-
     public Builder devices(@Nullable Map<String, Integer> devices) {
       this.devices = devices;
       return this;
@@ -387,7 +370,6 @@ public record TaskRequest(
           suspend,
           near,
           followed,
-          sender,
           devices,
           graceMs,
           after,

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import dev.allot.api.FirstSender;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
+import dev.allot.api.Sender;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
 import dev.allot.env.TaskName;
@@ -101,6 +103,18 @@ public final class TestRunner implements AutoCloseable {
   }
 
   /** The lane's id comes from its name. */
+  /** As a gateway does for the admin's rerun. */
+  public static TaskRequest sentBy(Sender sender, TaskRequest task) {
+    return task.toBuilder()
+        .firstSender(new FirstSender(sender.name(), sender.account(), null))
+        .build();
+  }
+
+  private static Sender senderOf(TaskRequest task) {
+    FirstSender first = task.firstSender();
+    return first == null ? null : new Sender(first.name(), first.account());
+  }
+
   public static Runner.Launch launch(TaskRequest request, String account) {
     return launch(request, account, 1);
   }
@@ -123,7 +137,7 @@ public final class TestRunner implements AutoCloseable {
     return Runner.Launch.of(
         id,
         attempt,
-        TaskSpec.of(request),
+        TaskSpec.of(request, senderOf(request)),
         request.slotsOrDefault(),
         devices,
         laneId,

@@ -22,11 +22,16 @@ public record TaskSpec(
     RunPolicy policy,
     JobLink job) {
 
+  /** With no sender, for what does not depend on one. */
   public static TaskSpec of(TaskRequest task) {
+    return of(task, null);
+  }
+
+  public static TaskSpec of(TaskRequest task, @Nullable Sender sender) {
     return new TaskSpec(
         task.lane(),
         task.key(),
-        task.sender(),
+        sender,
         ProcessSpec.of(task),
         Resources.of(task),
         RunPolicy.of(task),

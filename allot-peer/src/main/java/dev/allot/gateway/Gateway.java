@@ -126,12 +126,17 @@ public final class Gateway {
     spreader.viewChanged();
   }
 
-  public void submit(TaskBatch batch, Precondition condition, Reply<List<Submission>> reply) {
-    submitter.submit(batch, null, condition, reply);
+  public void submit(
+      TaskBatch batch,
+      @Nullable Sender caller,
+      Precondition condition,
+      Reply<List<Submission>> reply) {
+    submitter.submit(batch, caller, null, condition, reply);
   }
 
-  public void conflicts(List<TaskRequest> tasks, Reply<List<Integer>> reply) {
-    conflicts.find(tasks, reply);
+  public void conflicts(
+      List<TaskRequest> tasks, @Nullable Sender caller, Reply<List<Integer>> reply) {
+    conflicts.find(tasks, caller, reply);
   }
 
   public void task(String id, long waitMs, Reply<Task> reply) {

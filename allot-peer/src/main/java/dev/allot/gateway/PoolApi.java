@@ -37,15 +37,18 @@ import org.jspecify.annotations.Nullable;
 public interface PoolApi {
   void found(Lanes lanes, String adminTokenHash, int shards, Reply<Peers> reply);
 
-  /** Fails as a whole, storing nothing, if any task is invalid. */
-  void submit(TaskBatch batch, Reply<List<Submission>> reply);
+  /**
+   * Fails as a whole, storing nothing, if any task is invalid. Here and below, a team's calls put
+   * their token's sender in the caller's place.
+   */
+  void submit(TaskBatch batch, @Nullable Sender caller, Reply<List<Submission>> reply);
 
   default void submit(List<TaskRequest> tasks, Reply<List<Submission>> reply) {
-    submit(TaskBatch.of(tasks), reply);
+    submit(TaskBatch.of(tasks), null, reply);
   }
 
   /** The places of the tasks whose keys belong to different tasks. It stores nothing. */
-  void conflicts(List<TaskRequest> tasks, Reply<List<Integer>> reply);
+  void conflicts(List<TaskRequest> tasks, @Nullable Sender caller, Reply<List<Integer>> reply);
 
   void task(String id, long waitMs, Reply<Task> reply);
 
@@ -97,7 +100,6 @@ public interface PoolApi {
   /** Answers with the job; with none if there is no such job. */
   void closeJob(JobClose close, Reply<List<Job>> reply);
 
-  /** A team's calls put their token's sender in the caller's place. */
   void rerunJob(JobRerun rerun, @Nullable Sender caller, Reply<RerunProgress> reply);
 
   void usage(long sinceMs, int steps, Reply<Usage> reply);

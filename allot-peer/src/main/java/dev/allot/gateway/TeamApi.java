@@ -61,23 +61,22 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
-  public void submit(TaskBatch batch, Reply<List<Submission>> reply) {
+  public void submit(TaskBatch batch, @Nullable Sender caller, Reply<List<Submission>> reply) {
     List<OpenPart> parts = batch.partsOrDefault();
     if (mayChange(reply)
         && allAllowed(batch.tasks(), reply)
         && IntStream.range(0, parts.size())
             .allMatch(i -> allowed(parts.get(i).lane(), "parts[" + i + "].lane", reply))) {
-      pool.submit(
-          new TaskBatch(batch.tasks().stream().map(task -> task.sentBy(sender)).toList(), parts),
-          reply);
+      pool.submit(batch, sender, reply);
     }
   }
 
   @Override
-  public void conflicts(List<TaskRequest> tasks, Reply<List<Integer>> reply) {
+  public void conflicts(
+      List<TaskRequest> tasks, @Nullable Sender caller, Reply<List<Integer>> reply) {
     // Its answer would confirm a guess at a sealed value.
     if (mayChange(reply) && allAllowed(tasks, reply)) {
-      pool.conflicts(tasks.stream().map(task -> task.sentBy(sender)).toList(), reply);
+      pool.conflicts(tasks, sender, reply);
     }
   }
 

@@ -87,10 +87,10 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
-  public void submit(TaskBatch batch, Reply<List<Submission>> reply) {
+  public void submit(TaskBatch batch, @Nullable Sender caller, Reply<List<Submission>> reply) {
     List<TaskRequest> tasks = batch.tasks();
     if (tasks.isEmpty() && !batch.partsOrDefault().isEmpty()) {
-      serve(reply, (gateway, once) -> gateway.submit(batch, condition, once));
+      serve(reply, (gateway, once) -> gateway.submit(batch, caller, condition, once));
       return;
     }
     Duties duties = present.get().duties();
@@ -105,7 +105,7 @@ final class PeerApi implements PoolApi {
                   .run(
                       reply,
                       why -> reply.ok(all(tasks, Submission.Status.UNKNOWN, why)),
-                      once -> duties.keeper.gateway().submit(batch, condition, once)));
+                      once -> duties.keeper.gateway().submit(batch, caller, condition, once)));
     }
   }
 
@@ -130,8 +130,9 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
-  public void conflicts(List<TaskRequest> tasks, Reply<List<Integer>> reply) {
-    serve(reply, (gateway, once) -> gateway.conflicts(tasks, once));
+  public void conflicts(
+      List<TaskRequest> tasks, @Nullable Sender caller, Reply<List<Integer>> reply) {
+    serve(reply, (gateway, once) -> gateway.conflicts(tasks, caller, once));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.allot.testkit;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.FirstSender;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
@@ -39,9 +40,14 @@ record ObservedTrace(World world, Machine machine) implements Trace {
     }
   }
 
-  /** Checkers see a run in its sender's terms, with the slots and devices that it was given. */
+  /**
+   * Checkers see a run in its sender's terms, with the sender, slots and devices that it was given.
+   */
   private static TaskRequest asLaunched(TaskSpec task, Runner.Launch launch) {
-    TaskRequest.Builder request = task.toRequest().sentBy(task.sender()).toBuilder();
+    TaskRequest.Builder request = task.toRequest().toBuilder();
+    if (task.sender() != null) {
+      request.firstSender(new FirstSender(task.sender().name(), task.sender().account(), null));
+    }
     if (launch.slots() != task.resources().slotsOrDefault()) {
       request.slots(launch.slots());
     }

@@ -31,11 +31,12 @@ public class TaskUsersTest extends RunnerCase {
   }
 
   private static TaskRequest as(String account, TaskRequest task) {
-    return task.sentBy(new Sender("token", account));
+    return TestRunner.sentBy(new Sender("token", account), task);
   }
 
   private static TaskRequest in(Path cwd, Sender sender, String script, Object... arguments) {
-    return shell("a", script, arguments).toBuilder().cwd(cwd.toString()).build().sentBy(sender);
+    return TestRunner.sentBy(
+        sender, shell("a", script, arguments).toBuilder().cwd(cwd.toString()).build());
   }
 
   private static void assertDeclined(TestRunner.Started task, String why) {
@@ -105,9 +106,10 @@ public class TaskUsersTest extends RunnerCase {
       assertEnded(local.run(in(closed, Sender.ADMIN, "echo $USER")), 0, "root\n");
       Path program = Files.copy(Path.of("/usr/bin/whoami"), closed.resolve("whoami"));
       TaskRequest own = TaskRequest.command("a", "key", List.of(program.toString()));
-      assertEnded(local.run(own.sentBy(Sender.ADMIN)), 0, "root\n");
+      assertEnded(local.run(TestRunner.sentBy(Sender.ADMIN, own)), 0, "root\n");
       assertEnded(local.run(in(open, Sender.ADMIN, "echo $USER")), 0, "allot-97\n");
-      assertEnded(local.run(shell("a", "echo $USER").sentBy(Sender.ADMIN)), 0, "allot-97\n");
+      assertEnded(
+          local.run(TestRunner.sentBy(Sender.ADMIN, shell("a", "echo $USER"))), 0, "allot-97\n");
       assertRefused(
           local.run(in(closed, new Sender("team", null), "true")), "give --cwd a folder of yours");
     }

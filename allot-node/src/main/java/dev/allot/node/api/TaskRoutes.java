@@ -74,9 +74,6 @@ final class TaskRoutes {
       if (tasks.get(i).lane() == null) {
         throw ApiException.invalid("tasks[" + i + "].lane: missing");
       }
-      if (tasks.get(i).sender() != null) {
-        throw ApiException.invalid("tasks[" + i + "].sender: the pool sets it, from the token");
-      }
     }
     for (int i = 0; i < batch.partsOrDefault().size(); i++) {
       OpenPart part = batch.partsOrDefault().get(i);
@@ -84,11 +81,9 @@ final class TaskRoutes {
       ApiRequest.required(part.job(), "parts[" + i + "].job");
       ApiRequest.required(part.part(), "parts[" + i + "].part");
     }
-    // A team's calls put their token's sender in the admin's place.
+
     return new TaskBatch(
-        IntStream.range(0, tasks.size())
-            .mapToObj(i -> secrets.open(tasks.get(i), i).sentBy(Sender.ADMIN))
-            .toList(),
+        IntStream.range(0, tasks.size()).mapToObj(i -> secrets.open(tasks.get(i), i)).toList(),
         batch.parts());
   }
 
@@ -98,7 +93,7 @@ final class TaskRoutes {
     List<TaskRequest> tasks = batch.tasks();
     return request
         .pool()
-        .<List<Submission>>change((api, reply) -> api.submit(batch, reply))
+        .<List<Submission>>change((api, reply) -> api.submit(batch, Sender.ADMIN, reply))
         .thenApply(
             answers -> {
               if (!tasks.isEmpty()) {
@@ -123,7 +118,7 @@ final class TaskRoutes {
     int ok = HttpResponseStatus.OK.code();
     return request
         .pool()
-        .<List<Integer>>call((api, reply) -> api.conflicts(tasks, reply))
+        .<List<Integer>>call((api, reply) -> api.conflicts(tasks, Sender.ADMIN, reply))
         .thenApply(places -> ApiResponse.json(ok, new Conflicts(places), places.size()));
   }
 

@@ -87,7 +87,7 @@ public final class DryRun {
   /** A pool that knows every token, and accepts every valid task. */
   @SuppressWarnings("unchecked")
   private static @Nullable Object answer(Object pool, Method call, Object[] arguments) {
-    var reply = (Reply<Object>) arguments[1];
+    var reply = (Reply<Object>) arguments[arguments.length - 1];
     if (call.getName().equals("forTeam")) {
       reply.ok(new TeamApi((PoolApi) pool, LANE, false, new Sender(LANE, null)));
     } else {

@@ -99,7 +99,7 @@ final class CannedPool implements PoolApi {
 
   /** A task's key names the outcome that it gets; "slow" gets none. */
   @Override
-  public void submit(TaskBatch batch, Reply<List<Submission>> reply) {
+  public void submit(TaskBatch batch, Sender caller, Reply<List<Submission>> reply) {
     List<TaskRequest> tasks = batch.tasks();
     asked.add(tasks);
     if (tasks.stream().noneMatch(task -> "slow".equals(task.key()))) {
@@ -219,7 +219,7 @@ final class CannedPool implements PoolApi {
   }
 
   @Override
-  public void conflicts(List<TaskRequest> tasks, Reply<List<Integer>> reply) {
+  public void conflicts(List<TaskRequest> tasks, Sender caller, Reply<List<Integer>> reply) {
     reply.ok(List.of(0));
   }
 

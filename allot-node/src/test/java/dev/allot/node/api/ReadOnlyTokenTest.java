@@ -31,7 +31,8 @@ class ReadOnlyTokenTest {
 
   @Test
   void itCannotTestGuessesAtAStoredTask() {
-    watcher.conflicts(List.of(TaskRequest.sleep("a", "k", 1)), Reply.of(_ -> {}, errors::add));
+    watcher.conflicts(
+        List.of(TaskRequest.sleep("a", "k", 1)), null, Reply.of(_ -> {}, errors::add));
 
     assertThat(errors).map(ApiError::code).containsExactly(ApiError.Code.FORBIDDEN);
   }

@@ -74,7 +74,8 @@ final class JobEntry {
         with(answers, Submission.Status.CONFLICT),
         counts && (!mayDrop || !with(answers, Submission.Status.UNKNOWN).isEmpty()),
         List.copyOf(awaited),
-        List.of());
+        List.of(),
+        openPart());
   }
 
   /** Takes the request back, but for its tasks in a part that earlier ones have begun. */
@@ -83,7 +84,23 @@ final class JobEntry {
     boolean begun = !before.isEmpty() || (opened == null && !parts.isEmpty());
     List<String> unused = begun ? List.of() : parts.stream().map(OpenPart::part).toList();
     return new Settlement(
-        job(), Map.of(), List.of(), List.of(), List.of(), begun, List.copyOf(awaited), unused);
+        job(),
+        Map.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        begun,
+        List.copyOf(awaited),
+        unused,
+        openPart());
+  }
+
+  private @Nullable String openPart() {
+    return parts.stream()
+        .filter(part -> !Boolean.TRUE.equals(part.last()))
+        .map(OpenPart::part)
+        .findFirst()
+        .orElse(null);
   }
 
   private List<DeclaredTask> with(List<Submission> answers, Submission.Status status) {

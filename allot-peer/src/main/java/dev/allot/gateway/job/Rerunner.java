@@ -258,6 +258,7 @@ public final class Rerunner {
       try {
         submitter.submit(
             new TaskBatch(tasks.stream().map(this::again).toList(), parts),
+            caller,
             link,
             condition,
             Reply.of(onAnswers, reply::fail));
@@ -309,8 +310,7 @@ public final class Rerunner {
           .after(keepsWaits ? first.after() : request.after())
           .position(task.item())
           .firstSender(sender)
-          .build()
-          .sentBy(caller);
+          .build();
     }
   }
 }

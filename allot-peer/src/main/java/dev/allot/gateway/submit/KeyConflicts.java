@@ -3,6 +3,7 @@ package dev.allot.gateway.submit;
 import com.google.common.collect.Lists;
 import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
+import dev.allot.api.Sender;
 import dev.allot.api.TaskRequest;
 import dev.allot.gateway.FreshViews;
 import dev.allot.lane.Lane;
@@ -17,7 +18,9 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the tasks that would be refused as conflicts, and stores none. A submission takes the other
@@ -38,14 +41,20 @@ public final class KeyConflicts {
     this.fresh = fresh;
   }
 
-  public void find(List<TaskRequest> tasks, Reply<List<Integer>> reply) {
+  public void find(List<TaskRequest> tasks, @Nullable Sender caller, Reply<List<Integer>> reply) {
     TaskRules.checkCount(tasks.size());
     // An older tree may lack the lane, or the shards to which it has spread.
     fresh.then(
-        reply, view -> find(Senders.settle(tasks, view.charter()), view.charter().lanes(), reply));
+        reply,
+        view ->
+            find(tasks, Senders.of(tasks, caller, view.charter()), view.charter().lanes(), reply));
   }
 
-  private void find(List<TaskRequest> tasks, LaneTree lanes, Reply<List<Integer>> reply) {
+  private void find(
+      List<TaskRequest> tasks,
+      List<Optional<Sender>> senders,
+      LaneTree lanes,
+      Reply<List<Integer>> reply) {
     Map<Integer, List<Item>> byShard = new TreeMap<>();
     for (int i = 0; i < tasks.size(); i++) {
       TaskRequest task = tasks.get(i);
@@ -60,7 +69,7 @@ public final class KeyConflicts {
                 i,
                 new LaneKey(lane.id(), task.key()),
                 TaskRules.digest(task),
-                task.accountOrNone());
+                senders.get(i).map(Sender::account).orElse(""));
         for (int shard : lane.shardsOf(task.key())) {
           byShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(item);
         }

@@ -13,6 +13,7 @@ import dev.allot.lane.LaneTree;
 import dev.allot.task.TaskRules;
 import dev.allot.view.Charter;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,16 +24,16 @@ import org.jspecify.annotations.Nullable;
 final class Senders {
   private Senders() {}
 
-  /** The tasks with the senders as which they run. Throws {@link ApiException} if one may not. */
-  static List<TaskRequest> settle(List<TaskRequest> tasks, Charter charter) {
+  /** The senders as which the tasks run. Throws {@link ApiException} if one may not. */
+  static List<Optional<Sender>> of(
+      List<TaskRequest> tasks, @Nullable Sender caller, Charter charter) {
     return IntStream.range(0, tasks.size())
-        .mapToObj(place -> settle(tasks.get(place), "tasks[" + place + "].first_sender: ", charter))
+        .mapToObj(place -> Optional.ofNullable(of(tasks.get(place), caller, place, charter)))
         .toList();
   }
 
-  /** The lane or group that the token of a task's caller can see. */
-  static String visibleTo(TaskRequest task, Charter charter) {
-    Sender sender = task.sender();
+  /** The lane or group that the caller's token can see. */
+  static String visibleTo(@Nullable Sender sender, TaskRequest task, Charter charter) {
     if (sender == null || sender.equals(Sender.ADMIN)) {
       return "";
     }
@@ -44,12 +45,14 @@ final class Senders {
         .orElse(task.lane());
   }
 
-  private static TaskRequest settle(TaskRequest task, String field, Charter charter) {
+  private static @Nullable Sender of(
+      TaskRequest task, @Nullable Sender caller, int place, Charter charter) {
     FirstSender first = task.firstSender();
 
     if (first == null) {
-      return task;
+      return caller;
     }
+    String field = "tasks[" + place + "].first_sender: ";
     if (isLaterLane(task.lane(), first.lane(), charter.lanes())) {
       throw new ApiException(
           ApiError.Code.FORBIDDEN,
@@ -67,21 +70,20 @@ final class Senders {
     if (!isPossible(first.name(), account)) {
       throw ApiException.invalid(field + "must be as the task's request shows it");
     }
-    TaskRequest again = task.toBuilder().firstSender(null).build();
-    if (Sender.ADMIN.equals(task.sender())) {
-      return again.sentBy(
-          first.name().isEmpty()
-              ? null
-              : new Sender(first.name(), account.isEmpty() ? null : account));
+    if (Sender.ADMIN.equals(caller)) {
+      return first.name().isEmpty()
+          ? null
+          : new Sender(first.name(), account.isEmpty() ? null : account);
     }
-    if (!account.equals(task.accountOrNone())) {
+    String own = caller == null ? "" : Strings.nullToEmpty(caller.account());
+    if (!account.equals(own)) {
       throw new ApiException(
           ApiError.Code.FORBIDDEN,
           field
               + "the task ran under %s, and this token's tasks run under %s; its submitter or the admin can run it again"
-                  .formatted(describe(account), describe(task.accountOrNone())));
+                  .formatted(describe(account), describe(own)));
     }
-    return again;
+    return caller;
   }
 
   /** A new lane of the same name may be another team's, and has another identity. */

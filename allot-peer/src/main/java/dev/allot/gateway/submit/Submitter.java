@@ -7,6 +7,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
+import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskRequest;
@@ -35,6 +36,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -70,6 +72,7 @@ public final class Submitter {
    */
   public void submit(
       TaskBatch batch,
+      @Nullable Sender caller,
       Opening.@Nullable Rerun rerun,
       Precondition condition,
       Reply<List<Submission>> reply) {
@@ -78,7 +81,7 @@ public final class Submitter {
     if (tasks.isEmpty() && batch.partsOrDefault().isEmpty()) {
       reply.ok(List.of());
     } else if (tasks.isEmpty() || windows.hasRoom(tasks.getFirst().lane())) {
-      new Sending(batch, rerun, condition, reply).check(0, true);
+      new Sending(batch, caller, rerun, condition, reply).check(0, true);
     } else {
       ApiError error = RpcClient.Failure.OVERLOADED.toError();
       reply.ok(
@@ -90,6 +93,7 @@ public final class Submitter {
   /** One request, from its check to its last answer. */
   private final class Sending {
     private final List<TaskRequest> tasks;
+    private final List<Optional<Sender>> senders;
     private final List<OpenPart> parts;
     private final Opening.@Nullable Rerun rerun;
     private final String visible;
@@ -111,15 +115,17 @@ public final class Submitter {
 
     Sending(
         TaskBatch batch,
+        @Nullable Sender caller,
         Opening.@Nullable Rerun rerun,
         Precondition condition,
         Reply<List<Submission>> reply) {
       Charter charter = router.view().charter();
       this.condition = condition;
       this.rerun = rerun;
-      tasks = Senders.settle(batch.tasks(), charter);
+      tasks = batch.tasks();
+      senders = Senders.of(tasks, caller, charter);
       parts = batch.partsOrDefault();
-      visible = tasks.isEmpty() ? "" : Senders.visibleTo(batch.tasks().getFirst(), charter);
+      visible = tasks.isEmpty() ? "" : Senders.visibleTo(caller, tasks.getFirst(), charter);
       window = tasks.isEmpty() ? "" : tasks.getFirst().lane();
       answers = new Submission[tasks.size()];
       items = new Item[tasks.size()];
@@ -189,7 +195,9 @@ public final class Submitter {
         Lane lane = requireNonNull(lanes.leaf(task.lane()));
         // Every task has a key, as that is what makes this peer's own retries harmless.
         TaskSpec spec =
-            TaskSpec.of(task.key() != null ? task : withMadeUpKey(task, lane, firstOrigin + next));
+            TaskSpec.of(
+                task.key() != null ? task : withMadeUpKey(task, lane, firstOrigin + next),
+                senders.get(next).orElse(null));
         jobs().add(spec, task.jobSize());
         items[next] =
             new Item(next, new LaneKey(lane.id(), requireNonNull(spec.key())), NewTask.cost(spec));

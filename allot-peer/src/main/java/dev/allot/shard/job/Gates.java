@@ -109,7 +109,7 @@ public final class Gates {
 
   private void unfollow(TaskQueue queue) {
     for (Dependency on : awaitedBy(queue.row())) {
-      mail.post(homeOf(on), new Letter.Unfollow(on.ref(), queue.id));
+      mail.post(homeOf(on), new Letter.Unfollow(on.ref(), queue.id, queue.row().tail()));
     }
   }
 

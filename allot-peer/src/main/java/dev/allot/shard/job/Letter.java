@@ -29,8 +29,8 @@ public sealed interface Letter {
   /** To the home: a queue of this many tasks waits for the job. It asks for a {@link Verdict}. */
   record Follow(Dependency on, long queue, long tasks) implements Letter {}
 
-  /** To the home: the queue waits no longer. */
-  record Unfollow(JobRef job, long queue) implements Letter {}
+  /** To the home: the queue waits no longer, unless it has grown beyond this many tasks since. */
+  record Unfollow(JobRef job, long queue, long tasks) implements Letter {}
 
   /** From the home to itself: the followers from this one on may be due their verdicts. */
   record Notify(JobRef job, int fromShard, long fromQueue) implements Letter {}

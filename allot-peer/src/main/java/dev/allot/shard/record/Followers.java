@@ -51,7 +51,8 @@ final class Followers {
   void receive(int shard, Letter.Unfollow unfollow) {
     byte[] key = RowKeys.follower(unfollow.job(), shard, unfollow.queue());
     JobRecord record = records.find(unfollow.job());
-    if (record != null && batch.read(key) != null) {
+    Follower known = batch.get(key, Follower.class);
+    if (record != null && known != null && known.asked().tasks() <= unfollow.tasks()) {
       batch.delete(key);
       record.followers--;
       records.save(record);

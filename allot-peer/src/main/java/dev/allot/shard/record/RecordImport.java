@@ -49,7 +49,9 @@ public final class RecordImport {
     if (old.lacksLanes()) {
       record.openPart(OTHER_LANES, 0);
     }
-    home.registry.list(record, REQUEST, RecordRow.Stage.OVERDUE, old.lacking());
+    if (!home.registry.list(record, REQUEST, RecordRow.Stage.OVERDUE, old.lacking())) {
+      record.unlisted = old.lacking().size();
+    }
     home.waits.settle(record, REQUEST, old.awaited(), true);
     home.records.save(record);
   }

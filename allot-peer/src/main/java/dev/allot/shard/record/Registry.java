@@ -193,7 +193,15 @@ public final class Registry {
     List<DeclaredTask> kept = outcome.keepsGap() ? lacking : List.of();
     // A task that is refused again moves to the new gap, so that it is listed once.
     strikeOff(record, Sets.union(arrived, keysOf(kept)), outcome.accepted());
-    list(record, request, RecordRow.Stage.SETTLED, kept);
+    if (!list(record, request, RecordRow.Stage.SETTLED, kept)) {
+      // A sender closes its part only once it has sent them, so that can stand for them.
+      String part = outcome.part();
+      if (part != null && record.openParts.containsKey(part)) {
+        record.openParts.merge(part, (long) kept.size(), Long::sum);
+      } else {
+        record.unlisted += kept.size();
+      }
+    }
     waits.settle(record, request, outcome.awaited(), outcome.keepsGap() || !arrived.isEmpty());
     saveUnlessEmpty(record);
     return routine;
@@ -203,7 +211,8 @@ public final class Registry {
     return gap != null && gap.stage() == RecordRow.Stage.OVERDUE;
   }
 
-  void list(JobRecord record, long request, RecordRow.Stage stage, List<DeclaredTask> tasks) {
+  /** Answers false, and does nothing, if the job lists too many already. */
+  boolean list(JobRecord record, long request, RecordRow.Stage stage, List<DeclaredTask> tasks) {
     LongSummaryStatistics listed =
         record.gaps.values().stream()
             .filter(gap -> gap.stage().settled())
@@ -212,9 +221,9 @@ public final class Registry {
     if (listed.getCount() < MOST_GAPS && listed.getSum() + tasks.size() <= MOST_LISTED) {
       records.setGap(record, request, stage, 0, tasks);
       checks.expect(record, request);
-    } else {
-      record.unlisted += tasks.size();
+      return true;
     }
+    return false;
   }
 
   /** Takes tasks out of the gaps: by key, and then by content for those that have no other name. */

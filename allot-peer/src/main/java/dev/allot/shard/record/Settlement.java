@@ -5,6 +5,7 @@ import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.JobTally;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a request has stored of one job.
@@ -14,6 +15,7 @@ import java.util.Map;
  * @param keepsGap whether the job lacks the other tasks, or is to be as if they were never sent
  * @param awaited as in its {@link Opening}
  * @param unusedParts those that it opened, though it turned out to be invalid
+ * @param part one that it names and leaves open
  */
 public record Settlement(
     JobRef job,
@@ -23,4 +25,5 @@ public record Settlement(
     List<DeclaredTask> conflicts,
     boolean keepsGap,
     List<JobRef> awaited,
-    List<String> unusedParts) {}
+    List<String> unusedParts,
+    @Nullable String part) {}

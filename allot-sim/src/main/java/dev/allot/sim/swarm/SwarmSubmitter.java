@@ -39,7 +39,7 @@ record SwarmSubmitter(
             .distinct()
             .toList();
     dice.oneOf(pool.hosts())
-        .call((api, reply) -> api.submit(new TaskBatch(requests, parts), reply), answer);
+        .call((api, reply) -> api.submit(new TaskBatch(requests, parts), null, reply), answer);
     pool.world().afterMs(dice.between(1, RESEND_MS), () -> resend(batch, insist));
   }
 

@@ -22,7 +22,13 @@ import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.gateway.PoolApi;
 import dev.allot.lane.Lane;
+import dev.allot.peer.Peer;
 import dev.allot.rpc.CallMessage;
+import dev.allot.rpc.Request;
+import dev.allot.shard.job.JobRef;
+import dev.allot.shard.job.Letter;
+import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.task.TaskId;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import java.util.ArrayList;
@@ -231,6 +237,28 @@ class AfterStoriesTest {
     assertThat(stage.task(link).state()).isEqualTo(Task.State.CANCELLED);
     stage.world.runForMs(360_000);
     assertThat(stage.jobs("compile")).isEmpty();
+  }
+
+  @Test
+  void aLateCopyOfAnOldLetterLeavesNoFollowerWaiting() {
+    Stage one = new Stage(1, LANES, peers(3, 4));
+    one.submit(1, task("a", "compile", 5_000).build());
+    String first = one.submit(1, link("a", "compile").build()).getFirst();
+    one.<Task>call((api, reply) -> api.cancel(first, reply));
+    String second = one.submit(1, link("a", "compile").build()).getFirst();
+    one.world.runForMs(1_000);
+    Lane lane = requireNonNull(one.view().charter().lanes().leaf("a"));
+    JobRef job = JobRef.named(lane, "compile").withId(one.jobs("compile").getFirst().id());
+    Letter old = new Letter.Unfollow(job, requireNonNull(TaskId.parse(first)).ref().queue(), 1);
+    var call =
+        new CallMessage.Call(-1, one.view().epoch(), 0, new Request.Deliver(0, 0, List.of(old)));
+
+    SimulatedHost owner = one.replicas(0).getFirst();
+    Peer peer = requireNonNull(owner.peer());
+    owner.machine().run(() -> peer.receive(new Envelope(peer.id(), peer.id(), call)));
+    one.world.runForMs(5_000);
+
+    assertThat(one.task(second).state()).isEqualTo(Task.State.SUCCEEDED);
   }
 
   private void cancel(List<String> ids) {

@@ -55,7 +55,7 @@ class FormatTest {
             .firstSender(new FirstSender("ci", null, null))
             .build();
 
-    String id = stage.submit(List.of(again.sentBy(Sender.ADMIN))).getFirst();
+    String id = stage.submit(List.of(again), Sender.ADMIN).getFirst();
     assertThat(stage.task(id).submitter()).isEqualTo("ci");
   }
 

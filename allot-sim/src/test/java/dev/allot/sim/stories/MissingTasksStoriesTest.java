@@ -319,6 +319,25 @@ class MissingTasksStoriesTest {
         .isBetween(1L, 50_000L * 20);
   }
 
+  @Test
+  void aPartStandsForThoseThatAreTooManyToList() {
+    stage.forceLanes(Map.of("a", new Lanes.Node(1, null, true, 4, null, 4L), "b", lane(1)));
+    stage.world.runForMs(1_000);
+    for (int batch = 0; batch < 6; batch++) {
+      stage.send(frames(batch * 10_000, batch * 10_000 + 9_999), part("p", 0, false));
+    }
+    stage.forceLanes(Map.of("a", new Lanes.Node(1, null, true, 4, null), "b", lane(1)));
+    stage.world.runForMs(1_000);
+
+    for (int batch = 0; batch < 6; batch++) {
+      stage.send(frames(batch * 10_000, batch * 10_000 + 9_999), part("p", 0, batch == 5));
+    }
+
+    assertThat(stage.jobs("frames"))
+        .map(Job::total, Job::missing)
+        .containsExactly(tuple(60_000L, 0L));
+  }
+
   private static long bytesOfGaps(Machine machine) {
     return DiskImage.of(machine).rows().entrySet().stream()
         .filter(row -> row.getKey().startsWith("48", 4))

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.FirstSender;
 import dev.allot.api.Job;
 import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
@@ -161,8 +162,8 @@ class RerunStoriesTest {
     stage.world.runForMs(1_000);
 
     assertThat(stage.runs(run -> "again".equals(run.request().job())))
-        .map(run -> run.request().sender())
-        .containsExactly(new Sender("ann", "ann"));
+        .map(run -> run.request().firstSender())
+        .containsExactly(new FirstSender("ann", "ann", null));
   }
 
   @ParameterizedTest

@@ -36,15 +36,13 @@ class ResendStoriesTest {
     TaskRequest teams = cancelledTaskOf("team");
     stage.<List<Token>>call((api, reply) -> api.revokeToken("ann", reply));
 
-    stage.submit(
-        List.of(
-            anns.withKey("again1").sentBy(Sender.ADMIN),
-            teams.withKey("again2").sentBy(Sender.ADMIN)));
+    stage.submit(List.of(anns.withKey("again1"), teams.withKey("again2")), Sender.ADMIN);
     stage.world.runForMs(2_000);
 
     assertThat(stage.runs(run -> requireNonNull(run.request().key()).startsWith("again")))
-        .map(run -> run.request().sender())
-        .containsExactlyInAnyOrder(new Sender("ann", "ann"), new Sender("team", null));
+        .map(run -> run.request().firstSender())
+        .containsExactlyInAnyOrder(
+            new FirstSender("ann", "ann", null), new FirstSender("team", null, null));
   }
 
   @Test
@@ -69,22 +67,23 @@ class ResendStoriesTest {
     stage.addToken(new Token("ann", "a", null));
 
     assertFails(() -> send("team", old), ApiError.Code.FORBIDDEN);
-    assertFails(() -> stage.submit(List.of(old.sentBy(Sender.ADMIN))), ApiError.Code.FORBIDDEN);
+    assertFails(() -> stage.submit(List.of(old), Sender.ADMIN), ApiError.Code.FORBIDDEN);
   }
 
   @Test
   void aRemovedLanesTaskIsNotRerunInANewLaneOfItsName() {
     stage.forceLanes(Map.of("a", lane(1), "b", lane(1)));
-    TaskRequest again = cancelledTaskOf("team").withKey("again").sentBy(Sender.ADMIN);
+    TaskRequest again = cancelledTaskOf("team").withKey("again");
     TaskRequest old = again.toBuilder().firstSender(new FirstSender("(admin)", null, null)).build();
     stage.forceLanes(Map.of("b", lane(1)));
     stage.forceLanes(Map.of("a", lane(1), "b", lane(1), "c", lane(1)));
 
-    assertFails(() -> stage.submit(List.of(again)), ApiError.Code.FORBIDDEN);
-    assertFails(() -> stage.submit(List.of(old)), ApiError.Code.FORBIDDEN);
-    assertThat(stage.submit(List.of(again.toBuilder().lane("c").build()))).hasSize(1);
+    assertFails(() -> stage.submit(List.of(again), Sender.ADMIN), ApiError.Code.FORBIDDEN);
+    assertFails(() -> stage.submit(List.of(old), Sender.ADMIN), ApiError.Code.FORBIDDEN);
+    assertThat(stage.submit(List.of(again.toBuilder().lane("c").build()), Sender.ADMIN)).hasSize(1);
     FirstSender ofToday = new FirstSender("(admin)", null, FirstSender.PRESENT_LANE);
-    assertThat(stage.submit(List.of(old.toBuilder().firstSender(ofToday).build()))).hasSize(1);
+    assertThat(stage.submit(List.of(old.toBuilder().firstSender(ofToday).build()), Sender.ADMIN))
+        .hasSize(1);
   }
 
   @Test
@@ -131,6 +130,6 @@ class ResendStoriesTest {
   }
 
   private List<Integer> conflicts(String token, TaskRequest task) {
-    return stage.as(token, (api, reply) -> api.conflicts(List.of(task), reply));
+    return stage.as(token, (api, reply) -> api.conflicts(List.of(task), null, reply));
   }
 }

@@ -127,7 +127,7 @@ class SiblingStoriesTest {
     List<ThrowingCallable> calls =
         List.of(
             () -> stage.<Job>as("team", (api, reply) -> api.job(id, reply)),
-            () -> stage.<List<Submission>>as("team", (api, reply) -> api.submit(part, reply)),
+            () -> stage.<List<Submission>>as("team", (api, reply) -> api.submit(part, null, reply)),
             () -> stage.<List<Job>>as("team", (api, reply) -> api.closeJob(close, reply)),
             () ->
                 stage.<RerunProgress>as("team", (api, reply) -> api.rerunJob(rerun, null, reply)));

@@ -67,7 +67,7 @@ class SpreadStoriesTest {
     assertThat(again).map(Submission::id).isEqualTo(ids);
     List<TaskRequest> others =
         tasks.stream().map(task -> TaskRequest.sleep("a", task.key(), 1)).toList();
-    assertThat(stage.<List<Integer>>call((api, reply) -> api.conflicts(others, reply)))
+    assertThat(stage.<List<Integer>>call((api, reply) -> api.conflicts(others, null, reply)))
         .hasSize(600);
     assertThat(stage.<List<Submission>>call((api, reply) -> api.submit(others, reply)))
         .map(Submission::status)
@@ -130,7 +130,8 @@ class SpreadStoriesTest {
             .toList();
     assertThat(requireNonNull(behind.peer()).view()).isNotEqualTo(stage.view());
 
-    assertThat(stage.<List<Integer>>call(behind, (api, reply) -> api.conflicts(others, reply)))
+    assertThat(
+            stage.<List<Integer>>call(behind, (api, reply) -> api.conflicts(others, null, reply)))
         .hasSize(40);
   }
 

@@ -148,7 +148,11 @@ final class Stage implements Observer {
   }
 
   List<String> submit(List<TaskRequest> tasks) {
-    List<Submission> answers = call((api, reply) -> api.submit(tasks, reply));
+    return submit(tasks, null);
+  }
+
+  List<String> submit(List<TaskRequest> tasks, @Nullable Sender caller) {
+    List<Submission> answers = call((api, reply) -> api.submit(TaskBatch.of(tasks), caller, reply));
     assertThat(answers).allMatch(answer -> answer.status() == Submission.Status.ACCEPTED);
     return answers.stream().map(answer -> requireNonNull(answer.id())).toList();
   }
@@ -209,7 +213,7 @@ final class Stage implements Observer {
   }
 
   List<Submission> send(List<TaskRequest> tasks, OpenPart... parts) {
-    return call((api, reply) -> api.submit(new TaskBatch(tasks, List.of(parts)), reply));
+    return call((api, reply) -> api.submit(new TaskBatch(tasks, List.of(parts)), null, reply));
   }
 
   List<Job> close(String lane, String job, @Nullable String part) {
