@@ -136,6 +136,7 @@ public final class TestRunner implements AutoCloseable {
             : Map.of("gpu", Splitter.on(',').omitEmptyStrings().splitToList(gpus));
     return Runner.Launch.of(
         id,
+        0,
         attempt,
         TaskSpec.of(request, senderOf(request)),
         request.slotsOrDefault(),
