@@ -102,7 +102,6 @@ public final class TestRunner implements AutoCloseable {
         .build();
   }
 
-  /** The lane's id comes from its name. */
   /** As a gateway does for the admin's rerun. */
   public static TaskRequest sentBy(Sender sender, TaskRequest task) {
     return task.toBuilder()
@@ -115,6 +114,7 @@ public final class TestRunner implements AutoCloseable {
     return first == null ? null : new Sender(first.name(), first.account());
   }
 
+  /** The lane's id comes from its name. */
   public static Runner.Launch launch(TaskRequest request, String account) {
     return launch(request, account, 1);
   }
