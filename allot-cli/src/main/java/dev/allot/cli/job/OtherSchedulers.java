@@ -21,7 +21,7 @@ public final class OtherSchedulers {
       Pattern.compile(
           "(?m)^[ \\t]*+(#(?:SBATCH|PBS|BSUB|MSUB|COBALT|OAR|PJM|HQ|SWARM|DISBATCH)\\b|#\\$(?= +-)|# ?(?i:flux):|# ?@(?= *\\w+ *=))");
 
-  private static final Pattern COMMENT_LINE = Pattern.compile("(?m)^[ \\t]*+#.*");
+  private static final Pattern COMMENT = Pattern.compile("(?m)^[ \\t]*+#.*| # [^\"'`\\n]*+$");
 
   private static final Pattern VARIABLE =
       Pattern.compile(
@@ -66,16 +66,14 @@ public final class OtherSchedulers {
     String words = String.join("\n", requireNonNullElse(task.command(), List.<String>of()));
     String text = requireNonNullElse(task.script(), "").replace('\r', '\n') + "\n" + words;
     nameDirectives(text, warn);
-    String code = COMMENT_LINE.matcher(text).replaceAll("");
+    String code = COMMENT.matcher(text).replaceAll("");
     Set<String> given = requireNonNullElse(task.env(), Map.<String, String>of()).keySet();
     VARIABLE
         .matcher(code)
         .results()
         .map(MatchResult::group)
         .distinct()
-        .filter(
-            name ->
-                !given.contains(name) && !has(code, "\\b" + name + "=(?!=|\"?\\$\\{?" + name + ")"))
+        .filter(name -> !given.contains(name) && !isAssigned(name, code))
         .forEach(name -> nameVariable(name, code, warn));
   }
 
@@ -89,18 +87,37 @@ public final class OtherSchedulers {
   private static void nameVariable(String name, String code, Consumer<String> warn) {
     String message = name + " is not set in a task; " + remedyFor(name);
     boolean picksWork = INDEXES.contains(name) || FOLDERS.contains(name);
-    boolean isRead = has(code, "(?<!\\\\)\\$\\{?" + name + "\\b");
-    boolean isGuarded =
-        has(code, "\\$\\{" + name + ":?[-=+?]")
-            || has(
-                code,
-                "(?:\\[|\\btest) +(?:! +)?(?:-[nzv] +)?\"?\\$?\\{?"
-                    + name
-                    + "}?\"? *(?:]|&&|\\|\\||;)");
-    if (picksWork && isRead && !isGuarded) {
+    if (picksWork && isReadWithNoDefault(name, code) && !isGuarded(name, code)) {
       throw ApiException.invalid(message + ". If it may be empty, give --env " + name + "=");
     }
     warn.accept(message);
+  }
+
+  /** A line that prints {@code NAME=} assigns nothing, nor does one that builds on the old value. */
+  private static boolean isAssigned(String name, String code) {
+    String command =
+        "(?m:^|[;&|(]|\\b(?:export|declare|local|readonly|env|then|else|do)\\b)[ \\t]*+(?:(?:-\\w+|\\w+=\\S*+) +){0,8}";
+    String oldValue = "(?:\\S*|\"?\\$\\([^)\\n]*)\\b" + name + "\\b(?!:-)";
+    return has(code, command + name + "=(?!=|" + oldValue + ")")
+        || has(code, "\\bfor +" + name + " +in\\b");
+  }
+
+  /** In a sum or a subscript, a shell reads a variable with no dollar sign. */
+  private static boolean isReadWithNoDefault(String name, String code) {
+    String rest = code.replaceAll("\\$\\{(?:" + name + "|ALLOT_\\w+):?[-+][^}\\n]*}", "");
+    return has(rest, "(?<!\\\\)\\$\\{?" + name + "\\b")
+        || has(rest, "(?:\\(\\(|\\$\\{\\w+\\[)[^\\])\\n\"']*\\b" + name + "\\b");
+  }
+
+  /** Whether the code asks if it is set, or if it runs under that scheduler at all. */
+  private static boolean isGuarded(String name, String code) {
+    String asked = "(?:" + name + "|" + String.join("|", IDS) + ")(?::?[-+]\\w*)?}?\"?";
+    return has(code, "\\$\\{" + name + ":?[=?]")
+        || has(
+            code,
+            "(?:\\[|\\btest) +(?:! +)?(?:-[nzv] +)?\"?\\$?\\{?(?:PBS_ENVIRONMENT\\b|"
+                + asked
+                + " *(?:]|&&|\\|\\||;|[!=]?= *(?:\"\"|'')))");
   }
 
   private static String remedyFor(String name) {

@@ -2,6 +2,7 @@ package dev.allot.cli.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.api.TaskRequest;
@@ -49,6 +50,43 @@ class OtherToolsTest {
     check(script.toBuilder().script(name + "=$ALLOT_ITEM\n" + code).build());
     check(script.toBuilder().script("# Once: " + code).build());
     assertThat(warnings).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "echo \"SGE_TASK_ID=\" $SGE_TASK_ID\nsed -n ${SGE_TASK_ID}p steps",
+        "echo task: SGE_TASK_ID=[$SGE_TASK_ID]\nsed -n ${SGE_TASK_ID}p steps",
+        "echo ${SGE_TASK_ID:-none}\nsed -n ${SGE_TASK_ID}p steps",
+        "run ${files[SGE_TASK_ID]}",
+        "run $(( SGE_TASK_ID - 1 ))",
+        "SGE_TASK_ID=$(( SGE_TASK_ID + 1000 ))\nrun $SGE_TASK_ID",
+        "if [ $SGE_TASK_ID -eq 1 ]; then run; fi",
+        "echo \"item # $SGE_TASK_ID\" >out"
+      })
+  void alsoIfItIsPrintedFirstOrReadInASum(String code) {
+    assertThatThrownBy(() -> check(NO_WORK.toBuilder().script(code).build()))
+        .hasMessageStartingWith("SGE_TASK_ID");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "run ${ALLOT_ITEM:-$SGE_TASK_ID}",
+        "if [ \"$SGE_TASK_ID\" != \"\" ]; then run $SGE_TASK_ID; fi",
+        "if [[ -n \"${SGE_TASK_ID:-}\" ]]; then run $SGE_TASK_ID; fi",
+        "if [ -n \"$SLURM_JOB_ID\" ]; then cd $SLURM_SUBMIT_DIR; fi",
+        "if [ \"$PBS_ENVIRONMENT\" = PBS_BATCH ]; then cd $PBS_O_WORKDIR; fi",
+        "run 1  # was $SGE_TASK_ID",
+        "SGE_TASK_ID=${SGE_TASK_ID:-1}\nrun $SGE_TASK_ID",
+        ": ${SGE_TASK_ID:=1}\nrun $SGE_TASK_ID",
+        "run ${SGE_TASK_ID:+--part $SGE_TASK_ID}",
+        "  export A=1 SGE_TASK_ID=$1\nrun $SGE_TASK_ID",
+        "for SGE_TASK_ID in 1 2; do run $SGE_TASK_ID; done",
+        "print((os.getenv('SGE_TASK_ID'), 1))"
+      })
+  void aScriptThatIsWrittenToRunElsewhereTooIsTaken(String code) {
+    assertThatCode(() -> check(NO_WORK.toBuilder().script(code).build())).doesNotThrowAnyException();
   }
 
   @ParameterizedTest
