@@ -22,7 +22,7 @@ public final class PlaceholderCheck {
   /** A shell or an interpreter and its options, of which one says that the next word is code. */
   private static final Pattern BEFORE_CODE =
       Pattern.compile(
-          "(?:^|[ /])(?:(?:(?:a|ba|da|fi|k|mk|z|c|tc)?sh|su|python[\\d.]*)(?: [-+]\\S*| \\w+)*? (?:-[a-zA-Z]*c[a-zA-Z]*|--command)"
+          "(?:^|[ /])(?:(?:(?:a|ba|da|fi|k|mk|z|c|tc)?sh|su|python[\\d.]*+(?!(?: -\\S+)* -m ))(?: [-+]\\S*| \\w+)*? (?:-[a-zA-Z]*c[a-zA-Z]*|--command)"
               + "|(?:perl|ruby|node|Rscript)(?: -\\S*)*? -[a-zA-Z]*[eE])"
               + "(?: [-+][a-zA-Z]*[oO] \\S+| [-+]\\S*)*\\z");
 
@@ -33,9 +33,14 @@ public final class PlaceholderCheck {
   private static final Pattern SPACE = Pattern.compile("\\s");
 
   /** These are matched against the words with a line each. */
-  private static final String RUNS_PARALLEL = "(?m:^|[;|&(] *)(?:\\S*/)?(?:parallel|fd|fdfind)\\s";
+  private static final String PARALLEL_NAME = "(?:\\S*/)?(?:parallel|fd|fdfind)";
 
-  private static final Pattern PARALLEL = Pattern.compile(RUNS_PARALLEL);
+  private static final String RUNS_PARALLEL =
+      "(?:(?:\\A|[;|&(] *)" + PARALLEL_NAME + "\\s|(?m:^)" + PARALLEL_NAME + " )";
+
+  /** A later word may be the program, after nice, or just a value, after --mode. */
+  private static final Pattern PARALLEL =
+      Pattern.compile(RUNS_PARALLEL + "|(?m:^)" + PARALLEL_NAME + "\\n");
 
   private record Owner(String name, Pattern use) {
     Owner(String name, String use) {
@@ -46,17 +51,18 @@ public final class PlaceholderCheck {
   /** What gives braces a meaning of its own. */
   private static final List<Owner> OWNERS =
       List.of(
-          new Owner("find", "\\s-(?:exec|ok)(?:dir)?\\s[^;]*\\{}"),
+          new Owner("find", "\\bfind(?=\\s).*\\s-(?:exec|ok)(?:dir)?\\s[^;]*\\{}"),
           new Owner(
               "xargs",
-              "\\bxargs\\s(?:[^|;]*\\s)?(?:-\\w*I\\s*['\"]?\\{}|-i\\s|--replace\\s|--replace=\\{})"),
+              "\\bxargs(?:\\s(?:[^|;]*\\s)?(?:-\\w*I\\s*['\"]?|--replace=)\\{}"
+                  + "|(?:\\s+(?:-[adELnPs]\\s+\\S+|-\\S+)){0,8}\\s+(?:-i|--replace)\\s)"),
           new Owner("parallel or fd", RUNS_PARALLEL + ".*\\{}"),
           new Owner("a format string", "\\{}[^'\"]*['\"]+\\s*\\.format\\("),
           new Owner("JSON", "\"\\s*:\\s*\\[?\\s*\\{}"));
 
   /** GNU parallel's parts of a line, which hardly occur by chance. */
   private static final Pattern PART_OF_LINE =
-      Pattern.compile("(?<!\\$)\\{\\d*(?:\\.|/|//|/\\.|#|%)}");
+      Pattern.compile("(?<![${])\\{\\d*(?:\\.|/|//|/\\.|#|%)}");
 
   /** The placeholders of GNU parallel, Slurm, LSF and HTCondor, and a variable with no shell. */
   private static final Pattern OTHER_TOOLS =
@@ -124,6 +130,14 @@ public final class PlaceholderCheck {
     if (!placeholder.chosen()) {
       refuseBracesOfOthers();
       findOtherPlaceholders();
+    } else if (!placeholder.text().equals(Placeholder.BRACES)) {
+      // With Slurm's %A left in it, the next job would overwrite this one's files.
+      for (String path : paths()) {
+        Matcher other = OTHER_TOOLS.matcher(path.replace(placeholder.text(), "/"));
+        if (other.find()) {
+          warnStaysText(other.group(), path, "");
+        }
+      }
     }
     String script = requireNonNullElse(template.script(), "");
     if (!itemsAreLines
@@ -165,6 +179,11 @@ public final class PlaceholderCheck {
             "a {} may be meant for %s, but the item would replace it. Give --placeholder @@, and write @@ for the item; or --placeholder {} if every {} is the item"
                 .formatted(owner.name()));
       }
+    }
+    Matcher parallel = PARALLEL.matcher(joined);
+    if (parallel.find() && placeholder.isIn(joined.substring(parallel.end()))) {
+      warn.accept(
+          "each {} is replaced by the item. If one is meant for parallel or fd, give --placeholder @@; if not, --placeholder {}");
     }
   }
 

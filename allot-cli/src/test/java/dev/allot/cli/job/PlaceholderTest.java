@@ -91,6 +91,8 @@ class PlaceholderTest {
         "bash  -c  ls | xargs -n1 -I{} echo {}-of-12",
         "xargs  -I  {}  echo  {}",
         "parallel  gzip  {}",
+        "sh  -c  parallel gzip {} <list",
+        "sh  -c  ls | xargs -P 4 -0 -i gzip {}",
         "python3  -c  print('loss={} x'.format(1))",
         "run  --query={\"filters\": {}}",
         "convert  {}  {.}.png",
@@ -121,6 +123,22 @@ class PlaceholderTest {
       assertThatThrownBy(() -> warnings(command(words), placeholder, true))
           .hasMessageContainingAll("would run each line as code", "$ALLOT_ITEM");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"run  --mode  parallel  {}", "run  fd  {}", "nice  parallel  gzip  {}"})
+  void anArgumentThatIsNamedLikeSuchAProgramIsOnlyWarnedOf(String words) {
+    assertThat(warnings(command(words), BRACES, false)).singleElement().asString().contains("fd");
+  }
+
+  @Test
+  void slurmsJobIdInAFilesNameIsNamedThoughItsIndexIsThePlaceholder() {
+    TaskRequest.Builder task = command("run").toBuilder();
+    var index = new Placeholder("%a", true, Set.of());
+
+    assertThat(warnings(task.stdout("out-%a").build(), index, false)).isEmpty();
+    assertThat(warnings(task.stdout("out-%a_%A").build(), index, false))
+        .containsExactly("%A in 'out-%a_%A' stays as it is");
   }
 
   @Test
@@ -163,7 +181,11 @@ class PlaceholderTest {
         "date  -d  {}  +%j",
         "grep  -E  [0-9]{3}  {}",
         "curl  http://a/b%3A%2F{}",
-        "run  --parallel  {}"
+        "run  --parallel  {}",
+        "run  -exec  fast  {}",
+        "sh  -c  ls | xargs -0 grep -i a >$ALLOT_ITEM",
+        "docker  inspect  --format  {{.}}  {}",
+        "python3  -m  train  -c  conf/{}"
       })
   void ordinaryCommandsPassInSilence(String words) {
     assertThat(warnings(command(words), BRACES, false)).isEmpty();
