@@ -93,7 +93,9 @@ public final class OtherSchedulers {
     warn.accept(message);
   }
 
-  /** A line that prints {@code NAME=} assigns nothing, nor does one that builds on the old value. */
+  /**
+   * A line that prints {@code NAME=} assigns nothing, nor does one that builds on the old value.
+   */
   private static boolean isAssigned(String name, String code) {
     String command =
         "(?m:^|[;&|(]|\\b(?:export|declare|local|readonly|env|then|else|do)\\b)[ \\t]*+(?:(?:-\\w+|\\w+=\\S*+) +){0,8}";

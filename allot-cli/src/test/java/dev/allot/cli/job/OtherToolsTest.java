@@ -86,7 +86,8 @@ class OtherToolsTest {
         "print((os.getenv('SGE_TASK_ID'), 1))"
       })
   void aScriptThatIsWrittenToRunElsewhereTooIsTaken(String code) {
-    assertThatCode(() -> check(NO_WORK.toBuilder().script(code).build())).doesNotThrowAnyException();
+    assertThatCode(() -> check(NO_WORK.toBuilder().script(code).build()))
+        .doesNotThrowAnyException();
   }
 
   @ParameterizedTest
