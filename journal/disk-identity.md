@@ -71,6 +71,7 @@ Two findings of the design review were in the same code:
 - A member that a refounded pool lacks, and that still runs in the original, answers probes. So it stays a suspect for 40 s and not 13. That is left as it is.
 - The swarm's new fault copied folders that were empty, and then destroyed the "copy", which had rightly joined as a new peer. It also copied folders between `allot folder moved` and their next start. That window is real: such a folder belongs to whoever starts it first, and the other is refused.
 - A peer that repeats an `--advertise` before its rightful owner has joined meets nobody, so both become members. Ballots went to the address and reached only one of them, and a story of five voters stalled with three running. Messages for a shared address now also go to each member by its id, and both statuses name the mistake.
+- Seed 7466 stalled with enough disks running. A new peer had been given a vote, and had lost power and moved before it heard of any view. Ballots went to its old address, and its knocks were not taken for a voter's, as they bore no epoch. The code had been so before, and the new faults reached it. A knock now counts by its disk.
 - The checker of views required that no two members share an address, which is what was given up.
 
 ## Costs

@@ -120,6 +120,24 @@ class RecoveryTest {
     }
   }
 
+  /** No ballot reaches it at the address that the view has, and it has no view to petition from. */
+  @Test
+  void aVoterThatNeverHeardOfItsAdmissionIsFoundAtItsNewAddress() {
+    MembershipPool pool = MembershipPool.running(1, 3);
+    Machine newcomer = pool.world.addMachine();
+    long epoch = pool.latest().epoch();
+    pool.start(newcomer);
+    assertThat(pool.world.runUntil(() -> pool.latest().epoch() > epoch, 5000)).isTrue();
+    pool.move(List.of(newcomer), true);
+    pool.world.runForMs(100);
+    pool.machines().forEach(Machine::powerOff);
+    pool.machine(2).disk().wipe();
+
+    pool.startAllStopped();
+
+    pool.settlesWithinMs(20_000);
+  }
+
   /** Petitions go to the first voter that answers, so all these must be passed over. */
   @Test
   void theOldestVotersMayAllFallSilentAtOnce() {

@@ -85,12 +85,15 @@ public final class JoinSponsor {
       reply(peer, new Referral(null, MAX_WAIT_MS, List.of(), reason, leftOut));
       return;
     }
-    boolean behind = knock.epoch() != 0 && knock.epoch() < self.epoch();
+    // A disk may have a seat although it stopped before it heard of any view.
+    boolean mayVote =
+        knock.epoch() != 0 || (self.hasView() && self.view().voterOn(peer.disk()) != null);
+    boolean behind = mayVote && knock.epoch() < self.epoch();
     if (self.hasView() && (self.view().member(peer.id()) != null || (behind && !self.admitted()))) {
       reply(peer, new NewerView(self.epoch(), self.address()));
     }
     // A member too: if most voters have moved, it needs their votes to suspect their old selves.
-    if (knock.epoch() != 0) {
+    if (mayVote) {
       joiner.sighted(new Sighting(peer, 0));
     }
     if (self.admitted()) {
