@@ -1,6 +1,6 @@
 # Bugs
 
-Each file tells of one cause: who found it, how it showed, why, what was done, and which test shows it. A bug that is still open has a test that is marked as expected to fail, and a line in the README's [known issues](../../README.md#known-issues).
+Each file tells of one cause: who found it, how it showed, why, what was done, and which test shows it. A bug that is still open has a test that is marked as expected to fail, and a line among the [known issues](../../docs/known-issues.md).
 
 To find a bug, search this folder for its id. `K1` to `K92` number what was already known or suspected at 0.5.0. Ids such as `history-10` name a tester's part and the find's number in it, and those that begin with `recheck-` come from attempts to break the mends. All testers were models.
 
