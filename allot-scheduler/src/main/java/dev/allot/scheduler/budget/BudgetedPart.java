@@ -153,8 +153,10 @@ public final class BudgetedPart {
   /** Reads its backlog, and carries out the grants that it can. Answers whether any is left. */
   boolean refresh() {
     for (Backlog.Refusal refusal : backlog.takeRefusals()) {
-      calls.refused(refusal.worker(), loop.nowMs());
-      avoid.add(refusal.worker());
+      // A worker that has no room for a call may still have it for a grant.
+      if (!calls.refused(refusal.worker(), loop.nowMs()) || refusal.obstacle() == null) {
+        avoid.add(refusal.worker());
+      }
     }
     readLines();
     pending.removeIf(this::carryOut);

@@ -31,6 +31,7 @@ final class RingCalls {
   private final PoolPicture pool;
   private final Meter meter;
   private final Map<PeerId, Long> refusedUntilMs = new HashMap<>();
+  private long calledUntilMs = Long.MIN_VALUE;
   private int sent;
   private int refusals;
 
@@ -41,9 +42,11 @@ final class RingCalls {
     this.meter = meter;
   }
 
-  void refused(PeerId worker, long nowMs) {
+  /** Answers whether the claim may have been one of its own. */
+  boolean refused(PeerId worker, long nowMs) {
     refusals++;
     refusedUntilMs.put(worker, nowMs + REFUSED_MS);
+    return nowMs < calledUntilMs;
   }
 
   boolean mayGoOn() {
@@ -74,6 +77,7 @@ final class RingCalls {
         LOAD_BOUND * (meter.claimedSlots() + 1) / ring.fit(shape).slots()
             + (line.near() ? 0.25 : 0);
     Predicate<Member> even = open.and(peer -> meter.slotsAt(peer.id()) < part * peer.slots());
+    calledUntilMs = nowMs + REFUSED_MS;
     boolean nearFirst = line.near() && maySlow && pool.full();
     Member peer = null;
     if (!nearFirst) {

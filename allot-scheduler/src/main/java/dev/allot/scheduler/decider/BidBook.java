@@ -4,7 +4,6 @@ import dev.allot.task.Bid;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,26 +15,16 @@ import org.jspecify.annotations.Nullable;
 /** Every lane's bids as this peer last heard them, the earliest deadline first. */
 final class BidBook {
   private static final int MOST_DRAWN_FROM = 64;
+  private static final Comparator<Entry> EARLIEST_FIRST =
+      Comparator.<Entry>comparingDouble(entry -> entry.bid.deadlineMs())
+          .thenComparingLong(Entry::serial);
 
   private final Map<Integer, List<Entry>> byLane = new HashMap<>();
-  private final TreeSet<Entry> order =
-      new TreeSet<>(
-          Comparator.<Entry>comparingDouble(entry -> entry.bid.deadlineMs())
-              .thenComparingLong(Entry::serial));
-  private final Set<Entry> blocked = new LinkedHashSet<>();
+  private final Set<Entry> order = new TreeSet<>(EARLIEST_FIRST);
+  private final Set<Entry> blocked = new TreeSet<>(EARLIEST_FIRST);
   private long nextSerial;
 
-  private record Entry(Bid bid, long serial) {
-    @Override
-    public int hashCode() {
-      return Long.hashCode(serial);
-    }
-
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return other instanceof Entry entry && entry.serial == serial;
-    }
-  }
+  private record Entry(Bid bid, long serial) {}
 
   void clear() {
     byLane.clear();
@@ -64,14 +53,14 @@ final class BidBook {
     byLane.put(lane, entries);
   }
 
-  /** Whether a lane that finds no other room could use this. */
-  boolean anyBlocked(Predicate<Bid> fits) {
+  /** The earliest of the lanes that find no other room, and could use this. */
+  @Nullable Bid firstBlocked(Predicate<Bid> fits) {
     for (Entry entry : blocked) {
       if (fits.test(entry.bid)) {
-        return true;
+        return entry.bid;
       }
     }
-    return false;
+    return null;
   }
 
   /**

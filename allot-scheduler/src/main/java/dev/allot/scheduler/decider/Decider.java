@@ -10,6 +10,7 @@ import dev.allot.scheduler.Scarcity;
 import dev.allot.scheduler.ShapeDemand;
 import dev.allot.task.Bid;
 import dev.allot.task.Obstacle;
+import dev.allot.task.Occupancy;
 import dev.allot.task.Offer;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.Standing;
@@ -166,45 +167,40 @@ final class Decider {
   }
 
   /** Its bid for an offer: the first in turn that fits, and an owed one before a borrower's. */
-  @Nullable Bid bidFor(Offer offer, Predicate<Bid> fits) {
+  @Nullable Bid bidFor(Offer offer, Member worker, Predicate<Bid> fits) {
     Bid first = null;
     if (!avoids(offer.worker())) {
       for (Bid bid : bids()) {
-        first = fits.test(bid) && (first == null || (bid.owed() && !first.owed())) ? bid : first;
+        boolean better = first == null || (bid.owed() && !first.owed());
+        first =
+            better && fits.test(bid) && (offer.free() || maySlow(bid, worker, offer)) ? bid : first;
       }
     }
     return first;
   }
 
+  private boolean maySlow(Bid bid, Member worker, Offer offer) {
+    ShapeQueue queue = queueOf(bid);
+    Occupancy occupancy = requireNonNull(offer.terms()).occupancy();
+    return presses(queue) && new Prices(pool, queue, account, bid).beside(worker, occupancy) > 0;
+  }
+
   /** Starts a task in an offer's room, and answers what is left. */
   Offer take(Bid bid, Member worker, Offer offer, int shard) {
-    Urgency urgency = bid.owed() ? Urgency.PAYS : Urgency.BORROWS;
+    Urgency urgency = !offer.free() ? Urgency.INSISTS : bid.owed() ? Urgency.PAYS : Urgency.BORROWS;
     grant(queueOf(bid), worker, offer.serial(), urgency, shard);
     return offer.less(bid.shape(), worker);
   }
 
-  /**
-   * Starts a task where one of its own has just ended, if it has a right to that room whatever the
-   * other bids are. Answers what is left.
-   */
-  Offer retake(Member worker, Offer offer, Offer.Terms terms, int shard) {
+  /** Puts a wide task where one has just ended, whatever the other bids. Answers what is left. */
+  Offer keep(Member worker, Offer offer, int keptSlots, int shard) {
     for (ShapeQueue queue : tally.queues) {
-      if (avoids(worker.id()) || !mayStart(queue)) {
-        continue;
-      }
-      Bid bid = bid(queue);
-      boolean holds = holds(offer, bid, worker);
-      boolean keeps =
-          holds
-              && queue.width() > 1
-              && queue.shape.slotsOn(worker) <= terms.keptSlots()
-              && keeps(queue);
-      if (keeps
-          || (holds
-              && !offer.free()
-              && presses(queue)
-              && terms.occupancy().admits(bid, worker)
-              && new Prices(pool, queue, account, bid).beside(worker, terms.occupancy()) > 0)) {
+      if (queue.width() > 1
+          && queue.shape.slotsOn(worker) <= keptSlots
+          && !avoids(worker.id())
+          && mayStart(queue)
+          && keeps(queue)
+          && holds(offer, bid(queue), worker)) {
         grant(queue, worker, offer.serial(), Urgency.INSISTS, shard);
         return offer.less(queue.shape, worker);
       }
@@ -462,7 +458,9 @@ final class Decider {
     }
     queue.passed = false;
     queue.waitsSinceMs = nowMs;
-    queue.search.reset();
+    if (offer == Offer.NONE) {
+      queue.search.reset();
+    }
     queue.search.reserved.remove(worker.id());
     count();
   }
@@ -482,7 +480,7 @@ final class Decider {
   private void renewBudget(PartState part) {
     List<ShapeQueue> waiting = tally.queues.stream().filter(queue -> queue.tasks > 0).toList();
     Budgets.Slots slots = Budgets.Slots.NONE;
-    if (waiting.stream().anyMatch(this::barred)) {
+    if (waiting.stream().anyMatch(queue -> barred(queue) || queue.search.obstacle() != null)) {
       slots = Budgets.Slots.NONE;
     } else if (account.modest) {
       slots = Budgets.ofModest(part, Math.max(entitlement, sure) - (double) demand, settings);

@@ -113,7 +113,7 @@ public final class Deciders {
 
   /** Whether a shard should leave this room to a lane that finds no other. */
   public boolean wantedByBlocked(Offer offer, Member worker) {
-    return bids.anyBlocked(bid -> fits(bid, offer, worker));
+    return bids.firstBlocked(bid -> fits(bid, offer, worker)) != null;
   }
 
   /**
@@ -140,18 +140,29 @@ public final class Deciders {
     Member worker = pool.peer(offer.worker());
     Offer.Terms terms = requireNonNull(offer.terms());
     Map<Integer, List<Bid>> fresh = new LinkedHashMap<>();
-    passed.fresh().forEach(each -> note(fresh, each.lane(), each.bids()));
+    Set<Integer> spent = new HashSet<>();
+    for (PassedOffer.LaneBids each : passed.fresh()) {
+      note(fresh, each.lane(), each.bids());
+      if (each.declined()) {
+        spent.add(each.lane());
+      }
+    }
     Decider visited = passed.lane() < 0 ? null : visit(passed.lane(), fresh);
     if (worker != null && visited != null && offer.hops() == 0 && terms.freedBy() == visited.lane) {
-      offer = visited.retake(worker, offer, terms, passed.shard());
+      offer = visited.keep(worker, offer, terms.keptSlots(), passed.shard());
       visit(visited.lane, fresh);
     }
-    Set<Integer> spent = new HashSet<>();
-    while (worker != null && offer.free() && offer.slots() > 0) {
+    while (worker != null && offer.slots() > 0) {
       Offer left = offer;
       Predicate<Bid> fits = suits(left, worker, bid -> !spent.contains(bid.lane()));
-      Bid first = bids.first(fits, slotsMeanwhile, random);
-      Bid own = visited == null ? null : visited.bidFor(left, fits);
+      // Others can slow tasks anywhere, so a crowded peer's room travels only to blocked lanes.
+      Bid first = left.free() ? bids.first(fits, slotsMeanwhile, random) : bids.firstBlocked(fits);
+      Bid own = visited == null ? null : visited.bidFor(left, worker, fits);
+      if (visited != null && own == null) {
+        spent.add(visited.lane);
+        visited = null;
+        continue;
+      }
       if (visited != null
           && own != null
           && (first == null || left.hops() >= MOST_HOPS || goesBefore(own, first))) {
@@ -164,12 +175,11 @@ public final class Deciders {
         break;
       } else if (!next.equals(self)) {
         List<PassedOffer.LaneBids> news = new ArrayList<>();
-        fresh.forEach((lane, its) -> news.add(new PassedOffer.LaneBids(lane, its)));
+        fresh.forEach(
+            (lane, its) -> news.add(new PassedOffer.LaneBids(lane, its, spent.contains(lane))));
         mail.pass(
             next, new PassedOffer(first.lane(), passed.shard(), left.passedOn(left.slots()), news));
         return;
-      } else if (visited != null && visited.lane == first.lane()) {
-        spent.add(first.lane());
       } else {
         visited = visit(first.lane(), fresh);
       }
@@ -255,7 +265,7 @@ public final class Deciders {
 
   private static boolean fits(Bid bid, Offer offer, Member worker) {
     return Decider.holds(offer, bid, worker)
-        && bid.shape().slotsOn(worker) <= offer.slots()
+        && (bid.shape().slotsOn(worker) <= offer.slots() || !offer.free())
         && requireNonNull(offer.terms()).occupancy().admits(bid, worker);
   }
 

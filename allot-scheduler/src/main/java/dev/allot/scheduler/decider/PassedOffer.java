@@ -11,6 +11,6 @@ import java.util.List;
  * @param fresh the bids of the lanes that it has visited, which are newer than any gossip
  */
 public record PassedOffer(int lane, int shard, Offer offer, List<LaneBids> fresh) {
-  /** All of one lane's bids. */
-  public record LaneBids(int lane, List<Bid> bids) {}
+  /** All of one lane's bids, and whether it has no use for the offer. */
+  public record LaneBids(int lane, List<Bid> bids, boolean declined) {}
 }

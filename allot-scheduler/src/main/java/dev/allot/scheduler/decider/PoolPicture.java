@@ -97,6 +97,8 @@ public final class PoolPicture implements LaneReadings {
     anyFarAhead =
         heard.stream()
             .anyMatch(each -> each.evensOut() && each.behindMs() < driftMs - FAR_AHEAD_MS);
+    // What such a lane has too much, the others lack, and they must keep their claim to it.
+    driftMs = anyFarAhead ? Math.min(0, driftMs) : driftMs;
     vacancies = null;
   }
 

@@ -99,7 +99,9 @@ final class Prices {
         surplus -= 2 * tenants.widest();
       }
       boolean modest = !pool.backlogged(tenants.lane());
-      double yields = modest && !bid.firm() ? 0 : (other.fill() - level) * due;
+      // Its own count may not have this peer's latest speeds yet.
+      double fill = Math.max(other.fill(), given / due - other.behindMs() / LaneAccount.REPAID_MS);
+      double yields = modest && !bid.firm() ? 0 : (fill - level) * due;
       if (strands) {
         yields = Math.min(yields, other.serving() - due);
       }
@@ -112,6 +114,7 @@ final class Prices {
   /** The peers that should clear soonest, of those that no earlier deadline has reserved. */
   List<PeerId> toReserve(List<RoomSearch.Quote> quotes, long count) {
     return quotes.stream()
+        .filter(quote -> quote.price().obstacle() != null || bid.firm())
         .filter(quote -> quote.price().clearsInMs() >= 0 && mayOverrule(quote))
         .sorted(Comparator.comparingDouble(this::waitMs))
         .limit(count)
