@@ -23,7 +23,11 @@ public record Bid(
   /** The deadlines of modest lanes, of owed ones and of borrowers lie this far apart. */
   public static final float CLASS_MS = 1e7f;
 
+  /** Longer tasks vary too much, and the first of them to end are the shortest. */
+  private static final long BRIEF_MS = 10_000;
+
   private static final float STARVED_MS = 60_000;
+  private static final float CLEARLY_MS = 2_000;
 
   /** For a task that a shard starts within its budget. */
   public static Bid unasked(int lane, Shape shape, boolean firm, long usualMs) {
@@ -36,7 +40,12 @@ public record Bid(
   public boolean overrules(Bid other) {
     return lane != other.lane
         && deadlineMs < other.deadlineMs
-        && other.behindMs <= Math.max(STARVED_MS, behindMs);
+        && (behindMs > other.behindMs + CLEARLY_MS || (modest() && other.behindMs <= STARVED_MS));
+  }
+
+  /** Whether its tasks will surely be out of the way soon. */
+  public boolean brief() {
+    return usualMs > 0 && usualMs < BRIEF_MS;
   }
 
   /** Whether its lane asks for no more than its share. */

@@ -29,16 +29,11 @@ public record Occupancy(float idleSlots, List<Tenancy> slowable, @Nullable Reser
    * @param spareMb the memory that it will leave to tasks which can be slowed
    */
   public record Reserved(Bid bid, long clearsInMs, long spareMb) {
-    /** Longer tasks vary too much, and the first of them to end are the shortest. */
-    private static final long BRIEF_MS = 10_000;
-
     /** Other tasks may backfill the room if they will make way, or should end in time. */
     public boolean admits(Bid other, long limitMb) {
       return isFor(other)
           || (!other.firm() && limitMb <= spareMb)
-          || (other.usualMs() > 0
-              && other.usualMs() < BRIEF_MS
-              && 2 * other.usualMs() < clearsInMs);
+          || (other.brief() && 2 * other.usualMs() < clearsInMs);
     }
 
     public boolean isFor(Bid other) {

@@ -42,6 +42,8 @@ final class PeerRoom implements SlotKeeper {
   /** Lanes that are about equally far behind would only slow each other. */
   private static final double OUTRANKED = 0.8;
 
+  private static final long UNKNOWN_LENGTH_MS = 1_000;
+
   private static final double ROUNDING = 1e-6;
 
   private final Loop loop;
@@ -50,6 +52,7 @@ final class PeerRoom implements SlotKeeper {
   private final Banker banker;
   private final Devices devices;
   private final Starvation starvation;
+  private final MemoryGrowth growth;
   private final Set<Tenant> tasks = new LinkedHashSet<>();
 
   /** Those of the tasks that have not been paused. */
@@ -67,6 +70,7 @@ final class PeerRoom implements SlotKeeper {
     this.memoryMb = memoryMb;
     this.devices = devices;
     banker = new Banker(memoryMb);
+    growth = new MemoryGrowth(loop);
     starvation = new Starvation(slots);
   }
 
@@ -115,7 +119,7 @@ final class PeerRoom implements SlotKeeper {
     if (!decided && task.slots() > freeSlots() && !fitsBeside(task)) {
       return Obstacle.SLOTS;
     }
-    if (awaited != null && awaited.lane() == task.lane() && awaited.slots() == task.slots()) {
+    if (awaited != null && alike(awaited, task)) {
       awaited = null;
     }
     keptFor = task.invited() ? NO_LENDER : keptFor;
@@ -133,6 +137,7 @@ final class PeerRoom implements SlotKeeper {
     if (tasks.remove(task)) {
       busySlots -= task.paused() ? 0 : task.slots();
       banker.remove(task);
+      growth.forget(task);
       devices.remove(task);
     }
   }
@@ -239,7 +244,7 @@ final class PeerRoom implements SlotKeeper {
    * memory, as their lanes could not keep the peer.
    */
   private boolean fitsBeside(Tenant task) {
-    double yielded = freeSlots();
+    double yielded = Math.max(0, freeSlots());
     for (Tenant other : tasks) {
       if (other.slots() > task.slots() && other.limitMb() + task.limitMb() > memoryMb.getAsLong()) {
         return false;
@@ -308,7 +313,7 @@ final class PeerRoom implements SlotKeeper {
     for (Tenant task : tasks) {
       lackingMb += countedMb(task, awaited);
       lackingSlots += task.firm() ? task.slots() : 0;
-      if (task.lane() != awaited.lane() || task.slots() != awaited.slots()) {
+      if (!alike(task, awaited)) {
         leaving.add(task);
       }
     }
@@ -329,22 +334,29 @@ final class PeerRoom implements SlotKeeper {
     return waitMs;
   }
 
+  private static boolean alike(Tenant one, Tenant other) {
+    return one.lane() == other.lane()
+        && one.slots() == other.slots()
+        && one.devices().equals(other.devices());
+  }
+
   private static boolean hasDevices(Map<String, Integer> free, Tenant task) {
     return task.devices().entrySet().stream()
         .allMatch(need -> need.getValue() <= free.getOrDefault(need.getKey(), 0));
   }
 
-  private static long countedMb(Tenant task, Tenant newcomer) {
+  private long countedMb(Tenant task, Tenant newcomer) {
     boolean squeezed = task.settled() && yieldsMemory(task, newcomer);
     return squeezed ? Banker.withHeadroomMb(task) : task.limitMb();
   }
 
   /** Such a task counts only for what it holds, and may have to wait if it grows. */
-  private static boolean yieldsMemory(Tenant task, Tenant newcomer) {
-    return task.borrows()
-        || (!task.firm()
-            && newcomer.standing().modest()
-            && (newcomer.firm() || !task.standing().modest()));
+  private boolean yieldsMemory(Tenant task, Tenant newcomer) {
+    if (task.firm() || task.borrows()) {
+      return task.borrows();
+    }
+    boolean before = newcomer.standing().modest() && (newcomer.firm() || !task.standing().modest());
+    return before || (newcomer.slots() > task.slots() && growth.steady(task));
   }
 
   /**
@@ -352,7 +364,8 @@ final class PeerRoom implements SlotKeeper {
    */
   private static long leftMs(Tenant task) {
     long doneMs = task.doneMs();
-    long workMs = Math.max(task.standing().usualMs() - doneMs, doneMs / 2 + 1_000);
+    long usualMs = task.standing().usualMs();
+    long workMs = Math.max((usualMs == 0 ? UNKNOWN_LENGTH_MS : usualMs) - doneMs, doneMs / 2);
     return Math.round(workMs / Math.max(task.speed(), Standing.FLOOR));
   }
 

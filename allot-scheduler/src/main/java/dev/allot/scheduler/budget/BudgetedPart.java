@@ -6,7 +6,6 @@ import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.ledger.Purse;
 import dev.allot.meter.Meter;
-import dev.allot.meter.Run;
 import dev.allot.scheduler.Backlog;
 import dev.allot.scheduler.LaneSettings;
 import dev.allot.scheduler.Renewals;
@@ -48,9 +47,6 @@ public final class BudgetedPart {
   /** A lag this small is not worth a decider. */
   private static final long NO_LAG_MS = 1_000;
 
-  /** All of a peer's slots may be due to others, who must lose less than 5% of them. */
-  private static final float MISPLACED = 0.04f;
-
   private final int shard;
   private final int lane;
   private final Purse purse;
@@ -68,6 +64,7 @@ public final class BudgetedPart {
   private List<Backlog.Line> lines = List.of();
   private @Nullable PeerId decider;
   private long obeyed;
+  private long wokeAtMs;
   private PartOrder.@Nullable Budget budget;
   private long budgetAtMs;
   private long tickedAtMs;
@@ -158,6 +155,7 @@ public final class BudgetedPart {
         avoid.add(refusal.worker());
       }
     }
+    wokeAtMs = lines.isEmpty() && meter.claimedSlots() == 0 ? loop.nowMs() : wokeAtMs;
     readLines();
     pending.removeIf(this::carryOut);
     return !pending.isEmpty();
@@ -252,7 +250,7 @@ public final class BudgetedPart {
     followDecider();
     calls.tick(nowMs);
     PartOrder.Budget now = budget();
-    renewals.renew(run -> standing(now, run), topUps, nowMs);
+    renewals.renew(run -> standing(now, run.shape()), topUps, nowMs);
     readLines();
     mustReport |=
         told == null
@@ -386,8 +384,11 @@ public final class BudgetedPart {
     LaneSettings settings = pool.settings(lane);
     double sure = sure(lines.isEmpty() ? Shape.PLAIN : lines.getFirst().shape());
     boolean plain = settings.maySlow() && lines.stream().noneMatch(line -> fit(line).scarce());
-    double share = plain ? Math.max(sure, pool.entitlement(lane)) : sure;
-    long slots = Budgets.spare(share, settings);
+    double share =
+        plain && loop.nowMs() - wokeAtMs >= Budgets.WAKING_MS
+            ? Math.max(sure, pool.entitlement(lane))
+            : sure;
+    long slots = Budgets.spare(Math.max(share, Math.min(1, pool.entitlement(lane))), settings);
     long demand = meter.claimedSlots() + backlog.waitingTasks();
     boolean firm = !settings.maySlow() || demand <= sure;
     boolean modest = meter.claimedSlots() <= slots;
@@ -415,15 +416,6 @@ public final class BudgetedPart {
   /** A lane that waits only for scarce things is due all that its other tasks ask for. */
   private Standing owed(Standing usual, Shape shape) {
     return pool.dues().spares(lane, shape) ? usual.owed() : usual;
-  }
-
-  /** A task on a peer that is due wholly to other lanes is a borrower there. */
-  private Standing standing(PartOrder.Budget now, Run run) {
-    Standing usual = standing(now, run.shape());
-    return pool.dues().excludes(run.shape(), pool.ring().placeOf(run.worker()))
-        ? new Standing(Math.min(MISPLACED, usual.weight()), usual.firm(), usual.modest())
-            .usually(usual.usualMs())
-        : usual;
   }
 
   private long lagMs() {

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 /** Every lane's bids as this peer last heard them, the earliest deadline first. */
 final class BidBook {
   private static final int MOST_DRAWN_FROM = 64;
+
+  /** Deadlines that differ by more are not mistaken for each other by old news. */
+  private static final float ALIKE_MS = 2_000;
+
   private static final Comparator<Entry> EARLIEST_FIRST =
       Comparator.<Entry>comparingDouble(entry -> entry.bid.deadlineMs())
           .thenComparingLong(Entry::serial);
@@ -71,12 +75,14 @@ final class BidBook {
     Bid drawn = null;
     double slots = 0;
     int count = 0;
+    float lastMs = Float.MAX_VALUE;
     for (Entry entry : order) {
       Bid bid = entry.bid;
-      if (drawn != null && (bid.owed() != drawn.owed() || bid.modest() != drawn.modest())) {
+      if (bid.deadlineMs() > lastMs) {
         break;
       }
       if (fits.test(bid)) {
+        lastMs = drawn == null ? bid.deadlineMs() + ALIKE_MS : lastMs;
         slots += bid.slots();
         drawn = drawn == null || random.nextDouble() * slots < bid.slots() ? bid : drawn;
         if (slots >= slotsMeanwhile || ++count == MOST_DRAWN_FROM || bid.blocked()) {

@@ -16,6 +16,9 @@ public final class Budgets {
   /** So much of a busy lane's budget follows its waiting tasks, and the rest what it holds. */
   private static final double DRIFT = 0.1;
 
+  /** A lane keeps to its sure share for this long, in case other lanes woke with it. */
+  public static final long WAKING_MS = 10;
+
   private Budgets() {}
 
   /** Whether a budget can cover such tasks. The others are granted one at a time. */

@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Decider {
   /** A lane of plain tasks that is within this part of its due waits for tasks to end. */
-  private static final double PATIENCE = 0.1;
+  private static final double PATIENCE = 0.05;
 
   /** Counts of slots are off by this much of a task, for the time that claims spend in transit. */
   private static final double NEARLY = 0.05;
@@ -71,8 +71,9 @@ final class Decider {
   private LaneSettings settings = LaneSettings.UNKNOWN;
   private long askAgainAtMs;
   private long demand;
-  private double sure;
+  private long wokeAtMs;
   private double entitlement;
+  private double ownDue;
 
   Decider(int lane, Deciders peer, PoolPicture pool, Loop loop) {
     this.lane = lane;
@@ -113,8 +114,12 @@ final class Decider {
         tally, tally.slowable() && !account.modest ? pool.driftMs() : 0, rounds(), nowMs);
     settings = pool.settings(lane);
     tally.count(pool.ring(), settings, nowMs);
+    if (demand == 0 && !tally.queues.isEmpty()) {
+      wokeAtMs = nowMs;
+      peer.decideAgain(this, Budgets.WAKING_MS);
+    }
     demand = 0;
-    sure = pool.sureShares().of(lane);
+    account.sure = pool.sureShares().of(lane);
     long asked = 0;
     long reach = 0;
     int widest = 0;
@@ -122,7 +127,7 @@ final class Decider {
     for (ShapeQueue queue : tally.queues) {
       demand += demandOf(queue);
       asked += queue.demand();
-      sure = Math.min(sure, pool.sureShares(queue.fit.slots()).of(lane));
+      account.sure = Math.min(account.sure, pool.sureShares(queue.fit.slots()).of(lane));
       widest = Math.max(widest, queue.width());
       fluid &= queue.fluid();
       reach = Math.max(reach, queue.fit.slots());
@@ -133,14 +138,29 @@ final class Decider {
             Math.min(pool.entitlement(lane), (double) (reach == 0 ? pool.ring().slots() : reach)));
     if (!fluid) {
       // Lanes that wake together each think themselves alone, and could not give this back.
-      entitlement = Math.min(entitlement, Math.max(pool.due(lane), sure) + 2 * widest);
+      entitlement = Math.min(entitlement, Math.max(pool.due(lane) + widest, account.sure));
     }
-    boolean modest = asked <= Math.max(entitlement, sure) * (1 + Scarcity.PRECISION);
-    account.set(tally, modest ? (double) demand : Math.min((double) demand, entitlement), modest);
+    if (nowMs - wokeAtMs < Budgets.WAKING_MS && demand > account.sure) {
+      entitlement = Math.min(entitlement, Math.max(account.sure, widest));
+    }
+    boolean modest = asked <= Math.max(entitlement, account.sure) * (1 + Scarcity.PRECISION);
+    ownDue = modest ? (double) demand : Math.min((double) demand, entitlement);
+    account.set(tally, ownDue + (settings.capped() ? peer.inherited(this) : 0), modest);
+  }
+
+  /** What it holds beyond its due; negative if it lacks that much, and only a cap stops it. */
+  double overInCap() {
+    double over = tally.held - ownDue;
+    return over > 0
+            || tally.queues.stream()
+                .anyMatch(queue -> queue.tasks > 0 && peer.roomInCaps(lane) < queue.width())
+        ? over
+        : 0;
   }
 
   /** Asks for room, uses the prices that have come, and renews its shards' budgets. */
   void decide() {
+    count();
     for (ShapeQueue queue : List.copyOf(tally.queues)) {
       if (queue.search.answered(PRICES_AWAITED_MS, loop.nowMs())) {
         usePrices(queue, queue.search.end());
@@ -196,6 +216,7 @@ final class Decider {
   Offer keep(Member worker, Offer offer, int keptSlots, int shard) {
     for (ShapeQueue queue : tally.queues) {
       if (queue.width() > 1
+          && queue.shape.fits(worker)
           && queue.shape.slotsOn(worker) <= keptSlots
           && !avoids(worker.id())
           && mayStart(queue)
@@ -242,7 +263,7 @@ final class Decider {
           && withinPinnedLimit(queue)
           && !barred(queue)
           && owed(queue)
-          && (asker != null || deadlineMs(queue) < deadlineMs)) {
+          && (asker != null || deadlineInCapsMs(queue) < deadlineMs)) {
         boolean lacks = peer.roomInCaps(lane) < queue.width();
         kept =
             Math.max(
@@ -258,7 +279,7 @@ final class Decider {
   // ---- The rules ----
 
   private boolean owed(ShapeQueue queue) {
-    if (account.modest || pool.dues().spares(lane, queue.shape)) {
+    if (modest(queue)) {
       return true;
     }
     // A lane whose share other peers can fill only borrows the scarce ones.
@@ -266,9 +287,7 @@ final class Decider {
       return false;
     }
     // Narrow tasks fill the due slot by slot, and would never leave room for a wide one.
-    if (queue.passed
-        && queue.held < account.due
-        && account.behindMs() > -LaneAccount.BOUND_MS / 4) {
+    if (queue.first && queue.held < account.due && account.behindMs() > -LaneAccount.BOUND_MS / 4) {
       return true;
     }
     if (queue.slowable) {
@@ -277,6 +296,11 @@ final class Decider {
     double room = account.due - tally.served;
     return room >= queue.width() * (1 - NEARLY)
         || (account.behindMs() > 0 && (room > NEARLY * Math.min(1, account.due)));
+  }
+
+  /** A lane that waits only for scarce things is due all that its other tasks ask for. */
+  private boolean modest(ShapeQueue queue) {
+    return account.modest || pool.dues().spares(lane, queue.shape);
   }
 
   private boolean keeps(ShapeQueue queue) {
@@ -289,7 +313,7 @@ final class Decider {
   private boolean presses(ShapeQueue queue) {
     return mayStart(queue)
         && owed(queue)
-        && (account.modest
+        && (modest(queue)
             || !queue.fluid()
             || pool.anyFarAhead()
             || account.fill(Math.min(1, account.due) / 2) < 1 - PATIENCE);
@@ -298,7 +322,12 @@ final class Decider {
   private float deadlineMs(ShapeQueue queue) {
     double fill = account.fill(Math.min(queue.width(), account.due) / 2);
     double deadlineMs = Math.clamp(fill - 1, -100, 100) * LaneAccount.REPAID_MS;
-    return (float) (deadlineMs + (account.modest ? -Bid.CLASS_MS : owed(queue) ? 0 : Bid.CLASS_MS));
+    return (float) (deadlineMs + (modest(queue) ? -Bid.CLASS_MS : owed(queue) ? 0 : Bid.CLASS_MS));
+  }
+
+  /** Narrow tasks of any lane under a cap would pass a wide one for ever. */
+  private float deadlineInCapsMs(ShapeQueue queue) {
+    return deadlineMs(queue) - (queue.first ? Bid.CLASS_MS / 4 : 0);
   }
 
   private boolean mayStart(ShapeQueue queue) {
@@ -313,14 +342,24 @@ final class Decider {
   }
 
   private long roomInCaps(ShapeQueue queue) {
-    return settings.capped() ? peer.roomInCaps(this, queue, deadlineMs(queue)) : Long.MAX_VALUE;
+    return settings.capped()
+        ? peer.roomInCaps(this, queue, deadlineInCapsMs(queue))
+        : Long.MAX_VALUE;
   }
 
   /** A task that is wider than the whole sure share runs alone. */
   private boolean withinPinnedLimit(ShapeQueue queue) {
-    return !queue.shape.pinned()
-        || tally.pinnedClaimed == 0
-        || tally.pinnedClaimed + queue.width() <= pool.sureShares().pinnedSlots(lane);
+    if (!queue.shape.pinned()) {
+      return true;
+    }
+    long taken = tally.pinnedClaimed;
+    for (ShapeQueue other : tally.queues) {
+      taken +=
+          other != queue && other.first && other.shape.pinned() && other.outweighs(queue)
+              ? other.width()
+              : 0;
+    }
+    return taken == 0 || taken + queue.width() <= pool.sureShares().pinnedSlots(lane);
   }
 
   private long demandOf(ShapeQueue queue) {
@@ -356,14 +395,14 @@ final class Decider {
             Math.min(Math.round(wanted), queue.tasks * queue.width()),
             queue.width(),
             Integer.MAX_VALUE),
-        !queue.slowable || demand <= sure,
+        !queue.slowable || demand <= account.sure,
         owed && queue.search.obstacle() != null,
         queue.usualMs);
   }
 
   private Standing standing(double more) {
     return new Standing(
-        account.weight(more), !settings.maySlow() || demand <= sure, account.modest);
+        account.weight(more), !settings.maySlow() || demand <= account.sure, account.modest);
   }
 
   private void askPrices(ShapeQueue queue) {
@@ -450,13 +489,13 @@ final class Decider {
     send(part, new PartOrder(part.shard, lane, peer.nextSerial(), null, 0, 0, grant));
     part.servedAtMs = nowMs;
     for (ShapeQueue other : tally.queues) {
-      other.passed |=
+      other.first |=
           other.tasks > 0
-              && other.width() > queue.width()
-              && other.priority >= queue.priority
-              && nowMs - other.waitsSinceMs >= TURN_MS;
+              && other.outweighs(queue)
+              && (other.priority > queue.priority
+                  || (other.priority == queue.priority && nowMs - other.waitsSinceMs >= TURN_MS));
     }
-    queue.passed = false;
+    queue.first = false;
     queue.waitsSinceMs = nowMs;
     if (offer == Offer.NONE) {
       queue.search.reset();
@@ -483,7 +522,8 @@ final class Decider {
     if (waiting.stream().anyMatch(queue -> barred(queue) || queue.search.obstacle() != null)) {
       slots = Budgets.Slots.NONE;
     } else if (account.modest) {
-      slots = Budgets.ofModest(part, Math.max(entitlement, sure) - (double) demand, settings);
+      slots =
+          Budgets.ofModest(part, Math.max(entitlement, account.sure) - (double) demand, settings);
     } else if (waiting.size() == 1 && waiting.getFirst().fluid() && tally.queues.size() == 1) {
       slots = Budgets.ofBacklog(part, tally, waiting.getFirst(), account);
     }

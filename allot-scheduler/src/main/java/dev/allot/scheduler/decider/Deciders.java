@@ -235,6 +235,21 @@ public final class Deciders {
     return room;
   }
 
+  /**
+   * The dues of lanes that it keeps from starting by filling a cap. To slow its tasks would give
+   * those to lanes outside the cap, and keep the cap full for longer.
+   */
+  double inherited(Decider decider) {
+    double own = decider.overInCap();
+    double over = 0;
+    double unusable = 0;
+    for (Decider other : familyOf(decider.lane)) {
+      over += Math.max(0, other.overInCap());
+      unusable += Math.max(0, -other.overInCap());
+    }
+    return own <= 0 ? 0 : own * Math.min(1, unusable / Math.max(over, own));
+  }
+
   private boolean under(Decider decider, Lane capped) {
     return Lane.within(pool.tree().get(decider.lane).path(), capped.path());
   }
@@ -260,7 +275,7 @@ public final class Deciders {
     }
     // Its slots are free for a moment whenever they change hands.
     boolean idles = requireNonNull(offer.terms()).freedBy() < 0;
-    return fits.and(bid -> idles || !dues.excludes(bid.shape(), place));
+    return fits.and(bid -> idles ? !pool.keptFrom(bid, place) : !dues.excludes(bid.shape(), place));
   }
 
   private static boolean fits(Bid bid, Offer offer, Member worker) {

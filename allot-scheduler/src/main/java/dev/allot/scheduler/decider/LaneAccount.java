@@ -35,10 +35,13 @@ final class LaneAccount {
   private static final double COARSE_SLOTS = 0.12;
 
   /** Lag that all lanes have in common is taken out in this time. */
-  private static final double DRIFT_FADES_MS = 20_000;
+  static final double DRIFT_FADES_MS = 10_000;
 
   /** Its weighted max-min share. */
   double due;
+
+  /** Its due when every lane is busy. */
+  double sure;
 
   /** It asks for no more than its share. */
   boolean modest = true;

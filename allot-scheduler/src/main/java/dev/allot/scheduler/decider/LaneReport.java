@@ -1,6 +1,7 @@
 package dev.allot.scheduler.decider;
 
 import dev.allot.scheduler.ShapeDemand;
+import dev.allot.scheduler.Shares;
 import dev.allot.task.Bid;
 import dev.allot.task.Obstacle;
 import java.util.List;
@@ -38,6 +39,10 @@ public record LaneReport(
 
   static final LaneReport NONE =
       new LaneReport(0, 0, 0, List.of(), List.of(), 1, 0, false, 0, 0, 0, List.of(), 0, 0, 0, null);
+
+  double slowedPart() {
+    return slowed > Shares.ROUNDING ? slowed / (slowed + serving) : 0;
+  }
 
   /** Every owner reckons with every report, so one with nonsense in it could stop them all. */
   public boolean sound() {

@@ -48,7 +48,7 @@ final class LaneTally {
   void count(Ring ring, LaneSettings settings, long nowMs) {
     for (ShapeQueue queue : queues) {
       queue.waitsSinceMs = queue.tasks == 0 ? nowMs : queue.waitsSinceMs;
-      queue.passed &= queue.tasks > 0;
+      queue.first &= queue.tasks > 0;
       queue.tasks = 0;
       queue.claimed = 0;
       queue.held = 0;

@@ -11,10 +11,12 @@ import dev.allot.scheduler.ShapeDemand;
 import dev.allot.scheduler.Shares;
 import dev.allot.scheduler.SureShares;
 import dev.allot.scheduler.Vacancy;
+import dev.allot.task.Bid;
 import dev.allot.task.Obstacle;
 import dev.allot.view.Member;
 import dev.allot.view.View;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -24,10 +26,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The pool as one owner last heard of it: its peers, its lanes' deciders, and the dues. */
 public final class PoolPicture implements LaneReadings {
+  /** A lane that is itself slowed by this much more has ceased to gain by slowing another. */
+  private static final double CLEARLY_MORE = 0.1;
+
   private static final double FAR_AHEAD_MS = 2_500;
 
   private final Map<Long, SureShares> sureBySlots = new HashMap<>();
   private final Map<Integer, LaneSettings> settings = new HashMap<>();
+
+  /** The scarce peers that some lane needs, and finds no room on. */
+  private final BitSet awaited = new BitSet();
+
   private LaneTree tree;
   private Ring ring = new Ring(List.of(), List.of());
   private DeciderRing deciders;
@@ -85,21 +94,35 @@ public final class PoolPicture implements LaneReadings {
     entitlements = new double[lanes.length];
     Arrays.fill(entitlements, Double.NaN);
     heldUpLanes = heard.stream().filter(report -> report.obstacle() != null).count();
+    measureDrift();
+    awaited.clear();
+    for (LaneReport report : heard) {
+      for (Bid bid : report.bids()) {
+        if (bid.blocked() && ring.fit(bid.shape()).scarce()) {
+          awaited.or(ring.fit(bid.shape()).places());
+        }
+      }
+    }
+    vacancies = null;
+  }
+
+  /** Lanes cannot all be repaid for slots that idled, and only that much of their lag is drift. */
+  private void measureDrift() {
     double lagMs = 0;
     double slots = Shares.ROUNDING;
+    double idle = 0;
+    double earliestMs = Double.POSITIVE_INFINITY;
     for (LaneReport report : heard) {
+      idle += due(report.lane()) - report.serving();
       if (report.evensOut()) {
         lagMs += report.behindMs() * due(report.lane());
         slots += due(report.lane());
+        earliestMs = Math.min(earliestMs, report.behindMs());
       }
     }
-    driftMs = Math.clamp(lagMs / slots, -LaneAccount.BOUND_MS, LaneAccount.BOUND_MS);
-    anyFarAhead =
-        heard.stream()
-            .anyMatch(each -> each.evensOut() && each.behindMs() < driftMs - FAR_AHEAD_MS);
-    // What such a lane has too much, the others lack, and they must keep their claim to it.
-    driftMs = anyFarAhead ? Math.min(0, driftMs) : driftMs;
-    vacancies = null;
+    double meanMs = Math.clamp(lagMs / slots, -LaneAccount.BOUND_MS, LaneAccount.BOUND_MS);
+    anyFarAhead = earliestMs < meanMs - FAR_AHEAD_MS;
+    driftMs = Math.min(meanMs, Math.max(0, idle / slots) * LaneAccount.DRIFT_FADES_MS);
   }
 
   public LaneTree tree() {
@@ -190,6 +213,11 @@ public final class PoolPicture implements LaneReadings {
     return anyFarAhead;
   }
 
+  /** Whether the peer is due wholly to other tasks, which wait for room there. */
+  boolean keptFrom(Bid bid, int place) {
+    return place >= 0 && awaited.get(place) && !bid.brief() && dues.excludes(bid.shape(), place);
+  }
+
   boolean backlogged(int lane) {
     return due(lane) < of(lane).demand() * (1 - Scarcity.PRECISION);
   }
@@ -226,6 +254,7 @@ public final class PoolPicture implements LaneReadings {
   public List<Lane> lenders(int lane) {
     return of(lane).lenders().stream()
         .filter(lender -> tree.has(lender) && of(lender).demand() > 0)
+        .filter(lender -> of(lender).slowedPart() < of(lane).slowedPart() + CLEARLY_MORE)
         .map(tree::get)
         .toList();
   }

@@ -78,9 +78,14 @@ final class Prices {
     double unfirm =
         supply + occupancy.slowable().stream().mapToDouble(Occupancy.Tenancy::givenSlots).sum();
     // The others would stand still until it ends, long after the lags have changed.
-    boolean strands = !queue.slowable && !bid.modest() && unfirm < width + 0.5;
+    boolean strands =
+        !queue.slowable && account.used() + width > account.sure && unfirm < width + 0.5;
     for (Occupancy.Tenancy tenants : occupancy.slowable()) {
       if (tenants.lane() == bid.lane()) {
+        if (queue.first && tenants.widest() < width) {
+          supply += tenants.givenSlots();
+          continue;
+        }
         // Where its own tasks are slowed, a lane gains by their speed and not by more of them.
         if (!bid.firm() && tenants.slots() - tenants.givenSlots() >= need) {
           return -1;
@@ -102,7 +107,7 @@ final class Prices {
       // Its own count may not have this peer's latest speeds yet.
       double fill = Math.max(other.fill(), given / due - other.behindMs() / LaneAccount.REPAID_MS);
       double yields = modest && !bid.firm() ? 0 : (fill - level) * due;
-      if (strands) {
+      if (strands && other.serving() - given < due / 2) {
         yields = Math.min(yields, other.serving() - due);
       }
       supply += Math.clamp(yields, 0, given);
@@ -132,7 +137,10 @@ final class Prices {
   double worth(RoomSearch.Quote quote) {
     Occupancy occupancy = quote.price().occupancy();
     boolean admitted = occupancy.admits(bid, quote.peer());
-    if (quote.price().obstacle() != null || (!admitted && !mayOverrule(quote))) {
+    boolean lastResort = queue.search.exhausted(queue.fit);
+    if (quote.price().obstacle() != null
+        || pool.keptFrom(bid, pool.ring().placeOf(quote.peer().id()))
+        || (!admitted && !(lastResort && mayOverrule(quote)))) {
       return Double.NEGATIVE_INFINITY;
     }
     // Tasks are packed tightly, which leaves whole peers for the wide.

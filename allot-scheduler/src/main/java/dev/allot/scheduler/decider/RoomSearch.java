@@ -66,6 +66,11 @@ final class RoomSearch {
     return !open && roundsInVain < ROUNDS_AT_ONCE && seen < fit.peers();
   }
 
+  /** Whether it has asked all the peers that it will ask for now. */
+  boolean exhausted(Ring.Fit fit) {
+    return seen >= fit.peers() || roundsInVain >= ROUNDS_AT_ONCE - 1;
+  }
+
   /** Begins a round, and answers the peers to ask. */
   Set<PeerId> begin(
       long serial, ShapeQueue queue, PoolPicture pool, Predicate<PeerId> wanted, long nowMs) {

@@ -33,8 +33,8 @@ final class ShapeQueue {
   /** Since its last start, or since it had no task. */
   long waitsSinceMs;
 
-  /** A narrower task of its lane has started before it in that time. */
-  boolean passed;
+  /** Its turn has come, and narrower tasks of its lane must make way for it. */
+  boolean first;
 
   ShapeQueue(Shape shape, Ring.Fit fit) {
     this.shape = shape;
@@ -48,6 +48,11 @@ final class ShapeQueue {
   /** Whether what one task frees may be too little for it. */
   boolean wide() {
     return width() > 1 || shape.needsSeveralDevices();
+  }
+
+  /** Whether it needs more than the other's tasks free. */
+  boolean outweighs(ShapeQueue other) {
+    return width() > other.width() || (shape.needsSeveralDevices() && !other.wide());
   }
 
   /** Whether its tasks can start almost anywhere, and a start too many is easily made up for. */

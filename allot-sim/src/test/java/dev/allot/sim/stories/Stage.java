@@ -86,8 +86,17 @@ final class Stage implements Observer {
       Map<String, Lanes.Node> lanes,
       Consumer<SimulatedHost> setUp,
       Workload.Group... groups) {
-    this.world = world;
-    pool = new SimulatedPool(world);
+    this(new SimulatedPool(world), shards, lanes, setUp, groups);
+  }
+
+  Stage(
+      SimulatedPool pool,
+      int shards,
+      Map<String, Lanes.Node> lanes,
+      Consumer<SimulatedHost> setUp,
+      Workload.Group... groups) {
+    this.pool = pool;
+    world = pool.world();
     world.watch(this);
     for (Workload.Group group : groups) {
       IntStream.range(0, group.peers()).forEach(_ -> setUp.accept(pool.add(group)));
