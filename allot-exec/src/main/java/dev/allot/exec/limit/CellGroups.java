@@ -50,7 +50,7 @@ public final class CellGroups {
   private @Nullable Descriptor memoryStatistics;
   private @Nullable Descriptor kernelMemory;
   private @Nullable Descriptor processEvents;
-  private @Nullable Descriptor widerProcessEvents;
+  private @Nullable String nameInKernelLog;
   private @Nullable Descriptor processCount;
   private @Nullable Descriptor cpuStatistics;
   private @Nullable Descriptor ownShortages;
@@ -105,9 +105,9 @@ public final class CellGroups {
     Cgroup pids = groups.pids();
     processEvents = pids == null ? null : open(pids, "pids.events");
     processCount = pids == null ? null : open(pids, "pids.current");
-    Cgroup allTasks = pids == null ? null : requireNonNull(outer.pids()).parent();
-    if (allTasks != null && allTasks.has(OWN_PROCESS_EVENTS)) {
-      widerProcessEvents = open(allTasks, OWN_PROCESS_EVENTS);
+    if (pids != null && pids.has(OWN_PROCESS_EVENTS)) {
+      nameInKernelLog = requireNonNull(outer.pids()).folder().getFileName().toString();
+      RefusedForks.watch(nameInKernelLog);
     }
     Cgroup unified = groups.freezer();
     cpuStatistics = unified == null ? null : open(unified, "cpu.stat");
@@ -309,15 +309,11 @@ public final class CellGroups {
   }
 
   public boolean ranOutOfProcesses() throws IOException {
-    return read(processEvents).sum("max") > 0;
+    return read(processEvents).sum("max") > 0
+        || (nameInKernelLog != null && RefusedForks.struck(nameInKernelLog));
   }
 
-  /** The forks that the limit of all tasks has refused, where the kernel does not say whose. */
-  long refusedToSomeTask() throws IOException {
-    return read(widerProcessEvents).sum("max");
-  }
-
-  /** Elsewhere, a refused fork counts here even if the limit was that of all tasks. */
+  /** A fork may also have been refused at the limit of all tasks. */
   public boolean reachedOwnProcessLimit() throws IOException {
     Cgroup pids = groups.pids();
     return pids != null
@@ -371,6 +367,9 @@ public final class CellGroups {
   public boolean remove() {
     vacate();
     opened.forEach(Descriptor::close);
+    if (nameInKernelLog != null) {
+      RefusedForks.forget(nameInKernelLog);
+    }
     return Janitor.removeGroups(
         outer.distinct().stream()
             .filter(group -> !group.equals(spared))

@@ -7,7 +7,6 @@ import dev.allot.exec.run.DeadMansSwitch;
 import dev.allot.exec.run.Wishes;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Looks at a task's memory and processes now and then, and more often near its memory ceiling.
@@ -33,9 +32,6 @@ public final class LimitWatch {
   /** Leaves the page cache some room, so that a task under its ceiling never meets the brake. */
   private static final long CACHE_BYTES = 16 << 20;
 
-  /** A program that fails for a refused fork does so within this time. */
-  private static final long LATELY_NANOS = TimeUnit.SECONDS.toNanos(10);
-
   private final Cell cell;
   private final Wishes wishes;
   private final long processLimit;
@@ -45,8 +41,6 @@ public final class LimitWatch {
   private long dueAtNanos = System.nanoTime() + USUAL_PERIOD_NANOS;
   private long peakBytes;
   private long memoryWaitMicros;
-  private long refusedForks;
-  private @Nullable Long forkRefusedAtNanos;
   private boolean tripped;
   private long trippedAtNanos;
   private volatile long heldBytes;
@@ -55,9 +49,7 @@ public final class LimitWatch {
   /**
    * @param marginBytes how far tasks can pass their ceilings before the kernel kills one
    */
-  public LimitWatch(Cell cell, Wishes wishes, long processLimit, long marginBytes)
-      throws IOException {
-    refusedForks = cell.groups().refusedToSomeTask();
+  public LimitWatch(Cell cell, Wishes wishes, long processLimit, long marginBytes) {
     patienceNanos = Math.max(USUAL_PERIOD_NANOS, marginBytes / BYTES_PER_NANO);
     this.cell = cell;
     this.wishes = wishes;
@@ -145,22 +137,7 @@ public final class LimitWatch {
     return trippedAtNanos;
   }
 
-  /** Whether the peer ran out of processes lately. The refused fork may have been another's. */
-  public boolean mayHaveBeenRefusedAFork() throws IOException {
-    noteRefusedForks();
-    return forkRefusedAtNanos != null && System.nanoTime() - forkRefusedAtNanos < LATELY_NANOS;
-  }
-
-  private void noteRefusedForks() throws IOException {
-    long before = refusedForks;
-    refusedForks = cell.groups().refusedToSomeTask();
-    if (refusedForks != before) {
-      forkRefusedAtNanos = System.nanoTime();
-    }
-  }
-
   private void look() throws IOException {
-    noteRefusedForks();
     CellProcesses.Sample sample = cell.processes().sample();
     heldBytes = sample.memoryBytes();
     peakBytes = Math.max(peakBytes, sample.memoryBytes());

@@ -22,16 +22,11 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a command: it finds a cell, runs there, and says truly how that ended. */
 public final class CommandRun implements Runner.Run {
   private static final String NO_SPACE = "No space left on device";
-
-  /** What shells, the C library, Python and Java say of a refused fork or thread. */
-  private static final Pattern NO_PROCESS =
-      Pattern.compile("(?i)can(no|')t fork|temporarily unavailable|EAGAIN|(new|native) thread");
 
   private final Runner.Launch launch;
   private final RunOutput output;
@@ -201,7 +196,7 @@ public final class CommandRun implements Runner.Run {
       boolean diskFull = begun.code() != 0 && launcher.scratch().isFull();
       // A limit too small even for the launch is the task's own.
       String breach = breach(cell.groups(), processLimit);
-      String shortage = breach == null ? shortage(cell.groups(), spawn, limits) : null;
+      String shortage = breach == null ? shortage(cell.groups()) : null;
       if (spawn.peerFault() != null && breach == null && shortage == null) {
         refusedByCell = true;
         throw new IOException(spawn.peerFault());
@@ -267,24 +262,13 @@ public final class CommandRun implements Runner.Run {
   }
 
   /** What all tasks together ran out of, if that struck this one. */
-  private @Nullable String shortage(CellGroups groups, Spawn spawn, LimitWatch limits)
-      throws IOException {
+  private @Nullable String shortage(CellGroups groups) throws IOException {
     if (groups.ranOutOfMemory()) {
       return "killed because its peer ran out of memory, though it was within its limit of %d MiB"
           .formatted(launch.memoryMb());
     }
-    if (groups.ranOutOfProcesses()) {
-      return "killed because its peer ran out of processes, though it was within its own limit";
-    }
-    // As on a full disk, only its own words tell that it would not have failed anyway.
-    boolean refused =
-        spawn.code() != 0
-            && !wishes.killWanted()
-            && limits.mayHaveBeenRefusedAFork()
-            && (spawn.peerFault() != null
-                || NO_PROCESS.matcher(output.stderr().tail() + output.stdout().tail()).find());
-    return refused
-        ? "failed because its peer ran out of processes, though it was within its own limit"
+    return groups.ranOutOfProcesses()
+        ? "killed because its peer ran out of processes, though it was within its own limit"
         : null;
   }
 

@@ -136,22 +136,44 @@ public class LimitsTest extends RunnerCase {
 
   @Test
   void aTaskThatFindsThePeerOutOfProcessesIsNotBlamed() throws IOException, InterruptedException {
+    limitAllTasksToTenProcesses();
+
+    TestRunner.Started task = peer.start(shell("b", "for i in $(seq 20); do sleep 9 & done; wait"));
+
+    assertThat(task.exit().join().peerFault())
+        .startsWith("killed because its peer ran out of proc");
+    assertThat(task.run().evicted()).isTrue();
+    assertEnded(peer.sh("exit 3"), 3, "");
+  }
+
+  @Test
+  void whatTasksPrintDoesNotDecideWhoseForkWasRefused() throws IOException, InterruptedException {
+    limitAllTasksToTenProcesses();
+    String fails = "$| = 1; print 'Cannot fork'; 1 until -e $ARGV[0]; exit 3";
+    TestRunner.Started bystander =
+        peer.start(shell("c", "exec perl -e \"$1\" $2/go", fails, folder));
+    await(() -> !peer.printed(bystander).isEmpty());
+
+    String silent = "while (defined($pid = fork)) { $pid or sleep } exit 1";
+    Runner.Exit refused = peer.sh("exec perl -e \"$1\"", silent);
+    Files.createFile(folder.resolve("go"));
+
+    assertEnded(bystander.exit().join(), 3, "Cannot fork");
+    assertThat(refused.peerFault()).startsWith("killed because its peer ran out of proc");
+  }
+
+  private void limitAllTasksToTenProcesses() throws IOException, InterruptedException {
     assumeCgroup("pids");
     peer.start(shell("a", "sleep $1", seconds));
     await(() -> sleepers(seconds).size() == 1);
     Path memberships = Path.of("/proc/" + sleepers(seconds).getFirst().pid(), "cgroup");
     Cgroup group = Cgroup.of("pids", Files.readAllLines(memberships), Path.of("/sys/fs/cgroup"));
     assumeTrue(group.has("pids.peak"));
+    assumeTrue(!group.unified() || onHost("true </dev/kmsg").isEmpty(), "no log of the kernel");
     while (!group.folder().getFileName().toString().startsWith("allot-")) {
       group = group.parent();
     }
     group.write("pids.max", "10");
-
-    TestRunner.Started task = peer.start(shell("b", "for i in $(seq 20); do sleep 9 & done; wait"));
-
-    assertThat(task.exit().join().peerFault()).contains("ed because its peer ran out of processes");
-    assertThat(task.run().evicted()).isTrue();
-    assertEnded(peer.sh("exit 3"), 3, "");
   }
 
   @Test
