@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.base.Splitter;
 import dev.allot.env.Runner;
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.account.TaskUsers;
@@ -44,7 +45,8 @@ class HostChangesTest extends RunnerCase {
     LOGIN,
     GPUS,
     OTHERS_GPU,
-    SELF_WAKING
+    SELF_WAKING,
+    MANY_PIDS
   }
 
   @Test
@@ -156,6 +158,30 @@ class HostChangesTest extends RunnerCase {
       }
     }
     return firsts.toString();
+  }
+
+  @Test
+  void theFirstHundredPidsOfATaskAreItsOwn() throws IOException {
+    assumeTrue(Files.exists(PidRange.CURSOR));
+    // More cores make narrower ranges.
+    String cores = "JAVA_TOOL_OPTIONS=-XX:ActiveProcessorCount=16";
+    assertThat(tell(Story.MANY_PIDS, "env", cores)).isEqualTo("first held, last held");
+  }
+
+  private static String manyPids(TestRunner peer) throws IOException, InterruptedException {
+    String walk = "for i in $(seq 100); do (:); done; sleep 300 & echo $$ $!; wait";
+    TestRunner.Started task = peer.start(TestRunner.shell("a", walk));
+    TestRunner.await(() -> !peer.printed(task).isEmpty());
+    // Only this peer's own locks count, as another pool may hold any other pid. Those
+    // that end beyond all pids are for hidden paths.
+    String held =
+        "cat /proc/$1/fdinfo/* 2>/dev/null | awk -v pid=$2 '/OFDLCK/ && $(NF-1) <= pid && pid <= $NF && $NF <= 2^22 { print \"held\" }'";
+    List<String> pids = Splitter.on(' ').splitToList(peer.printed(task).strip());
+    long self = ProcessHandle.current().pid();
+    return "first "
+        + TestRunner.onHost(held, self, pids.getFirst())
+        + ", last "
+        + TestRunner.onHost(held, self, pids.getLast());
   }
 
   @Test
@@ -328,6 +354,7 @@ class HostChangesTest extends RunnerCase {
             case REFUSED_LAUNCH -> refusedLaunch(folder);
             case FEW_PROCESSES -> fewProcesses(folder);
             case LOST_ACCOUNT -> lostAccount(folder);
+            case MANY_PIDS -> manyPids(peer);
             case WRAPPED_PIDS -> wrappedPids();
             case MANY_NAMES -> manyNames(folder);
             case LOGIN -> login(peer, folder);

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A runner in a JVM of its own gets SIGSTOP, while its tasks go on. */
 class StoppedPeerTest extends RunnerCase {
@@ -94,6 +95,47 @@ class StoppedPeerTest extends RunnerCase {
       }
       assertThat(ends.getFirst().cpuMs()).as("with an untold orphan's").isGreaterThan(300);
       assertThat(ends.getLast().ownMs()).as("never blocked").isGreaterThan(stoppedMs - 500);
+    } finally {
+      child.destroyForcibly();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("K8: once one process waits at a full pipe, the rest of a stall counts for none")
+  void aStallCountsForATaskThatWorksOnBehindAFullPipe() throws Exception {
+    assertThat(stallBehindAFullPipe().uncountedMs()).isLessThan(500);
+  }
+
+  @Test
+  void aTaskThatWorksOnBehindAFullPipeGainsNoMoreThanTheStall() throws Exception {
+    Stall stall = stallBehindAFullPipe();
+
+    assertThat(stall.uncountedMs()).isLessThan(stall.lengthMs() + STOP_MS / 2);
+  }
+
+  private record Stall(long lengthMs, long uncountedMs) {}
+
+  /** The task prints without end, so its pipe is full again and again after the stall too. */
+  private Stall stallBehindAFullPipe() throws Exception {
+    Path signs = Folders.create(folder.resolve("signs"), "rwxrwxrwx");
+    String script =
+        "until [ -e $1/continued ]; do head -c 1M /dev/zero; sleep 0.02; done & : >$1/mark$2;"
+            + " until [ -e $1/continued ]; do sleep 0.05; done";
+    Process child = TestRunner.startJava(Patient.class, folder.resolve("stopped"), signs, script);
+    try (BufferedReader lines = child.inputReader()) {
+      assertThat(lines.readLine()).isEqualTo("running");
+      long stoppedAtMs = System.currentTimeMillis();
+      onHost("kill -STOP $1", child.pid());
+      Files.createFile(signs.resolve("stopped"));
+      await(() -> Files.exists(signs.resolve("mark0")));
+      TimeUnit.MILLISECONDS.sleep(STOP_MS);
+      onHost("kill -CONT $1", child.pid());
+      long lengthMs = System.currentTimeMillis() - stoppedAtMs;
+      TimeUnit.MILLISECONDS.sleep(STOP_MS);
+      long livedMs = System.currentTimeMillis() - modifiedMs(signs.resolve("began0"));
+      Files.createFile(signs.resolve("continued"));
+
+      return new Stall(lengthMs, livedMs - End.parse(lines.readLine()).ownMs());
     } finally {
       child.destroyForcibly();
     }
@@ -231,7 +273,7 @@ class StoppedPeerTest extends RunnerCase {
     public static void main(String[] arguments) throws IOException, InterruptedException {
       try (TestRunner peer = new TestRunner(Path.of(arguments[0]), Isolation.NAMESPACES)) {
         List<CompletableFuture<String>> ends = new ArrayList<>();
-        for (String rest : SCRIPTS) {
+        for (String rest : arguments.length > 2 ? List.of(arguments[2]) : SCRIPTS) {
           String script = ": >$1/began$2; " + UNTIL_STOPPED + rest;
           long start = System.nanoTime();
           var task = peer.start(shell("a", script, arguments[1], Integer.toString(ends.size())));
