@@ -791,7 +791,6 @@ components:
         begin_at_ms: {type: integer, description: "It waits until this time, by the pool's date. It is not compared in a resend."}
         max_running: {type: integer, description: The most tasks of its job that run at once.}
         job_size: {type: integer, description: "How many tasks its job has in this lane. No task starts after a job that has fewer."}
-        sender: {readOnly: true, description: "The pool's own note of the token. It is never shown, and is refused in a request."}
         first_sender: {$ref: "#/components/schemas/FirstSender"}
         position: {type: integer, description: "Its place in its job, for a task whose key is not `JOB:NUMBER`. It is not compared in a resend."}
     FirstSender:

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import dev.allot.api.FirstSender;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
+import dev.allot.api.Sender;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
 import dev.allot.env.TaskName;
@@ -100,6 +102,18 @@ public final class TestRunner implements AutoCloseable {
         .build();
   }
 
+  /** As a gateway does for the admin's rerun. */
+  public static TaskRequest sentBy(Sender sender, TaskRequest task) {
+    return task.toBuilder()
+        .firstSender(new FirstSender(sender.name(), sender.account(), null))
+        .build();
+  }
+
+  private static Sender senderOf(TaskRequest task) {
+    FirstSender first = task.firstSender();
+    return first == null ? null : new Sender(first.name(), first.account());
+  }
+
   /** The lane's id comes from its name. */
   public static Runner.Launch launch(TaskRequest request, String account) {
     return launch(request, account, 1);
@@ -124,7 +138,7 @@ public final class TestRunner implements AutoCloseable {
         id,
         0,
         attempt,
-        TaskSpec.of(request),
+        TaskSpec.of(request, senderOf(request)),
         request.slotsOrDefault(),
         devices,
         laneId,

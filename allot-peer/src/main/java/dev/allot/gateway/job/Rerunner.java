@@ -305,6 +305,7 @@ public final class Rerunner {
       try {
         submitter.submit(
             new TaskBatch(tasks.stream().map(this::again).toList(), parts),
+            caller,
             new Opening.Rerun(to.origin(), to.own(), mends),
             condition,
             Reply.of(onAnswers, reply::fail));
@@ -360,8 +361,7 @@ public final class Rerunner {
           .hold(null)
           .position(task.item())
           .firstSender(sender)
-          .build()
-          .sentBy(caller);
+          .build();
     }
   }
 }

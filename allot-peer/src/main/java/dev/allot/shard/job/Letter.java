@@ -48,8 +48,8 @@ public sealed interface Letter {
   /** The answer for the queue's tasks that have these indexes. */
   record ItemsEnded(long queue, ItemEnding ending, List<Integer> indexes) implements Letter {}
 
-  /** To the home: the queue waits no longer. */
-  record Unfollow(JobRef job, long queue) implements Letter {}
+  /** To the home: the queue waits no longer, unless it has grown beyond this many tasks since. */
+  record Unfollow(JobRef job, long queue, long tasks) implements Letter {}
 
   /** From the home to itself: the followers from this one on may be due their verdicts. */
   record Notify(JobRef job, int fromShard, long fromQueue) implements Letter {}

@@ -10,6 +10,7 @@ import dev.allot.scheduler.Scarcity;
 import dev.allot.scheduler.ShapeDemand;
 import dev.allot.task.Bid;
 import dev.allot.task.Obstacle;
+import dev.allot.task.Occupancy;
 import dev.allot.task.Offer;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.Standing;
@@ -39,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Decider {
   /** A lane of plain tasks that is within this part of its due waits for tasks to end. */
-  private static final double PATIENCE = 0.1;
+  private static final double PATIENCE = 0.05;
 
   /** Counts of slots are off by this much of a task, for the time that claims spend in transit. */
   private static final double NEARLY = 0.05;
@@ -70,8 +71,9 @@ final class Decider {
   private LaneSettings settings = LaneSettings.UNKNOWN;
   private long askAgainAtMs;
   private long demand;
-  private double sure;
+  private long wokeAtMs;
   private double entitlement;
+  private double ownDue;
 
   Decider(int lane, Deciders peer, PoolPicture pool, Loop loop) {
     this.lane = lane;
@@ -112,8 +114,12 @@ final class Decider {
         tally, tally.slowable() && !account.modest ? pool.driftMs() : 0, rounds(), nowMs);
     settings = pool.settings(lane);
     tally.count(pool.ring(), settings, nowMs);
+    if (demand == 0 && !tally.queues.isEmpty()) {
+      wokeAtMs = nowMs;
+      peer.decideAgain(this, Budgets.WAKING_MS);
+    }
     demand = 0;
-    sure = pool.sureShares().of(lane);
+    account.sure = pool.sureShares().of(lane);
     long asked = 0;
     long reach = 0;
     int widest = 0;
@@ -121,7 +127,7 @@ final class Decider {
     for (ShapeQueue queue : tally.queues) {
       demand += demandOf(queue);
       asked += queue.demand();
-      sure = Math.min(sure, pool.sureShares(queue.fit.slots()).of(lane));
+      account.sure = Math.min(account.sure, pool.sureShares(queue.fit.slots()).of(lane));
       widest = Math.max(widest, queue.width());
       fluid &= queue.fluid();
       reach = Math.max(reach, queue.fit.slots());
@@ -132,14 +138,29 @@ final class Decider {
             Math.min(pool.entitlement(lane), (double) (reach == 0 ? pool.ring().slots() : reach)));
     if (!fluid) {
       // Lanes that wake together each think themselves alone, and could not give this back.
-      entitlement = Math.min(entitlement, Math.max(pool.due(lane), sure) + 2 * widest);
+      entitlement = Math.min(entitlement, Math.max(pool.due(lane) + widest, account.sure));
     }
-    boolean modest = asked <= Math.max(entitlement, sure) * (1 + Scarcity.PRECISION);
-    account.set(tally, modest ? (double) demand : Math.min((double) demand, entitlement), modest);
+    if (nowMs - wokeAtMs < Budgets.WAKING_MS && demand > account.sure) {
+      entitlement = Math.min(entitlement, Math.max(account.sure, widest));
+    }
+    boolean modest = asked <= Math.max(entitlement, account.sure) * (1 + Scarcity.PRECISION);
+    ownDue = modest ? (double) demand : Math.min((double) demand, entitlement);
+    account.set(tally, ownDue + (settings.capped() ? peer.inherited(this) : 0), modest);
+  }
+
+  /** What it holds beyond its due; negative if it lacks that much, and only a cap stops it. */
+  double overInCap() {
+    double over = tally.held - ownDue;
+    return over > 0
+            || tally.queues.stream()
+                .anyMatch(queue -> queue.tasks > 0 && peer.roomInCaps(lane) < queue.width())
+        ? over
+        : 0;
   }
 
   /** Asks for room, uses the prices that have come, and renews its shards' budgets. */
   void decide() {
+    count();
     for (ShapeQueue queue : List.copyOf(tally.queues)) {
       if (queue.search.answered(PRICES_AWAITED_MS, loop.nowMs())) {
         usePrices(queue, queue.search.end());
@@ -166,45 +187,41 @@ final class Decider {
   }
 
   /** Its bid for an offer: the first in turn that fits, and an owed one before a borrower's. */
-  @Nullable Bid bidFor(Offer offer, Predicate<Bid> fits) {
+  @Nullable Bid bidFor(Offer offer, Member worker, Predicate<Bid> fits) {
     Bid first = null;
     if (!avoids(offer.worker())) {
       for (Bid bid : bids()) {
-        first = fits.test(bid) && (first == null || (bid.owed() && !first.owed())) ? bid : first;
+        boolean better = first == null || (bid.owed() && !first.owed());
+        first =
+            better && fits.test(bid) && (offer.free() || maySlow(bid, worker, offer)) ? bid : first;
       }
     }
     return first;
   }
 
+  private boolean maySlow(Bid bid, Member worker, Offer offer) {
+    ShapeQueue queue = queueOf(bid);
+    Occupancy occupancy = requireNonNull(offer.terms()).occupancy();
+    return presses(queue) && new Prices(pool, queue, account, bid).beside(worker, occupancy) > 0;
+  }
+
   /** Starts a task in an offer's room, and answers what is left. */
   Offer take(Bid bid, Member worker, Offer offer, int shard) {
-    Urgency urgency = bid.owed() ? Urgency.PAYS : Urgency.BORROWS;
+    Urgency urgency = !offer.free() ? Urgency.INSISTS : bid.owed() ? Urgency.PAYS : Urgency.BORROWS;
     grant(queueOf(bid), worker, offer.serial(), urgency, shard);
     return offer.less(bid.shape(), worker);
   }
 
-  /**
-   * Starts a task where one of its own has just ended, if it has a right to that room whatever the
-   * other bids are. Answers what is left.
-   */
-  Offer retake(Member worker, Offer offer, Offer.Terms terms, int shard) {
+  /** Puts a wide task where one has just ended, whatever the other bids. Answers what is left. */
+  Offer keep(Member worker, Offer offer, int keptSlots, int shard) {
     for (ShapeQueue queue : tally.queues) {
-      if (avoids(worker.id()) || !mayStart(queue)) {
-        continue;
-      }
-      Bid bid = bid(queue);
-      boolean holds = holds(offer, bid, worker);
-      boolean keeps =
-          holds
-              && queue.width() > 1
-              && queue.shape.slotsOn(worker) <= terms.keptSlots()
-              && keeps(queue);
-      if (keeps
-          || (holds
-              && !offer.free()
-              && presses(queue)
-              && terms.occupancy().admits(bid, worker)
-              && new Prices(pool, queue, account, bid).beside(worker, terms.occupancy()) > 0)) {
+      if (queue.width() > 1
+          && queue.shape.fits(worker)
+          && queue.shape.slotsOn(worker) <= keptSlots
+          && !avoids(worker.id())
+          && mayStart(queue)
+          && keeps(queue)
+          && holds(offer, bid(queue), worker)) {
         grant(queue, worker, offer.serial(), Urgency.INSISTS, shard);
         return offer.less(queue.shape, worker);
       }
@@ -246,7 +263,7 @@ final class Decider {
           && withinPinnedLimit(queue)
           && !barred(queue)
           && owed(queue)
-          && (asker != null || deadlineMs(queue) < deadlineMs)) {
+          && (asker != null || deadlineInCapsMs(queue) < deadlineMs)) {
         boolean lacks = peer.roomInCaps(lane) < queue.width();
         kept =
             Math.max(
@@ -262,7 +279,7 @@ final class Decider {
   // ---- The rules ----
 
   private boolean owed(ShapeQueue queue) {
-    if (account.modest || pool.dues().spares(lane, queue.shape)) {
+    if (modest(queue)) {
       return true;
     }
     // A lane whose share other peers can fill only borrows the scarce ones.
@@ -270,9 +287,7 @@ final class Decider {
       return false;
     }
     // Narrow tasks fill the due slot by slot, and would never leave room for a wide one.
-    if (queue.passed
-        && queue.held < account.due
-        && account.behindMs() > -LaneAccount.BOUND_MS / 4) {
+    if (queue.first && queue.held < account.due && account.behindMs() > -LaneAccount.BOUND_MS / 4) {
       return true;
     }
     if (queue.slowable) {
@@ -281,6 +296,11 @@ final class Decider {
     double room = account.due - tally.served;
     return room >= queue.width() * (1 - NEARLY)
         || (account.behindMs() > 0 && (room > NEARLY * Math.min(1, account.due)));
+  }
+
+  /** A lane that waits only for scarce things is due all that its other tasks ask for. */
+  private boolean modest(ShapeQueue queue) {
+    return account.modest || pool.dues().spares(lane, queue.shape);
   }
 
   private boolean keeps(ShapeQueue queue) {
@@ -293,7 +313,7 @@ final class Decider {
   private boolean presses(ShapeQueue queue) {
     return mayStart(queue)
         && owed(queue)
-        && (account.modest
+        && (modest(queue)
             || !queue.fluid()
             || pool.anyFarAhead()
             || account.fill(Math.min(1, account.due) / 2) < 1 - PATIENCE);
@@ -302,7 +322,12 @@ final class Decider {
   private float deadlineMs(ShapeQueue queue) {
     double fill = account.fill(Math.min(queue.width(), account.due) / 2);
     double deadlineMs = Math.clamp(fill - 1, -100, 100) * LaneAccount.REPAID_MS;
-    return (float) (deadlineMs + (account.modest ? -Bid.CLASS_MS : owed(queue) ? 0 : Bid.CLASS_MS));
+    return (float) (deadlineMs + (modest(queue) ? -Bid.CLASS_MS : owed(queue) ? 0 : Bid.CLASS_MS));
+  }
+
+  /** Narrow tasks of any lane under a cap would pass a wide one for ever. */
+  private float deadlineInCapsMs(ShapeQueue queue) {
+    return deadlineMs(queue) - (queue.first ? Bid.CLASS_MS / 4 : 0);
   }
 
   private boolean mayStart(ShapeQueue queue) {
@@ -317,14 +342,24 @@ final class Decider {
   }
 
   private long roomInCaps(ShapeQueue queue) {
-    return settings.capped() ? peer.roomInCaps(this, queue, deadlineMs(queue)) : Long.MAX_VALUE;
+    return settings.capped()
+        ? peer.roomInCaps(this, queue, deadlineInCapsMs(queue))
+        : Long.MAX_VALUE;
   }
 
   /** A task that is wider than the whole sure share runs alone. */
   private boolean withinPinnedLimit(ShapeQueue queue) {
-    return !queue.shape.pinned()
-        || tally.pinnedClaimed == 0
-        || tally.pinnedClaimed + queue.width() <= pool.sureShares().pinnedSlots(lane);
+    if (!queue.shape.pinned()) {
+      return true;
+    }
+    long taken = tally.pinnedClaimed;
+    for (ShapeQueue other : tally.queues) {
+      taken +=
+          other != queue && other.first && other.shape.pinned() && other.outweighs(queue)
+              ? other.width()
+              : 0;
+    }
+    return taken == 0 || taken + queue.width() <= pool.sureShares().pinnedSlots(lane);
   }
 
   private long demandOf(ShapeQueue queue) {
@@ -360,14 +395,14 @@ final class Decider {
             Math.min(Math.round(wanted), queue.tasks * queue.width()),
             queue.width(),
             Integer.MAX_VALUE),
-        !queue.slowable || demand <= sure,
+        !queue.slowable || demand <= account.sure,
         owed && queue.search.obstacle() != null,
         queue.usualMs);
   }
 
   private Standing standing(double more) {
     return new Standing(
-        account.weight(more), !settings.maySlow() || demand <= sure, account.modest);
+        account.weight(more), !settings.maySlow() || demand <= account.sure, account.modest);
   }
 
   private void askPrices(ShapeQueue queue) {
@@ -454,15 +489,17 @@ final class Decider {
     send(part, new PartOrder(part.shard, lane, peer.nextSerial(), null, 0, 0, grant));
     part.servedAtMs = nowMs;
     for (ShapeQueue other : tally.queues) {
-      other.passed |=
+      other.first |=
           other.tasks > 0
-              && other.width() > queue.width()
-              && other.priority >= queue.priority
-              && nowMs - other.waitsSinceMs >= TURN_MS;
+              && other.outweighs(queue)
+              && (other.priority > queue.priority
+                  || (other.priority == queue.priority && nowMs - other.waitsSinceMs >= TURN_MS));
     }
-    queue.passed = false;
+    queue.first = false;
     queue.waitsSinceMs = nowMs;
-    queue.search.reset();
+    if (offer == Offer.NONE) {
+      queue.search.reset();
+    }
     queue.search.reserved.remove(worker.id());
     count();
   }
@@ -482,10 +519,11 @@ final class Decider {
   private void renewBudget(PartState part) {
     List<ShapeQueue> waiting = tally.queues.stream().filter(queue -> queue.tasks > 0).toList();
     Budgets.Slots slots = Budgets.Slots.NONE;
-    if (waiting.stream().anyMatch(this::barred)) {
+    if (waiting.stream().anyMatch(queue -> barred(queue) || queue.search.obstacle() != null)) {
       slots = Budgets.Slots.NONE;
     } else if (account.modest) {
-      slots = Budgets.ofModest(part, Math.max(entitlement, sure) - (double) demand, settings);
+      slots =
+          Budgets.ofModest(part, Math.max(entitlement, account.sure) - (double) demand, settings);
     } else if (waiting.size() == 1 && waiting.getFirst().fluid() && tally.queues.size() == 1) {
       slots = Budgets.ofBacklog(part, tally, waiting.getFirst(), account);
     }

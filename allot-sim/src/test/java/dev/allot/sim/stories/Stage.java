@@ -86,8 +86,17 @@ final class Stage implements Observer {
       Map<String, Lanes.Node> lanes,
       Consumer<SimulatedHost> setUp,
       Workload.Group... groups) {
-    this.world = world;
-    pool = new SimulatedPool(world);
+    this(new SimulatedPool(world), shards, lanes, setUp, groups);
+  }
+
+  Stage(
+      SimulatedPool pool,
+      int shards,
+      Map<String, Lanes.Node> lanes,
+      Consumer<SimulatedHost> setUp,
+      Workload.Group... groups) {
+    this.pool = pool;
+    world = pool.world();
     world.watch(this);
     for (Workload.Group group : groups) {
       IntStream.range(0, group.peers()).forEach(_ -> setUp.accept(pool.add(group)));
@@ -148,7 +157,11 @@ final class Stage implements Observer {
   }
 
   List<String> submit(List<TaskRequest> tasks) {
-    List<Submission> answers = call((api, reply) -> api.submit(tasks, reply));
+    return submit(tasks, null);
+  }
+
+  List<String> submit(List<TaskRequest> tasks, @Nullable Sender caller) {
+    List<Submission> answers = call((api, reply) -> api.submit(TaskBatch.of(tasks), caller, reply));
     assertThat(answers).allMatch(answer -> answer.status() == Submission.Status.ACCEPTED);
     return answers.stream().map(answer -> requireNonNull(answer.id())).toList();
   }
@@ -209,7 +222,7 @@ final class Stage implements Observer {
   }
 
   List<Submission> send(List<TaskRequest> tasks, OpenPart... parts) {
-    return call((api, reply) -> api.submit(new TaskBatch(tasks, List.of(parts)), reply));
+    return call((api, reply) -> api.submit(new TaskBatch(tasks, List.of(parts)), null, reply));
   }
 
   List<Job> close(String lane, String job, @Nullable String part) {
