@@ -1,5 +1,6 @@
 package dev.allot.shard;
 
+import java.time.LocalDateTime;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -34,6 +35,7 @@ import dev.allot.shard.store.TaskRow;
 import dev.allot.task.TaskRef;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -301,9 +303,9 @@ public final class Tasks {
       long atMs = queue.key().beginAtMs();
       return new Explanation(
           Explanation.Cause.BEGIN_TIME,
-          "It may not begin before %s, which is in %s."
+          "It may not begin before %s UTC, which is in %s."
               .formatted(
-                  Instant.ofEpochMilli(atMs).truncatedTo(ChronoUnit.SECONDS),
+                  LocalDateTime.ofEpochSecond(atMs / 1000, 0, ZoneOffset.UTC),
                   Times.roughly(atMs - loop.wallMs())));
     }
     if (queue.awaitsJobs()) {
