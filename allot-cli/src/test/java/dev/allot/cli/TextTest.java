@@ -56,7 +56,7 @@ class TextTest {
   @Test
   void suspendedTasksAreNotCountedAsRunning() throws IOException {
     String json =
-        "{\"lane\": \"a\", \"job\": \"j\", \"running\": 9, \"suspended\": 2, \"slowed\": 3}";
+        "{\"lane\": \"a\", \"job\": \"j\", \"running\": 9, \"suspended\": 2, \"slowed\": 3, \"open_parts\": []}";
 
     assertThat(JobText.summary(JSON.readValue(json, Job.class)))
         .isEqualTo("7 running (3 slowed), 2 suspended");
