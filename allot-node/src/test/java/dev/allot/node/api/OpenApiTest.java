@@ -38,7 +38,8 @@ class OpenApiTest {
           Map.entry("init", LANES),
           Map.entry("cordon", "{\"peer\": \"h\"}"),
           Map.entry("forget", "{\"disk\": \"d\"}"),
-          Map.entry("changeJob", "{\"lane\": \"a\", \"job\": \"j\", \"held\": true}"), Map.entry("closeJob", "{\"lane\": \"a\", \"job\": \"j\", \"part\": \"p\"}"),
+          Map.entry("changeJob", "{\"lane\": \"a\", \"job\": \"j\", \"held\": true}"),
+          Map.entry("closeJob", "{\"lane\": \"a\", \"job\": \"j\", \"part\": \"p\"}"),
           Map.entry("rerunJob", "{\"lane\": \"a\", \"job\": \"j\", \"states\": [\"lost\"]}"),
           Map.entry("uncordon", "{\"peer\": \"h\"}"),
           Map.entry("recover", "{\"shard\": 3, \"confirm\": true}"));

@@ -16,7 +16,10 @@ public enum Promise {
   PLACEMENT,
   /** Only a task that allows it is suspended, and meanwhile its work and time limit stand still. */
   SUSPENSION,
-  /** A task starts only after the jobs that it names have succeeded, or ended as it asks, and is cancelled otherwise. */
+  /**
+   * A task starts only after the jobs that it names have succeeded, or ended as it asks, and is
+   * cancelled otherwise.
+   */
   JOB_ORDER,
   /** A job never runs more tasks than its limit. */
   JOB_LIMIT,

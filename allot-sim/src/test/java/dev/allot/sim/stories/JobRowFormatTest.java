@@ -1,11 +1,11 @@
 package dev.allot.sim.stories;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.codec.Codec;
 import dev.allot.task.Shape;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,14 +30,27 @@ class JobRowFormatTest {
                 "key=k, digest=7")),
         Arguments.of("FindTasks", List.of(JOB, 4, List.of()), List.of(REF, "tasksKnown=4")),
         Arguments.of("Follow", List.of(FOLLOW.getFirst(), 5, 6, JOB), List.of("follower=" + REF)),
- Arguments.of("Verdict", List.of(List.of("Follow", FOLLOW), "why", true), List.of("unmet=true")),
- Arguments.of("Census", List.of(JOB, 4), List.of(REF, "endings=4")),
- Arguments.of("CensusReturn", List.of(List.of("Census", List.of(JOB, 4)), List.of(9, 5, 4, 3, true, false, 2)), List.of("endings=4", "tasks=9", "skipped=2")),
- Arguments.of("Control", List.of(JOB, List.of(4, true, 2, 7)), List.of(REF, "version=4, held=true, releasedIn=2, priority=7")),
- Arguments.of("Unpark", List.of(JOB, 4), List.of(REF, "fromQueue=4")),
- Arguments.of("AskItems", List.of(List.of(JOB), 4, 5, Map.of(6, "7")), List.of(REF, "shard=4, queue=5, items={6=7}")),
- Arguments.of("ItemsEnded", List.of(4, "MISSING", List.of(5)), List.of("queue=4, ending=MISSING, indexes=[5]")),
- Arguments.of("Forget", List.of(JOB), List.of(REF)),
+        Arguments.of(
+            "Verdict", List.of(List.of("Follow", FOLLOW), "why", true), List.of("unmet=true")),
+        Arguments.of("Census", List.of(JOB, 4), List.of(REF, "endings=4")),
+        Arguments.of(
+            "CensusReturn",
+            List.of(List.of("Census", List.of(JOB, 4)), List.of(9, 5, 4, 3, true, false, 2)),
+            List.of("endings=4", "tasks=9", "skipped=2")),
+        Arguments.of(
+            "Control",
+            List.of(JOB, List.of(4, true, 2, 7)),
+            List.of(REF, "version=4, held=true, releasedIn=2, priority=7")),
+        Arguments.of("Unpark", List.of(JOB, 4), List.of(REF, "fromQueue=4")),
+        Arguments.of(
+            "AskItems",
+            List.of(List.of(JOB), 4, 5, Map.of(6, "7")),
+            List.of(REF, "shard=4, queue=5, items={6=7}")),
+        Arguments.of(
+            "ItemsEnded",
+            List.of(4, "MISSING", List.of(5)),
+            List.of("queue=4, ending=MISSING, indexes=[5]")),
+        Arguments.of("Forget", List.of(JOB), List.of(REF)),
         Arguments.of("MayExpire", List.of(JOB, other), List.of("job=" + REF)),
         Arguments.of("SiblingExpired", List.of(JOB, other), List.of("job=" + REF)),
         Arguments.of(
@@ -71,12 +84,15 @@ class JobRowFormatTest {
   @Test
   void andThoseOfPipelines() throws Exception {
     assertThat(read("job.BeginTimes$Entry", List.of(1, 2))).contains("atMs=1, queue=2");
-    assertThat(read("job.ItemWatches$Watchers", List.of(List.of(List.of(4, 5, 6, List.of(JOB)))))).contains("shard=4, queue=5, index=6, reruns=[" + REF);
-    assertThat(read("queue.ItemFront$Row", List.of(List.of(1), List.of(2), true))).contains("awaiting=[1], ready=[2], asked=true");
-    assertThat(read("record.Successors$Successor", List.of(JOB, "EACH", true))).contains(REF, "kind=EACH, cancelled=true");
+    assertThat(read("job.ItemWatches$Watchers", List.of(List.of(List.of(4, 5, 6, List.of(JOB))))))
+        .contains("shard=4, queue=5, index=6, reruns=[" + REF);
+    assertThat(read("queue.ItemFront$Row", List.of(List.of(1), List.of(2), true)))
+        .contains("awaiting=[1], ready=[2], asked=true");
+    assertThat(read("record.Successors$Successor", List.of(JOB, "EACH", true)))
+        .contains(REF, "kind=EACH, cancelled=true");
   }
 
-private static String read(String type, List<Object> row) throws ClassNotFoundException {
+  private static String read(String type, List<Object> row) throws ClassNotFoundException {
     return Codec.PLAIN
         .decode(Codec.PLAIN.encode(row), Class.forName("dev.allot.shard." + type))
         .toString();

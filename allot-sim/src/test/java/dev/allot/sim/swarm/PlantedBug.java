@@ -88,9 +88,14 @@ enum PlantedBug {
       "record.cancelled &= !record.whole();",
       "record.abandoned |= record.cancelled;",
       Promise.JOB_ORDER),
-  CLEAN_UP_AT_THE_FIRST_FAILURE("shard/record/JobRecord", "case END, FAILURE -> over();", "case END, FAILURE -> over() || failure() != null;", Promise.JOB_ORDER),
+  CLEAN_UP_AT_THE_FIRST_FAILURE(
+      "shard/record/JobRecord",
+      "case END, FAILURE -> over();",
+      "case END, FAILURE -> over() || failure() != null;",
+      Promise.JOB_ORDER),
   HOLD_NO_LATER_QUEUE("shard/ShardJobs", "controls.opened(queue);", "", Promise.JOB_HOLD),
-  TAKE_ANY_ITEM_FOR_A_SUCCESS("shard/job/ItemWaits", "ended.ending() == ItemEnding.SUCCEEDED", "true", Promise.JOB_ORDER),
+  TAKE_ANY_ITEM_FOR_A_SUCCESS(
+      "shard/job/ItemWaits", "ended.ending() == ItemEnding.SUCCEEDED", "true", Promise.JOB_ORDER),
   FORGET_PERMITS_AT_A_TAKEOVER(
       "shard/job/PermitIssuer",
       "record(Codec.PLAIN.decode(row.value(), PermitReport.class));",
