@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 /** Says once what a command waits for, unless it is closed within a moment. */
 public final class LateNotice implements AutoCloseable {
   private static final Set<Explanation.Cause> UNTIL_SOMEONE_ACTS =
-      Set.of(Explanation.Cause.NO_ELIGIBLE_PEER, Explanation.Cause.PAUSED);
+      Set.of(Explanation.Cause.NO_ELIGIBLE_PEER, Explanation.Cause.PAUSED, Explanation.Cause.HELD);
 
   private final Thread teller;
 

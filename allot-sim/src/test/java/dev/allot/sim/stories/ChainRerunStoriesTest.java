@@ -1,5 +1,6 @@
 package dev.allot.sim.stories;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.allot.sim.stories.PipelineStage.cancel;
 import static dev.allot.sim.stories.PipelineStage.job;
 import static dev.allot.sim.stories.PipelineStage.runsOf;
@@ -40,7 +41,7 @@ class ChainRerunStoriesTest {
     assertThat(names(stage.rerun(request("top", 2_000))))
         .containsExactlyInAnyOrder(
             "left.rerun-1", "middle.rerun-1", "right.rerun-1", "bottom.rerun-1");
-    stage.world.runForMs(4_000);
+    assertThatThrownBy(() -> stage.rerun(request("top", 9_000))).hasMessageContaining("'top.rerun-1' was sent with other limits"); stage.world.runForMs(4_000);
     RerunProgress second = stage.rerun(request("top.rerun-1", 4_000));
     assertThat(names(second))
         .containsExactlyInAnyOrder(
