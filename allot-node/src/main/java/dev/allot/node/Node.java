@@ -7,6 +7,7 @@ import dev.allot.log.Log;
 import dev.allot.node.api.Metrics;
 import dev.allot.node.api.Routes;
 import dev.allot.node.disk.DataFolder;
+import dev.allot.node.disk.FolderWatch;
 import dev.allot.node.disk.RocksStore;
 import dev.allot.node.disk.StateFiles;
 import dev.allot.node.http.HttpServer;
@@ -39,6 +40,9 @@ public final class Node implements AutoCloseable {
   /** EX_SOFTWARE. A supervisor should start the peer again. */
   private static final int EXIT_BROKEN = 70;
 
+  /** EX_IOERR. */
+  private static final int EXIT_FOLDER_LOST = 74;
+
   /** EX_TEMPFAIL. It was stopped in the middle of a drain, so its machine must not be wiped. */
   private static final int EXIT_NOT_DRAINED = 75;
 
@@ -68,6 +72,10 @@ public final class Node implements AutoCloseable {
   /** State that may be wrong must not be acted on, so nothing is flushed or closed. */
   private static void crash(Log log, Throwable failure) {
     try {
+      if (failure instanceof FolderWatch.Lost) {
+        log.say("the peer stops, as " + failure.getMessage());
+        Runtime.getRuntime().halt(EXIT_FOLDER_LOST);
+      }
       log.bug("the peer stops on an internal error, and is safe to start again", failure);
     } finally {
       Runtime.getRuntime().halt(EXIT_BROKEN);
@@ -94,6 +102,7 @@ public final class Node implements AutoCloseable {
     String machine = machineName();
     var endpoint = HttpEndpoint.of(config, machine);
     DataFolder data = own(DataFolder.open(config.data(), log));
+    own(new FolderWatch(data, crash));
     config.checkHiddenPaths();
     PeerConfig peerConfig = config.peerConfig(machine, endpoint.url());
     NettyLoop loop = own(new NettyLoop(crash));

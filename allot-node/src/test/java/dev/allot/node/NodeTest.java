@@ -14,6 +14,7 @@ import dev.allot.env.Address;
 import dev.allot.exec.TaskLimits;
 import dev.allot.exec.account.TaskUsers;
 import dev.allot.log.Log;
+import dev.allot.node.disk.DataFolder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -21,6 +22,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -102,6 +104,20 @@ class NodeTest {
     eventually(() -> last.updateAndGet(_ -> send(peer, path, token, body)).statusCode() != 503);
     assertThat(last.get().statusCode()).as(last.get().body()).isEqualTo(200);
     return new ObjectMapper().readTree(last.get().body());
+  }
+
+  @Test
+  void aPeerStopsOnceItsFolderIsAnothers() throws Exception {
+    Address listen = freeAddress();
+    NodeConfig config = config(listen, freeAddress(), List.of(listen));
+    start(config);
+
+    Files.move(config.data(), folder.resolve("moved"));
+    try (var _ = DataFolder.open(config.data(), new Log(_ -> {}))) {
+      eventually(() -> !crashes.isEmpty());
+    }
+
+    assertThat(crashes.remove()).hasMessageContaining("deleted, moved or replaced");
   }
 
   @Test

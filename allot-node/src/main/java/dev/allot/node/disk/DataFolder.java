@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 public final class DataFolder implements AutoCloseable {
   private static final String FORMAT = "format";
   static final String STATE = "state";
-  private static final String LOCK = "lock";
+  static final String LOCK = "lock";
   private static final Pattern FORMAT_LINE = Pattern.compile("allot data format (\\d{1,9})");
 
   private final Path root;
