@@ -16,4 +16,4 @@ We built none of these:
 
 The manual said that a clash takes many thousands of processes. It now gives the smaller number too.
 
-**A try.** Since Linux 6.14 each PID namespace has a `pid_max` of its own, which might have closed the range at its top. On Linux 7.3 we set it to 5,010, with the count at 5,005. The next processes got 5,008, 5,009, 300, 301 and so on, and no setting moves that 300. So all tasks that reach their top would meet at 300, which is worse than walking on from places far apart. The expected failure in `HostChangesTest` is gone, and the manual states the limit.
+**A try.** Since Linux 6.14 each PID namespace has a `pid_max` of its own, which might have closed the range at its top. On Linux 7.3 we set it to 5,010, with the count at 5,005. The next processes got 5,008, 5,009, 300, 301 and so on, and no setting moves that 300. So all tasks that reach their top would meet at 300, which is worse than walking on from places far apart. The expected failure in `HostChangesTest` is now a test of the bound, and the manual states the limit.

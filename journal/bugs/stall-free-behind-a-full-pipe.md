@@ -1,6 +1,6 @@
 # A stall was free for a task that works on behind a full pipe (K8)
 
-**Mended for the charge, and a stated rule for the time limit.** The models that built 0.5.0 knew of it; [stopped peers](../stopped-peers.md) has what they tried.
+**Mended for the charge, and still a bug for the time limit.** The models that built 0.5.0 knew of it; [stopped peers](../stopped-peers.md) has what they tried.
 
 **How it showed.** Stop a peer with SIGSTOP. One process of a task prints over 64 KiB while another works on. A task that lived 4.1 s counted 75 ms toward its charge and its time limit.
 
@@ -21,4 +21,4 @@ We looked again at the last two options, by reading only. Freezing would be exac
 
 **Left.** A process that only sleeps beside a blocked one is not charged for the stall, and the task can outlive its time limit by the stall's length. The kernel does not say whether a sleeper waits for the blocked writer.
 
-**Test.** `TaskRunTest.whatIsComputedBehindAFullPipeInAStallIsChargedButFailsNoTimeLimit`. The expected failure in `StoppedPeerTest`, which wanted a sleeper's stall counted, is gone.
+**Test.** `TaskRunTest.whatIsComputedBehindAFullPipeInAStallIsChargedButFailsNoTimeLimit`. `StoppedPeerTest` has the expected failure and a test of the bound, from [a later try](../trying-isolation.md#a-stall-behind-a-full-pipe).

@@ -24,6 +24,6 @@ Other tasks follow at their next look, within a second. Under v1, peers that sha
 
 Since Linux 6.11, cgroup v2 counts a refused fork at the group whose limit was met, and no longer at the group that forked. So a task that found its peer out of processes failed as if by itself. Our test of that case had been skipped under v2. It failed on an emulated Linux 6.12, and passes there now.
 
-Such a kernel does not say whose fork it refused. The option `pids_localevents` would, but it is for the whole host. A task now runs again free if three things hold: it failed, the limit of all tasks refused a fork within its last 10 s, and its last output speaks of a refused fork or thread. Without the last condition, any `exit 3` beside a crowded neighbour would run twice. A program that fails in other words keeps its own exit code.
+Such a kernel's counters do not say whose fork it refused. The option `pids_localevents` would, but it is for the whole host. Our first mend went by the task's last output, which could err either way. The peer now [reads the kernel's log](../trying-isolation.md#whose-fork-was-refused).
 
 **Tests.** `KernelSettingsTest`, and `LimitsTest.aTaskThatFindsThePeerOutOfProcessesIsNotBlamed`.
