@@ -6,6 +6,7 @@ import dev.allot.env.NodeId;
 import dev.allot.log.Log;
 import dev.allot.membership.consensus.FolderState;
 import dev.allot.node.disk.DataFolder;
+import dev.allot.node.disk.NodeIdFile;
 import dev.allot.node.disk.StateFiles;
 import dev.allot.node.disk.StoppedFolder;
 import dev.allot.view.Ancestry;
@@ -24,9 +25,12 @@ class FolderCommandTest {
   @Test
   void aMovedFolderKeepsItsDiskAndPoolAndLosesItsNodeId() throws IOException {
     String folder = folder("one", 7);
+    new NodeIdFile(home.resolve("on the old machine")).idOf(Path.of(folder));
 
     new Shell(home).ok("folder moved", folder);
 
+    new NodeIdFile(home.resolve("on the new one")).idOf(Path.of(folder));
+    assertThat(home.resolve("on the new one")).exists();
     assertThat(stateOf(folder))
         .extracting(FolderState::disk, FolderState::pool, FolderState::node)
         .containsExactly(1L, 7L, null);

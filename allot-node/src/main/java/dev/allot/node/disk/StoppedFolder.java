@@ -44,6 +44,9 @@ public final class StoppedFolder implements Closeable {
   }
 
   public void store(FolderState next) throws IOException {
+    if (next.node() == null) {
+      Files.deleteIfExists(folder.root().resolve(NodeIdFile.NOTE));
+    }
     var durable = new AtomicBoolean();
     try (var files = new StateFiles(folder.state(), Runnable::run, log)) {
       files.write(FolderState.FILE, next.encode(), () -> durable.set(true));

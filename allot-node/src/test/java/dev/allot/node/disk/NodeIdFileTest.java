@@ -3,6 +3,7 @@ package dev.allot.node.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import dev.allot.env.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,7 +20,7 @@ class NodeIdFileTest {
   @Test
   void aFolderKeepsItsNodeIdThroughALinkAndWhenItIsMadeAnew() throws IOException {
     NodeId before = idOf("data", "home", "machine");
-    Files.delete(root.resolve("data"));
+    MoreFiles.deleteRecursively(root.resolve("data"));
 
     assertThat(idOf("data", "home", "machine")).isEqualTo(before);
     Files.createSymbolicLink(root.resolve("link"), root.resolve("data"));
@@ -28,13 +29,33 @@ class NodeIdFileTest {
 
   @Test
   void anotherPathFileOrMachineGivesAnother() throws IOException {
-    assertThat(
-            List.of(
-                idOf("data", "home", "machine"),
-                idOf("other", "home", "machine"),
-                idOf("data", "other home", "machine"),
-                idOf("data", "home", "clone")))
+    NodeId first = idOf("data", "home", "machine");
+    NodeId atAnotherPath = idOf("other", "home", "machine");
+    NodeId onAClone = idOf("data", "home", "clone");
+    Files.delete(root.resolve("home/node-id"));
+
+    assertThat(List.of(first, atAnotherPath, onAClone, idOf("data", "home", "machine")))
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aFolderKeepsItsNodeIdWhenItsPeerIsStartedWithAnotherHomeFolder() throws IOException {
+    NodeId before = idOf("data", "home", "machine");
+    Files.createFile(root.resolve("unusable"));
+
+    assertThat(idOf("data", "other home", "machine")).isEqualTo(before);
+    assertThat(idOf("data", "unusable", "machine")).isEqualTo(before);
+  }
+
+  @Test
+  void andFindsItAgainAfterAStartWithoutItsFile() throws IOException {
+    NodeId before = idOf("data", "home", "machine");
+    Files.move(root.resolve("home"), root.resolve("not mounted"));
+    assertThat(idOf("data", "other home", "machine")).isNotEqualTo(before);
+
+    Files.move(root.resolve("not mounted"), root.resolve("home"));
+
+    assertThat(idOf("data", "other home", "machine")).isEqualTo(before);
   }
 
   @Test
