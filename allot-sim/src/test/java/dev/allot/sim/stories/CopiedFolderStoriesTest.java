@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
-import dev.allot.api.Reply;
 import dev.allot.api.Task;
 import dev.allot.env.PeerId;
 import dev.allot.membership.consensus.FolderState;
@@ -59,7 +58,7 @@ class CopiedFolderStoriesTest {
     }
     List<String> tasks = new ArrayList<>(stage.submit(20, sleep("a", 1)));
 
-    meet(meeting, copies);
+    meet(meeting, copies, refounded);
     for (int second = 0; second < 60; second += 5) {
       tasks.addAll(stage.submit(2, sleep("a", 1)));
       stage.world.runForMs(5_000);
@@ -70,7 +69,7 @@ class CopiedFolderStoriesTest {
     assertThat(tasks).map(id -> stage.task(id).state()).containsOnly(Task.State.SUCCEEDED);
   }
 
-  private void meet(Meeting meeting, List<SimulatedHost> copies) {
+  private void meet(Meeting meeting, List<SimulatedHost> copies, boolean refounded) {
     SimulatedHost one = copies.getFirst();
     switch (meeting) {
       case ONE_NAMES_IT -> {
@@ -98,8 +97,13 @@ class CopiedFolderStoriesTest {
       }
       case THEY_ARE_FORCED_AND_ONE_NAMES_IT -> {
         start(copies, copies, 10_000);
-        one.<String>call(
-            (api, reply) -> api.forceRecovery(null, true, reply), Reply.of(_ -> {}, _ -> {}));
+        Runnable force =
+            () -> stage.<String>call(one, (api, reply) -> api.forceRecovery(null, true, reply));
+        if (refounded) {
+          force.run();
+        } else {
+          Stage.assertFails(force::run, ApiError.Code.UNAVAILABLE);
+        }
         stage.world.runForMs(5_000);
         one.machine().crash();
         stage.pool.start(one, live);
