@@ -767,7 +767,7 @@ components:
         near: {type: string, description: Tasks with the same text prefer the same peers.}
         followed: {type: boolean, description: "Its sender reads the output with `reader=true`. The task waits for that reader, and no byte is dropped."}
         devices: {type: object, additionalProperties: {type: integer}, description: "How many of its peer's devices of each kind it has to itself, as in `{gpu: 1}`."}
-        grace_ms: {type: integer, default: 10000, maximum: 300000, description: "The time that its processes have to end, after SIGTERM or after the main one has ended."}
+        grace_ms: {type: integer, default: 10000, maximum: 300000, description: "The time that its processes have to end, after SIGTERM or after the main one has ended. The latter is at least 1 s."}
         kill_leftovers: {type: boolean, default: false, description: "Processes that outlive the main one are killed at once, and the task still succeeds."}
         append: {type: boolean, default: false, description: "The files of `stdout` and `stderr` are appended to."}
         after: {type: array, items: {type: string}, description: "It starts once every task of these jobs has succeeded, and is cancelled if one does not."}

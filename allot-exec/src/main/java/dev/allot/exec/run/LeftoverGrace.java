@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class LeftoverGrace {
   private static final int MOST_NAMED = 3;
 
+  /** A helper that ends when its pipe does needs a moment, however prompt a cancel is to be. */
+  private static final long LEAST_MS = 1_000;
+
   private final boolean waived;
   private final long graceMs;
   private long leftNanos;
@@ -24,7 +27,7 @@ final class LeftoverGrace {
 
   LeftoverGrace(Runner.Launch launch) {
     waived = launch.process().killsLeftovers();
-    graceMs = launch.policy().graceMsOrDefault();
+    graceMs = Math.max(LEAST_MS, launch.policy().graceMsOrDefault());
     leftNanos = TimeUnit.MILLISECONDS.toNanos(graceMs);
   }
 

@@ -62,6 +62,11 @@ class TaskEndTest {
     }
 
     @Test
+    void aTaskThatWantsNoGraceAfterSigtermDoesNotFailByARaceWithItsHelper() {
+      assertEnded(peer.run(task("exec > >(cat; sleep 0.05); printf last").graceMs(0L).build()), 0, "last");
+    }
+
+    @Test
     void whatOutlastsTheGraceIsKilledAndNamedAndFailsTheTask() {
       for (int code : List.of(0, 3)) {
         Runner.Exit exit =
