@@ -63,7 +63,8 @@ class TaskEndTest {
 
     @Test
     void aTaskThatWantsNoGraceAfterSigtermDoesNotFailByARaceWithItsHelper() {
-      assertEnded(peer.run(task("exec > >(cat; sleep 0.05); printf last").graceMs(0L).build()), 0, "last");
+      assertEnded(
+          peer.run(task("exec > >(cat; sleep 0.05); printf last").graceMs(0L).build()), 0, "last");
     }
 
     @Test
