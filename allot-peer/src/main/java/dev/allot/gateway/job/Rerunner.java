@@ -294,9 +294,13 @@ public final class Rerunner {
                     .filter(Objects::nonNull)
                     .findFirst()
                     .orElse(null);
-            if (error != null && answers.stream().anyMatch(answer -> answer.status() == Submission.Status.CONFLICT)) {
- conflict("'%s' was sent with other limits or waits; rerun that job to change them".formatted(name));
-} else if (error != null) {
+            if (error != null
+                && answers.stream()
+                    .anyMatch(answer -> answer.status() == Submission.Status.CONFLICT)) {
+              conflict(
+                  "'%s' was sent with other limits or waits; rerun that job to change them"
+                      .formatted(name));
+            } else if (error != null) {
               reply.fail(error);
             } else if (last) {
               reply.ok(new RerunProgress(name, next.chosen(), null));

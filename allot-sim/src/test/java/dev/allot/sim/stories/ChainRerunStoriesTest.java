@@ -1,12 +1,12 @@
 package dev.allot.sim.stories;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.allot.sim.stories.PipelineStage.cancel;
 import static dev.allot.sim.stories.PipelineStage.job;
 import static dev.allot.sim.stories.PipelineStage.runsOf;
 import static dev.allot.sim.stories.PipelineStage.sleep;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.Job;
@@ -41,7 +41,9 @@ class ChainRerunStoriesTest {
     assertThat(names(stage.rerun(request("top", 2_000))))
         .containsExactlyInAnyOrder(
             "left.rerun-1", "middle.rerun-1", "right.rerun-1", "bottom.rerun-1");
-    assertThatThrownBy(() -> stage.rerun(request("top", 9_000))).hasMessageContaining("'top.rerun-1' was sent with other limits"); stage.world.runForMs(4_000);
+    assertThatThrownBy(() -> stage.rerun(request("top", 9_000)))
+        .hasMessageContaining("'top.rerun-1' was sent with other limits");
+    stage.world.runForMs(4_000);
     RerunProgress second = stage.rerun(request("top.rerun-1", 4_000));
     assertThat(names(second))
         .containsExactlyInAnyOrder(
