@@ -356,7 +356,8 @@ final class PeerRoom implements SlotKeeper {
       return task.borrows();
     }
     boolean before = newcomer.standing().modest() && (newcomer.firm() || !task.standing().modest());
-    return before || (newcomer.slots() > task.slots() && growth.steady(task));
+    boolean rival = newcomer.lane() != task.lane() || newcomer.slots() > task.slots();
+    return before || (rival && newcomer.urgency() != Urgency.BORROWS && growth.steady(task));
   }
 
   /**

@@ -98,7 +98,7 @@ final class Decider {
     long nowMs = loop.nowMs();
     tally.forgetSilent(nowMs);
     avoidedUntilMs.values().removeIf(untilMs -> untilMs <= nowMs);
-    tally.queues.forEach(queue -> queue.search.tick());
+    tally.queues.forEach(queue -> queue.search.tick(queue.wide() && queue.search.reserved.size() < peersWanted(queue)));
     count();
     boolean holdsFast =
         tally.queues.stream().anyMatch(queue -> !queue.slowable && queue.claimed > 0)
@@ -423,8 +423,11 @@ final class Decider {
       Prices prices = new Prices(pool, queue, account, bid(queue));
       RoomSearch.Quote best = prices.best(quotes);
       if (best == null && least == Double.NEGATIVE_INFINITY) {
-        queue.search.failed(commonObstacle(queue, quotes), loop.nowMs());
-        reserve(queue, queue.wide() ? prices.toReserve(quotes, peersWanted(queue)) : List.of());
+        boolean lastRound = queue.search.exhausted(queue.fit);
+        queue.search.failed(quotes, commonObstacle(queue, quotes), loop.nowMs());
+        if (lastRound && queue.wide()) {
+          reserve(queue, prices.toReserve(queue.search.inVain(), peersWanted(queue)));
+        }
       }
       // The next round may find more of the better kind.
       if (best == null || prices.worth(best) < least) {

@@ -22,6 +22,9 @@ final class Prices {
   /** A peer that others need counts for less than all but a free slot. */
   private static final double NEEDED = 100;
 
+  /** A reservation stays, so only the best of this many peers gets one. */
+  private static final int ASKED_FOR_EACH = 24;
+
   private final PoolPicture pool;
   private final ShapeQueue queue;
   private final LaneAccount account;
@@ -122,7 +125,7 @@ final class Prices {
         .filter(quote -> quote.price().obstacle() != null || bid.firm())
         .filter(quote -> quote.price().clearsInMs() >= 0 && mayOverrule(quote))
         .sorted(Comparator.comparingDouble(this::waitMs))
-        .limit(count)
+        .limit(Math.min(count, queue.search.reserved.size() + 1L + quotes.size() / ASKED_FOR_EACH))
         .map(quote -> quote.peer().id())
         .toList();
   }

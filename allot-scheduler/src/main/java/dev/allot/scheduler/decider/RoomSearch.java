@@ -1,5 +1,8 @@
 package dev.allot.scheduler.decider;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.Ring;
 import dev.allot.task.Obstacle;
@@ -30,6 +33,7 @@ final class RoomSearch {
   final Set<PeerId> reserved = new LinkedHashSet<>();
 
   private final Set<PeerId> unanswered = new HashSet<>();
+  private final Map<PeerId, Quote> inVain = new LinkedHashMap<>();
   private List<Quote> quotes = new ArrayList<>();
   private long round;
   private long askedAtMs;
@@ -132,18 +136,27 @@ final class RoomSearch {
   /** A task has started, or none is owed a start any more. */
   void reset() {
     obstacle = null;
+    inVain.clear();
     roundsInVain = 0;
     seen = 0;
   }
 
-  void failed(Obstacle cause, long nowMs) {
+  /** The latest price of each peer that it has asked in vain in this tick. */
+  List<Quote> inVain() {
+    return List.copyOf(inVain.values());
+  }
+
+  void failed(List<Quote> prices, Obstacle cause, long nowMs) {
+    prices.forEach(quote -> inVain.put(quote.peer().id(), quote));
     blockedSinceMs = obstacle == null ? nowMs : blockedSinceMs;
     obstacle = cause;
     roundsInVain++;
   }
 
-  void tick() {
-    roundsInVain = obstacle == null ? 0 : ROUNDS_AT_ONCE - 1;
+  /** It looks at more peers if it has yet to choose some to reserve. */
+  void tick(boolean chooses) {
+    inVain.clear();
+    roundsInVain = obstacle == null || chooses ? 0 : ROUNDS_AT_ONCE - 1;
     seen = 0;
   }
 
