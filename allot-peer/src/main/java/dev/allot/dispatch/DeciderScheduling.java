@@ -79,7 +79,10 @@ final class DeciderScheduling implements Scheduling {
 
   @Override
   public void offered(List<Offer> offers, int shard) {
-    offers.forEach(offer -> parts.offered(offer, shard));
+    // A worker that runs the other scheduler by mistake names no terms.
+    offers.stream()
+        .filter(offer -> offer.terms() != null)
+        .forEach(offer -> parts.offered(offer, shard));
   }
 
   @Override
@@ -93,7 +96,7 @@ final class DeciderScheduling implements Scheduling {
       case DispatchMessage.Letters letters -> {
         for (PartReport report : letters.reports()) {
           if (peer.router().ownerOf(report.shard()).equals(from)) {
-            deciders.hear(from, report);
+            guarded(() -> deciders.hear(from, report));
           }
         }
         letters.orders().forEach(order -> parts.obey(from, order));
@@ -125,8 +128,11 @@ final class DeciderScheduling implements Scheduling {
     parts.round();
     List<PassedOffer> offers = passed;
     passed = new ArrayList<>();
-    offers.forEach(deciders::place);
-    deciders.round();
+    guarded(
+        () -> {
+          offers.forEach(deciders::place);
+          deciders.round();
+        });
     peer.forEachShard(this::pullPermits);
   }
 
@@ -144,7 +150,9 @@ final class DeciderScheduling implements Scheduling {
 
   @Override
   public List<LaneReport> tickLanes() {
-    return deciders.tick();
+    List<LaneReport> reports = new ArrayList<>();
+    guarded(() -> reports.addAll(deciders.tick()));
+    return reports;
   }
 
   @Override
@@ -182,6 +190,18 @@ final class DeciderScheduling implements Scheduling {
       }
     }
     return null;
+  }
+
+  /**
+   * An error that stopped this peer would follow its lane to the next decider, and stop them all.
+   */
+  private void guarded(Runnable work) {
+    try {
+      work.run();
+    } catch (RuntimeException e) {
+      peer.context().trace().bug("this peer's deciders begin anew", e);
+      deciders.forgetAll();
+    }
   }
 
   private void pullPermits(OwnedShard owned) {

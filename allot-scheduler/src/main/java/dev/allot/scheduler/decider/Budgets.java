@@ -19,6 +19,8 @@ public final class Budgets {
   /** A lane keeps to its sure share for this long, in case other lanes woke with it. */
   public static final long WAKING_MS = 10;
 
+  private static final double NOTICEABLE = 0.1;
+
   private Budgets() {}
 
   /** Whether a budget can cover such tasks. The others are granted one at a time. */
@@ -63,6 +65,23 @@ public final class Budgets {
         (1 - DRIFT) * piece(account.target(), part, tally, ofWaiting)
             + DRIFT * account.target() * ofWaiting;
     return new Slots(Math.max(called, Math.round(taken)), called);
+  }
+
+  /** Whether a shard should hear of a new budget before its next is due. */
+  static boolean differ(PartState part, PartOrder.Budget now, PartOrder.Budget told) {
+    double held = part.heldSlots();
+    boolean opens =
+        part.report.waitingTasks() > 0
+            && now.callSlots() >= held + 1
+            && now.callSlots() > told.callSlots();
+    return opens
+        || Math.abs(now.slots() - told.slots()) > 1 + NOTICEABLE * told.slots()
+        || (now.slots() == 0 && told.slots() > 0)
+        || now.standing().firm() != told.standing().firm()
+        || now.standing().modest() != told.standing().modest()
+        || ((part.report.slowed() > 0 || now.standing().weight() < 1)
+            && Math.abs(now.standing().weight() - told.standing().weight())
+                > NOTICEABLE * told.standing().weight());
   }
 
   private static double piece(double slots, PartState part, LaneTally tally, double ofWaiting) {

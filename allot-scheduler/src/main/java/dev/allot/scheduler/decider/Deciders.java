@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.env.Context;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
-import dev.allot.lane.Lane;
 import dev.allot.scheduler.Scarcity;
 import dev.allot.task.Bid;
 import dev.allot.task.Offer;
@@ -41,7 +40,7 @@ public final class Deciders {
   private final RandomGenerator random;
   private final Runnable scheduleRound;
   private final Map<Integer, Decider> lanes = new TreeMap<>();
-  private final Map<Integer, List<Decider>> families = new HashMap<>();
+  private final Map<Integer, CapFamily> families = new HashMap<>();
   private final Set<Decider> changed = new LinkedHashSet<>();
   private final BidBook bids = new BidBook();
   private long serial;
@@ -64,6 +63,11 @@ public final class Deciders {
     keepOnly(decider -> self.equals(pool.deciders().of(decider.lane)));
   }
 
+  /** Deciders store nothing, so they can begin anew from their shards' next reports. */
+  public void forgetAll() {
+    keepOnly(_ -> false);
+  }
+
   /** Call it when the picture has new gossip. */
   public void gossipHeard() {
     bids.clear();
@@ -79,10 +83,10 @@ public final class Deciders {
     if (decider == null) {
       decider = new Decider(report.lane(), this, pool, loop);
       lanes.put(decider.lane, decider);
-      familyOf(decider.lane).add(decider);
+      familyOf(decider.lane).members.add(decider);
     }
     decider.hear(owner, report);
-    changed.addAll(familyOf(decider.lane));
+    changed.addAll(familyOf(decider.lane).members);
   }
 
   public void hear(PeerId worker, OwnerMessage.Price price) {
@@ -206,54 +210,6 @@ public final class Deciders {
         });
   }
 
-  /** The slots that the lane's caps leave. */
-  long roomInCaps(int lane) {
-    long room = Long.MAX_VALUE;
-    for (Lane capped : pool.tree().capsOn(lane)) {
-      long left = capped.cap();
-      for (Decider other : familyOf(lane)) {
-        left -= under(other, capped) ? other.claimedSlots() : 0;
-      }
-      room = Math.min(room, left);
-    }
-    return room;
-  }
-
-  /** The same, less what earlier deadlines under them are owed. */
-  long roomInCaps(Decider decider, ShapeQueue queue, float deadlineMs) {
-    long room = Long.MAX_VALUE;
-    for (Lane capped : pool.tree().capsOn(decider.lane)) {
-      long left = capped.cap();
-      for (Decider other : familyOf(decider.lane)) {
-        if (under(other, capped)) {
-          left -=
-              other.claimedSlots() + other.keptInCaps(deadlineMs, other == decider ? queue : null);
-        }
-      }
-      room = Math.min(room, left);
-    }
-    return room;
-  }
-
-  /**
-   * The dues of lanes that it keeps from starting by filling a cap. To slow its tasks would give
-   * those to lanes outside the cap, and keep the cap full for longer.
-   */
-  double inherited(Decider decider) {
-    double own = decider.overInCap();
-    double over = 0;
-    double unusable = 0;
-    for (Decider other : familyOf(decider.lane)) {
-      over += Math.max(0, other.overInCap());
-      unusable += Math.max(0, -other.overInCap());
-    }
-    return own <= 0 ? 0 : own * Math.min(1, unusable / Math.max(over, own));
-  }
-
-  private boolean under(Decider decider, Lane capped) {
-    return Lane.within(pool.tree().get(decider.lane).path(), capped.path());
-  }
-
   private static boolean goesBefore(Bid own, Bid first) {
     boolean plain = own.owed() && !own.firm() && !first.blocked() && !first.modest();
     return own.lane() == first.lane()
@@ -287,9 +243,9 @@ public final class Deciders {
   /** Puts the exact bids of a lane, and of those that share a cap with it, in the book. */
   private @Nullable Decider visit(int lane, Map<Integer, List<Bid>> fresh) {
     note(fresh, lane, List.of());
-    List<Decider> family = familyOf(lane);
-    family.forEach(Decider::count);
-    family.forEach(each -> note(fresh, each.lane, each.bids()));
+    List<Decider> family = familyOf(lane).members;
+    family.forEach(each -> each.order.count());
+    family.forEach(each -> note(fresh, each.lane, each.order.bids()));
     changed.addAll(family);
     return lanes.get(lane);
   }
@@ -299,14 +255,14 @@ public final class Deciders {
     bids.replace(lane, its);
   }
 
-  private List<Decider> familyOf(int lane) {
-    return families.computeIfAbsent(pool.deciders().familyOf(lane), _ -> new ArrayList<>(1));
+  CapFamily familyOf(int lane) {
+    return families.computeIfAbsent(pool.deciders().familyOf(lane), _ -> new CapFamily(pool));
   }
 
   private void keepOnly(Predicate<Decider> which) {
     lanes.values().removeIf(which.negate());
     changed.removeIf(decider -> lanes.get(decider.lane) != decider);
     families.clear();
-    lanes.values().forEach(decider -> familyOf(decider.lane).add(decider));
+    lanes.values().forEach(decider -> familyOf(decider.lane).members.add(decider));
   }
 }

@@ -1,8 +1,5 @@
 package dev.allot.scheduler.decider;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.Ring;
 import dev.allot.task.Obstacle;
@@ -12,8 +9,10 @@ import dev.allot.view.Member;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

@@ -1,0 +1,304 @@
+package dev.allot.scheduler.decider;
+
+import dev.allot.env.Loop;
+import dev.allot.scheduler.LaneSettings;
+import dev.allot.scheduler.Scarcity;
+import dev.allot.task.Bid;
+import dev.allot.task.Obstacle;
+import dev.allot.task.Standing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one lane's tasks stand in the fair order: what it is due, whether it is owed a start, and
+ * its deadlines. It knows the lane's tasks exactly, and the other lanes by gossip.
+ */
+final class FairOrder {
+  /** A lane of plain tasks that is within this part of its due waits for tasks to end. */
+  private static final double PATIENCE = 0.05;
+
+  /** Counts of slots are off by this much of a task, for the time that claims spend in transit. */
+  private static final double NEARLY = 0.05;
+
+  static final int SHAPES_TOLD = 4;
+
+  final int lane;
+  final LaneTally tally = new LaneTally();
+  final LaneAccount account = new LaneAccount();
+
+  private final PoolPicture pool;
+  private final Loop loop;
+  private final IntFunction<CapFamily> families;
+  private final Runnable onWaking;
+  private final LaneDebt debt = new LaneDebt();
+  private LaneSettings settings = LaneSettings.UNKNOWN;
+  private long demand;
+  private long wokeAtMs;
+
+  /** What it would be due if it asked for everything. */
+  private double entitlement;
+
+  /** Its due, without what it has inherited under a cap. */
+  private double ownDue;
+
+  FairOrder(
+      int lane, PoolPicture pool, Loop loop, IntFunction<CapFamily> families, Runnable onWaking) {
+    this.lane = lane;
+    this.pool = pool;
+    this.loop = loop;
+    this.families = families;
+    this.onWaking = onWaking;
+  }
+
+  long demand() {
+    return demand;
+  }
+
+  /** The slots of its share that it does not ask for. */
+  double spareSlots() {
+    return Math.max(entitlement, account.sure) - (double) demand;
+  }
+
+  /** Brings its lag, its demand and its due up to date. */
+  void count() {
+    long nowMs = loop.nowMs();
+    account.advance(
+        tally, tally.slowable() && !account.modest ? pool.driftMs() : 0, rounds(), nowMs);
+    settings = pool.settings(lane);
+    tally.count(pool.ring(), settings, nowMs);
+    if (demand == 0 && !tally.queues.isEmpty()) {
+      wokeAtMs = nowMs;
+      onWaking.run();
+    }
+    demand = 0;
+    account.sure = pool.sureShares().of(lane);
+    long asked = 0;
+    long reach = 0;
+    int widest = 0;
+    boolean fluid = true;
+    for (ShapeQueue queue : tally.queues) {
+      demand += demandOf(queue);
+      asked += queue.demand();
+      account.sure = Math.min(account.sure, pool.sureShares(queue.fit.slots()).of(lane));
+      widest = Math.max(widest, queue.width());
+      fluid &= queue.fluid();
+      reach = Math.max(reach, queue.fit.slots());
+    }
+    entitlement =
+        Math.max(
+            pool.due(lane),
+            Math.min(pool.entitlement(lane), (double) (reach == 0 ? pool.ring().slots() : reach)));
+    if (!fluid) {
+      // Lanes that wake together each think themselves alone, and could not give this back.
+      entitlement = Math.min(entitlement, Math.max(pool.due(lane) + widest, account.sure));
+    }
+    if (nowMs - wokeAtMs < Budgets.WAKING_MS && demand > account.sure) {
+      entitlement = Math.min(entitlement, Math.max(account.sure, widest));
+    }
+    boolean modest = asked <= Math.max(entitlement, account.sure) * (1 + Scarcity.PRECISION);
+    ownDue = modest ? (double) demand : Math.min((double) demand, entitlement);
+    account.set(tally, ownDue + (settings.capped() ? caps().inherited(this) : 0), modest);
+  }
+
+  /** What it holds beyond its due; negative if it lacks that much, and only a cap stops it. */
+  double overInCap() {
+    double over = tally.held - ownDue;
+    return over > 0
+            || tally.queues.stream()
+                .anyMatch(queue -> queue.tasks > 0 && caps().room(lane) < queue.width())
+        ? over
+        : 0;
+  }
+
+  /** Call it once in each tick, after {@link #count}. */
+  void tick() {
+    boolean holdsFast =
+        tally.queues.stream().anyMatch(queue -> !queue.slowable && queue.claimed > 0)
+            || tally.parts.values().stream().anyMatch(part -> part.report.inTheWay());
+    debt.tick(account, tally.served, holdsFast && pool.othersHeldUp(lane), loop.nowMs());
+  }
+
+  /** Those of the shapes that could start, in the order of their turns. */
+  List<Bid> bids() {
+    List<Bid> bids = new ArrayList<>(1);
+    for (ShapeQueue queue : tally.queues) {
+      if (bids.size() < SHAPES_TOLD && mayStart(queue)) {
+        bids.add(bid(queue));
+      }
+    }
+    return bids;
+  }
+
+  long claimedSlots() {
+    return tally.claimed;
+  }
+
+  /** The slots under caps that its owed tasks, of an earlier deadline than this, must be left. */
+  long keptInCaps(float deadlineMs, @Nullable ShapeQueue asker) {
+    long kept = 0;
+    for (ShapeQueue queue : tally.queues) {
+      if (queue == asker) {
+        break;
+      }
+      if (queue.tasks > 0
+          && withinPinnedLimit(queue)
+          && !barred(queue)
+          && owed(queue)
+          && (asker != null || deadlineInCapsMs(queue) < deadlineMs)) {
+        boolean lacks = caps().room(lane) < queue.width();
+        kept =
+            Math.max(
+                kept,
+                lacks || queue.search.obstacle() == null || queue.search.reserves()
+                    ? queue.width()
+                    : 0);
+      }
+    }
+    return kept;
+  }
+
+  /** Whether the lane has earned the start of such a task, and so need not borrow. */
+  boolean owed(ShapeQueue queue) {
+    if (modest(queue)) {
+      return true;
+    }
+    // A lane whose share other peers can fill only borrows the scarce ones.
+    if (pool.dues().roomFor(lane, queue.shape) < 0.5) {
+      return false;
+    }
+    // Narrow tasks fill the due slot by slot, and would never leave room for a wide one.
+    if (queue.first && queue.held < account.due && account.behindMs() > -LaneAccount.BOUND_MS / 4) {
+      return true;
+    }
+    if (queue.slowable) {
+      return account.fill(Math.min(queue.width(), account.due) / 2) < 1;
+    }
+    double room = account.due - tally.served;
+    return room >= queue.width() * (1 - NEARLY)
+        || (account.behindMs() > 0 && (room > NEARLY * Math.min(1, account.due)));
+  }
+
+  /** A lane that waits only for scarce things is due all that its other tasks ask for. */
+  private boolean modest(ShapeQueue queue) {
+    return account.modest || pool.dues().spares(lane, queue.shape);
+  }
+
+  /** Whether the room that a wide task has freed stays with the lane. */
+  boolean keeps(ShapeQueue queue) {
+    double room = account.due - tally.served;
+    boolean farAhead = account.behindMs() < 1_000 - LaneAccount.BOUND_MS;
+    return account.modest || room >= queue.width() * (1 - NEARLY) || (room > NEARLY && !farAhead);
+  }
+
+  /** Whether it should look for room, and not only wait to be offered some. */
+  boolean presses(ShapeQueue queue) {
+    return mayStart(queue)
+        && owed(queue)
+        && (modest(queue)
+            || !queue.fluid()
+            || pool.anyFarAhead()
+            || account.fill(Math.min(1, account.due) / 2) < 1 - PATIENCE);
+  }
+
+  private float deadlineMs(ShapeQueue queue) {
+    double fill = account.fill(Math.min(queue.width(), account.due) / 2);
+    double deadlineMs = Math.clamp(fill - 1, -100, 100) * LaneAccount.REPAID_MS;
+    return (float) (deadlineMs + (modest(queue) ? -Bid.CLASS_MS : owed(queue) ? 0 : Bid.CLASS_MS));
+  }
+
+  /** Narrow tasks of any lane under a cap would pass a wide one for ever. */
+  private float deadlineInCapsMs(ShapeQueue queue) {
+    return deadlineMs(queue) - (queue.first ? Bid.CLASS_MS / 4 : 0);
+  }
+
+  boolean mayStart(ShapeQueue queue) {
+    return queue.tasks > 0
+        && withinPinnedLimit(queue)
+        && !barred(queue)
+        && roomInCaps(queue) >= queue.width();
+  }
+
+  boolean barred(ShapeQueue queue) {
+    return debt.bars(tally.held, queue.width(), account.due);
+  }
+
+  long roomInCaps(ShapeQueue queue) {
+    return settings.capped() ? caps().room(this, queue, deadlineInCapsMs(queue)) : Long.MAX_VALUE;
+  }
+
+  /** A task that is wider than the whole sure share runs alone. */
+  private boolean withinPinnedLimit(ShapeQueue queue) {
+    if (!queue.shape.pinned()) {
+      return true;
+    }
+    long taken = tally.pinnedClaimed;
+    for (ShapeQueue other : tally.queues) {
+      taken +=
+          other != queue && other.first && other.shape.pinned() && other.outweighs(queue)
+              ? other.width()
+              : 0;
+    }
+    return taken == 0 || taken + queue.width() <= pool.sureShares().pinnedSlots(lane);
+  }
+
+  long demandOf(ShapeQueue queue) {
+    if (!queue.shape.pinned()) {
+      return queue.demand();
+    }
+    long tasks = Math.max(1, pool.sureShares().pinnedSlots(lane) / queue.width());
+    return Math.min(queue.demand(), tasks * queue.width());
+  }
+
+  /** Whether it is off its due only because its tasks come whole. */
+  private boolean rounds() {
+    for (ShapeQueue queue : tally.queues) {
+      if ((!queue.slowable || tally.claimed == 0)
+          && queue.tasks > 0
+          && Math.abs(tally.served - account.due) < queue.width() - NEARLY) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  Bid bid(ShapeQueue queue) {
+    boolean owed = owed(queue);
+    double wanted = account.modest ? (double) demand : owed ? account.target() - account.used() : 0;
+    return new Bid(
+        lane,
+        queue.shape,
+        deadlineMs(queue),
+        (float) account.behindMs(),
+        Math.clamp(
+            Math.min(Math.round(wanted), queue.tasks * queue.width()),
+            queue.width(),
+            Integer.MAX_VALUE),
+        !queue.slowable || demand <= account.sure,
+        owed && queue.search.obstacle() != null,
+        queue.usualMs);
+  }
+
+  Standing standing(double more) {
+    return new Standing(
+        account.weight(more), !settings.maySlow() || demand <= account.sure, account.modest);
+  }
+
+  /** Gathering idles slots, so it is done on no more peers than the lane is short of. */
+  long peersWanted(ShapeQueue queue) {
+    long lacking = (long) Math.ceil((account.due - tally.served) / queue.width() - NEARLY);
+    return Math.min(Math.min(queue.tasks, roomInCaps(queue) / queue.width()), Math.max(1, lacking));
+  }
+
+  @Nullable Obstacle obstacleTo(ShapeQueue queue) {
+    if (queue.tasks == 0 || !owed(queue) || !withinPinnedLimit(queue) || barred(queue)) {
+      return null;
+    }
+    return mayStart(queue) ? queue.search.obstacle() : Obstacle.CAP;
+  }
+
+  private CapFamily caps() {
+    return families.apply(lane);
+  }
+}
