@@ -4,7 +4,9 @@ package dev.allot.task;
  * A lane's wish to start tasks of one shape.
  *
  * @param deadlineMs the virtual deadline of the next task. The earliest goes first.
- * @param behindMs the lag of its lane, as time at its due
+ * @param starvedMs the lag of its lane, as time at its due, if that runs nothing; or else 0
+ * @param gatheringMs for how long it has had reservations without a break
+ * @param width the fewest slots that each task takes
  * @param slots those that it would take at about this deadline
  * @param firm the tasks will not be slowed
  * @param blocked it is owed a start, and has asked peers for room in vain
@@ -14,7 +16,7 @@ public record Bid(
     int lane,
     Shape shape,
     float deadlineMs,
-    float behindMs,
+    float starvedMs, float gatheringMs, int width,
     int slots,
     boolean firm,
     boolean blocked,
@@ -26,21 +28,23 @@ public record Bid(
   /** Longer tasks vary too much, and the first of them to end are the shortest. */
   private static final long BRIEF_MS = 10_000;
 
-  private static final float STARVED_MS = 60_000;
+  private static final float PATIENT_MS = 60_000;
   private static final float CLEARLY_MS = 2_000;
 
   /** For a task that a shard starts within its budget. */
   public static Bid unasked(int lane, Shape shape, boolean firm, long usualMs) {
-    return new Bid(lane, shape, 0, 0, 1, firm, false, usualMs);
+    return new Bid(lane, shape, 0, 0, 0, 1, 1, firm, false, usualMs);
   }
 
   /**
-   * Whether it may have room that is being gathered for the other. A starved lane keeps its own.
+   * Whether it may have room that is being gathered for the other. If narrower tasks could take that freely, it would never clear.
    */
   public boolean overrules(Bid other) {
     return lane != other.lane
         && deadlineMs < other.deadlineMs
-        && (behindMs > other.behindMs + CLEARLY_MS || (modest() && other.behindMs <= STARVED_MS));
+        && (width > other.width
+            || starvedMs > Math.max(other.starvedMs, other.gatheringMs) + CLEARLY_MS
+            || (modest() && other.gatheringMs <= PATIENT_MS));
   }
 
   /** Whether its tasks will surely be out of the way soon. */

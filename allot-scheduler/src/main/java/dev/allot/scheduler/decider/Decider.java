@@ -229,6 +229,9 @@ final class Decider {
     if (workers.isEmpty() && !queue.search.reserves()) {
       return;
     }
+    if (!queue.search.reserves()) {
+      queue.search.reservingSinceMs = loop.nowMs();
+    }
     Bid bid = order.bid(queue);
     for (PeerId worker : queue.search.reserved) {
       if (!workers.contains(worker)) {

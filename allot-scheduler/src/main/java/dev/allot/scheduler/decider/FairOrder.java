@@ -270,7 +270,9 @@ final class FairOrder {
         lane,
         queue.shape,
         deadlineMs(queue),
-        (float) account.behindMs(),
+        tally.claimed == 0 ? (float) account.behindMs() : 0,
+ queue.search.reserves() ? (float) (loop.nowMs() - queue.search.reservingSinceMs) : 0,
+ queue.width(),
         Math.clamp(
             Math.min(Math.round(wanted), queue.tasks * queue.width()),
             queue.width(),

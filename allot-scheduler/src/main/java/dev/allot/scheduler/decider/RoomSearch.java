@@ -31,6 +31,8 @@ final class RoomSearch {
   /** The peers that keep room for it. */
   final Set<PeerId> reserved = new LinkedHashSet<>();
 
+  long reservingSinceMs;
+
   private final Set<PeerId> unanswered = new HashSet<>();
   private final Map<PeerId, Quote> inVain = new LinkedHashMap<>();
   private List<Quote> quotes = new ArrayList<>();
