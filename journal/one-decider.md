@@ -1,3 +1,72 @@
 # One decider for each lane
 
-Written as the work goes on.
+The scheduler that is on trial beside the classic one. [Deciders](../docs/internals/deciders.md) describes it as built. This file says why it is so, what was tried, and what is left. Every figure is simulated, from one run for each seed, unless it says otherwise.
+
+## The problem
+
+In the classic scheduler the unit that competes is a lane's part on one shard, while the promise is about the lane. Each part rebuilds its lane from gossip that is up to half a second old. That took five kinds of debt and 118 constants, and a pass of eight more rules moved 67 failures of 500 to 65 ([mixed-shapes.md](mixed-shapes.md)). With one shard for each lane, the same code fails 26 of 300 seeds and not 43. A central model ([the-twin.md](the-twin.md)) fails 23.
+
+So the aim was to get the twin's rules to run with no central node, and with lanes that stay on many shards.
+
+## Decisions
+
+**A decider stores nothing.** The lane's lag is the sum of its balances in its shards' ledgers, plus what it has earned since the last delegation. A new decider reads it from the first reports. So two deciders in a moment of differing views, or none, cost only fairness, and no format changed. The alternative was a row on the lane's first shard, which would tie the role to storage again.
+
+**Permits stay in the shards' ledgers.** An exact count at the decider cannot hold a cap through a split. So the decider only orders the starts, and a granted shard pulls the permits that it lacks from the others, which give all that they do not use. `Limits`, which holds the safety rules, is common to both schedulers. Lanes under one cap share a peer, so nothing is gossiped about caps.
+
+**Bids stay among the owners.** The study had workers choose among gossiped bids. With thousands of workers on a few stable peers that is too much gossip. Here the worker says what it has, and the offer travels: first to the decider of the lane that freed it, which alone knows that the lane has a task less, and then to the earliest bid. It carries the fresh bids of the lanes that it has visited, so no list of refusals is needed.
+
+**A price lists the lanes that would be slowed.** The decider weighs them by gossip. The alternative was to keep each running task's worker told of its lane's surplus, which is a message for each run at each change.
+
+**Prices bind nobody.** A worker holds no room between its answer and the claim. A race costs one refused claim. Booking would need a timeout and a release for seven of every eight answers.
+
+**Budgets cover less than was planned.** A lane within its share, and one that starts over 20 tasks a second, have budgets for their dues. Any other backlogged lane has one only up to its due less twice the square root of that, and the rest goes through the decider. A level budget that is split over four shards is off by a task or two, which is nothing to a busy lane and much to one that is due three long tasks. I reasoned this, and did not measure the alternative.
+
+**Reports to a decider are not delayed by `gossip_lag`.** They are direct messages, as the classic scheduler's asks for offers are. What deciders tell each other is gossip, and is delayed. A comparison under stale demand should bear that in mind.
+
+## What was tried, in order
+
+Failures among the tuning seeds 61001 to 61100, by the old judge and, once it existed, the mended one. The classic scheduler fails 12 of them by the old judge, and the twin 6 and 5. A difference under about four may be chance.
+
+| Step | Old | Mended | What the traces showed |
+| --- | --- | --- | --- |
+| The twin's five rules, as first written | 10 of the first 36 | | |
+| A debt; only borrowers' memory is lent; a pinned backlog is not modest | 25 | | Lanes piled ten tasks on a peer of four. |
+| Common lag is taken out; tiny lanes' lag counts for less; a rigid task takes only what others have beyond their dues | 28 | | The last was a wrong guess: a wide rigid lane never started. |
+| The same, without the low weight for tasks on peers that are due to others | 29 | | No gain from that classic rule, so it went. |
+| That limit only where it would leave a lane nothing; gossip tells what a lane is given, not what it holds | 22 | | A slowed lane had looked well off, and was slowed again. |
+| ... with no patience | 17 | | A lane far ahead stayed so, since the others were each short by under a tenth. |
+| ... and counting only what is given, as the twin does | 20 | | No gain, so slowed tasks still count whole unless the lane is behind. |
+| ... and the twin's steeper weights | 22 | | No gain. |
+| Patience unless a lane is far ahead; no start where the lane's own tasks are slowed; reservations stay; long lag for a lane that runs nothing | 14 | 7 | These came from the twin's traces, and were added together. |
+| A crowded peer's room goes to blocked lanes; a refused call hides no peer from the decider | 11 | 8 | |
+| Fixes for the classic scheduler's stories | 11 | 8 | |
+| Common lag only as far as slots idle; a scarce peer is kept from others while its tasks wait | 10 | 8 | |
+
+Other mistakes that are worth knowing:
+
+- **Taking out common lag hid real shortfalls, twice.** When one lane sits at its bound ahead, or when the others are rigid, the mean lag of the rest is a true claim. `grabber` was 11% over for that. Drift is now at most the part of the dues that nobody is given.
+- **A shard's refused calls blinded its decider.** Each refusal told it to avoid that worker, and a lane that was blocked by memory soon avoided them all. In `declared-memory` one of two equal lanes held 16 slots and the other 96.
+- **A guess that any task has a second left let brief tasks backfill for ever.**
+- **Only borrowers' memory was too little to lend.** A wide task then had to drain a peer whose tasks held nearly none. The memory of a task that has stopped growing is lent too.
+- **Rigid lanes' long lag took over wide lanes' reservations.** A lane that rounds its due can be 300 s behind, and one that is short by ten machines only 8 s. In `whole-machine-wait` the p99 was 660 s.
+
+## Against the targets
+
+The runs on unseen seeds are not finished. On the tuning seeds it is about level with the classic scheduler by the old judge, so it has not won, and it is not the default.
+
+## Next steps
+
+1. **Make the classic scheduler's stories pass.** Run them with `-Dallot.scheduler=decider`. Of the 175 that concern shares, 17 failed at the last full run, and one of those has since been mended. The causes:
+   - The slots that a width leaves over are not used. Tasks of 5 slots fill 15 of 24, where the classic scheduler slows more of them into the rest. No lane is owed those slots, and a borrower takes only free ones.
+   - Commands that sleep gain more than they are given. The classic scheduler shares that gain out as due, and makes a wide one repay beyond the bound. Here it is only charged.
+   - A lane that is due 0.1 slots of 360 gets 0.27. I did not find why.
+   - A task that GPU tasks have stranded gets no slot back when its lane returns within its sure share, and lenders may take a lone borrower's floor while other peers have room.
+   - Small misses: two lanes are each said to be slowed for the other; lanes that wake together start 82 tasks on 80 slots; a trickle's reported due is 5% high; a sibling under a full cap gets 6.95 slots of a due of 6; a lane's plain trickle puts it 15% over beside its own scarce backlog.
+2. **Limits by CPU.** Nothing here shares starts by weight when the peers' CPU is the limit, as `StartPace` does. `short-tasks`, `short-of-cpu` and `one-lane` have not been run to their ends. `game-short` is 7% short, probably because a shard's count of what its 10 ms tasks are given is sampled just after grants, and so is too high.
+3. **Cost.** Each change in a family of lanes under one cap makes every one of them decide again, and each decision sums over the family. That is fine for ten lanes and not for hundreds. Capped and GPU tasks have no budgets, so their rate is that of one peer.
+4. **A decider that moves** drops out of gossip for about half a second, in which other lanes' dues rise. Its debt starts again at nothing.
+5. **`why` under a debt** does not say so, as `LaneReadings.barred` is always false here.
+6. **Eviction is not built.** It fits as a fourth kind of price: the worker lists the preemptible tasks that it would have to end, with their lanes and work done, and the decider checks the victims' budgets, which their deciders would gossip. The worker then ends them under a reservation, and reports `EVICTED`, which is already a free attempt. The twin's `TwinEvictions` has the rules.
+7. **For worker-only peers**, deciders are already chosen among shard owners alone, and workers hear no bids. A price takes two hops each way where a worker has no link to the decider.
+8. When it has won: delete `scheduler.classic`, `RunQueue`, `Gathering`, `ClassicScheduling`, `ClassicShard`, `Permits` and `OfferMail`, and replace `docs/scheduling.md` with `docs/internals/deciders.md`.
