@@ -16,7 +16,9 @@ public record Bid(
     int lane,
     Shape shape,
     float deadlineMs,
-    float starvedMs, float gatheringMs, int width,
+    float starvedMs,
+    float gatheringMs,
+    int width,
     int slots,
     boolean firm,
     boolean blocked,
@@ -37,7 +39,8 @@ public record Bid(
   }
 
   /**
-   * Whether it may have room that is being gathered for the other. If narrower tasks could take that freely, it would never clear.
+   * Whether it may have room that is being gathered for the other. If narrower tasks could take
+   * that freely, it would never clear.
    */
   public boolean overrules(Bid other) {
     return lane != other.lane

@@ -271,8 +271,8 @@ final class FairOrder {
         queue.shape,
         deadlineMs(queue),
         tally.claimed == 0 ? (float) account.behindMs() : 0,
- queue.search.reserves() ? (float) (loop.nowMs() - queue.search.reservingSinceMs) : 0,
- queue.width(),
+        queue.search.reserves() ? (float) (loop.nowMs() - queue.search.reservingSinceMs) : 0,
+        queue.width(),
         Math.clamp(
             Math.min(Math.round(wanted), queue.tasks * queue.width()),
             queue.width(),
