@@ -1,9 +1,10 @@
 """Submitting: keys, requests of bounded size, and resending until each status is final."""
 
 import json
+import logging
 import re
 import secrets
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from itertools import chain
 from typing import NamedTuple
 
@@ -11,13 +12,16 @@ from allot import _unsent
 from allot._parts import MADE_UP, Part, Parts
 from allot._peer import Request
 from allot._transport import Attempts, Transport
-from allot.model import TRANSIENT, AllotError, Status, Submission, TaskRequest
+from allot.model import TRANSIENT, AllotError, Job, Status, Submission, TaskRequest
 
 _KEY_BYTES = 16
 _MAX_TASKS = 10_000
 # Far below a peer's limit on a request, so that one batch never holds a peer up for long.
 _MAX_BYTES = 1 << 20
+# Beyond this, it is cheaper to list all of a lane's jobs.
+_MAX_LOOKUPS = 100
 _NOT_SENT = AllotError("unavailable", "not sent")
+_log = logging.getLogger("allot")
 
 
 def submit(
@@ -25,6 +29,7 @@ def submit(
     tasks: Iterable[TaskRequest],
     unclosed: dict[str, list[Part]],
     taken_keys: dict[tuple[str, str | None], str],
+    jobs: Callable[[str, str | None], list[Job]],
 ) -> list[Submission]:
     """`taken_keys` gets a key that was in conflict, for each lane and job that had one."""
     call = _Call(transport, Parts(unclosed))
@@ -41,6 +46,7 @@ def submit(
             call.close_ended()
             call.send(bodies)
         call.close_ended()
+        call.close_repeated(jobs)
     finally:
         call.parts.leave()
     for job, key in call.taken_keys.items():
@@ -60,6 +66,7 @@ class _Call:
         self.outcomes: dict[int, Submission] = {}
         self.taken_keys: dict[tuple[str, str | None], str | None] = {}
         self._spoilt: set[str] = set()
+        self._repeated: set[str] = set()
         self._pool_serves = True
 
     def send(self, bodies: list["_Body"]) -> None:
@@ -76,6 +83,8 @@ class _Call:
         for body, outcome in zip(bodies, batch.outcomes, strict=True):
             self.outcomes[body.place] = outcome
             self.taken_keys.setdefault((body.given.lane, body.given.job), None)
+            if outcome.status == "duplicate" and body.given.job:
+                self._repeated.add(body.given.job)
             if outcome.status == "conflict" and body.given.job:
                 self.taken_keys[body.given.lane, body.given.job] = outcome.key
 
@@ -94,6 +103,27 @@ class _Call:
                     self._pool_serves, error = False, failure
             for place in map(Part.owe_latest, parts):
                 self.outcomes[place] = Submission(self.outcomes[place].key, "unknown", error=error)
+
+    def close_repeated(self, jobs: Callable[[str, str | None], list[Job]]) -> None:
+        """A generator's earlier run may have stopped between two of this one's requests."""
+        parts = self.parts.of_generator(self._repeated if self._pool_serves else ())
+        few = len(parts) <= _MAX_LOOKUPS
+        asked = {(lane, job if few else None) for job in parts for lane in parts[job].owed}
+        try:
+            closing = [
+                {"lane": each.lane, "job": each.job, "part": name, "last": True}
+                for lane, job in asked
+                for each in jobs(lane, job)
+                if each.lane == lane and each.job in parts and each.open_parts
+                for name in parts[each.job].passed(each.open_parts)
+            ]
+            for at in range(0, len(closing), _MAX_TASKS):
+                body = {"tasks": [], "parts": closing[at : at + _MAX_TASKS]}
+                self._transport.call("POST", "/v1/tasks", body, harmless_if_late=True)
+        except AllotError as failure:
+            if failure.code not in TRANSIENT:
+                raise
+            _log.warning("a job may be open until this call is repeated: %s", failure)
 
 
 def conflicts(transport: Transport, tasks: Iterable[TaskRequest]) -> list[int]:

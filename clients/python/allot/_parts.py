@@ -3,6 +3,7 @@
 import hashlib
 import json
 import secrets
+from array import array
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 
@@ -27,15 +28,21 @@ class Part:
         self.name: str | None = None
         self.latest: tuple[int, str, str | int] | None = None
         self._digest: int | None = 0
+        # A generator's part is named after its keys so far. These are all that it could have had.
+        self._stages = array("Q")
+        self._replaced: list[str] = []
 
     def add(self, place: int, task: TaskRequest) -> None:
         identity = _identity(task)
         self.owed[task.lane][identity] += 1
         if isinstance(identity, int):
             self._digest = None
-        elif self._digest is not None and not (self.growing and self.latest):
+        elif self._digest is not None:
             text = json.dumps([task.lane, identity]).encode()
             self._digest += int.from_bytes(hashlib.blake2b(text, digest_size=8).digest(), "big")
+            self._digest %= 1 << 64
+            if self.growing:
+                self._stages.append(self._digest)
         self.latest = place, task.lane, identity
 
     def owe_latest(self) -> int:
@@ -52,18 +59,36 @@ class Part:
             for lane, owed in self.owed.items()
         }
         last = not self.growing and not any(left.values())
-        if self.name is None:
-            if last:
-                return []
-            # Closing X/n closes every X/*, so a program that repeats its call ends the job.
-            # A list is known by all its keys, and a generator by its first.
-            stem = "" if self._digest is None else f"{self._digest:x}/"
+        if self.name is None and last:
+            return []
+        # Closing X/n closes every X/*, so a program that repeats its call ends the job.
+        stem = "" if self._digest is None else f"{self._digest:x}/"
+        if self.name is None or _stem(self.name) != stem:
+            self._replaced += [self.name] if self.name else []
             self.name = stem + secrets.token_hex(8)
         return [
             {"lane": lane, "job": self.job, "part": self.name, "last": last}
             | ({} if self.growing else {"remaining": count})
             for lane, count in left.items()
+        ] + [
+            {"lane": lane, "job": self.job, "part": name, "last": True}
+            for name in self._replaced
+            for lane in left
         ]
+
+    def settle(self, answered: _Owed) -> None:
+        self._replaced.clear()
+        for lane in answered.keys() & self.owed.keys():
+            owed = self.owed[lane]
+            for identity, count in answered[lane].items():
+                owed[identity] -= count
+                if owed[identity] <= 0:
+                    del owed[identity]
+
+    def passed(self, names: Iterable[str]) -> list[str]:
+        """Those of generators that stopped at keys with which this one began."""
+        stems = {f"{stage:x}/" for stage in self._stages}
+        return [name for name in names if _stem(name) in stems]
 
     def holds(self, other: "Part") -> bool:
         return all(owed <= self.owed.get(lane, Counter()) for lane, owed in other.owed.items())
@@ -76,6 +101,7 @@ class Parts:
         self._unclosed = unclosed
         self._by_job: dict[str, list[Part]] = {}
         self._growing: dict[str, Part] = {}
+        self._generated: dict[str, Part] = {}
         self._ended: list[Part] = []
 
     def expect(self, tasks: Iterable[TaskRequest]) -> None:
@@ -120,7 +146,7 @@ class Parts:
                     f"tasks[{place}]: job {job!r} was sent as whole, since the generator gave it"
                     f" no task among {_WINDOW:,} of other jobs; pass a list, or give job_size"
                 )
-            self._growing[job] = Part(job, growing=True)
+            self._growing[job] = self._generated[job] = Part(job, growing=True)
             self._by_job[job] = [*self._unclosed.pop(job, []), self._growing[job]]
         return self._growing[job]
 
@@ -146,12 +172,10 @@ class Parts:
 
     def settle(self, answered: Iterable[TaskRequest]) -> None:
         for part, sent in self._of(answered):
-            for lane in sent.keys() & part.owed.keys():
-                owed = part.owed[lane]
-                for identity, count in sent[lane].items():
-                    owed[identity] -= count
-                    if owed[identity] <= 0:
-                        del owed[identity]
+            part.settle(sent)
+
+    def of_generator(self, jobs: Iterable[str]) -> dict[str, Part]:
+        return {job: self._generated[job] for job in jobs if job in self._generated}
 
     def leave(self) -> None:
         """A later call of this client closes each part that is still open, by sending the rest."""
@@ -166,6 +190,10 @@ class Parts:
             if task.job in self._by_job:
                 by_job[task.job][task.lane][_identity(task)] += 1
         return ((part, sent) for job, sent in by_job.items() for part in self._by_job[job])
+
+
+def _stem(name: str) -> str:
+    return name[: name.rfind("/") + 1]
 
 
 def _identity(task: TaskRequest) -> str | int:

@@ -79,7 +79,7 @@ class Client:
         A job that the call leaves half sent stays open until this client has sent the rest, or
         the whole call is repeated with the same keys, or `close_job` is called.
         """
-        return _batch.submit(self._transport, tasks, self._unclosed, self._taken_keys)
+        return _batch.submit(self._transport, tasks, self._unclosed, self._taken_keys, self.jobs)
 
     def conflicts(self, tasks: Iterable[TaskRequest]) -> list[int]:
         """The places of the tasks whose keys belong to different tasks. It stores nothing."""
