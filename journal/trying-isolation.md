@@ -25,9 +25,11 @@ We started one peer on each layout. 0.6.0 started on all of them.
 
 ## A second pool of an ordinary user
 
-Under Landlock, `allot up` beside running tasks was refused after 3 s, with its remedy. It worked once those tasks had ended, though the first pool was still busy with later ones.
+With namespaces it started beside running tasks. Under Landlock, `allot up` beside running tasks was refused after 3 s, with its remedy. It worked once those tasks had ended, though the first pool was still busy with later ones.
 
-**The run that had printed nothing for 130 s** had nothing to do with Landlock, and 0.6.0 does the same. The pool's folder had been deleted while its peers ran. They opened their stores again by path, in the new pool's folders, and held RocksDB's lock there. So the new peers never became ready. A peer now stops with status 74 once its lock file is gone or is another file (`FolderWatch`). Stopping only for another file would be too late, as the old peer makes its store's folder again by itself. It looks five times a second, so a peer that is paused through all of it could still write there briefly.
+**The run that had printed nothing for 130 s** had nothing to do with Landlock, and 0.6.0 does the same. The pool's folder had been deleted while its peers ran. They opened their stores again by path, in the new pool's folders, and held RocksDB's lock there. So the new peers never became ready. A peer now stops with status 74 once its lock file is gone or is another file (`FolderWatch`). It looks five times a second.
+
+That alone passed its test and failed on real peers: a new peer found the old pool's shards in its store, and `allot up` waited as before. We take it that an old peer had made the store again before it stopped. A store's folder is now made without its parents, and `allot up` then worked after three deletions of three. A peer that is paused through all of this could still write there briefly.
 
 ## Whose fork was refused
 
@@ -44,7 +46,7 @@ A cell serves no task after a refusal, so the first is enough. The task is now k
 
 ## Many files in a tmpfs
 
-Sixty tasks left 1,000 files each, on three peers. After a restart, 600 launches of `/bin/true` in that lane took 34 and 41 s, and in another lane 4.5 and 7.5 s. Each launch looked at up to 16,000 files. It now looks at the eight largest of each task, and at the rest once a second or when one of those has changed.
+Sixty tasks left 1,000 files each, on three peers. After a restart, 600 launches of `/bin/true` in that lane took 34 and 41 s, and in another lane 4.5 and 7.5 s. Each launch looked at up to 16,000 files. It now looks at the eight largest of each task, and at the rest once a second or when one of those has changed. On far busier cores, the lane then took 20 s, and the other 21 and 12 s. A time-out of ours cut one more run short. In `EarlierFilesTest`, the old way cost 1.7 ms of CPU for each task's files.
 
 ## The cost of a launch
 

@@ -126,8 +126,11 @@ final class DurableFiles {
     }
   }
 
+  /** Never with its parents, or a data folder that was deleted would come back. */
   static void makePrivateFolder(Path folder) throws IOException {
-    Files.createDirectories(folder);
+    if (!Files.isDirectory(folder)) {
+      Files.createDirectory(folder);
+    }
     Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
   }
 

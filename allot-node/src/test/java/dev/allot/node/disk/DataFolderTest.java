@@ -24,6 +24,15 @@ class DataFolderTest {
   }
 
   @Test
+  void aStoreDoesNotBringBackADataFolderThatWasDeleted(@TempDir Path pool) {
+    Path deleted = pool.resolve("data");
+
+    assertThatThrownBy(() -> DurableFiles.makePrivateFolder(deleted.resolve("store")))
+        .isInstanceOf(IOException.class);
+    assertThat(deleted).doesNotExist();
+  }
+
+  @Test
   void aFolderIsPrivateAndServesOnePeerAtATime() throws IOException {
     Path root = parent.resolve("a/b");
     try (var folder = DataFolder.open(root, log)) {
