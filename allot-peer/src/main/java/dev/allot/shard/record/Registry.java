@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -41,7 +42,6 @@ public final class Registry {
   private static final int MOST_GAPS = 1_000;
   private static final int MOST_LISTED = 50_000;
 
-  private static final int UNDER_WAY_PER_KEY = 4;
   private static final int SETTLED_KEPT = 10_000;
 
   private final ShardState state;
@@ -194,6 +194,10 @@ public final class Registry {
     outcome.unusedParts().forEach(record.openParts::remove);
     Set<String> arrived = keysOf(outcome.accepted());
     arrived.addAll(keysOf(outcome.duplicates()));
+    Set<Long> earlier =
+        record.gaps.keySet().stream()
+            .takeWhile(other -> gap != null && other != request)
+            .collect(Collectors.toSet());
     List<DeclaredTask> lacking = new ArrayList<>();
     if (gap != null) {
       Set<String> taken = keysOf(outcome.conflicts());
@@ -206,7 +210,11 @@ public final class Registry {
     outcome.conflicts().forEach(task -> lacking.add(new DeclaredTask(null, task.digest())));
     List<DeclaredTask> kept = outcome.keepsGap() ? lacking : List.of();
     // A task that is refused again moves to the new gap, so that it is listed once.
-    strikeOff(record, Sets.union(arrived, keysOf(kept)), outcome.accepted());
+    strikeOff(
+        record,
+        Sets.union(arrived, keysOf(kept)),
+        Iterables.concat(outcome.accepted(), kept),
+        earlier);
     if (!list(record, request, RecordRow.Stage.SETTLED, kept)) {
       // A sender closes its part only once it has sent them, so that can stand for them.
       String part = outcome.part();
@@ -240,40 +248,54 @@ public final class Registry {
     return false;
   }
 
-  /** Takes tasks out of the gaps: by key, and then by content for those that have no other name. */
-  private void strikeOff(JobRecord record, Set<String> keys, List<DeclaredTask> accepted) {
-    if (keys.isEmpty() || record.gaps.isEmpty()) {
+  /**
+   * Takes tasks out of the gaps: by key, and by content for those that have no other name. Every
+   * try at such a task may have left a gap, so one that was {@code sent} leaves them all. Of the
+   * requests under way it reads only the {@code earlier} ones, which few are unless a peer died.
+   */
+  private void strikeOff(
+      JobRecord record, Set<String> keys, Iterable<DeclaredTask> sent, Set<Long> earlier) {
+    if (keys.isEmpty() && Iterables.isEmpty(sent)) {
       return;
     }
-    Map<Long, List<DeclaredTask>> left = new LinkedHashMap<>();
-    // A busy job has many requests under way. The oldest are the likeliest to have died.
-    long budget = (long) UNDER_WAY_PER_KEY * keys.size();
-    for (Map.Entry<Long, RecordRow.Gap> gap : record.gaps.entrySet()) {
-      boolean underWay = gap.getValue().stage() == RecordRow.Stage.UNDER_WAY;
-      if (!underWay || budget > 0) {
-        left.put(gap.getKey(), records.tasksOfGap(record, gap.getKey()));
-        budget -= underWay ? gap.getValue().tasks() : 0;
-      }
-    }
-    Set<String> listed = keysOf(Iterables.concat(left.values()));
-    Multiset<Long> contents = HashMultiset.create();
-    accepted.stream()
-        .filter(task -> !listed.contains(task.key()))
-        .forEach(task -> contents.add(task.digest()));
-    left.forEach(
-        (request, tasks) -> {
-          List<DeclaredTask> rest = new ArrayList<>();
-          for (DeclaredTask task : tasks) {
-            if (!keys.contains(task.key())
-                && !(task.knownByContent() && contents.remove(task.digest()))) {
-              rest.add(task);
-            }
-          }
-          if (rest.size() < tasks.size()) {
-            RecordRow.Gap gap = requireNonNull(record.gaps.get(request));
-            records.setGap(record, request, gap.stage(), gap.size(), rest);
+    SequencedMap<Long, List<DeclaredTask>> left = new LinkedHashMap<>();
+    record.gaps.forEach(
+        (request, gap) -> {
+          if (gap.stage() != RecordRow.Stage.UNDER_WAY || earlier.contains(request)) {
+            left.put(request, records.tasksOfGap(record, request));
           }
         });
+    if (left.isEmpty()) {
+      return;
+    }
+    Set<String> listed = keysOf(Iterables.concat(left.values()));
+    Multiset<Long> later = HashMultiset.create();
+    Streams.stream(sent)
+        .filter(task -> !listed.contains(task.key()))
+        .forEach(task -> later.add(task.digest()));
+    left.reversed()
+        .forEach(
+            (request, tasks) -> {
+              RecordRow.Gap gap = requireNonNull(record.gaps.get(request));
+              Multiset<Long> met = HashMultiset.create();
+              List<DeclaredTask> rest = new ArrayList<>();
+              List<Long> arrived = new ArrayList<>();
+              for (DeclaredTask task : tasks) {
+                if (keys.contains(task.key())) {
+                  arrived.add(task.digest());
+                } else if (!task.knownByContent()
+                    || met.add(task.digest(), 1) >= later.count(task.digest())) {
+                  rest.add(task);
+                }
+              }
+              // A request that was never settled has not struck off its own earlier tries.
+              if (!gap.stage().settled()) {
+                later.addAll(arrived);
+              }
+              if (rest.size() < tasks.size()) {
+                records.setGap(record, request, gap.stage(), gap.size(), rest);
+              }
+            });
   }
 
   private static Set<String> keysOf(Iterable<DeclaredTask> tasks) {
@@ -289,7 +311,7 @@ public final class Registry {
     if (record != null) {
       record.count(shard, report.tally());
       record.doubt(report.found().size());
-      strikeOff(record, keysOf(report.found()), List.of());
+      strikeOff(record, keysOf(report.found()), List.of(), Set.of());
       records.save(record);
     }
     return record;
