@@ -214,14 +214,16 @@ public final class RecordStore {
   private void tellOrigin(JobRecord rerun, LongFunction<RecordRow.Mend> mendOfTasks) {
     JobRecord origin = rerun.origin == null ? null : find(rerun.origin);
     if (origin != null && origin.mend != null && origin.mend.rerun().equals(rerun.ref)) {
-      origin.mend = mendOfTasks.apply(origin.mend.tasks());
+      // A request may have been withdrawn, or the rerun closed by hand.
+      boolean fallsShort = rerun.whole() && rerun.total().tasks() < origin.mend.tasks();
+      origin.mend = fallsShort ? null : mendOfTasks.apply(origin.mend.tasks());
       save(origin);
     }
   }
 
   /** Frees the job's name. Its counts go from the shards after it. */
   void delete(JobRecord record) {
-    if (!record.over()) {
+    if (!record.over() || record.tallies.isEmpty()) {
       boolean ended = record.state().ended();
       Job.State last = ended ? record.state() : Job.State.FAILED;
       String failure = ended ? record.failure() : "whose rerun was never sent whole";

@@ -117,6 +117,8 @@ public final class Registry {
     saveUnlessEmpty(record);
     if (rerun != null && rerun.mends() > 0) {
       records.mendOrigin(record, rerun.mends());
+      // What waits for its origin now waits for it.
+      older = true;
     }
     return new Opening.Answer(
         record.ref,
