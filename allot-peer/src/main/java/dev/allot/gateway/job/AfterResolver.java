@@ -58,6 +58,27 @@ final class AfterResolver {
 
   /** Fails only if the pool cannot tell now, or there is too much to look up. */
   void resolve(Set<JobRef> names, Runnable then, Consumer<ApiError> onError) {
+    learnAll(
+        names,
+        () ->
+            names.stream()
+                .flatMap(name -> meaningOf(name).stream())
+                .filter(records::containsKey)
+                .flatMap(job -> recordOf(job).newSiblings().stream())
+                .filter(sibling -> sibling.livesIn(lanes) && !exists(sibling))
+                .findFirst()
+                .ifPresentOrElse(sibling -> onError.accept(unopened(sibling)), then),
+        onError);
+  }
+
+  private ApiError unopened(JobRef sibling) {
+    return new ApiError(
+        ApiError.Code.UNAVAILABLE,
+        "after: %s has yet to be opened; if its sender has stopped, send that job again or close it"
+            .formatted(sibling.describe(lanes)));
+  }
+
+  private void learnAll(Set<JobRef> names, Runnable then, Consumer<ApiError> onError) {
     learn(
         names,
         () -> {

@@ -67,7 +67,7 @@ final class JobEntry {
   }
 
   /** A sender that gives a smaller size keeps the right to drop what is refused. */
-  Settlement settlement(List<Submission> answers, boolean counts) {
+  Settlement settlement(List<Submission> answers, boolean counts, boolean resent) {
     boolean mayDrop = size > 0 && size < declared().size() && parts.isEmpty();
     return new Settlement(
         job(),
@@ -78,6 +78,7 @@ final class JobEntry {
         counts && (!mayDrop || !with(answers, Submission.Status.UNKNOWN).isEmpty()),
         List.copyOf(awaited),
         List.of(),
+        counts || resent ? List.of() : siblings,
         openPart());
   }
 
@@ -95,6 +96,7 @@ final class JobEntry {
         begun,
         List.copyOf(awaited),
         unused,
+        begun ? List.of() : siblings,
         openPart());
   }
 

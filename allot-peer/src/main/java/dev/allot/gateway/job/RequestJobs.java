@@ -465,9 +465,10 @@ public final class RequestJobs {
         members.get(place).awaited.forEach(job -> counted.add(job.job()));
       }
     }
+    boolean resent = answers.stream().allMatch(answer -> answer.error() == null);
     settle(
         entry -> !entry.tasks.isEmpty(),
-        entry -> entry.settlement(answers, counted.contains(entry.name.job())),
+        entry -> entry.settlement(answers, counted.contains(entry.name.job()), resent),
         then);
   }
 

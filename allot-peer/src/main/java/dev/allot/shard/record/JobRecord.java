@@ -67,6 +67,9 @@ public final class JobRecord {
   /** Those of them that have been found to have no task or result left. */
   final Set<JobRef> expiredSiblings = new LinkedHashSet<>();
 
+  /** Those of its siblings that were named since it was last whole, and by which request. */
+  private final Map<JobRef, Long> newSiblings = new LinkedHashMap<>();
+
   /** The job whose tasks it repeats. */
   @Nullable JobRef origin;
 
@@ -114,6 +117,7 @@ public final class JobRecord {
     abandoned = row.abandoned();
     siblings.addAll(row.siblings());
     expiredSiblings.addAll(row.expiredSiblings());
+    row.newSiblings().forEach(one -> newSiblings.put(one.job(), one.request()));
     origin = row.origin();
     mend = row.mend();
     followers = row.followers();
@@ -147,7 +151,11 @@ public final class JobRecord {
         sentAtAgeMs,
         census,
         control.orNull(),
-        followedByItem);
+        followedByItem,
+        newSiblings.entrySet().stream()
+            .filter(_ -> !whole())
+            .map(one -> new RecordRow.NewSibling(one.getKey(), one.getValue()))
+            .toList());
   }
 
   public List<JobRef> siblings() {
@@ -156,6 +164,28 @@ public final class JobRecord {
 
   public JobControl control() {
     return control;
+  }
+
+  /** If one of these has no record, that is yet to come. Any other sibling's has expired. */
+  public List<JobRef> newSiblings() {
+    return state().ended() ? List.of() : List.copyOf(newSiblings.keySet());
+  }
+
+  void addSibling(JobRef job, long request) {
+    expiredSiblings.remove(job);
+    if (siblings.add(job) || newSiblings.containsKey(job)) {
+      newSiblings.merge(job, request, (a, b) -> a.equals(b) ? a : RecordRow.NewSibling.SEVERAL);
+    }
+  }
+
+  /** A request stores a task only once all its siblings are open. */
+  void settleSiblings(long request, Settlement outcome) {
+    outcome.unusedSiblings().stream()
+        .filter(job -> newSiblings.remove(job, request))
+        .forEach(siblings::remove);
+    if (!outcome.accepted().isEmpty()) {
+      newSiblings.values().removeIf(namer -> namer == request);
+    }
   }
 
   public List<String> openParts() {

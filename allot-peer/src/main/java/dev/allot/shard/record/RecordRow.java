@@ -31,7 +31,17 @@ public record RecordRow(
     long sentAtAgeMs,
     @Nullable Census census,
     @Nullable JobControl control,
-    boolean followedByItem) {
+    boolean followedByItem,
+    List<NewSibling> newSiblings) {
+
+  /**
+   * A sibling whose own record may not have been opened.
+   *
+   * @param request the one that named it and may still withdraw it, or {@link #SEVERAL}
+   */
+  public record NewSibling(JobRef job, long request) {
+    static final long SEVERAL = 0;
+  }
 
   /**
    * The tasks of one request that are not known to be stored. A row of their own lists them.

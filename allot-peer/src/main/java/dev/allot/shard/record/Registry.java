@@ -93,8 +93,7 @@ public final class Registry {
         opening.parts().stream().map(OpenPart::part).filter(record.openParts::containsKey).toList();
     record.sentAtAgeMs = state.ageMs;
     record.discountIfExpired();
-    record.siblings.addAll(opening.siblings());
-    opening.siblings().forEach(record.expiredSiblings::remove);
+    opening.siblings().forEach(job -> record.addSibling(job, request));
     if (!opening.siblings().isEmpty()) {
       record.openParts.remove(RecordImport.OTHER_LANES);
     }
@@ -194,6 +193,7 @@ public final class Registry {
     record.cancelled &= outcome.accepted().isEmpty() || isOverdue(gap);
     checks.forget(record, request);
     outcome.unusedParts().forEach(record.openParts::remove);
+    record.settleSiblings(request, outcome);
     Set<String> arrived = keysOf(outcome.accepted());
     arrived.addAll(keysOf(outcome.duplicates()));
     Set<Long> earlier =

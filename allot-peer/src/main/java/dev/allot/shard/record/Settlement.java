@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param keepsGap whether the job lacks the other tasks, or is to be as if they were never sent
  * @param awaited as in its {@link Opening}
  * @param unusedParts those that it opened, though it turned out to be invalid
+ * @param unusedSiblings those that it named, if it is to be as if it had not
  * @param part one that it names and leaves open
  */
 public record Settlement(
@@ -26,4 +27,5 @@ public record Settlement(
     boolean keepsGap,
     List<JobRef> awaited,
     List<String> unusedParts,
+    List<JobRef> unusedSiblings,
     @Nullable String part) {}
