@@ -80,7 +80,7 @@ public final class Tasks {
     this.results = results;
     this.loop = loop;
     window = new CommitWindow(batch);
-    retirement = new Retirement(state, batch, rows, parking, cancellations);
+    retirement = new Retirement(state, batch, rows, jobs.home.records, parking, cancellations);
   }
 
   public CommitWindow window() {

@@ -4,7 +4,9 @@ import dev.allot.lane.Lane;
 import dev.allot.shard.LanePart;
 import dev.allot.shard.ShardState;
 import dev.allot.shard.claim.Cancellations;
+import dev.allot.shard.job.JobRange;
 import dev.allot.shard.job.JobRows;
+import dev.allot.shard.record.RecordStore;
 import dev.allot.shard.queue.Parking;
 import dev.allot.shard.queue.Unfinished;
 import dev.allot.shard.store.ShardBatch;
@@ -22,6 +24,7 @@ public final class Retirement {
   private final ShardState state;
   private final ShardBatch batch;
   private final JobRows jobs;
+  private final RecordStore records;
   private final Parking parking;
   private final Cancellations cancellations;
 
@@ -29,11 +32,13 @@ public final class Retirement {
       ShardState state,
       ShardBatch batch,
       JobRows jobs,
+      RecordStore records,
       Parking parking,
       Cancellations cancellations) {
     this.state = state;
     this.batch = batch;
     this.jobs = jobs;
+    this.records = records;
     this.parking = parking;
     this.cancellations = cancellations;
   }
@@ -48,9 +53,9 @@ public final class Retirement {
     lanes.stream().filter(state.lanes::stranded).forEach(this::cancelWaiting);
   }
 
-  /** A job's counts outlast its results and keys. */
+  /** A job's counts outlast its results and keys, and a job with no task has only a record. */
   private boolean over(Lane lane) {
-    return !lane.open() && !state.lanes.governsAny(lane) && !jobs.anyIn(lane.id());
+    return !lane.open() && !state.lanes.governsAny(lane) && !jobs.anyIn(lane.id()) && records.page(lane.id(), JobRange.ALL, null, 1).isEmpty();
   }
 
   /** They could never start. Those that run may finish first. */
