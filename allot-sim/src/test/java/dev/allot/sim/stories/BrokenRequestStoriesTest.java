@@ -1,0 +1,242 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.inJob;
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Job;
+import dev.allot.api.JobRerun;
+import dev.allot.api.Lanes;
+import dev.allot.api.OpenPart;
+import dev.allot.api.Reply;
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.env.Address;
+import dev.allot.env.Envelope;import dev.allot.env.Message;import dev.allot.routing.RoutingMessage;
+
+import dev.allot.rpc.CallMessage;
+import dev.allot.rpc.Response;import dev.allot.lane.LaneTree;import dev.allot.shard.job.JobRef;
+import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.testkit.Machine;import dev.allot.testkit.Observer;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Requests that are refused again and again, or whose peer dies while it handles them. */
+class BrokenRequestStoriesTest {
+  private static final Lanes.Node SMALL = new Lanes.Node(1, null, null, 1, null, 4L);
+  private static final Map<String, Lanes.Node> LANES =
+      Map.of("a", lane(1), "b", lane(1), "small", SMALL);
+
+  private final Stage stage = new Stage(4, LANES, peers(16, 4));
+
+  @Test
+  void keylessTasksThatAreRefusedSeveralTimesAreMissedOnce() {
+    List<TaskRequest> left = frames("small", 0, 20);
+    while (!left.isEmpty()) {
+      List<TaskRequest> sent = left;
+      List<Submission> answers = stage.send(sent);
+      left =
+          IntStream.range(0, sent.size())
+              .filter(i -> answers.get(i).id() == null)
+              .mapToObj(sent::get)
+              .toList();
+      stage.world.runForMs(1_000);
+      assertThat(stage.jobs("frames")).map(Job::missing).containsExactly((long) left.size());
+    }
+
+    assertSucceeds(follow("a"));
+  }
+
+  @Test
+  void aConflictThatIsSentTwiceIsMissedOnce() {
+    stage.submit(List.of(inJob("a", "other").withKey("k")));
+    TaskRequest task = inJob("a", "frames");
+    OpenPart part = new OpenPart("a", "frames", "p", null, null);
+    stage.send(List.of(task.withKey("k")), part);
+    stage.send(List.of(task.withKey("k")), part);
+
+    stage.submit(1, task);
+    stage.close("a", "frames", "p");
+
+    assertSucceeds(follow("a"));
+  }
+
+  @Test
+  void theKeylessRequestsOfAPeerThatDiedMayComeAgainInAnyOrder() {
+    List<List<TaskRequest>> requests =
+        IntStream.range(0, 10).mapToObj(i -> frames("a", 2 * i, 2)).toList();
+    dieAfterOpening(requests);
+
+    requests.reversed().forEach(stage::submit);
+
+    assertSucceeds(follow("a"));
+  }
+
+  @Test
+  void aKeylessRequestMayOutliveSeveralPeers() {
+    dieAfterOpening(List.of(frames("a", 0, 3)));
+    dieAfterOpening(List.of(frames("a", 0, 3)));
+
+    stage.submit(frames("a", 0, 3));
+
+    assertSucceeds(follow("a"));
+  }
+
+  @Test
+  void aResendUnderNewKeysCountsThoughItsOwnPeerDies() {
+    dieAfterOpening(List.of(keyed("auto-first", frames("a", 0, 3))));
+
+    sendAndDie(List.of(keyed("auto-second", frames("a", 0, 3))), Response.Admissions.class);
+    stage.world.runForMs(10_000);
+
+    assertSucceeds(follow("a"));
+  }
+
+  @Test
+  void aRequestThatStoresNothingGivesItsJobNoSibling() {
+    TaskRequest first = inJob("a", "frames").toBuilder().key("k").sleepMs(3_000L).build();
+    stage.submit(List.of(first));
+    String follower = follow("a");
+    stage.submit(4, inJob("small", "filler").toBuilder().needs(List.of("nothing")).build());
+
+    stage.send(List.of(first, inJob("small", "frames")));
+
+    assertSucceeds(follower);
+  }
+
+  @Test
+  void aFollowerDoesNotPassOverALaneWhoseRecordIsYetToBeOpened() {
+    List<TaskRequest> both =
+        List.of(
+            inJob("a", "frames").withKey("k"),
+            inJob("small", "frames").toBuilder().key("k").sleepMs(20_000L).build());
+    assertThat(homeIn("a")).isNotEqualTo(homeIn("small"));
+    stage.replicas(homeIn("small")).getFirst().machine().crash();
+    sendAndDie(List.of(both), Response.JobsOpened.class);
+    stage.world.runForMs(10_000);
+    assertThat(stage.jobs("frames")).map(Job::lane).containsExactly("a");
+    TaskRequest follower = inJob("a", "report").toBuilder().after(List.of("frames")).build();
+
+    assertThat(stage.send(List.of(follower)))
+        .map(Submission::status)
+        .containsExactly(Submission.Status.REFUSED);
+
+    stage.submit(both);
+    String id = stage.submit(1, follower).getFirst();
+    stage.world.runForMs(10_000);
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
+    stage.world.runForMs(11_000);
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void aRerunCannotWaitForTheJobThatItMends() {
+    String id = stage.submit(1, inJob("a", "frames").toBuilder().needs(List.of("nothing")).build()).getFirst();
+    stage.<Task>call((api, reply) -> api.cancel(id, reply));
+    JobRerun rerun =
+        new JobRerun("a", "frames", Set.of(Task.State.CANCELLED), null, List.of("frames"), null);
+
+    Stage.assertFails(() -> stage.rerun(rerun), ApiError.Code.INVALID);
+
+    assertThat(stage.jobs(null)).map(Job::state).containsExactly(Job.State.FAILED);
+  }
+
+  @Test
+  void aRerunThatIsClosedWithoutAllItsTasksMendsNothing() {
+    stage.submit(3, TaskRequest.builder("small").job("frames").sleepMs(500L).build());
+    stage.<List<Job>>call((api, reply) -> api.cancelJob("small", "frames", reply));
+    stage.world.runForMs(1_000);
+    stage.submit(3, inJob("small", "filler").toBuilder().needs(List.of("nothing")).build());
+    Stage.assertFails(() -> stage.rerun("small", "frames"), ApiError.Code.LANE_FULL);
+
+    stage.close("small", "frames.rerun-1", null);
+    stage.world.runForMs(1_000);
+
+    assertThat(stage.jobs("frames")).map(Job::state).containsExactly(Job.State.FAILED);
+  }
+
+  @Test
+  void aRemovedLaneStaysWhileItsJobCanBeCancelled() {
+    stage.send(frames("a", 0, 1), new OpenPart("b", "frames", "p", null, null));
+    String follower = follow("a");
+
+    stage.forceLanes(Map.of("a", lane(1), "small", SMALL));
+    stage.world.runForMs(120_000);
+    stage.<List<Job>>call((api, reply) -> api.cancelJob("b", "frames", reply));
+    stage.world.runForMs(1_000);
+
+    assertThat(stage.task(follower).state()).isEqualTo(Task.State.CANCELLED);
+  }
+
+  private void dieAfterOpening(List<List<TaskRequest>> requests) {
+    sendAndDie(requests, Response.JobsOpened.class);
+    assertThat(stage.jobs("frames")).map(Job::total).containsExactly(0L);
+  }
+
+  /** The peer dies as the first answer of this kind sets out. */
+  private void sendAndDie(List<List<TaskRequest>> requests, Class<? extends Response> last) {
+    SimulatedHost gateway = ownerOfNothing();
+    stage.world.watch(
+        new Observer() {
+          @Override
+          public void sent(Machine from, Address to, Envelope envelope) {
+            Message body = envelope.body() instanceof RoutingMessage.Relay relay ? relay.body() : envelope.body();
+            if (body instanceof CallMessage.Answer answer
+                && last.isInstance(answer.response())
+                && gateway.machine().running()) {
+              gateway.machine().crash();
+            }
+          }
+        });
+    for (List<TaskRequest> tasks : requests) {
+      gateway.<List<Submission>>call(
+          (api, reply) -> api.submit(tasks, reply), Reply.of(_ -> {}, _ -> {}));
+    }
+    assertThat(stage.world.runUntil(() -> !gateway.machine().running(), 1_000)).isTrue();
+    stage.world.runForMs(100);
+  }
+
+  private SimulatedHost ownerOfNothing() {
+    List<SimulatedHost> owners =
+        IntStream.range(0, 4).mapToObj(shard -> stage.replicas(shard).getFirst()).toList();
+    return stage.pool.hosts().stream()
+        .skip(1)
+        .filter(host -> host.machine().running() && !owners.contains(host))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private int homeIn(String lane) {
+    LaneTree lanes = stage.view().charter().lanes();
+    return JobRef.named(requireNonNull(lanes.leaf(lane)), "frames").homeIn(lanes);
+  }
+
+  private static List<TaskRequest> frames(String lane, int first, int count) {
+    return IntStream.range(first, first + count)
+        .mapToObj(i -> inJob(lane, "frames").toBuilder().sleepMs(10L + i).build())
+        .toList();
+  }
+
+  private static List<TaskRequest> keyed(String prefix, List<TaskRequest> tasks) {
+    return tasks.stream().map(task -> task.withKey(prefix + task.sleepMs())).toList();
+  }
+
+  private String follow(String lane) {
+    TaskRequest task = inJob(lane, "report").toBuilder().after(List.of("frames")).build();
+    return stage.submit(1, task).getFirst();
+  }
+
+  private void assertSucceeds(String follower) {
+    stage.world.runForMs(10_000);
+    assertThat(stage.jobs("frames")).map(Job::state).containsExactly(Job.State.SUCCEEDED);
+    assertThat(stage.task(follower).state()).isEqualTo(Task.State.SUCCEEDED);
+  }
+}
