@@ -4,7 +4,9 @@ import dev.allot.env.PeerId;
 
 /** How far one replica, which may be the owner itself, has come in a term. */
 final class ReplicaProgress {
-  private static final int UNWRITABLE_TICKS = 10;
+  // It is given up on after twice its recent longest wait, within these bounds.
+  private static final int LEAST_PATIENCE_TICKS = 10;
+  private static final int MOST_PATIENCE_TICKS = 40;
 
   final PeerId peer;
   long synced;
@@ -26,6 +28,9 @@ final class ReplicaProgress {
   /** For how many ticks it has owed the same batch or round, however it advances towards it. */
   int lateTicks;
 
+  /** A disk that is always slow would otherwise close its shards for most of every sync. */
+  private int patienceTicks = LEAST_PATIENCE_TICKS;
+
   private long owedIndex;
   private long owedRound;
 
@@ -36,6 +41,11 @@ final class ReplicaProgress {
   /** A round counts as progress only if no batch is owed: a hung disk can still confirm. */
   void advance(long index, long confirmedRound, boolean isWhole, long last) {
     if (index > synced || (confirmedRound > round && index == last)) {
+      patienceTicks =
+          Math.clamp(
+              Math.max(2 * stalledTicks, patienceTicks - 1),
+              LEAST_PATIENCE_TICKS,
+              MOST_PATIENCE_TICKS);
       stalledTicks = 0;
     }
     synced = Math.max(synced, index);
@@ -57,6 +67,6 @@ final class ReplicaProgress {
   }
 
   boolean keepingUp() {
-    return !refused && !absent && stalledTicks < UNWRITABLE_TICKS;
+    return !refused && !absent && stalledTicks < patienceTicks;
   }
 }

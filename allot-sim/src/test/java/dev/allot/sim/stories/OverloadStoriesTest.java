@@ -31,7 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** More tasks are sent than the pool can store or run. */
 class OverloadStoriesTest {
@@ -81,10 +81,9 @@ class OverloadStoriesTest {
     assertThat(quiet.longestMs).isLessThan(150);
   }
 
-  /** A job's tasks wait for one more commit, which takes up to two syncs under load. */
   @ParameterizedTest
-  @CsvSource({"false, 4000", "true, 5800"})
-  void slowSyncsNeitherLimitABusyLaneNorMakeCallsBeSentTwice(boolean inJob, long answeredWithinMs) {
+  @ValueSource(booleans = {false, true})
+  void slowSyncsNeitherLimitABusyLaneNorMakeCallsBeSentTwice(boolean inJob) {
     Stage stage = new Stage(4, LANES, peers(3, 0));
     SentTasks sent = new SentTasks();
     stage.world.watch(sent);
@@ -98,7 +97,7 @@ class OverloadStoriesTest {
     stage.world.machines().forEach(machine -> machine.disk().setSlowMs(900));
     Flood slower = new Flood(stage, inJob ? Stage.inJob("b", "b") : Stage.sleep("b", 10), 10_000);
     stage.world.runForMs(10_000);
-    slower.stop(answeredWithinMs);
+    slower.stop();
     assertThat(slower.longestMs).as("some call outlasts an attempt").isGreaterThan(1_500);
     assertThat(slower.accepted).isGreaterThan(80_000);
     assertThat(sent.copies).isZero();
@@ -133,12 +132,8 @@ class OverloadStoriesTest {
     }
 
     void stop() {
-      stop(4_000);
-    }
-
-    void stop(long answeredWithinMs) {
       stopped = true;
-      assertThat(stage.world.runUntil(() -> answered == requests, answeredWithinMs)).isTrue();
+      assertThat(stage.world.runUntil(() -> answered == requests, 4_000)).isTrue();
     }
 
     void assertAnswersAreTrue() {
