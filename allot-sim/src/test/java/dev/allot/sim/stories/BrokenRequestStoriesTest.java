@@ -22,6 +22,7 @@ import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;import dev.allot.lane.LaneTree;import dev.allot.shard.job.JobRef;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Machine;import dev.allot.testkit.Observer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -174,6 +175,20 @@ class BrokenRequestStoriesTest {
     stage.world.runForMs(1_000);
 
     assertThat(stage.task(follower).state()).isEqualTo(Task.State.CANCELLED);
+  }
+
+  @Test
+  void theLimitOfOpenPartsHoldsForANewJobAndLetsThemBeClosed() {
+    OpenPart[] parts =
+        IntStream.rangeClosed(0, 1_000)
+            .mapToObj(i -> new OpenPart("a", "frames", "try/" + i, null, null))
+            .toArray(OpenPart[]::new);
+    Stage.assertFails(() -> stage.send(List.of(), parts), ApiError.Code.LANE_FULL);
+    stage.send(List.of(), Arrays.copyOf(parts, 1_000));
+
+    stage.send(frames("a", 0, 1), new OpenPart("a", "frames", "try/last", null, true));
+
+    assertSucceeds(follow("a"));
   }
 
   private void dieAfterOpening(List<List<TaskRequest>> requests) {
