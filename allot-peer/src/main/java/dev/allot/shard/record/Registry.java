@@ -146,19 +146,18 @@ public final class Registry {
     if (batch.fullDisk() != null && !onlyCloses(opening)) {
       return new ApiError(ApiError.Code.LANE_FULL, batch.fullDisk() + ", so it takes no new tasks");
     }
-    if (record == null) {
-      return null;
-    }
     Opening.Rerun rerun = opening.rerun();
-    if (rerun != null && rerun.own() && !rerun.origin().equals(record.origin)) {
+    if (record != null && rerun != null && rerun.own() && !rerun.origin().equals(record.origin)) {
       return new ApiError(
           ApiError.Code.CONFLICT,
           "as: the job '%s' has other tasks, perhaps of an earlier '%s'; give another name"
               .formatted(name, rerun.origin().job()));
     }
-    long newParts =
-        opening.parts().stream().filter(part -> !record.openParts.containsKey(part.part())).count();
-    return record.openParts.size() + newParts <= MOST_OPEN_PARTS
+    Set<String> open = new HashSet<>(record == null ? List.of() : record.openParts());
+    opening.parts().stream()
+        .filter(part -> !Boolean.TRUE.equals(part.last()))
+        .forEach(part -> open.add(part.part()));
+    return open.size() <= MOST_OPEN_PARTS
         ? null
         : new ApiError(
             ApiError.Code.LANE_FULL,
