@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
@@ -465,10 +466,20 @@ public final class RequestJobs {
         members.get(place).awaited.forEach(job -> counted.add(job.job()));
       }
     }
+    // A rerun's key names the task that it repeats, so one in conflict has been repeated already.
+    List<Submission> settled =
+        rerun == null
+            ? answers
+            : Lists.transform(
+                answers,
+                answer ->
+                    answer.status() == Submission.Status.CONFLICT
+                        ? new Submission(answer.id(), answer.key(), Submission.Status.DUPLICATE, null)
+                        : answer);
     boolean resent = answers.stream().allMatch(answer -> answer.error() == null);
     settle(
         entry -> !entry.tasks.isEmpty(),
-        entry -> entry.settlement(answers, counted.contains(entry.name.job()), resent),
+        entry -> entry.settlement(settled, counted.contains(entry.name.job()), resent),
         then);
   }
 
