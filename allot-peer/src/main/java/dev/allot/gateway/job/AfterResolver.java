@@ -65,7 +65,9 @@ final class AfterResolver {
                 .flatMap(name -> meaningOf(name).stream())
                 .filter(records::containsKey)
                 .flatMap(job -> recordOf(job).newSiblings().stream())
-                .filter(sibling -> asked.contains(sibling) && sibling.livesIn(lanes) && !exists(sibling))
+                .filter(
+                    sibling ->
+                        asked.contains(sibling) && sibling.livesIn(lanes) && !exists(sibling))
                 .findFirst()
                 .ifPresentOrElse(sibling -> onError.accept(unopened(sibling)), then),
         onError);

@@ -474,7 +474,8 @@ public final class RequestJobs {
                 answers,
                 answer ->
                     answer.status() == Submission.Status.CONFLICT
-                        ? new Submission(answer.id(), answer.key(), Submission.Status.DUPLICATE, null)
+                        ? new Submission(
+                            answer.id(), answer.key(), Submission.Status.DUPLICATE, null)
                         : answer);
     boolean resent = answers.stream().allMatch(answer -> answer.error() == null);
     settle(

@@ -6,9 +6,9 @@ import dev.allot.shard.ShardState;
 import dev.allot.shard.claim.Cancellations;
 import dev.allot.shard.job.JobRange;
 import dev.allot.shard.job.JobRows;
-import dev.allot.shard.record.RecordStore;
 import dev.allot.shard.queue.Parking;
 import dev.allot.shard.queue.Unfinished;
+import dev.allot.shard.record.RecordStore;
 import dev.allot.shard.store.ShardBatch;
 import java.util.List;
 import java.util.TreeSet;
@@ -55,7 +55,10 @@ public final class Retirement {
 
   /** A job's counts outlast its results and keys, and a job with no task has only a record. */
   private boolean over(Lane lane) {
-    return !lane.open() && !state.lanes.governsAny(lane) && !jobs.anyIn(lane.id()) && records.page(lane.id(), JobRange.ALL, null, 1).isEmpty();
+    return !lane.open()
+        && !state.lanes.governsAny(lane)
+        && !jobs.anyIn(lane.id())
+        && records.page(lane.id(), JobRange.ALL, null, 1).isEmpty();
   }
 
   /** They could never start. Those that run may finish first. */

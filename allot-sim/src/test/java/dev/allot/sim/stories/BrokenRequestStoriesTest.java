@@ -16,17 +16,20 @@ import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Address;
-import dev.allot.env.Envelope;import dev.allot.env.Message;import dev.allot.routing.RoutingMessage;
-
+import dev.allot.env.Envelope;
+import dev.allot.env.Message;
+import dev.allot.lane.LaneTree;
+import dev.allot.routing.RoutingMessage;
 import dev.allot.rpc.CallMessage;
-import dev.allot.rpc.Response;import dev.allot.lane.LaneTree;import dev.allot.shard.job.JobRef;
+import dev.allot.rpc.Response;
+import dev.allot.shard.job.JobRef;
 import dev.allot.sim.pool.SimulatedHost;
-import dev.allot.testkit.Machine;import dev.allot.testkit.Observer;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -140,7 +143,10 @@ class BrokenRequestStoriesTest {
 
   @Test
   void aRerunCannotWaitForTheJobThatItMends() {
-    String id = stage.submit(1, inJob("a", "frames").toBuilder().needs(List.of("nothing")).build()).getFirst();
+    String id =
+        stage
+            .submit(1, inJob("a", "frames").toBuilder().needs(List.of("nothing")).build())
+            .getFirst();
     stage.<Task>call((api, reply) -> api.cancel(id, reply));
     JobRerun rerun =
         new JobRerun("a", "frames", Set.of(Task.State.CANCELLED), null, List.of("frames"), null);
@@ -203,7 +209,10 @@ class BrokenRequestStoriesTest {
         new Observer() {
           @Override
           public void sent(Machine from, Address to, Envelope envelope) {
-            Message body = envelope.body() instanceof RoutingMessage.Relay relay ? relay.body() : envelope.body();
+            Message body =
+                envelope.body() instanceof RoutingMessage.Relay relay
+                    ? relay.body()
+                    : envelope.body();
             if (body instanceof CallMessage.Answer answer
                 && last.isInstance(answer.response())
                 && gateway.machine().running()) {
