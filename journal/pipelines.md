@@ -51,6 +51,28 @@ The order matters. If the bottom of a diamond is rerun while one of its sides st
 
 Queues hand out tasks in order, and items finish in any. Limiting such a queue to 1,024 tasks lets two bit sets in its row say which wait and which are ready, with no further rows. Asking only once the other job is whole makes "does not exist" a plain look-up. The price is that a job which is still being sent holds all its followers' items back, and that items must have the keys `JOB:NUMBER`.
 
+### What it costs
+
+Two arrays of 100,000 sleeps of no length, sent by `allot submit` to three real peers of 256 slots. Peers and client shared three cores of a machine that was overloaded by other work, so wall times are loose. Each run is from the first submission to the end of both jobs, after two runs to warm up, with the three kinds in turn.
+
+| Second array | Wall time, s | CPU time of the peers, s |
+| --- | --- | --- |
+| Plain | 17.8, 16.6, 19.1 | 22.3, 20.5, 17.4 |
+| `--after-each`, sent while the first runs | 21.4, 18.5, 20.8 | 29.4, 26.1, 25.0 |
+| `--after-each`, with the first held until both are sent, so that every item has a watcher | 24.8, 25.6, 23.0 | 38.3, 35.9, 28.6 |
+
+So the aim, the cost of plain tasks, is missed by a factor of 1.3 in CPU time, or 1.75 at worst, by the medians. That is 30 to 80 µs for each item. The last row has no plain twin that was held, so some of its cost may be that of reading tasks back from the disk.
+
+The guess was that `LaneQueues.served` would be the cost, as it visits every queue of a key at each grant and such a job has about a hundred on a shard. A flight recording of the last kind says otherwise. Of 1,207 Java samples, at most 24 were there, 45 in receiving letters, 34 in taking tasks by point reads, and 32 in resolving each task's waits. None of these was changed. The rest is probably the extra commits, as each batch of results now causes a delivery and a deletion. Holding `ItemsEnded` back for a few milliseconds is the next thing to try.
+
+## A rerun that spoiled the one before
+
+New limits make it natural to give `job rerun` twice, the second time with more memory. The second call has the same keys and other digests. Its conflicts counted as missing tasks, so the first rerun was no longer whole and could never end. A story found that when it went on after checking the error's wording. A rerun whose job exists now compares its keys before it sends anything.
+
+## On real peers
+
+Five peers ran an array of 3,000, a follower of 3,005 items, and three handlers. The array was held, one peer was killed and another was stopped for 8 s. The 611 held tasks stayed so. After the release a third peer was stopped for 6 s, and every job ended as it should. No network split was tried on real peers.
+
 ## What the swarm found
 
 The swarm now ends half of its chains with one of the three new waits, and holds, reorders and releases jobs. `HoldCheck` judges every committed grant.

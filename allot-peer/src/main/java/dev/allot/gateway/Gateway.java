@@ -116,7 +116,7 @@ public final class Gateway {
             router,
             rpc,
             jobs,
-            new Rerunner(context.loop(), router, rpc, jobs, lister, submitter));
+            new Rerunner(context.loop(), router, rpc, jobs, lister, submitter, conflicts));
     changer = new JobChanger(router, rpc, jobs);
     auditor = new Auditor(context.loop(), router, rpc, fresh);
     usage = new UsageReader(context.loop(), router, rpc);

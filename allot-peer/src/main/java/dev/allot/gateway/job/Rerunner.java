@@ -24,6 +24,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.codec.Codec;
 import dev.allot.env.Loop;
 import dev.allot.gateway.lane.Precondition;
+import dev.allot.gateway.submit.KeyConflicts;
 import dev.allot.gateway.submit.Submitter;
 import dev.allot.gateway.task.TaskLister;
 import dev.allot.lane.Lane;
@@ -59,6 +60,7 @@ public final class Rerunner {
   private final JobCalls jobs;
   private final TaskLister lister;
   private final Submitter submitter;
+  private final KeyConflicts conflicts;
 
   /**
    * The tasks are counted before any is sent, so that none is if some have expired.
@@ -76,7 +78,9 @@ public final class Rerunner {
       RpcClient rpc,
       JobCalls jobs,
       TaskLister lister,
-      Submitter submitter) {
+      Submitter submitter,
+      KeyConflicts conflicts) {
+    this.conflicts = conflicts;
     this.loop = loop;
     this.router = router;
     this.jobs = jobs;
@@ -117,14 +121,20 @@ public final class Rerunner {
     TaskRules.checkName("as", requireNonNullElse(request.as(), Reruns.nameAfter(request.job())));
     Cursor cursor = request.cursor() == null ? null : parse(request.cursor(), Cursor.class);
     Call call = new Call(request, states, choice, caller, condition, reply);
+    JobRef rerun = jobs.nameOf(request.lane(), call.name);
     jobs.countOne(
         origin,
         Reply.of(
             counted ->
                 homes.find(
                     router.view().charter().lanes(),
-                    List.of(origin),
-                    Reply.of(found -> call.begin(counted, found.get(origin), cursor), reply::fail)),
+                    List.of(origin, rerun),
+                    Reply.of(
+                        found -> {
+                          call.sentBefore = found.containsKey(rerun);
+                          call.begin(counted, found.get(origin), cursor);
+                        },
+                        reply::fail)),
             reply::fail));
   }
 
@@ -161,6 +171,7 @@ public final class Rerunner {
     private final Set<Task.State> present = EnumSet.noneOf(Task.State.class);
     private Opening.@Nullable Rerun link;
     private long unsuccessful;
+    private boolean sentBefore;
 
     Call(
         JobRerun request,
@@ -227,13 +238,14 @@ public final class Rerunner {
             query,
             at.listing(),
             TaskQuery.MAX_LIMIT,
-            Reply.of(page -> take(at, page), reply::fail));
+            Reply.of(page -> compare(at, page), reply::fail));
       } catch (ApiException e) {
         reply.fail(e.error());
       }
     }
 
-    private void take(Cursor at, TaskPage page) {
+    /** A task in conflict would count as missing, and so spoil the rerun that was sent before. */
+    private void compare(Cursor at, TaskPage page) {
       if (page.unreachableShards() != null) {
         reply.fail(
             new ApiError(ApiError.Code.UNAVAILABLE, Outage.ofShards(page.unreachableShards())));
@@ -246,9 +258,31 @@ public final class Rerunner {
           page.tasks().stream()
               .filter(task -> task.lane().equals(sentTo) && !task.wasSkipped())
               .toList();
-      long seen = at.seen() + tasks.size();
-      boolean last = page.next() == null;
       List<Task> taken = tasks.stream().filter(choice).toList();
+      Runnable take = () -> take(at, page, tasks.size(), taken);
+      if (at.sending() || !sentBefore) {
+        take.run();
+        return;
+      }
+      conflicts.find(
+          taken.stream().map(this::again).toList(),
+          caller,
+          Reply.of(
+              places -> {
+                if (places.isEmpty()) {
+                  take.run();
+                } else {
+                  conflict(
+                      "'%s' was sent with other limits or waits; rerun that job to change them"
+                          .formatted(name));
+                }
+              },
+              reply::fail));
+    }
+
+    private void take(Cursor at, TaskPage page, int found, List<Task> taken) {
+      long seen = at.seen() + found;
+      boolean last = page.next() == null;
       long chosen = at.chosen() + (at.sending() ? 0 : taken.size());
       if (last && seen < at.wanted()) {
         conflict(
@@ -294,13 +328,7 @@ public final class Rerunner {
                     .filter(Objects::nonNull)
                     .findFirst()
                     .orElse(null);
-            if (error != null
-                && answers.stream()
-                    .anyMatch(answer -> answer.status() == Submission.Status.CONFLICT)) {
-              conflict(
-                  "'%s' was sent with other limits or waits; rerun that job to change them"
-                      .formatted(name));
-            } else if (error != null) {
+            if (error != null) {
               reply.fail(error);
             } else if (last) {
               reply.ok(new RerunProgress(name, next.chosen(), null));

@@ -73,6 +73,32 @@ class ForcedShardStoriesTest {
     assertThat(stage.jobs("build")).map(Job::state).containsExactly(Job.State.UNKNOWN);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void noItemOrCleanUpWaitsForEverOrStartsEarly(int lost) {
+    IntFunction<TaskRequest> item =
+        i -> TaskRequest.builder("a").job("first").key("first:" + i).sleepMs(150_000L).build();
+    stage.submit(IntStream.range(0, 20).mapToObj(item).toList());
+    stage.submit(
+        IntStream.range(0, 20)
+            .mapToObj(
+                i ->
+                    Stage.inJob("a", "each").toBuilder()
+                        .key("each:" + i)
+                        .afterEach("first")
+                        .build())
+            .toList());
+    stage.submit(20, Stage.inJob("a", "clean").toBuilder().afterAny(List.of("first")).build());
+    stage.world.runForMs(1_000);
+
+    recover(lost);
+    assertThat(stage.runs(run -> !"first".equals(run.request().job()))).isEmpty();
+    stage.world.runForMs(200_000);
+
+    assertThat(stage.jobs(null)).allMatch(job -> job.unfinished() == 0);
+    assertThat(stage.runs(run -> "each".equals(run.request().job()))).isNotEmpty();
+  }
+
   @Test
   void tasksThatAreNeverSlowedStillStart() {
     TaskRequest pinned = TaskRequest.builder("a").sleepMs(100L).suspend(false).build();
