@@ -65,6 +65,7 @@ final class Inbox {
       case MakeRoom question -> parts.roomMaker.receive(from, question);
       case RoomMade answer -> parts.roomMaker.receive(answer);
       case Decided decided -> parts.feed.receive(decided);
+      case WholeView(AgreedView view) when unasked(from, view) -> parts.feed.decline();
       case WholeView whole -> parts.feed.receive(whole);
       case NewerView newer -> parts.feed.heardOf(newer.epoch(), newer.holder());
       case FetchView fetch -> parts.feed.receive(from, fetch);
@@ -74,8 +75,8 @@ final class Inbox {
         installer.end("the pool has removed this incarnation");
       }
       case Knock knock -> knock(knock);
-      case Invitation invitation -> parts.joiner.receive(invitation);
-      case Referral referral -> parts.joiner.receive(referral);
+      case Invitation invitation -> parts.joiner.receive(from, invitation);
+      case Referral referral -> parts.joiner.receive(from, referral);
       case Beckon beckon -> parts.joiner.receive(beckon);
     }
   }
@@ -89,6 +90,20 @@ final class Inbox {
       case WholeView(AgreedView view) -> self.strangerTo(view.pool(), view.ancestry());
       default -> false;
     };
+  }
+
+  /**
+   * Any pool that remembers this peer's address may call there, such as one that was founded on
+   * copies. So a peer with no pool takes a view only from where its knocks led, or if that lists
+   * its disk, or for an operator.
+   */
+  private boolean unasked(PeerId from, AgreedView view) {
+    long disk = self.disk().id();
+    return self.pool() == 0
+        && !parts.joiner.wasAnsweredBy(from)
+        && view.roster().onDisk(disk) == null
+        && view.voterOn(disk) == null
+        && !parts.operator.busy();
   }
 
   private void beat(PeerId from, Beat beat) {

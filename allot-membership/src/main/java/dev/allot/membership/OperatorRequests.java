@@ -86,6 +86,10 @@ public final class OperatorRequests {
     rescuing().ifPresent(open -> open.fail(ApiError.Code.UNAVAILABLE, why + "; try again"));
   }
 
+  boolean busy() {
+    return founding().isPresent() || rescuing().isPresent();
+  }
+
   private Optional<Founder> founding() {
     return Optional.ofNullable(founder).filter(attempt -> !attempt.done());
   }

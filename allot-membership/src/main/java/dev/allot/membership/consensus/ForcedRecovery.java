@@ -79,15 +79,21 @@ public final class ForcedRecovery {
       conclude();
       return;
     }
-    Set<Address> everyone = new LinkedHashSet<>(self.seeds());
-    everyone.add(self.address());
-    waitingPeers.get().forEach(peer -> everyone.add(peer.address()));
+    Set<Address> everyone = wanted();
     if (self.hasView()) {
       self.view().voters().forEach(voter -> everyone.add(voter.address()));
     }
     RollCall call = new RollCall(self.epoch(), nonce, self.address(), confirmed);
     everyone.forEach(to -> self.send(to, call));
     self.afterMs(REPEAT_MS, this::start);
+  }
+
+  /** Where an empty peer is meant for this pool. One at a voter's old address may be another's. */
+  private Set<Address> wanted() {
+    Set<Address> wanted = new LinkedHashSet<>(self.seeds());
+    wanted.add(self.address());
+    waitingPeers.get().forEach(peer -> wanted.add(peer.address()));
+    return wanted;
   }
 
   public void receive(Present present) {
@@ -99,6 +105,8 @@ public final class ForcedRecovery {
   private void conclude() {
     // This peer may have learned its own pool and history only since they answered.
     byDisk.values().removeIf(peer -> self.strangerTo(peer.pool(), peer.ancestry()));
+    Set<Address> wanted = wanted();
+    byDisk.values().removeIf(peer -> peer.pool() == 0 && !wanted.contains(peer.peer().address()));
     if (!self.hasView()) {
       fail(
           ApiError.Code.UNAVAILABLE,

@@ -52,6 +52,7 @@ public final class Joiner {
   private final LocalHealth health;
   private final Alarm nextKnock;
   private final Expiring<Long, Seen> restarted;
+  private final Expiring<PeerId, PeerId> answerers;
   private final Incumbents incumbents;
   private final Set<PeerId> witnessesHeard = new HashSet<>();
   private final long startedAtMs;
@@ -78,6 +79,7 @@ public final class Joiner {
     nextKnock = new Alarm(self, this::knock);
     incumbents = new Incumbents(self, this::applyIfInvited);
     restarted = new Expiring<>(self, 2 * Quorums.MAX);
+    answerers = new Expiring<>(self, 2 * CONTACTS);
     startedAtMs = self.nowMs();
   }
 
@@ -134,9 +136,10 @@ public final class Joiner {
     if (self.hasView()) {
       remembered.add(self.anyOf(self.view().voters()).address());
     }
-
+    // With no pool id, it cannot tell its own pool's voters from others that knock here.
+    List<Member> sighted = self.pool() == 0 ? List.of() : restartedVoters();
     List<List<Address>> kinds =
-        Stream.of(told, restartedVoters().stream().map(Member::address).toList(), remembered)
+        Stream.of(told, sighted.stream().map(Member::address).toList(), remembered)
             .map(kind -> kind.stream().filter(other -> !other.equals(self.address())).toList())
             .filter(kind -> !kind.isEmpty())
             .toList();
@@ -182,7 +185,8 @@ public final class Joiner {
     }
   }
 
-  public void receive(Invitation offer) {
+  public void receive(PeerId from, Invitation offer) {
+    answerers.put(from, from, SIGHTING_LIFE_MS);
     boolean couldApply = mayApply();
     incumbents.learnOf(offer.incumbents());
     offer.restarted().forEach(this::sighted);
@@ -204,6 +208,11 @@ public final class Joiner {
     unheard.forEach(witness -> self.send(witness.address(), witness.id(), ping));
   }
 
+  /** Whether one of its knocks has lately led to that peer. */
+  public boolean wasAnsweredBy(PeerId peer) {
+    return answerers.has(peer);
+  }
+
   public void heardFrom(PeerId member) {
     if (invitation != null && !vouchedFor(invitation) && witnessesHeard.add(member)) {
       applyIfInvited();
@@ -215,7 +224,8 @@ public final class Joiner {
     return Heartbeats.enough(heard, offer.witnesses().size());
   }
 
-  public void receive(Referral referral) {
+  public void receive(PeerId from, Referral referral) {
+    answerers.put(from, from, SIGHTING_LIFE_MS);
     answered = true;
     failures = 0;
     lastReason = referral.reason();

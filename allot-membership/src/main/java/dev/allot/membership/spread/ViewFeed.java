@@ -91,6 +91,11 @@ public final class ViewFeed {
     }
   }
 
+  /** The answer to the fetch is not taken, and must not hold up the next. */
+  public void decline() {
+    nextFetchAtMs = 0;
+  }
+
   private void adopt(AgreedView view, List<Decree> steps, Collection<Address> informed) {
     if (self.pool() != 0 && self.pool() != view.pool()) {
       return;

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Copies of a pool's data folders are started at other addresses, under the pool's key. */
@@ -183,6 +184,28 @@ class CopiedFolderStoriesTest {
     assertThat(requireNonNull(requireNonNull(copy.peer()).view()).members()).hasSize(4);
     assertThat(stage.states(before)).containsOnly(Task.State.SUCCEEDED);
     Stage.assertFails(() -> stage.states(List.of(later)), ApiError.Code.NOT_FOUND);
+  }
+
+  /** The copies call the addresses that they remember, and an empty folder knows no pool id. */
+  @ParameterizedTest
+  @CsvSource({"5, false", "3, false", "3, true"})
+  void anEmptiedPeerWaitsForItsOwnPoolThoughARefoundedOneCallsAtItsAddress(
+      int copied, boolean forced) {
+    form(1, 5);
+    List<SimulatedHost> copies = copiesOf(live.subList(0, copied));
+    tell(copies, state -> state.refounded("trial"));
+    machines(live).forEach(Machine::crash);
+    live.getLast().machine().disk().wipe();
+
+    start(live.subList(4, 5), live, 1_000);
+    start(copies, copies, 20_000);
+    if (forced) {
+      stage.<String>call(copies.getFirst(), (api, reply) -> api.forceRecovery(null, true, reply));
+    }
+    start(live.subList(0, 4), live, 60_000);
+
+    assertThat(requireNonNull(requireNonNull(live.getFirst().peer()).view()).members()).hasSize(5);
+    assertThat(live).allMatch(SimulatedHost::ready);
   }
 
   private String diskOf(SimulatedHost host) {
