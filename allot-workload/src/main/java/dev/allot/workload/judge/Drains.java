@@ -2,6 +2,7 @@ package dev.allot.workload.judge;
 
 import dev.allot.workload.dues.TaskKind;
 import dev.allot.workload.format.Workload.Group;
+import dev.allot.workload.format.Workload;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -66,9 +67,14 @@ final class Drains {
                         pool.layout.needs(kind),
                         site.group()))
         .filter(site -> !Headroom.admits(pool, site, kind, Occupant::brief))
-        .filter(site -> Headroom.admits(pool, site, kind, run -> run.lane != lane))
+        .filter(site -> Headroom.admits(pool, site, kind, run -> run.lane != lane && !stays(pool, run)))
         .filter(site -> !willBeGivenUp(pool, site, kind))
         .count();
+  }
+
+  /** A peer that only hosts a service is never refilled, and must not seem to drain for ever. */
+  private static boolean stays(PoolSnapshot pool, Occupant run) {
+    return pool.second - run.since > Workload.FULL_WINDOW_S;
   }
 
   /** On a large pool some peers always look as if they drained, until they are refilled. */

@@ -32,6 +32,7 @@ final class Excuses {
   private final List<Totals> byLane;
   private final List<Totals> heldUpByLane;
   private final List<Totals> onWaking;
+  private final List<Totals> withoutRoom;
 
   /** By lane, the first snapshot since which it has always had a task waiting. */
   private final int[] waitsSince;
@@ -52,6 +53,7 @@ final class Excuses {
     byLane = Totals.byLane(layout);
     heldUpByLane = Totals.byLane(layout);
     onWaking = Totals.byLane(layout);
+    withoutRoom = Totals.byLane(layout);
     waitsSince = new int[layout.tree.size()];
     lead = new double[layout.tree.size()];
     for (int lane : layout.leaves) {
@@ -78,6 +80,11 @@ final class Excuses {
     return onWaking.get(lane).over(span);
   }
 
+  /** The shortfall that neither idle slots nor slowing could meet, whoever's fault that was. */
+  double withoutRoom(int lane, Span span) {
+    return withoutRoom.get(lane).over(span);
+  }
+
   void take(PoolSnapshot pool) {
     double[] thresholds = new double[lead.length];
     Arrays.setAll(thresholds, lane -> threshold(pool, lane));
@@ -90,10 +97,12 @@ final class Excuses {
               && run.heldAtStart >= debts.creditLimit(pool, run.lane);
     }
     drains.take(pool);
-    double[] attainable = attainable(pool);
+    double[] attainable = attainable(pool, true);
+    double[] atOnce = layout.rules == JudgeRules.MENDED ? attainable(pool, false) : attainable;
     double heldUp = 0;
     for (int lane : layout.leaves) {
       double excused = pool.shortfall(lane) - attainable[lane];
+      withoutRoom.get(lane).add(pool.second, pool.shortfall(lane) - atOnce[lane]);
       if (Double.isFinite(thresholds[lane])) {
         heldUp += excused;
         heldUpByLane.get(lane).add(pool.second, excused);
@@ -151,8 +160,12 @@ final class Excuses {
         && snapshots.knownToWait(kind, run.startedAt());
   }
 
-  /** What each lane could be given of its shortfall, while it shares the supply with its rivals. */
-  private double[] attainable(PoolSnapshot pool) {
+  /**
+   * What each lane could be given of its shortfall, while it shares the supply with its rivals.
+   *
+   * @param undoing the tasks that passed it over count as if they had never started
+   */
+  private double[] attainable(PoolSnapshot pool, boolean undoing) {
     double allShort = Arrays.stream(layout.leaves).mapToDouble(pool::shortfall).sum();
     double[] reach = new double[lead.length];
     double[] supply = new double[lead.length];
@@ -173,9 +186,9 @@ final class Excuses {
           supply[lane] = Double.POSITIVE_INFINITY;
           break;
         }
-        Headroom room = Headroom.of(pool, kind, tasks, run -> passedOver(kind, run));
+        Headroom room = Headroom.of(pool, kind, tasks, run -> undoing && passedOver(kind, run));
         double slots = room.slots();
-        if (layout.rules == JudgeRules.MENDED && layout.isWide(kind) && slots > 0) {
+        if (undoing && layout.rules == JudgeRules.MENDED && layout.isWide(kind) && slots > 0) {
           slots = withoutHindsight(pool, kind, tasks, slots);
         }
         if (slots > reach[lane]) {

@@ -53,11 +53,16 @@ final class Fairness {
     service.add(task, sinceMicros, attempts, recorded);
     int stream = history.tasks().stream(task);
     int slots = layout.width(layout.kindOf(stream));
+    // With no faults, only eviction stops a run, and its task is ready again at once.
+    boolean readyAgain =
+        layout.rules == JudgeRules.MENDED
+            && undisturbed
+            && layout.kinds.get(layout.kindOf(stream)).preemptible();
     long waitingSince = sinceMicros;
     for (Attempt attempt : attempts) {
       long endedAt = service.endOf(task, attempt);
       List<Leg> legs = attempt.legsUntil(endedAt);
-      snapshots.waited(stream, waitingSince, attempt.startedAt(), waitingSince == sinceMicros);
+      snapshots.waited(stream, waitingSince, attempt.startedAt(), readyAgain || waitingSince == sinceMicros);
       snapshots.ran(task, attempt, legs);
       permits.add(stream, attempt, endedAt);
       for (Leg leg : legs) {
@@ -70,7 +75,7 @@ final class Fairness {
     }
     long resultAt = history.tasks().resultAt(task);
     if (recorded == null) {
-      snapshots.waited(stream, waitingSince, resultAt, attempts.isEmpty());
+      snapshots.waited(stream, waitingSince, resultAt, readyAgain || attempts.isEmpty());
     }
     sureShares.asked(stream, sinceMicros, resultAt, slots);
   }
@@ -96,8 +101,7 @@ final class Fairness {
         layout.rules == JudgeRules.OLD
             ? excuses::of
             : (lane, span) ->
-                Math.max(
-                    excuses.of(lane, span), trickles.mayWait(lane, excuses.heldUp(lane, span)));
+                Math.max(excuses.of(lane, span), trickles.mayWait(lane, span, excuses));
     List<LaneWindow> lanes = LaneWindow.all(shares, excused, cpu, window);
     Margin margin = new Margin();
     FairnessCheck check = new FairnessCheck(layout, excuses, trickles, findings, margin);

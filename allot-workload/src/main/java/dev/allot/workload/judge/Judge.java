@@ -53,7 +53,7 @@ public final class Judge {
     window = workload.window();
     findings = tasks.findings().copy();
     removals = new Removals(history);
-    checks = new TaskChecks(history, removals, findings);
+    checks = new TaskChecks(history, removals, findings, rules);
     meter = new ServiceMeter(new Layout(workload, history.liveness(), history.weights(), rules));
     service = new Service(history, removals, meter);
     fairness = new Fairness(history, meter, service);

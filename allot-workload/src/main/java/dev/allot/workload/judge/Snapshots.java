@@ -75,10 +75,10 @@ final class Snapshots {
     return momentOf(second) >= micros ? second : second + 1;
   }
 
-  /** A task that has run before waits for its peer's removal, so it is never overdue. */
-  void waited(int stream, long fromMicros, long toMicros, boolean firstTime) {
+  /** A task whose peer was lost is not {@code ready} until that is removed, so is never overdue. */
+  void waited(int stream, long fromMicros, long toMicros, boolean ready) {
     count(moreWaiting, layout.kindOf(stream), fromMicros, toMicros);
-    if (firstTime) {
+    if (ready) {
       count(moreOverdue, layout.kindOf(stream), fromMicros + HAND_OVER_MICROS, toMicros);
       int first = stepOf(fromMicros + NEWS_MICROS) + 1;
       waitingSteps.get(layout.kindOf(stream)).set(first, Math.max(first, stepOf(toMicros)));

@@ -3,6 +3,7 @@ package dev.allot.workload.judge;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Task;
+import dev.allot.workload.dues.JudgeRules;
 import dev.allot.workload.format.Fault;
 import dev.allot.workload.format.TaskStream;
 import dev.allot.workload.format.Workload;
@@ -27,10 +28,14 @@ final class TaskChecks {
 
   private static final long CHARGE_SLACK_MS = 100;
 
+  /** No run can show that a task is evicted for ever, so a number stands for that. */
+  private static final int MOST_EVICTIONS = 10;
+
   private final History history;
   private final TaskLog tasks;
   private final Removals removals;
   private final Findings findings;
+  private final JudgeRules rules;
 
   private long crashed;
   private long removed;
@@ -39,7 +44,8 @@ final class TaskChecks {
   private long noCause;
   private long unrecorded;
 
-  TaskChecks(History history, Removals removals, Findings findings) {
+  TaskChecks(History history, Removals removals, Findings findings, JudgeRules rules) {
+    this.rules = rules;
     this.history = history;
     this.tasks = history.tasks();
     this.removals = removals;
@@ -49,8 +55,12 @@ final class TaskChecks {
   /** {@code recorded} is the attempt that the task's result names, if it is on record. */
   void check(int task, List<Attempt> attempts, @Nullable Attempt recorded) {
     Supplier<String> evidence = () -> tasks.describe(task) + "; runs " + attempts;
+    long evictedBefore = evicted;
     for (int i = 1; i < attempts.size(); i++) {
       checkRepeat(streamOf(task), attempts.get(i - 1), attempts.get(i), evidence);
+    }
+    if (rules == JudgeRules.MENDED && evicted - evictedBefore > MOST_EVICTIONS) {
+      findings.add(Promise.FAIRNESS, "a task was evicted over " + MOST_EVICTIONS + " times", evidence);
     }
     if (!tasks.isFinished(task)) {
       findings.add(Promise.DURABILITY, LOST, evidence);

@@ -1,5 +1,6 @@
 package dev.allot.workload.judge;
 
+import com.google.common.primitives.Doubles;
 import dev.allot.workload.dues.Layout;
 import dev.allot.workload.format.Span;
 import dev.allot.workload.format.Workload;
@@ -57,11 +58,14 @@ final class Trickles {
 
   /**
    * The slot-seconds for which a trickle may wait. The ideal slows nothing, so its waits are a fair
-   * measure only for a lane that slowing cannot always help.
+   * measure only for the time in which slowing could not have helped.
    */
-  double mayWait(int lane, double heldUp) {
+  double mayWait(int lane, Span span, Excuses excuses) {
     return lanes.get(lane)
-        ? Math.min(TIMES_THE_IDEAL * idealWait[lane], heldUp / LEAST_PART_HELD_UP)
+        ? Doubles.min(
+            TIMES_THE_IDEAL * idealWait[lane],
+            excuses.heldUp(lane, span) / LEAST_PART_HELD_UP,
+            excuses.withoutRoom(lane, span))
         : 0;
   }
 }

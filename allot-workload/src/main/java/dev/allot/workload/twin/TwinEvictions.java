@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class TwinEvictions {
   private static final double VICTIM_KEEPS = 0.9;
 
+  /** An evicted task is the youngest when it runs again, so it could be the victim for ever. */
+  private static final int MOST_EVICTIONS = 10;
+
   /** A lane with a backlog first waits this long for room to come free by itself. */
   private static final double PATIENCE_S = 5;
 
@@ -113,7 +116,7 @@ final class TwinEvictions {
 
   private boolean mayGo(TwinRun run, TwinLine evictor, List<TwinRun> chosen) {
     TwinLane lane = run.lane;
-    if (!run.line.kind.preemptible() || lane.equals(evictor.lane) || lane.modest()) {
+    if (!run.line.kind.preemptible() || lane.equals(evictor.lane) || lane.modest() || run.attempt > MOST_EVICTIONS) {
       return false;
     }
     List<TwinRun> gone =

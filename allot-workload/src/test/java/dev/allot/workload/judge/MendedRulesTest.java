@@ -87,6 +87,49 @@ class MendedRulesTest {
         .matches(broken -> fails ? broken.contains(OFF) : broken.isEmpty());
   }
 
+  /** As the shorter wait above, but the slot idles for the second half of it. */
+  @Test
+  void theIdealsWaitExcusesNoTimeInWhichThereWasRoom() {
+    Scene scene =
+        new Scene(
+            "", GPU + ", 'arrival': {'outstanding': 40}", GPU + ", 'arrival': {'per_s': 0.02}");
+    scene.backlog(0, 0, END).runs(0, "00001111222", 0, END, 10);
+    for (int at = 0; at < END; at += 100) {
+      scene.run(0, "2", at, at + 10).runs(0, "2", at + 30, at + 100, 10);
+      scene.runAfterWaiting(1, "2", 19, at + 20, at + 30);
+    }
+
+    assertThat(scene.broken()).containsExactly(OFF);
+  }
+
+  /** Peer 0 is never refilled, and the others are every 20 s. The wide lane gets nothing. */
+  @Test
+  void aPeerThatOnlyHostsServicesDoesNotDrainForEver() {
+    Scene scene = new Scene("'never_suspended': ['l0'], 'caps': {'l1': 4}", "", "'slots': 4");
+    scene.backlog(0, 0, END).backlog(1, 10, END);
+    scene.run(0, "0000", 0, END).runs(0, "11112222", 0, END, 20);
+
+    assertThat(scene.broken()).contains(OFF);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, false", "11, true"})
+  void noTaskIsEvictedForEver(int times, boolean fails) {
+    Scene scene = new Scene("", "'preemptible': true").evicted(0, times, 10, 0.05);
+
+    assertThat(scene.broken(MENDED))
+        .isEqualTo(fails ? List.of("a task was evicted over 10 times") : List.of());
+    assertThat(scene.broken(OLD)).isEmpty();
+  }
+
+  @Test
+  void anEvictedTaskMayNotWaitOnAnIdlePool() {
+    Scene scene = new Scene("", "'preemptible': true").evicted(0, 1, 10, 400);
+
+    assertThat(scene.broken(MENDED)).contains(OFF);
+    assertThat(scene.broken(OLD)).isEmpty();
+  }
+
   /** The first lane holds every device until 700 s, with tasks that began at 0. */
   @ParameterizedTest
   @CsvSource({"0, true", "10, false"})

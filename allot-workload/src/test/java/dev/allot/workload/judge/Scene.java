@@ -125,6 +125,25 @@ final class Scene {
     return this;
   }
 
+  /** One task of 5 s on peer 0. It is evicted after a second, and starts again after the pause. */
+  Scene evicted(int stream, int times, double from, double pause) {
+    int task = accept(stream, 5_000, from);
+    String id = Integer.toString(task);
+    for (int i = 0; i <= times; i++) {
+      int attempt = i + 1;
+      boolean killed = i < times;
+      double start = from + i * (1 + pause);
+      note(start, 2, at -> runs.started(at, "0", id, attempt, 1));
+      note(start + (killed ? 1 : 5), 0, at -> runs.ended(at, "0", id, attempt, killed));
+    }
+    finish(
+        task,
+        Task.State.SUCCEEDED,
+        new Result(0, "", "0", times + 1, null, 0, 5_000, null),
+        from + times * (1 + pause) + 5);
+    return this;
+  }
+
   /** Tasks of that length, one after another. */
   Scene runs(int stream, String peers, double from, double to, double length) {
     for (int i = 0; from + i * length < to; i++) {
