@@ -1,8 +1,8 @@
 package dev.allot.workload.judge;
 
 import dev.allot.workload.dues.TaskKind;
-import dev.allot.workload.format.Workload.Group;
 import dev.allot.workload.format.Workload;
+import dev.allot.workload.format.Workload.Group;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -67,7 +67,8 @@ final class Drains {
                         pool.layout.needs(kind),
                         site.group()))
         .filter(site -> !Headroom.admits(pool, site, kind, Occupant::brief))
-        .filter(site -> Headroom.admits(pool, site, kind, run -> run.lane != lane && !stays(pool, run)))
+        .filter(
+            site -> Headroom.admits(pool, site, kind, run -> run.lane != lane && !stays(pool, run)))
         .filter(site -> !willBeGivenUp(pool, site, kind))
         .count();
   }

@@ -62,7 +62,8 @@ final class Fairness {
     for (Attempt attempt : attempts) {
       long endedAt = service.endOf(task, attempt);
       List<Leg> legs = attempt.legsUntil(endedAt);
-      snapshots.waited(stream, waitingSince, attempt.startedAt(), readyAgain || waitingSince == sinceMicros);
+      snapshots.waited(
+          stream, waitingSince, attempt.startedAt(), readyAgain || waitingSince == sinceMicros);
       snapshots.ran(task, attempt, legs);
       permits.add(stream, attempt, endedAt);
       for (Leg leg : legs) {

@@ -60,7 +60,8 @@ final class TaskChecks {
       checkRepeat(streamOf(task), attempts.get(i - 1), attempts.get(i), evidence);
     }
     if (rules == JudgeRules.MENDED && evicted - evictedBefore > MOST_EVICTIONS) {
-      findings.add(Promise.FAIRNESS, "a task was evicted over " + MOST_EVICTIONS + " times", evidence);
+      findings.add(
+          Promise.FAIRNESS, "a task was evicted over " + MOST_EVICTIONS + " times", evidence);
     }
     if (!tasks.isFinished(task)) {
       findings.add(Promise.DURABILITY, LOST, evidence);

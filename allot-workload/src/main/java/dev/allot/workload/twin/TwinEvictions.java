@@ -116,7 +116,10 @@ final class TwinEvictions {
 
   private boolean mayGo(TwinRun run, TwinLine evictor, List<TwinRun> chosen) {
     TwinLane lane = run.lane;
-    if (!run.line.kind.preemptible() || lane.equals(evictor.lane) || lane.modest() || run.attempt > MOST_EVICTIONS) {
+    if (!run.line.kind.preemptible()
+        || lane.equals(evictor.lane)
+        || lane.modest()
+        || run.attempt > MOST_EVICTIONS) {
       return false;
     }
     List<TwinRun> gone =
