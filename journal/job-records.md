@@ -56,7 +56,7 @@ Mean simulated time until one task is accepted, over 100 tasks on three peers:
 
 At first both opening and settling waited for a commit. Settling now waits only if something was refused or resent, as the home's own check would come to the same. A new job's only task shares the opening's commit. If that opening is lost, the shard refuses the task.
 
-With syncs of 900 ms, opening took 0.8 to 1.9 s, and a flood of one job missed a story's limit of 4 s for its last answer. A longer timeout did not help. Sending the tasks before the opening commits would, but if the home and the peer then die, half a request is stored and nobody knows. We kept the commit. The story now floods with plain tasks under its old limit, and with a job's under 5.8 s.
+With syncs of 900 ms, opening took 0.8 to 1.9 s, and a flood of one job missed a story's limit of 4 s for its last answer. A longer timeout did not help. Sending the tasks before the opening commits would, but if the home and the peer then die, half a request is stored and nobody knows. We kept the commit. We first gave a job's flood 5.8 s. [A second reader](trying-job-records.md#slow-syncs) found the real cause, and the limit is 4 s again.
 
 A job's tasks are refused while its home is out of reach, even if their own shards are not. That is new, and it is the price of one record.
 
