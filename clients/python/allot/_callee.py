@@ -7,9 +7,11 @@ Each call pays for the imports, so it goes without pathlib, and loads hashlib on
 
 # ruff: noqa: PTH120, PTH123
 
+import abc
 import atexit
 import base64
 import contextlib
+import enum
 import functools
 import io
 import os
@@ -103,8 +105,9 @@ class Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
         its base do. So each attribute is set as it arrives, and to use one earlier is an error.
         The script's hooks have run once, and what they did travels, so they are set last of all.
         """
-        given = reduced[2][0]
+        given = _repeated_attributes(kind) | reduced[2][0]
         own = {name: given[name] for name in vars(kind) if name in given and name not in members}
+        own = {name: each for name, each in own.items() if not _is_slot_of(kind, each)}
         names = _METACLASS_HOOKS if issubclass(kind, type) else _CLASS_HOOKS
         hooks = {name: own.pop(name) for name in names if name in own}
         self.hooks += (Step(type.__setattr__, kind, *hook) for hook in hooks.items())
@@ -113,7 +116,8 @@ class Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
         absent = [name for name, each in own.items() if name[-1] != "_" or hasattr(each, "__get__")]
         order = dict.fromkeys(name for name in (*_FIRST, *own) if name in own)
         steps = [Step(setattr, kind, name, own[name]) for name in order]
-        state = rest, (Step(_mark_absent, kind, absent), steps, hooks)
+        steps += (Step(abc.ABCMeta.register, base, kind) for base in _registrars(kind))
+        state = rest, (Step(_mark_absent, kind, absent), steps, hooks, _virtual_heirs(kind))
         return *reduced[:2], state, *reduced[3:]
 
     def _reduce_error(self, value: BaseException) -> Any:
@@ -144,10 +148,47 @@ class _OutcomePickler(Pickler):
         return self._places.get(id(value))
 
 
+def _repeated_attributes(kind: type) -> dict[str, Any]:
+    """cloudpickle leaves out what a base has too, though the two can change or be hidden apart."""
+    # The enum module fills these in as it makes a class.
+    made = "_" if isinstance(kind, enum.EnumMeta) else ("__slots__", "__abstractmethods__")
+    return {
+        name: each
+        for name, each in vars(kind).items()
+        if not name.startswith(made)
+        and any(name in vars(base) and vars(base)[name] is each for base in kind.__bases__)
+    }
+
+
+def _is_slot_of(kind: type, value: object) -> bool:
+    return type(value) is types.MemberDescriptorType and value.__objclass__ is kind
+
+
+def _registered(kind: type) -> list[type]:
+    """The classes that were passed to its `register`."""
+    if not isinstance(kind, abc.ABCMeta):
+        return []
+    return [each() for each in abc._get_dump(kind)[0]]  # type: ignore[attr-defined]
+
+
+def _registrars(kind: type) -> list[type]:
+    """The abstract classes of `collections.abc` and `numbers` that have registered it."""
+    modules = (sys.modules[name] for name in ("_collections_abc", "numbers") if name in sys.modules)
+    bases = (base for module in modules for base in vars(module).values())
+    return [base for base in bases if any(each is kind for each in _registered(base))]
+
+
+def _virtual_heirs(kind: type) -> list[type]:
+    """What a subclass has registered counts for its bases too, so that subclass must travel."""
+    heirs = type.__subclasses__(kind) if isinstance(kind, abc.ABCMeta) else []
+    return [heir for heir in heirs if _registered(heir) or _virtual_heirs(heir)]
+
+
 def _first_namespace(kind: type) -> dict[str, Any]:
     """What must be there as the class is made. An imported base's hook may read its constants."""
     namespace: dict[str, Any] = {"__qualname__": kind.__qualname__}
-    if "__slots__" in vars(kind) and not issubclass(kind, tuple):
+    # `typing.NamedTuple` sets its own, and refuses any that are given.
+    if "__slots__" in vars(kind) and not {"_fields", "__orig_bases__"} <= vars(kind).keys():
         namespace["__slots__"] = vars(kind)["__slots__"]
     if type(kind) is not type or any("__init_subclass__" in vars(b) for b in kind.__mro__[1:-1]):
         # A library's metaclass may refuse a field whose annotation has yet to arrive.

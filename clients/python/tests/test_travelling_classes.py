@@ -150,3 +150,73 @@ class TravellingClassesTest(unittest.TestCase):
                 print(error)
         """
         self.assertIn("import Step and its subclasses", run(script)[-1])
+
+    def test_an_attribute_that_equals_a_bases_is_still_the_classs_own(self) -> None:
+        script = """
+            class Shape:
+                made = 0
+                def name(self): return "shape"
+            class Plain(Shape):
+                made = 0
+                name = Shape.name
+            class Round(Shape):
+                def name(self): return "round"
+            class Disc(Plain, Round): pass
+            def use():
+                Shape.made += 1
+                return Plain.made, Disc().name()
+            call(use)
+        """
+        self.assertEqual(run(script), ["(0, 'shape')"])
+
+    def test_slots_stay_as_they_were(self) -> None:
+        script = """
+            import collections, typing
+            class Size(typing.NamedTuple):
+                width: int
+            Pair = collections.namedtuple("Pair", "x y")
+            class Point(Pair):
+                __slots__ = ()
+            class Safe:
+                __slots__ = ("__code",)
+                def __init__(self): self.__code = 7
+                def code(self): return self.__code
+            tuples = Pair(1, 2), Point(1, 2), Size(1)
+            call(lambda: [hasattr(each, "__dict__") for each in tuples])
+            call(lambda safe: safe.code(), Safe())
+        """
+        self.assertEqual(run(script), ["[False, False, False]", "7"])
+
+    def test_an_abstract_class_keeps_what_was_registered(self) -> None:
+        script = """
+            import abc, collections.abc
+            @collections.abc.Sequence.register
+            class Row: pass
+            class Number(abc.ABC): pass
+            class Whole(Number): pass
+            Whole.register(int)
+            call(lambda: isinstance(Row(), collections.abc.Sequence))
+            call(lambda: isinstance(1, Number))
+        """
+        self.assertEqual(run(script), ["True", "True"])
+
+    @unittest.expectedFailure
+    def test_a_global_is_not_made_a_second_time(self) -> None:
+        script = """
+            class Ticket:
+                issued = 0
+                def __new__(cls):
+                    Ticket.issued += 1
+                    return super().__new__(cls)
+            FIRST = Ticket()
+            call(lambda: FIRST.issued)
+        """
+        self.assertEqual(run(script), ["1"])
+
+    @unittest.expectedFailure
+    def test_a_global_can_be_looked_up_by_its_name(self) -> None:
+        script = """
+            class Csv: pass
+            call(lambda: "Csv" in globals())
+        """
+        self.assertEqual(run(script), ["True"])
