@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Explanation;
 import dev.allot.api.FirstSender;
+import com.google.common.collect.Maps;
+import dev.allot.api.ApiError;
 import dev.allot.api.Job;
+import dev.allot.api.Lanes;
 import dev.allot.api.Lanes;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Sender;
@@ -57,6 +60,18 @@ class FormatTest {
 
     String id = stage.submit(List.of(again), Sender.ADMIN).getFirst();
     assertThat(stage.task(id).submitter()).isEqualTo("ci");
+  }
+
+  @Test
+  void aResultThatNamesNoLaneIsNotRerunInANewLaneOfItsName() throws Exception {
+    Stage stage = new Stage(FormatSample.PEERS, FormatSample.of(3).disks());
+    Lanes lanes = FormatSample.lanes(1);
+    stage.forceLanes(Maps.filterKeys(lanes.lanes(), "held"::equals));
+    stage.forceLanes(lanes.lanes());
+    String former = stage.jobs("job").getFirst().lane();
+
+    assertThat(former).isNotEqualTo("team/a");
+    Stage.assertFails(() -> stage.rerun(former, "job"), ApiError.Code.FORBIDDEN);
   }
 
   @Test
