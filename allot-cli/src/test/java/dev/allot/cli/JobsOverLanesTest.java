@@ -1,8 +1,19 @@
 package dev.allot.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -31,5 +42,78 @@ class JobsOverLanesTest {
     } finally {
       shell.ok("down");
     }
+  }
+
+  @Test
+  void aRerunThatStopsBetweenLanesIsNotWhole(@TempDir Path home) throws IOException {
+    var shell = new Shell(home);
+    String lanes = shell.write("lanes.yaml", "lanes: {a: {weight: 1}, b: {weight: 1}}");
+    Map<String, String> pool =
+        shell
+            .ok("up --peers 3 --slots 4 --lanes", lanes)
+            .lines()
+            .map(line -> line.substring("export ".length()).split("=", 2))
+            .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
+    var reruns = new AtomicInteger();
+    HttpServer relay = relay(pool.getOrDefault("ALLOT_URL", "").split(",", -1)[0], reruns);
+    try {
+      Shell stopping =
+          shell
+              .with("ALLOT_URL", "http://127.0.0.1:" + relay.getAddress().getPort())
+              .with("ALLOT_TOKEN", pool.getOrDefault("ALLOT_TOKEN", ""));
+      String script = "case $ALLOT_TASK_KEY in *rerun*) exit 0;; *) exit 1;; esac";
+      shell
+          .typing("{\"lane\": \"a\"}\n{\"lane\": \"b\"}\n")
+          .run("submit --job cc --wait --json-lines - -- sh -c", script);
+      stopping.fails("job rerun cc --all-lanes");
+      assertThat(shell.ok("job list")).as("refused at once").doesNotContain("cc.rerun-1");
+
+      reruns.set(1);
+      stopping.fails("job rerun cc --all-lanes");
+      shell.ok("job wait cc.rerun-1 --lane a");
+      assertThat(shell.ok("job list")).containsPattern("cc.rerun-1 .*incomplete");
+      shell.ok("submit --lane a --job next --after cc.rerun-1 -- true");
+      assertThat(shell.ok("why next")).contains("cc.rerun-1");
+
+      shell.ok("job rerun cc --all-lanes --wait");
+      shell.ok("job wait next");
+      shell.ok("job rerun cc --all-lanes --wait");
+    } finally {
+      relay.stop(0);
+      shell.ok("down");
+    }
+  }
+
+  /** Passes on every request, but only so many reruns. */
+  private static HttpServer relay(String peer, AtomicInteger reruns) throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        call -> {
+          try (call;
+              var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            int status = 403;
+            String body = "{\"error\": {\"code\": \"forbidden\", \"message\": \"stopped\"}}";
+            byte[] sent = call.getRequestBody().readAllBytes();
+            if (!call.getRequestURI().getPath().endsWith("rerun") || reruns.getAndDecrement() > 0) {
+              HttpResponse<String> reply =
+                  http.send(
+                      HttpRequest.newBuilder(URI.create(peer + call.getRequestURI()))
+                          .header("Authorization", call.getRequestHeaders().getFirst("Authorization"))
+                          .header("Content-Type", "application/json")
+                          .method(call.getRequestMethod(), HttpRequest.BodyPublishers.ofByteArray(sent))
+                          .build(),
+                      HttpResponse.BodyHandlers.ofString());
+              status = reply.statusCode();
+              body = reply.body();
+            }
+            call.sendResponseHeaders(status, 0);
+            call.getResponseBody().write(body.getBytes(UTF_8));
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          }
+        });
+    server.start();
+    return server;
   }
 }

@@ -1,5 +1,8 @@
 package dev.allot.task;
 
+import dev.allot.api.Task;
+import java.util.Collection;
+import java.util.EnumSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,16 @@ public final class Reruns {
   public static String firstOf(String job) {
     Matcher rerun = NAME.matcher(job);
     return rerun.matches() ? rerun.group(1) : job;
+  }
+
+  /** How the parts begin that the pool closes once it has repeated the tasks in these states. */
+  public static String stemOf(Collection<Task.State> states) {
+    return "rerun " + EnumSet.copyOf(states) + "/";
+  }
+
+  public static String nameTaken(String rerun, String job) {
+    return "as: the job '%s' has other tasks, perhaps of an earlier '%s'; give another name"
+        .formatted(rerun, job);
   }
 
   public static String keyOf(String rerun, String taskId) {

@@ -307,7 +307,7 @@ public final class Rerunner {
           (last ? Sets.powerSet(present) : Set.of(present))
               .stream()
                   .filter(some -> !some.isEmpty())
-                  .map(some -> "rerun " + EnumSet.copyOf(some) + "/" + next.wanted())
+                  .map(some -> Reruns.stemOf(some) + next.wanted())
                   .map(
                       part ->
                           new OpenPart(

@@ -16,6 +16,7 @@ import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.Letter;
 import dev.allot.shard.store.ShardBatch;
+import dev.allot.task.Reruns;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -147,11 +148,15 @@ public final class Registry {
       return new ApiError(ApiError.Code.LANE_FULL, batch.fullDisk() + ", so it takes no new tasks");
     }
     Opening.Rerun rerun = opening.rerun();
-    if (record != null && rerun != null && rerun.own() && !rerun.origin().equals(record.origin)) {
+    // A rerun over several lanes announces its jobs before they have any task.
+    if (record != null
+        && (record.origin != null || record.total().tasks() > 0 || !record.gaps.isEmpty())
+        && rerun != null
+        && rerun.own()
+        && !rerun.origin().equals(record.origin)) {
       return new ApiError(
           ApiError.Code.CONFLICT,
-          "as: the job '%s' has other tasks, perhaps of an earlier '%s'; give another name"
-              .formatted(name, rerun.origin().job()));
+          Reruns.nameTaken(name, rerun.origin().job()));
     }
     Set<String> open = new HashSet<>(record == null ? List.of() : record.openParts());
     opening.parts().stream()

@@ -28,8 +28,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -108,9 +110,7 @@ final class JobRerunCommand extends Subcommand {
     List<Job> parts = job.partsToChange(client);
     Job counts = JobWatcher.sum(parts);
     checkEnded(counts);
-    long wanted =
-        states.stream().mapToLong(counts::count).sum()
-            - (states.contains(Task.State.CANCELLED) ? counts.skipped() : 0);
+    long wanted = wantedOf(counts);
     if (wanted == 0) {
       err().println("Nothing to run again: " + JobText.summary(counts) + ".");
       return !wait || counts.state() == Job.State.SUCCEEDED ? OK : FAILED;
@@ -128,29 +128,8 @@ final class JobRerunCommand extends Subcommand {
               "allot: this leaves out %s that did not succeed; --state failed,cancelled,lost takes all"
                   .formatted(Text.count(others, "task")));
     }
-    Set<String> lanes = new TreeSet<>();
-    long tasks = 0;
-    long known = 0;
-    for (Job part : parts) {
-      if (states.stream().anyMatch(state -> part.count(state) > 0)) {
-        long earlier =
-            client.jobs(part.lane(), name).stream()
-                .filter(other -> part.job().equals(other.rerunOf()))
-                .mapToLong(Job::total)
-                .sum();
-        long repeated = send(client, rerunOf(part)).tasks();
-        tasks += repeated;
-        known += Math.min(earlier, repeated);
-        lanes.add(part.lane());
-      }
-    }
-    if (lanes.size() > 1) {
-      // A request that names them together makes them siblings, so a follower waits for all.
-      List<OpenPart> together =
-          lanes.stream().map(lane -> new OpenPart(lane, name, "lanes", null, true)).toList();
-      var _ = client.submit(new TaskBatch(List.of(), together));
-    }
-    List<SentJob> sent = new ArrayList<>(List.of(new SentJob(name, lanes, tasks, known)));
+    List<Job> origins = parts.stream().filter(part -> wantedOf(part) > 0).toList();
+    List<SentJob> sent = new ArrayList<>(List.of(rerun(client, origins, name)));
     if (followers) {
       // Only now is the job mended in all its lanes.
       parts.stream()
@@ -164,6 +143,78 @@ final class JobRerunCommand extends Subcommand {
     return !wait || sent.stream().filter(each -> !each.await(client, err())).count() == 0
         ? OK
         : FAILED;
+  }
+
+  private long wantedOf(Job origin) {
+    return states.stream().mapToLong(origin::count).sum()
+        - (states.contains(Task.State.CANCELLED) ? origin.skipped() : 0);
+  }
+
+  private SentJob rerun(AllotClient client, List<Job> origins, String name) {
+    Map<String, Long> earlier = new TreeMap<>();
+    origins.forEach(origin -> earlier.put(origin.lane(), sentBefore(client, origin, name)));
+    // A request that names them together makes them siblings, so a follower waits for all.
+    // It goes first, and the pool closes each part once it has sent that lane's tasks.
+    List<OpenPart> together =
+        origins.stream()
+            .map(origin -> partOf(origin, name, earlier.getOrDefault(origin.lane(), 0L)))
+            .toList();
+    if (origins.size() > 1) {
+      var _ = client.submit(new TaskBatch(List.of(), together));
+    }
+    long tasks = 0;
+    long known = 0;
+    for (Job origin : origins) {
+      try {
+        long repeated = send(client, rerunOf(origin)).tasks();
+        tasks += repeated;
+        known += Math.min(earlier.getOrDefault(origin.lane(), 0L), repeated);
+      } catch (ApiException e) {
+        if (origins.size() > 1 && !passes(e.error())) {
+          withdrawIfEmpty(client, together);
+        }
+        throw e;
+      }
+    }
+    return new SentJob(name, earlier.keySet(), tasks, known);
+  }
+
+  private static long sentBefore(AllotClient client, Job origin, String name) {
+    long sent = 0;
+    for (Job other : client.jobs(origin.lane(), name)) {
+      if (origin.job().equals(other.rerunOf())) {
+        sent += other.total();
+      } else if (other.total() > 0
+          && other.lane().equals(origin.lane())
+          && name.equals(Reruns.nameAfter(origin.job()))) {
+        throw new ApiException(ApiError.Code.CONFLICT, "--" + Reruns.nameTaken(name, origin.job()));
+      }
+    }
+    return sent;
+  }
+
+  private OpenPart partOf(Job origin, String name, long sent) {
+    long left = wantedOf(origin) - sent;
+    if (left <= 0) {
+      return new OpenPart(origin.lane(), name, "lanes", null, true);
+    }
+    List<Task.State> present = states.stream().filter(state -> origin.count(state) > 0).toList();
+    return new OpenPart(origin.lane(), name, Reruns.stemOf(present) + UUID.randomUUID(), left, false);
+  }
+
+  /** A rerun that the pool refused before it took any task leaves no job behind. */
+  private static void withdrawIfEmpty(AllotClient client, List<OpenPart> parts) {
+    if (parts.stream()
+        .flatMap(part -> client.jobs(part.lane(), part.job()).stream())
+        .allMatch(rerun -> rerun.total() == 0)) {
+      List<OpenPart> closed =
+          parts.stream().map(at -> new OpenPart(at.lane(), at.job(), at.part(), 0L, true)).toList();
+      var _ = client.submit(new TaskBatch(List.of(), closed));
+    }
+  }
+
+  private static boolean passes(ApiError error) {
+    return error.code() == ApiError.Code.UNAVAILABLE || error.code() == ApiError.Code.LANE_FULL;
   }
 
   private JobRerun rerunOf(Job part) {
@@ -187,9 +238,7 @@ final class JobRerunCommand extends Subcommand {
       ApiError error = e.error();
       // The pool names the field at fault, which here is an option or the argument.
       String cause = error.message().replaceFirst("^job: ", "").replaceFirst("^as: ", "--as: ");
-      boolean passes =
-          error.code() == ApiError.Code.UNAVAILABLE || error.code() == ApiError.Code.LANE_FULL;
-      throw new ApiException(error.code(), passes ? cause + "\n" + HOW_TO_RESUME : cause);
+      throw new ApiException(error.code(), passes(error) ? cause + "\n" + HOW_TO_RESUME : cause);
     }
   }
 
