@@ -17,7 +17,7 @@ This was the one hard question. A part that only its opener can close is safe, b
 | **A name of `DIGEST/RANDOM`, where closing one closes all with that digest** | Chosen, for a program that is run again. It costs no call. |
 | **The client keeps what its part still owes** | Chosen, for a resend of the refused tasks, in any grouping. The same code decides which request is a call's last. |
 
-A call with a keyless task gets no digest. Two such calls with equal tasks are different work, and one must not close the other. A generator cannot know its keys, so its digest is that of its job's first key. A run that begins alike and ends sooner therefore closes the part of one that died.
+A call with a keyless task gets no digest. Two such calls with equal tasks are different work, and one must not close the other. A generator cannot know its keys, so its digest is that of its job's first key. A run that begins alike and ends sooner therefore closes the part of one that died. That was a wrong answer, and [was mended](trying-the-senders.md).
 
 The command line knows all its keys, and reads the job first anyway. Its parts are named `COUNT-DIGEST/RANDOM`, with a digest that is a sum. One pass with a sliding sum then tells whether an open part's keys are a stretch of the new submission, so `--array 0-1999` finishes a half-sent `--array 0-999`.
 
@@ -36,6 +36,6 @@ The first reruns on the pool had three faults, each of which let a follower star
 
 - `--after JOB.rerun-1` replaced the wait for `JOB`, though that rerun may be partial. The command line had kept the wait, and the rule was lost in the move.
 - All reruns of a job used one stem for their parts, so a rerun of the failed tasks closed an interrupted one of all unsuccessful tasks. The stem now names the states, and a rerun closes only those of its own states or fewer.
-- `--all-lanes` makes one call for each lane, so the reruns were not siblings. The command line now names them together in a last request. If it dies before that, they stay apart until it is run again.
+- `--all-lanes` makes one call for each lane, so the reruns were not siblings. The command line now names them together in a last request. If it dies before that, they stay apart until it is run again, so that request [later became the first](trying-the-senders.md).
 
 Then four senders ran for two minutes against five real peers on three shared cores: the command line, and Python with a keyed list, a generator and a keyless list. Each job took several requests, and the Python ones spanned two lanes. Senders were killed 89 times and run again, while one to three peers were killed or paused 11 times. All 86 jobs ended as succeeded, none read so early, and none of 84 followers started early. That was one run.
