@@ -11,10 +11,10 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
-import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -99,9 +99,11 @@ class JobsOverLanesTest {
               HttpResponse<String> reply =
                   http.send(
                       HttpRequest.newBuilder(URI.create(peer + call.getRequestURI()))
-                          .header("Authorization", call.getRequestHeaders().getFirst("Authorization"))
+                          .header(
+                              "Authorization", call.getRequestHeaders().getFirst("Authorization"))
                           .header("Content-Type", "application/json")
-                          .method(call.getRequestMethod(), HttpRequest.BodyPublishers.ofByteArray(sent))
+                          .method(
+                              call.getRequestMethod(), HttpRequest.BodyPublishers.ofByteArray(sent))
                           .build(),
                       HttpResponse.BodyHandlers.ofString());
               status = reply.statusCode();

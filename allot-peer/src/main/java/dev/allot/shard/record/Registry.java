@@ -154,9 +154,7 @@ public final class Registry {
         && rerun != null
         && rerun.own()
         && !rerun.origin().equals(record.origin)) {
-      return new ApiError(
-          ApiError.Code.CONFLICT,
-          Reruns.nameTaken(name, rerun.origin().job()));
+      return new ApiError(ApiError.Code.CONFLICT, Reruns.nameTaken(name, rerun.origin().job()));
     }
     Set<String> open = new HashSet<>(record == null ? List.of() : record.openParts());
     opening.parts().stream()

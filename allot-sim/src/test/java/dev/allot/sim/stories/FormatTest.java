@@ -3,12 +3,11 @@ package dev.allot.sim.stories;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.allot.api.Explanation;
-import dev.allot.api.FirstSender;
 import com.google.common.collect.Maps;
 import dev.allot.api.ApiError;
+import dev.allot.api.Explanation;
+import dev.allot.api.FirstSender;
 import dev.allot.api.Job;
-import dev.allot.api.Lanes;
 import dev.allot.api.Lanes;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Sender;

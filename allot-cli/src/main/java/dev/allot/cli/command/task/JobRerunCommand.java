@@ -199,7 +199,8 @@ final class JobRerunCommand extends Subcommand {
       return new OpenPart(origin.lane(), name, "lanes", null, true);
     }
     List<Task.State> present = states.stream().filter(state -> origin.count(state) > 0).toList();
-    return new OpenPart(origin.lane(), name, Reruns.stemOf(present) + UUID.randomUUID(), left, false);
+    return new OpenPart(
+        origin.lane(), name, Reruns.stemOf(present) + UUID.randomUUID(), left, false);
   }
 
   /** A rerun that the pool refused before it took any task leaves no job behind. */
