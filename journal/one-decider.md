@@ -53,20 +53,77 @@ Other mistakes that are worth knowing:
 
 ## Against the targets
 
-The runs on unseen seeds are not finished. On the tuning seeds it is about level with the classic scheduler by the old judge, so it has not won, and it is not the default.
+**It has not won, so it is not the default.** On unseen seeds it fails about as often as the classic scheduler by the old judge, and somewhat less by the mended one. It starves half as many backlogs. It is well short of the yardstick and of the twin. The gain on the tuning seeds did not carry over, so much of it was fitted to them.
+
+Seeds 60001 to 60300, by the old and the mended judge:
+
+| | Fail | Off | Off by half | A backlog under half its due | Busy |
+| --- | --- | --- | --- | --- | --- |
+| Classic | 43; 44 | 35; 29 | 10; 6 | 20; 16 | 94.5% |
+| Classic, one shard for each lane | 26; 25 | 21; 17 | 7; 4 | 14; 11 | 94.5% |
+| Twin | 23; 20 | 20; 15 | 4; 2 | 11; 7 | 94.7% |
+| Deciders | 41; 34 | 34; 26 | 8; 6 | 9; 10 | 94.6% |
+
+Only 18 of the 41 also fail under the classic scheduler. I have now read the summary lines of these seeds, and traced none.
+
+| On the first 100 of them | Fail |
+| --- | --- |
+| Classic | 13, by the old judge |
+| Classic, one shard for each lane | 7, by the old judge |
+| Deciders | 16; 11 |
+| Deciders, one shard for each lane | 17; 11 |
+| Deciders, without the debt | 15; 12 |
+
+One shard for each lane gains the deciders nothing, so the split over shards is no longer the limit. What is left lies in the rules, or in late news. The debt gains nothing on these seeds either. It stays for now because the manual promises it, and `game-memory` and its like need a run without it.
+
+The other rules have not been taken out one at a time. [The twin](the-twin.md) gives that for its own.
+
+| Target | Classic | Deciders |
+| --- | --- | --- |
+| Half as many unseen seeds fail | 14% | 14%. Missed. |
+| 1% by the mended judge | 15% of 300 | 11% of 300. Missed; the twin fails 6.5%. |
+| 7 of 20 mixes on 200 peers have a lane off | 12; 8 of 20 | 6; 2 of 8, on `large-pool` seeds 5 to 12. Seeds 1 to 4 were for tuning. |
+| Whole-machine tasks wait 3 times the ideal's 23 s at p99 | 577 s | 417 s, and three lanes are off. The twin takes 222 s. A trace of the first 300 s showed the reserved peers draining as they should. |
+| Stale demand on 400 peers | | Not measured: I stopped the run after nine minutes of CPU. |
+| Preemptible lanes | | Not built. |
+| Taking back 27,600 slots; CPU with 1,000 lanes | | Not measured. |
+| `main-job` does not get worse | | Start wait 1.35 ms at the median and 1.66 ms at p99. 37% of tasks are slowed at some time. I did not run the classic one beside it. |
+
+It is not yet smaller either. What only it needs is 4,400 lines with 60 constants, and what only the classic one needs is 4,400 with 52. The rules are in fewer places: `FairOrder`, `LaneAccount`, `Prices` and `PeerRoom`. Much of the rest is reports and orders.
+
+**Safety.** Fault seeds 1 to 700 passed a few changes before the last. On the last, one of seeds 1001 to 1500 failed. In seed 1389 the whole pool is stopped in order, two disks are wiped, and it does not come back. That looks like a matter of membership, but I have not shown it, and the seed passes under the classic scheduler, whose run differs. The swarm once caught an exception for a wide shape that did not fit a peer, in 41 of 500 seeds. On five real peers, `smoke` ran through a crash with no violation. Its shares were 12% off in that window of 35 s, on crowded cores.
+
+**The files in `workloads/`** ran once, early on, and 44 of them to their ends. Eleven had a violation. Of those, `game-growth`, `declared-memory`, `heavy-memory` and `heavy-memory-later` passed after the fixes above. `game-short`, `tiny-lanes` and `many-light-lanes` still failed when last run, and the last of those fails under the classic scheduler too. `grabber`, `grabber-memory`, `game-memory-long` and `wide` have not been run in full again. None of the files with 400 peers or more has been run.
+
+### The 34 unseen seeds that fail by the mended judge
+
+They are sorted by the worst lane's kind, which is only a hint of the cause.
+
+| Worst lane | Seeds, less 60000 |
+| --- | --- |
+| Wide, by slots or by memory | 53, 55, 103, 112, 127, 169, 196, 203, 217, 242, 266 |
+| Needs a label or a GPU | 118, 142, 165, 166, 197, 245, 256 |
+| Plain and small, mostly over its due | 8, 10, 52, 64, 104 |
+| Under a cap, and none of those | 105, 115, 137 |
+| Off only when tasks are credited as they finish | 27, 87, 88, 187 |
+| Slowed within its sure share | 67, 101 |
+| Idle slots; a backlog that got nothing | 81; 225 |
+
+Nine more fail only by the old judge, seven of them for trickles: 23, 42, 49, 61, 77, 111, 159, 240 and 263.
 
 ## Next steps
 
-1. **Make the classic scheduler's stories pass.** Run them with `-Dallot.scheduler=decider`. Of the 175 that concern shares, 17 failed at the last full run, and one of those has since been mended. The causes:
+1. **Trace the failing seeds beside the twin,** the wide lanes first, as the twin passes most of them with the same rules. Printing each lane's due, service and lag, and each peer's tasks and speeds, every 10 s found nearly every cause above. Tune on several hundred seeds, as a hundred misled. Slowing within the sure share also shows in three of the eight large mixes.
+2. **Make the classic scheduler's stories pass.** Run them with `-Dallot.scheduler=decider`. Of the 175 that concern shares, 17 failed at the last full run, and one of those has since been mended. The causes:
    - The slots that a width leaves over are not used. Tasks of 5 slots fill 15 of 24, where the classic scheduler slows more of them into the rest. No lane is owed those slots, and a borrower takes only free ones.
    - Commands that sleep gain more than they are given. The classic scheduler shares that gain out as due, and makes a wide one repay beyond the bound. Here it is only charged.
    - A lane that is due 0.1 slots of 360 gets 0.27. I did not find why.
    - A task that GPU tasks have stranded gets no slot back when its lane returns within its sure share, and lenders may take a lone borrower's floor while other peers have room.
    - Small misses: two lanes are each said to be slowed for the other; lanes that wake together start 82 tasks on 80 slots; a trickle's reported due is 5% high; a sibling under a full cap gets 6.95 slots of a due of 6; a lane's plain trickle puts it 15% over beside its own scarce backlog.
-2. **Limits by CPU.** Nothing here shares starts by weight when the peers' CPU is the limit, as `StartPace` does. `short-tasks`, `short-of-cpu` and `one-lane` have not been run to their ends. `game-short` is 7% short, probably because a shard's count of what its 10 ms tasks are given is sampled just after grants, and so is too high.
-3. **Cost.** Each change in a family of lanes under one cap makes every one of them decide again, and each decision sums over the family. That is fine for ten lanes and not for hundreds. Capped and GPU tasks have no budgets, so their rate is that of one peer.
-4. **A decider that moves** drops out of gossip for about half a second, in which other lanes' dues rise. Its debt starts again at nothing.
-5. **`why` under a debt** does not say so, as `LaneReadings.barred` is always false here.
-6. **Eviction is not built.** It fits as a fourth kind of price: the worker lists the preemptible tasks that it would have to end, with their lanes and work done, and the decider checks the victims' budgets, which their deciders would gossip. The worker then ends them under a reservation, and reports `EVICTED`, which is already a free attempt. The twin's `TwinEvictions` has the rules.
-7. **For worker-only peers**, deciders are already chosen among shard owners alone, and workers hear no bids. A price takes two hops each way where a worker has no link to the decider.
-8. When it has won: delete `scheduler.classic`, `RunQueue`, `Gathering`, `ClassicScheduling`, `ClassicShard`, `Permits` and `OfferMail`, and replace `docs/scheduling.md` with `docs/internals/deciders.md`.
+3. **Limits by CPU.** Nothing here shares starts by weight when the peers' CPU is the limit, as `StartPace` does. `short-tasks`, `short-of-cpu` and `one-lane` have not been run to their ends. `game-short` is 7% short, probably because a shard's count of what its 10 ms tasks are given is sampled just after grants, and so is too high.
+4. **Cost.** Each change in a family of lanes under one cap makes every one of them decide again, and each decision sums over the family. That is fine for ten lanes and not for hundreds. Capped and GPU tasks have no budgets, so their rate is that of one peer.
+5. **A decider that moves** drops out of gossip for about half a second, in which other lanes' dues rise. Its debt starts again at nothing.
+6. **`why` under a debt** does not say so, as `LaneReadings.barred` is always false here.
+7. **Eviction is not built.** It fits as a fourth kind of price: the worker lists the preemptible tasks that it would have to end, with their lanes and work done, and the decider checks the victims' budgets, which their deciders would gossip. The worker then ends them under a reservation, and reports `EVICTED`, which is already a free attempt. The twin's `TwinEvictions` has the rules.
+8. **For worker-only peers**, deciders are already chosen among shard owners alone, and workers hear no bids. A price takes two hops each way where a worker has no link to the decider.
+9. When it has won: delete `scheduler.classic`, `RunQueue`, `Gathering`, `ClassicScheduling`, `ClassicShard`, `Permits` and `OfferMail`, and replace `docs/scheduling.md` with `docs/internals/deciders.md`.
