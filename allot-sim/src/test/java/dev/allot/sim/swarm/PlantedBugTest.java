@@ -17,7 +17,7 @@ class PlantedBugTest {
   private static final int MOST_SEEDS = 2000;
 
   /** A bug that only a late seed catches would otherwise keep the whole run waiting on one core. */
-  private static final int SEEDS_AT_ONCE = 20;
+  private static final int MOST_AT_ONCE = 32;
 
   @ParameterizedTest
   @EnumSource
@@ -25,9 +25,11 @@ class PlantedBugTest {
   void theSwarmCatches(PlantedBug bug, @TempDir Path folder) throws IOException {
     try (PatchedPeer peer = new PatchedPeer(bug.patches, folder)) {
       OptionalLong caughtBy = OptionalLong.empty();
-      for (long first = 1; first <= MOST_SEEDS && caughtBy.isEmpty(); first += SEEDS_AT_ONCE) {
+      long last = 0;
+      for (long first = 1; first <= MOST_SEEDS && caughtBy.isEmpty(); first = last + 1) {
+        last = Math.min(MOST_SEEDS, first + Math.min(first / 2, MOST_AT_ONCE - 1));
         caughtBy =
-            LongStream.range(first, first + SEEDS_AT_ONCE)
+            LongStream.rangeClosed(first, last)
                 .parallel()
                 .filter(
                     seed ->
