@@ -95,11 +95,11 @@ public final class LocalPeer {
     }
   }
 
-  /** A folder that is gone was moved, so the process is still this peer. */
+  /** A folder with no pid file was moved, though the process may have made its path again. */
   private boolean usesAnotherFolder(String commandLine) throws IOException {
     List<String> words = Splitter.on('\0').splitToList(commandLine);
     Path its = Path.of(words.get(words.indexOf("--data") + 1)).resolveSibling("");
-    return Files.exists(its) && !Files.isSameFile(its, dir);
+    return Files.exists(its.resolve("pid")) && !Files.isSameFile(its, dir);
   }
 
   public boolean isAlive() {
