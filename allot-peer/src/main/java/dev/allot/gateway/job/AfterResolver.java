@@ -123,7 +123,9 @@ final class AfterResolver {
                       records.put(record.ref.name(), record);
                     }
                   });
-              then.run();
+              List<JobRef> reruns =
+                  byId.values().stream().flatMap(job -> Stream.ofNullable(rerunOf(job))).toList();
+              learn(reruns, then, onError);
             },
             onError));
   }

@@ -198,6 +198,7 @@ public final class ChainRerunner {
         rerunner.rerun(
             new JobRerun(job.lane(), job.job(), Set.of(Task.State.CANCELLED), null, null, cursor),
             ChainRerunner::isStranded,
+            true,
             caller,
             condition,
             Reply.of(

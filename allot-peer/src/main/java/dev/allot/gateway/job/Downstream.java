@@ -142,6 +142,8 @@ final class Downstream {
   private boolean missesRerun(JobRecord job, Successors.Successor successor) {
     return successor.kind() == WaitKind.EACH
         && job.rerun() != null
+        // No follower can be tied to a rerun that has expired, so each would be rerun in turn.
+        && recordOf(job.rerun()) != null
         && !links.containsEntry(job.rerun(), successor.job());
   }
 

@@ -135,11 +135,20 @@ public final class JobChanger {
 
     private void goOnToRerun(JobRecord record) {
       JobRef rerun = record.rerun();
-      if (rerun == null || record.state().ended()) {
+      if (rerun == null || record.state() == Job.State.SUCCEEDED) {
         then.run();
-      } else {
-        new Call(change, rerun.name(), then, onError).read();
+        return;
       }
+      // A rerun that has failed passes its hold on to the next, unless it has expired.
+      Consumer<ApiError> unlessExpired =
+          error -> {
+            if (error.code() == ApiError.Code.NOT_FOUND && record.state().ended()) {
+              then.run();
+            } else {
+              onError.accept(error);
+            }
+          };
+      new Call(change, rerun.name(), then, unlessExpired).read();
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.allot.gateway.job;
 
+import dev.allot.shard.job.JobControl;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -95,13 +96,17 @@ public final class Rerunner {
       @Nullable Sender caller,
       Precondition condition,
       Reply<RerunProgress> reply) {
-    rerun(request, _ -> true, caller, condition, reply);
+    rerun(request, _ -> true, false, caller, condition, reply);
   }
 
-  /** Of the tasks in the request's states, it takes only those that pass {@code choice}. */
+  /**
+   * Of the tasks in the request's states, it takes only those that pass {@code choice}. With {@code
+   * keepsHolds}, those that were held are sent held.
+   */
   void rerun(
       JobRerun request,
       Predicate<Task> choice,
+      boolean keepsHolds,
       @Nullable Sender caller,
       Precondition condition,
       Reply<RerunProgress> reply) {
@@ -132,7 +137,9 @@ public final class Rerunner {
                     Reply.of(
                         found -> {
                           call.sentBefore = found.containsKey(rerun);
-                          call.begin(counted, found.get(origin), cursor);
+                          JobRecord record = found.get(origin);
+                          call.holds = keepsHolds && record != null ? record.control() : null;
+                          call.begin(counted, record, cursor);
                         },
                         reply::fail)),
             reply::fail));
@@ -172,6 +179,7 @@ public final class Rerunner {
     private Opening.@Nullable Rerun link;
     private long unsuccessful;
     private boolean sentBefore;
+    private @Nullable JobControl holds;
 
     Call(
         JobRerun request,
@@ -371,6 +379,12 @@ public final class Rerunner {
                               && firsts.contains(Reruns.firstOf(job))));
     }
 
+    /** A result does not say when its task was sent held, so any release counts. */
+    private boolean staysHeld(TaskRequest first) {
+      return holds != null
+          && (holds.held() || (Boolean.TRUE.equals(first.hold()) && holds.releasedIn() == 0));
+    }
+
     private TaskRequest again(Task task) {
       TaskRequest first = requireNonNull(task.request());
       // Results of data format 3 have only the token's name, and older ones nothing.
@@ -392,7 +406,7 @@ public final class Rerunner {
           .afterAny(keepsWaits ? first.afterAny() : null)
           .afterFailure(keepsWaits ? first.afterFailure() : null)
           .afterEach(keepsWaits ? first.afterEach() : null)
-          .hold(null)
+          .hold(staysHeld(first) ? true : null)
           .position(task.item())
           .firstSender(sender)
           .build();

@@ -15,7 +15,7 @@ import dev.allot.spec.WaitKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The queues, on any shard, that wait for this shard's jobs. Each gets one verdict. */
+/** The queues, on any shard, that wait for this shard's jobs. Each wait gets one verdict. */
 final class Followers {
   private static final int PER_PAGE = 200;
 
@@ -47,7 +47,7 @@ final class Followers {
       mail.post(shard, requireNonNull(verdict));
       return;
     }
-    byte[] key = RowKeys.follower(record.ref, shard, follow.queue());
+    byte[] key = RowKeys.follower(record.ref, shard, follow.queue(), follow.on().kind());
     Follower known = batch.get(key, Follower.class);
     if (known == null || known.asked().tasks() < follow.tasks()) {
       batch.put(key, new Follower(shard, follow));
@@ -58,13 +58,15 @@ final class Followers {
   }
 
   void receive(int shard, Letter.Unfollow unfollow) {
-    byte[] key = RowKeys.follower(unfollow.job(), shard, unfollow.queue());
     JobRecord record = records.find(unfollow.job());
-    Follower known = batch.get(key, Follower.class);
-    if (record != null && known != null && known.asked().tasks() <= unfollow.tasks()) {
-      batch.delete(key);
-      record.followers--;
-      records.save(record);
+    for (WaitKind kind : WaitKind.ALL) {
+      byte[] key = RowKeys.follower(unfollow.job(), shard, unfollow.queue(), kind);
+      Follower known = batch.get(key, Follower.class);
+      if (record != null && known != null && known.asked().tasks() <= unfollow.tasks()) {
+        batch.delete(key);
+        record.followers--;
+        records.save(record);
+      }
     }
   }
 
@@ -97,7 +99,8 @@ final class Followers {
     }
     if (rows.size() == PER_PAGE) {
       Follower last = Codec.PLAIN.decode(rows.getLast().value(), Follower.class);
-      mail.post(state.shard, new Letter.Notify(job, last.shard(), last.asked().queue() + 1));
+      // The page may have ended among the rows of one queue.
+      mail.post(state.shard, new Letter.Notify(job, last.shard(), last.asked().queue()));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.allot.shard.store;
 
+import dev.allot.spec.WaitKind;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
@@ -202,8 +203,14 @@ public final class RowKeys {
         Longs.toByteArray(request));
   }
 
+  /** Comes before the rows of that queue. */
   public static byte[] follower(JobRef job, int shard, long queue) {
     return Bytes.concat(ofJob(FOLLOWER, job), Ints.toByteArray(shard), Longs.toByteArray(queue));
+  }
+
+  /** A queue may wait for one job in several ways. */
+  public static byte[] follower(JobRef job, int shard, long queue, WaitKind kind) {
+    return Bytes.concat(follower(job, shard, queue), kind.field.getBytes(UTF_8));
   }
 
   public static byte[] control(JobRef job) {
