@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Waits, holds and reruns that meet in one task. */
 class MixedWaitsStoriesTest {
@@ -96,6 +97,32 @@ class MixedWaitsStoriesTest {
     rerunWithFollowers("first", 5_000);
 
     assertThat(job(stage, "deploy").state()).isEqualTo(Job.State.SUCCEEDED);
+  }
+
+  @Test
+  @ExpectedToFail("a queue does not know whether its jobs were named by id")
+  void twoJobsOfOneNameThatAreNamedByIdMustBothFail() {
+    sendFirst();
+    stage.submit(1, sleep("first", 10).lane("b").build());
+    List<String> ids = stage.jobs("first").stream().map(job -> String.valueOf(job.id())).toList();
+    stage.submit(1, sleep("handler", 10).afterFailure(ids).build());
+    stage.world.runForMs(3_000);
+
+    assertThat(runsOf(stage, "handler")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("a result does not say whether its task was sent held after the last release")
+  void aFollowerThatWasSentHeldAfterAReleaseIsStillHeldInItsRerun() {
+    stage.submit(1, sleep("deploy", 10).build());
+    hold("deploy", false);
+    sendFirst();
+    stage.submit(1, sleep("deploy", 10).after(FIRST).hold(true).build());
+    stage.world.runForMs(2_000);
+
+    rerunWithFollowers("first", 5_000);
+
+    assertThat(job(stage, "deploy.rerun-1").held()).isEqualTo(1);
   }
 
   /** It fails unless it is given 3 s. */
