@@ -1,6 +1,5 @@
 package dev.allot.gateway.job;
 
-import dev.allot.shard.job.JobControl;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -31,6 +30,7 @@ import dev.allot.gateway.task.TaskLister;
 import dev.allot.lane.Lane;
 import dev.allot.routing.Router;
 import dev.allot.rpc.RpcClient;
+import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.Opening;

@@ -1,12 +1,12 @@
 package dev.allot.shard.store;
 
-import dev.allot.spec.WaitKind;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.allot.shard.job.JobRef;
+import dev.allot.spec.WaitKind;
 import dev.allot.task.TaskRef;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
