@@ -138,3 +138,9 @@ A new fault does what SIGTERM does: the peers drain, and end their tasks within 
 - **Charges on a day to come** (1230778). A worker's clock and its owner's were both two days ahead. A report with no end stopped at tomorrow, and left three results out. It now reads as far as it is asked.
 
 26,000 more seeds on nearby commits had one more of each kind, and one mistake of the checker's (20642 on `0cd17395`). A key had been used in three successive lanes of one name, and a resend gave one task two stories, of which only one got the result.
+
+## A backup from before a drain
+
+Seed 10 failed under the scheduler on trial at `6109d245`: a pool of seven voters, all restarted, had only five of their disks and asked for `allot recover`. One disk had been damaged, and one rolled back to a copy from the run's third second. Between the two, that peer had drained behind a split and been wiped. So the copy had another disk id, and two disks were gone where the swarm counted one lost and one old.
+
+The first guess was a fault in the new identity rule, as the storm also dealt all addresses anew. The mistake was the swarm's, and 0.6.0 has it too. Every other wipe discards the machine's earlier copies, for just this reason, and the aimed drain did not. It now wipes as the others do. No limit or seed changed.

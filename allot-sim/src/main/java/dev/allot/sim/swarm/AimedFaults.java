@@ -16,7 +16,8 @@ import java.util.List;
  * a storm all but never does them. Each runs to its end, and says what it did. No operator may be
  * needed afterwards.
  */
-record AimedFaults(SimulatedPool pool, FaultTargets targets, Teams teams, Dice dice) {
+record AimedFaults(
+    SimulatedPool pool, FaultTargets targets, Faults faults, Teams teams, Dice dice) {
   /** The fewest that go on without three voters: while the others run, and after a power cut. */
   static final int PEERS_BESIDE_A_RACK = 7;
 
@@ -31,7 +32,7 @@ record AimedFaults(SimulatedPool pool, FaultTargets targets, Teams teams, Dice d
   String drainBehindASplit() {
     List<SimulatedHost> rack = targets.replicas().subList(0, ReplicaSet.COPIES);
     Fabric.Split split = world().network().split(Faults.machines(rack));
-    rack.forEach(host -> host.leave(host.machine().disk()::wipe));
+    rack.forEach(host -> host.leave(() -> faults.wipeFreely(host)));
     world().runForMs(dice.between(1000, 40_000));
     split.heal();
     world().runForMs(dice.between(1000, 20_000));

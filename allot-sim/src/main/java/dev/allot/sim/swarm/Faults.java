@@ -272,7 +272,7 @@ final class Faults {
   }
 
   /** It counts as no loss. */
-  private void wipeFreely(SimulatedHost host) {
+  void wipeFreely(SimulatedHost host) {
     host.machine().disk().wipe();
     losses.noteHarmed(host.machine());
     discardBackups(host);

@@ -118,7 +118,7 @@ public final class Trial {
     operator = new Operator(pool, views, log);
     admin = new Admin(pool, views, scenario);
     teams = new Teams(pool, scenario, tasks, runs, jobs, admin);
-    aimed = new AimedFaults(pool, targets, teams, faultDice);
+    aimed = new AimedFaults(pool, targets, faults, teams, faultDice);
     // Dice from outside the world, so that these faults shift no other draw.
     identities =
         new IdentityFaults(pool, targets, faults, losses, new Dice(new SplittableRandom(~seed)));
