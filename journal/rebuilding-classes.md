@@ -34,6 +34,18 @@ The first version broke two classes that had worked, in a trial of ten kinds wit
 
 `__subclasses__` is refused and not mended. Sending every subclass would also have to keep their order, which cloudpickle's cycles do not.
 
+## Globals
+
+A forked pool inherits its globals and pickles only its arguments. Here both were pickled, so a global's own `__new__` ran again. It counted twice, and a named tuple that doubles its field in `__new__` arrived with four times the value.
+
+| Option | For and against |
+| --- | --- |
+| Set each class's attributes again after loading | It mends a counter in the class, but not a list that `__new__` appends to, nor a tuple's fields. Not built. |
+| Never run a script's `__new__` | An argument would then differ from a local pool's, which does run it. Not built. |
+| **Skip it for whatever is reached through a function or a class** | Chosen. The pickler counts how many definitions it is inside of. The nearest imported base makes the object, and its fields are then set. |
+
+cloudpickle sends only the globals that a function's code names, so `"Csv" in globals()` was false. Refusing every use of `globals`, `eval` and `exec` would have broken calls that work, such as `eval("1 + 1")`. Sending everything would have broken them too, as most scripts have an `Executor` or a large table among their globals. So such a function gets all that can be pickled, smallest first, up to 150 KB. Each of the rest becomes a stand-in that raises on any use. The test looks at instructions and not at names, or PyTorch's `model.eval()` and `model.modules()` would count.
+
 ## Hashes
 
 All calls of one program get one random `PYTHONHASHSEED`, or the program's own if it was started with one. One for each `Executor` would have let a map in one executor disagree with a reduce in the next.

@@ -200,7 +200,6 @@ class TravellingClassesTest(unittest.TestCase):
         """
         self.assertEqual(run(script), ["True", "True"])
 
-    @unittest.expectedFailure
     def test_a_global_is_not_made_a_second_time(self) -> None:
         script = """
             class Ticket:
@@ -213,10 +212,93 @@ class TravellingClassesTest(unittest.TestCase):
         """
         self.assertEqual(run(script), ["1"])
 
-    @unittest.expectedFailure
     def test_a_global_can_be_looked_up_by_its_name(self) -> None:
         script = """
             class Csv: pass
             call(lambda: "Csv" in globals())
         """
         self.assertEqual(run(script), ["True"])
+
+    def test_a_global_keeps_what_its_new_made_of_it(self) -> None:
+        script = """
+            import collections, decimal
+            class Twice(collections.namedtuple("Twice", "x")):
+                def __new__(cls, x): return super().__new__(cls, 2 * x)
+            class Pair(tuple):
+                def __new__(cls, x, y): return super().__new__(cls, (x, y))
+            class Cents(decimal.Decimal):
+                def __new__(cls, whole): return super().__new__(cls, 100 * int(whole))
+            class Tags(frozenset):
+                def __new__(cls, tags): return super().__new__(cls, ["#" + t for t in tags])
+            class Row(list):
+                __slots__ = "number"
+                made = []
+                def __new__(cls, items=()):
+                    row = super().__new__(cls)
+                    cls.made.append(1)
+                    row.number = len(cls.made)
+                    return row
+            class Name(str):
+                def __new__(cls, text): return super().__new__(cls, text + "!")
+                def __reduce__(self): return Name, (str(self),)
+            ALL = Twice(1), Pair(1, 2), Cents(1), Tags("a"), Row([5]), Name("a")
+            call(lambda: (ALL, Row.made, ALL[4].number))
+            print((ALL, Row.made, ALL[4].number))
+        """
+        there, here = run(script)
+        self.assertEqual(there, here)
+
+    def test_an_argument_is_made_again_as_in_a_local_pool(self) -> None:
+        script = """
+            class Ticket:
+                issued = 0
+                def __new__(cls):
+                    Ticket.issued += 1
+                    return super().__new__(cls)
+            FIRST = Ticket()
+            call(lambda ticket: FIRST.issued, Ticket())
+        """
+        self.assertEqual(run(script), ["3"])
+
+    def test_globals_that_are_named_as_text_are_whole_and_in_order(self) -> None:
+        script = """
+            RATE = 3
+            def step_b(): return eval("RATE + 1")
+            def step_a(): return RATE
+            class Csv:
+                def sibling(self): return globals()["Csv"] is type(self)
+            call(lambda: step_a and [f() for n, f in globals().items() if n.startswith("step_")])
+            call(Csv().sibling)
+        """
+        self.assertEqual(run(script), ["[4, 3]", "True"])
+
+    def test_a_global_that_could_not_travel_says_why_when_it_is_used(self) -> None:
+        script = """
+            import threading
+            LOCK, TABLE = threading.Lock(), bytes(10**6)
+            def use(name):
+                try:
+                    return bool(globals().get(name))
+                except Exception as error:
+                    return error
+            call(use, "LOCK")
+            call(use, "TABLE")
+            call(lambda: len(TABLE) == len(globals()["TABLE"]))
+        """
+        lock, table, named = run(script)
+        self.assertIn("global LOCK did not travel with the call: cannot pickle", lock)
+        self.assertIn("too large to go unless the function names it", table)
+        self.assertEqual(named, "True")
+
+    def test_a_call_that_opens_the_main_module_is_refused(self) -> None:
+        script = """
+            class Model:
+                def modules(self): return [self]
+            call(lambda: [type(each).__name__ for each in Model().modules()])
+            try:
+                call(lambda: hasattr(sys.modules[__name__], "Model"))
+            except Exception as error:
+                print(error)
+        """
+        refusal = "on a peer, the module __main__ is not the script; use globals()"
+        self.assertEqual(run(script), ["['Model']", refusal])
