@@ -947,6 +947,7 @@ components:
         labels: {type: array, items: {type: string}}
         devices: {type: object, additionalProperties: {type: integer}, description: How many it has of each kind.}
         zone: {type: string}
+        worker_only: {type: boolean, description: It holds no shard and no vote.}
     LedgerReport:
       type: object
       required: [minted_ms, spent_ms, held_ms, lanes, holders]

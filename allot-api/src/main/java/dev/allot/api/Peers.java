@@ -38,6 +38,7 @@ public record Peers(long epoch, List<Peer> peers, List<Peer> gone) {
    * @param cordoned it starts nothing new
    * @param sinceMs when it fell silent, began to drain, or left, if that is known
    * @param disk the id of its data folder, which outlasts the incarnation
+   * @param workerOnly it holds no shard and no vote
    */
   public record Peer(
       String id,
@@ -51,7 +52,8 @@ public record Peers(long epoch, List<Peer> peers, List<Peer> gone) {
       Map<String, Integer> devices,
       boolean cordoned,
       @Nullable Long sinceMs,
-      String disk) {
+      String disk,
+      boolean workerOnly) {
 
     public Peer {
       devices = requireNonNullElse(devices, Map.of());
@@ -61,7 +63,7 @@ public record Peers(long epoch, List<Peer> peers, List<Peer> gone) {
     /** For a peer that has no machine of its own. */
     public Peer(
         String id, String address, int slots, String state, List<String> labels, String zone) {
-      this(id, address, slots, state, labels, zone, "", "", Map.of(), false, null, "");
+      this(id, address, slots, state, labels, zone, "", "", Map.of(), false, null, "", false);
     }
 
     public boolean takesTasks() {

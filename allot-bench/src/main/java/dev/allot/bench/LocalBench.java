@@ -186,6 +186,9 @@ public final class LocalBench implements AutoCloseable {
         .deviceNames()
         .forEach(
             (kind, names) -> arguments.add("--device=" + kind + "=" + String.join(",", names)));
+    if (group.workerOnly()) {
+      arguments.add(PeerSpec.WORKER_ONLY);
+    }
     String zone = group.zone().isEmpty() ? null : group.zone();
     return new PeerSpec(group.slots(), group.labels(), zone, arguments);
   }

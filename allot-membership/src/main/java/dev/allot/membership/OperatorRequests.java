@@ -72,7 +72,7 @@ public final class OperatorRequests {
     founding().ifPresent(open -> open.receive(from, message));
     if (message instanceof Present present) {
       rescuing().ifPresent(open -> open.receive(present));
-    } else if (message instanceof Knock knock) {
+    } else if (message instanceof Knock knock && !knock.peer().workerOnly()) {
       knockers.put(knock.peer().address(), knock.peer(), KNOCK_REMEMBERED_MS);
     }
   }

@@ -59,6 +59,10 @@ public final class Self {
     return config.zone();
   }
 
+  public boolean workerOnly() {
+    return config.workerOnly();
+  }
+
   public List<Address> seeds() {
     return config.join();
   }
@@ -87,7 +91,8 @@ public final class Self {
         false,
         disk.pool() == 0,
         0,
-        config.node());
+        config.node(),
+        workerOnly());
   }
 
   public void hold(AgreedView next) {

@@ -143,8 +143,10 @@ public final class ViewKeeper implements Membership {
     }
     ShardTable shards = self.view().shards();
     if (slow()
+        && !self.workerOnly()
         && (!wasSlow || ticks % STEP_ASIDE_TICKS == 0)
-        && shards.sidelined().size() < ShardTable.mostSidelined(self.view().members().size())
+        && shards.sidelined().size()
+            < ShardTable.mostSidelined(self.view().roster().stable().size())
         && !shards.sidelined().contains(self.id())) {
       propose(new ShardAmendment.Sideline(0, shards.set(0).term(), self.id(), false));
     }
@@ -202,12 +204,19 @@ public final class ViewKeeper implements Membership {
 
   @Override
   public void found(Lanes lanes, String adminTokenHash, int shards, Reply<View> reply) {
-    if (started(reply)) {
+    if (mayLead(reply)) {
       parts.operator.found(lanes, adminTokenHash, shards, reply);
     }
   }
 
-  private boolean started(Reply<?> orElse) {
+  /** Whether this peer can found or recover a pool. */
+  private boolean mayLead(Reply<?> orElse) {
+    if (self.workerOnly()) {
+      orElse.fail(
+          new ApiError(
+              ApiError.Code.INVALID, "this peer is worker-only; give the --url of a stable peer"));
+      return false;
+    }
     if (heldUpBecause != null) {
       orElse.fail(new ApiError(ApiError.Code.UNAVAILABLE, heldUpBecause));
     }
@@ -335,7 +344,7 @@ public final class ViewKeeper implements Membership {
 
   @Override
   public void forceRecovery(boolean confirmed, Reply<String> whatCouldBeLost) {
-    if (started(whatCouldBeLost)) {
+    if (mayLead(whatCouldBeLost)) {
       parts.operator.forceRecovery(confirmed, whatCouldBeLost);
     }
   }

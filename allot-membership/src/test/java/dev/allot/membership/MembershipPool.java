@@ -44,6 +44,7 @@ final class MembershipPool {
   private final SplittableRandom random;
   private final Map<Machine, MembershipHost> hosts = new LinkedHashMap<>();
   private final Set<Machine> abandoned = new HashSet<>();
+  private final Set<Machine> workers = new HashSet<>();
   private final Map<Machine, NodeId> nodes = new HashMap<>();
   private final List<Address> seeds;
   private IntFunction<String> zones = _ -> "";
@@ -95,8 +96,21 @@ final class MembershipPool {
             address.host(),
             "",
             Map.of(),
-            nodeOf(machine));
+            nodeOf(machine),
+            workers.contains(machine));
     hosts.put(machine, machine.start(environment -> new MembershipHost(environment, config)));
+  }
+
+  /** Starts worker-only peers on new machines. */
+  List<Machine> startWorkers(int count) {
+    List<Machine> added = IntStream.range(0, count).mapToObj(_ -> world.addMachine()).toList();
+    added.forEach(this::startAsWorker);
+    return added;
+  }
+
+  void startAsWorker(Machine machine) {
+    workers.add(machine);
+    start(machine);
   }
 
   private NodeId nodeOf(Machine machine) {

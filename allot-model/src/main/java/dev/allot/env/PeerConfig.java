@@ -19,7 +19,8 @@ public record PeerConfig(
     String host,
     String url,
     Map<String, List<String>> devices,
-    NodeId node) {
+    NodeId node,
+    boolean workerOnly) {
   /** A peer whose machine goes by the name in its address, as does its node id. */
   public PeerConfig(
       Address listen, List<Address> join, int slots, List<String> labels, String zone) {
@@ -32,7 +33,8 @@ public record PeerConfig(
         listen.host(),
         "",
         Map.of(),
-        NodeId.named(listen.toString()));
+        NodeId.named(listen.toString()),
+        false);
   }
 
   /** How many devices it has of each kind. */

@@ -191,7 +191,8 @@ public final class Router {
       return usual;
     }
     PeerId way =
-        Streams.concat(Stream.of(to), owners.stream(), view.members().stream().map(Member::id))
+        Streams.concat(
+                Stream.of(to), owners.stream(), view.roster().stable().stream().map(Member::id))
             .filter(peer -> !peer.equals(context.self()) && !peer.equals(cameFrom))
             .filter(peer -> answers(peer) && !brokenLinks.broken(peer))
             .findFirst()

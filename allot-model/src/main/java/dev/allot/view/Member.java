@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param newDisk whether its data folder had never been in the pool before this incarnation
  * @param location unused; it keeps a place that data format 4 filled
  * @param node null if data formats before 5 stored the member
+ * @param workerOnly whether it holds no shard, no vote and no duty. Any other peer is stable.
  */
 public record Member(
     PeerId id,
@@ -46,7 +47,8 @@ public record Member(
     boolean stopping,
     boolean newDisk,
     long location,
-    @Nullable NodeId node) {
+    @Nullable NodeId node,
+    boolean workerOnly) {
 
   /** A member that was stored without a host name goes by its address. */
   public Member {
@@ -82,7 +84,8 @@ public record Member(
         false,
         false,
         0,
-        null);
+        null,
+        false);
   }
 
   public Contact contact() {
@@ -139,8 +142,25 @@ public record Member(
   private Member with(
       State newState, boolean cordon, long atMs, List<String> refused, boolean stops) {
     return new Member(
-        id, address, disk, slots, labels, zone, newState, memoryMb, host, url, cordon, atMs,
-        devices, refused, stops, newDisk, location, node);
+        id,
+        address,
+        disk,
+        slots,
+        labels,
+        zone,
+        newState,
+        memoryMb,
+        host,
+        url,
+        cordon,
+        atMs,
+        devices,
+        refused,
+        stops,
+        newDisk,
+        location,
+        node,
+        workerOnly);
   }
 
   /** A suspect and a draining peer get no new tasks and give up their shard duties. */

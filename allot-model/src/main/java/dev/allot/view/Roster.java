@@ -33,6 +33,8 @@ public final class Roster {
   private final long[] ids;
   private final int slots;
   private final List<Member> suspects;
+  private final List<Member> stable;
+  private final int trusted;
   private final Supplier<Map<Address, List<Member>>> byAddress = index(Member::address);
   private final Supplier<Map<Long, List<Member>>> byDisk = index(Member::disk);
   private final Supplier<Map<Optional<NodeId>, List<Member>>> byNode =
@@ -45,14 +47,21 @@ public final class Roster {
     this.rings = rings;
     int allSlots = 0;
     List<Member> suspected = new ArrayList<>();
+    List<Member> keepers = new ArrayList<>();
     for (Member member : members) {
       allSlots += member.slots();
       if (member.state() == Member.State.SUSPECT) {
         suspected.add(member);
       }
+      if (!member.workerOnly()) {
+        keepers.add(member);
+      }
     }
     slots = allSlots;
     suspects = List.copyOf(suspected);
+    stable = List.copyOf(keepers);
+    trusted =
+        (int) stable.stream().filter(member -> member.state() != Member.State.SUSPECT).count();
   }
 
   private <K> Supplier<Map<K, List<Member>>> index(Function<Member, K> key) {
@@ -109,9 +118,14 @@ public final class Roster {
     return suspects;
   }
 
-  /** How many members are not suspect. */
+  /** The members that may hold shards and votes, in order of id. */
+  public List<Member> stable() {
+    return stable;
+  }
+
+  /** How many of the stable members are not suspect. */
   public int trusted() {
-    return members.length - suspects.size();
+    return trusted;
   }
 
   public @Nullable Member get(PeerId id) {

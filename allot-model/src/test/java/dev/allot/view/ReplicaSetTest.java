@@ -78,7 +78,8 @@ class ReplicaSetTest {
         false,
         disk == NEW_DISK,
         0,
-        node);
+        node,
+        false);
   }
 
   private static long replacement(ReplicaSet set) {

@@ -50,6 +50,7 @@ public record NodeConfig(
     List<String> labels,
     Map<String, List<String>> devices,
     String zone,
+    boolean workerOnly,
     Duration grace,
     List<Path> hide,
     boolean isolate,
@@ -97,6 +98,7 @@ public record NodeConfig(
   /** The data folder must exist. */
   PeerConfig peerConfig(String host, String url) throws IOException {
     NodeId node = nodeName == null ? new NodeIdFile(nodeIdFile).idOf(data) : NodeId.named(nodeName);
-    return new PeerConfig(advertised(), join, slots, labels, zone, host, url, devices, node);
+    return new PeerConfig(
+        advertised(), join, slots, labels, zone, host, url, devices, node, workerOnly);
   }
 }

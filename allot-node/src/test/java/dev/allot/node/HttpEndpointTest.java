@@ -64,6 +64,7 @@ class HttpEndpointTest {
         List.of(),
         Map.of(),
         "",
+        false,
         Duration.ZERO,
         List.of(),
         false,
@@ -91,6 +92,7 @@ class HttpEndpointTest {
         false,
         false,
         0,
-        new NodeId(peer));
+        new NodeId(peer),
+        false);
   }
 }

@@ -76,6 +76,7 @@ class NodeTest {
         List.of(),
         Map.of(),
         "",
+        false,
         Duration.ofSeconds(1),
         List.of(),
         false,

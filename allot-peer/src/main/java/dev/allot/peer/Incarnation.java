@@ -14,6 +14,7 @@ import dev.allot.env.Scope;
 import dev.allot.membership.Membership;
 import dev.allot.membership.MembershipMessage;
 import dev.allot.membership.ViewKeeper;
+import dev.allot.replication.NoReplicas;
 import dev.allot.replication.ReplicaManager;
 import dev.allot.replication.Replication;
 import dev.allot.replication.ReplicationMessage;
@@ -54,7 +55,8 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
             id, scope, world.network(), disk, disk, world.random(), world.trace(), this::pool);
     clock = new PoolClock(context);
     membership = new ViewKeeper(context.on(clock), config, runner.memoryMb(), this);
-    replication = new ReplicaManager(context, membership, this);
+    replication =
+        config.workerOnly() ? new NoReplicas() : new ReplicaManager(context, membership, this);
   }
 
   /** Null until a view admits it. */

@@ -156,7 +156,7 @@ public final class RpcClient {
 
   private void countPeers(View view) {
     tooFewPeers =
-        view.members().stream()
+        view.roster().stable().stream()
                 .filter(peer -> peer.state() != Member.State.SUSPECT)
                 .limit(ReplicaSet.COPIES)
                 .count()

@@ -57,7 +57,8 @@ final class RigHost implements Network.Listener, ShardLog.Listener, Membership {
             false,
             newDisk,
             0,
-            new NodeId(machine.index()));
+            new NodeId(machine.index()),
+            false);
     Context context =
         new Context(
             id,

@@ -96,7 +96,7 @@ public final class ConnectionOptions {
         Optional.ofNullable(url)
             .or(() -> host.variable("ALLOT_URL"))
             .map(ClientConfig::parseUrls)
-            .or(() -> local.current().map(LocalPool::urls))
+            .or(() -> local.current().map(LocalPool::stableUrls))
             .orElseThrow(
                 () ->
                     new CommandException(

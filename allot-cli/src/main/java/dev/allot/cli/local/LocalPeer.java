@@ -58,6 +58,10 @@ public final class LocalPeer {
     return plan.index();
   }
 
+  public int slots() {
+    return plan.spec().slots();
+  }
+
   /** Its {@code --listen}, which is its address in {@code /v1/peers}. */
   public String address() {
     return plan.address();

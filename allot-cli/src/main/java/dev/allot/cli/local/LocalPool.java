@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -66,31 +67,47 @@ public final class LocalPool implements AutoCloseable {
     return pool;
   }
 
-  /** Founds the pool from the first three peers, adds the rest, and waits until all are ready. */
+  /**
+   * Founds the pool from the first three stable peers, adds the rest, and waits until all are
+   * ready.
+   */
   public void found(Lanes lanes, List<PeerSpec> specs) {
-    if (specs.size() < FOUNDERS) {
+    List<Integer> founders =
+        IntStream.range(0, specs.size())
+            .filter(i -> !specs.get(i).workerOnly())
+            .limit(FOUNDERS)
+            .boxed()
+            .toList();
+    if (founders.size() < FOUNDERS) {
       throw new LocalPoolException(
           "a pool needs at least " + FOUNDERS + " peers, as each task is stored on that many");
     }
     Path lanesFile = writeFoundingFiles(lanes);
 
-    List<String> founders = IntStream.range(0, FOUNDERS).mapToObj(addresses::forPeers).toList();
-    for (int i = 0; i < FOUNDERS; i++) {
-      enrol(specs.get(i), founders.get(i), founders).start();
+    List<String> seeds = founders.stream().map(addresses::forPeers).toList();
+    int enrolled = founders.getLast() + 1;
+    for (int i = 0; i < enrolled; i++) {
+      if (founders.contains(i)) {
+        enrol(specs.get(i), seeds.get(founders.indexOf(i)), seeds).start();
+      } else {
+        enrol(specs.get(i), addresses.forPeers(i), seeds);
+      }
     }
-    peers.forEach(LocalPeer::awaitServing);
+    stablePeers().forEach(LocalPeer::awaitServing);
     token = init(lanesFile);
     save();
-    peers.forEach(LocalPeer::awaitReady);
-    grow(specs.subList(FOUNDERS, specs.size()));
+    stablePeers().forEach(LocalPeer::awaitReady);
+    startInTurn(
+        IntStream.range(0, specs.size()).filter(i -> !founders.contains(i)),
+        i -> i < enrolled ? peer(i) : enrol(specs.get(i)));
   }
 
   /** Gives one more peer its addresses and folder, and leaves it to be started later. */
   public synchronized LocalPeer enrol(PeerSpec spec) {
     // The founders may all be down by now, so a newcomer also learns of a few peers that run.
-    Stream<LocalPeer> running = peers.stream().filter(LocalPeer::isAlive).limit(FOUNDERS);
+    Stream<LocalPeer> running = stablePeers().filter(LocalPeer::isAlive).limit(FOUNDERS);
     List<String> seeds =
-        Stream.concat(running, peers.stream().limit(FOUNDERS))
+        Stream.concat(running, stablePeers().limit(FOUNDERS))
             .map(LocalPeer::address)
             .distinct()
             .toList();
@@ -104,6 +121,15 @@ public final class LocalPool implements AutoCloseable {
 
   public LocalPeer peer(int index) {
     return peers.get(index);
+  }
+
+  private Stream<LocalPeer> stablePeers() {
+    return peers.stream().filter(peer -> !peer.plan().spec().workerOnly());
+  }
+
+  /** The ones to give to clients, as workers may vanish. */
+  public List<URI> stableUrls() {
+    return stablePeers().map(LocalPeer::url).toList();
   }
 
   public List<URI> urls() {
@@ -148,23 +174,31 @@ public final class LocalPool implements AutoCloseable {
   /** Returns the admin token. */
   private String init(Path lanesFile) {
     return Program.run(
-        List.of("init", "--url=" + peer(0).url(), "--key=" + keyFile(), "--lanes=" + lanesFile));
+        List.of(
+            "init",
+            "--url=" + stableUrls().getFirst(),
+            "--key=" + keyFile(),
+            "--lanes=" + lanesFile));
   }
 
   /** Adds peers, a few at a time, and waits until all are ready. */
-  private void grow(List<PeerSpec> specs) {
+  public void grow(List<PeerSpec> specs) {
+    startInTurn(IntStream.range(0, specs.size()), i -> enrol(specs.get(i)));
+  }
+
+  private void startInTurn(IntStream numbers, IntFunction<LocalPeer> enrolled) {
     var added = new ArrayList<LocalPeer>();
-    for (PeerSpec spec : specs) {
+    for (int number : numbers.toArray()) {
       if (added.size() >= MAX_STARTING) {
         added.get(added.size() - MAX_STARTING).awaitServing();
       }
-      added.add(add(spec));
+      added.add(start(enrolled.apply(number)));
     }
     added.forEach(LocalPeer::awaitReady);
   }
 
-  private synchronized LocalPeer add(PeerSpec spec) {
-    LocalPeer peer = enrol(spec);
+  private synchronized LocalPeer start(LocalPeer peer) {
+    save();
     peer.start();
     return peer;
   }

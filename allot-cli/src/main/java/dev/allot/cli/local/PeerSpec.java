@@ -16,6 +16,7 @@ public record PeerSpec(
     @Nullable String zone,
     List<String> arguments,
     @Nullable List<String> jvmFlags) {
+  public static final String WORKER_ONLY = "--worker-only";
 
   public PeerSpec(int slots, List<String> labels, @Nullable String zone, List<String> arguments) {
     this(slots, labels, zone, arguments, null);
@@ -23,6 +24,10 @@ public record PeerSpec(
 
   public static PeerSpec withSlots(int slots) {
     return new PeerSpec(slots, List.of(), null, List.of());
+  }
+
+  public boolean workerOnly() {
+    return arguments.contains(WORKER_ONLY);
   }
 
   /** Its slots, labels and zone, as arguments of {@code allot peer}. */

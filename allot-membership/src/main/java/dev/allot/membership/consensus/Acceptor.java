@@ -48,7 +48,7 @@ public final class Acceptor {
       feed.heardOf(proposal.epoch(), proposal.replyTo());
     } else if (proposal.epoch() < self.epoch() || (founding && self.pool() != 0)) {
       reply(proposal, new NewerView(self.epoch(), self.address()));
-    } else if (founding
+    } else if ((founding && !self.workerOnly())
         || (self.seated() && joiner.mayVote() && proposal.viewId() == self.viewId())) {
       vote(proposal);
     }

@@ -97,7 +97,7 @@ public final class ForcedRecovery {
   }
 
   public void receive(Present present) {
-    if (present.nonce() == nonce) {
+    if (present.nonce() == nonce && !present.peer().workerOnly()) {
       byDisk.put(present.peer().disk(), present);
     }
   }

@@ -21,6 +21,9 @@ public record LeaveRules(AgreedView view) {
     if (member.state() != State.DRAINING) {
       return false;
     }
+    if (member.workerOnly()) {
+      return true;
+    }
     return member.stopping()
         ? !halting() && holdings(member).allMatch(this::handedOver)
         : staying().count() >= ReplicaSet.COPIES && holdings(member).findAny().isEmpty();
@@ -33,7 +36,7 @@ public record LeaveRules(AgreedView view) {
 
   /** Whether the pool cannot work without the members that are stopping, or have just stopped. */
   public boolean halting() {
-    return halting(view.members(), view.voters().size());
+    return halting(view.roster().stable(), view.voters().size());
   }
 
   static boolean halting(List<Member> members, int voters) {
@@ -62,7 +65,7 @@ public record LeaveRules(AgreedView view) {
           "The pool cannot work without the peers that are stopping, or have stopped, so all its peers are cordoned. A stopping peer exits once the running tasks have ended, or its grace has. Start it again, or add a peer.");
     }
     List<Member> draining =
-        view.members().stream()
+        view.roster().stable().stream()
             .filter(member -> member.state() == State.DRAINING && !member.stopping())
             .toList();
     List<Member> holding =
@@ -79,17 +82,22 @@ public record LeaveRules(AgreedView view) {
     return reasons;
   }
 
+  /** Whether the peer's disk has a vote or a shard, which it could not serve as a worker. */
+  public boolean needsDiskOf(Member peer) {
+    return view.voterOn(peer.disk()) != null || holdings(peer).findAny().isPresent();
+  }
+
   /** The shards that may still need the member's disk. */
   public Stream<ReplicaSet> holdings(Member member) {
     return view.shards().sets().stream().filter(set -> set.lists(member));
   }
 
   private Stream<Member> staying() {
-    return view.members().stream().filter(member -> member.state() == State.UP);
+    return view.roster().stable().stream().filter(member -> member.state() == State.UP);
   }
 
   private Stream<Member> heirs() {
-    return view.members().stream()
+    return view.roster().stable().stream()
         .filter(member -> !member.stopping())
         .filter(member -> ReplicaPlacement.mayInherit(member, view.shards().room(member.id())));
   }

@@ -44,6 +44,8 @@ public final class ViewDraft {
   private final Set<Long> disksTaken = new HashSet<>();
   private final Set<NodeId> nodesTaken = new HashSet<>();
   private final List<Amendment> amendments = new ArrayList<>();
+
+  // Both count only the stable members.
   private int size;
   private int trusted;
   private boolean afterRestart;
@@ -51,7 +53,7 @@ public final class ViewDraft {
   public ViewDraft(AgreedView base, long wallMs) {
     this.base = base;
     this.wallMs = wallMs;
-    size = base.roster().size();
+    size = base.roster().stable().size();
     trusted = base.roster().trusted();
   }
 
@@ -90,8 +92,9 @@ public final class ViewDraft {
   public void mark(PeerId id, State state) {
     Member member = member(id);
     if (member != null && member.state() != state) {
-      trusted += trust(state) - trust(member.state());
-      changed.put(id, member.in(state, wallMs));
+      Member marked = member.in(state, wallMs);
+      trusted += trust(marked) - trust(member);
+      changed.put(id, marked);
     }
   }
 
@@ -117,6 +120,12 @@ public final class ViewDraft {
    */
   void resign(PeerId id) {
     Member member = member(id);
+    if (member != null && member.workerOnly()) {
+      if (member.state() == State.DRAINING && member.equals(base.member(id))) {
+        drop(member);
+      }
+      return;
+    }
     int going = unseated.size() + 1;
     if (member == null
         || !member.equals(base.member(id))
@@ -137,8 +146,8 @@ public final class ViewDraft {
   }
 
   private void drop(Member member) {
-    size--;
-    trusted -= trust(member.state());
+    size -= count(member);
+    trusted -= trust(member);
     changed.remove(member.id());
     removed.add(member.id());
   }
@@ -160,7 +169,9 @@ public final class ViewDraft {
         && replaced.stream().allMatch(life -> hasEnded(life, application))
         && !disksTaken.contains(newcomer.disk())
         && !nodesTaken.contains(newcomer.node())
-        && size - replaced.size() + 1 >= MIN_TRUSTED) {
+        && !(newcomer.workerOnly() && new LeaveRules(base).needsDiskOf(newcomer))
+        && size - replaced.stream().mapToInt(ViewDraft::count).sum() + count(newcomer)
+            >= MIN_TRUSTED) {
       replaced.forEach(this::drop);
       add(newcomer);
     }
@@ -179,8 +190,8 @@ public final class ViewDraft {
     nodesTaken.add(newcomer.node());
     disksTaken.add(newcomer.disk());
     changed.put(newcomer.id(), newcomer);
-    size++;
-    trusted++;
+    size += count(newcomer);
+    trusted += trust(newcomer);
   }
 
   void noteRestart() {
@@ -238,9 +249,9 @@ public final class ViewDraft {
       ofCharter.add(new CharterAmendment.CordonsMoved(cordons));
       charter = charter.amend(ofCharter.getLast(), base.slots());
     }
-    followCordons(charter, LeaveRules.halting(roster.all(), voters.size()));
+    followCordons(charter, LeaveRules.halting(roster.stable(), voters.size()));
     ShardTable before = base.shards();
-    ShardTable table = ShardPlanner.next(noted, roster.all(), ofShards, epoch);
+    ShardTable table = ShardPlanner.next(noted, roster.stable(), ofShards, epoch);
     if (table.sets().stream().anyMatch(set -> set.forced() && set.term() == epoch)) {
       ofCharter.add(new CharterAmendment.Recovered(epoch));
     }
@@ -278,7 +289,7 @@ public final class ViewDraft {
   private List<PeerId> drawVoters(Roster roster, List<Member> sitting) {
     List<PeerId> members =
         Quorums.draw(
-            roster.all().stream().filter(member -> !unseated.contains(member.id())).toList(),
+            roster.stable().stream().filter(member -> !unseated.contains(member.id())).toList(),
             sitting.stream().map(Member::id).toList());
     List<PeerId> stopped =
         sitting.stream()
@@ -338,7 +349,11 @@ public final class ViewDraft {
         .toList();
   }
 
-  private static int trust(State state) {
-    return state == State.SUSPECT ? 0 : 1;
+  private static int count(Member member) {
+    return member.workerOnly() ? 0 : 1;
+  }
+
+  private static int trust(Member member) {
+    return member.state() == State.SUSPECT ? 0 : count(member);
   }
 }

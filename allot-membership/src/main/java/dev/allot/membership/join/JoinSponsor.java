@@ -14,6 +14,7 @@ import dev.allot.membership.MembershipMessage.Sighting;
 import dev.allot.membership.Petition;
 import dev.allot.membership.Petition.Application;
 import dev.allot.membership.Self;
+import dev.allot.membership.consensus.LeaveRules;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Member;
 import java.util.List;
@@ -133,6 +134,12 @@ public final class JoinSponsor {
       return;
     }
 
+    if (peer.workerOnly() && new LeaveRules(view).needsDiskOf(peer)) {
+      String reason =
+          "The pool needs its data folder, which a worker-only peer would not serve. Start it without --worker-only, and drain it first.";
+      reply(peer, new Referral(null, OTHER_POOL_WAIT_MS, List.of(), reason));
+      return;
+    }
     if (!guests.put(peer.id(), peer, GUEST_LIFE_MS)) {
       reply(peer, new Referral(nextDoor(), waitMs(), List.of(), "Many peers are joining at once."));
       return;
@@ -177,7 +184,7 @@ public final class JoinSponsor {
       rationEndsAtMs = self.nowMs() + RATION_PERIOD_MS;
       sentOn = 0;
     }
-    List<Member> members = self.view().members();
+    List<Member> members = self.view().roster().stable();
     if (members.size() < MAX_GUESTS || sentOn >= SENT_ON_PER_MEMBER * members.size()) {
       return self.address();
     }

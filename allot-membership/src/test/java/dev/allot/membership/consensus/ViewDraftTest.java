@@ -168,6 +168,7 @@ class ViewDraftTest {
         false,
         true,
         0,
-        new NodeId(node));
+        new NodeId(node),
+        false);
   }
 }

@@ -79,7 +79,8 @@ final class CannedPool implements PoolApi {
                   Map.of("gpu", 2),
                   true,
                   5L,
-                  "d")));
+                  "d",
+                  true)));
 
   final BlockingQueue<Object> asked = new LinkedBlockingQueue<>();
   final BlockingQueue<Reply<Task>> held = new LinkedBlockingQueue<>();

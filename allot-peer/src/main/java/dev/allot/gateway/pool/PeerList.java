@@ -68,7 +68,8 @@ public record PeerList(View view, Membership.@Nullable Outlook outlook, long wal
         peer.devices(),
         peer.cordoned(),
         peer.sinceMs(),
-        peer.disk());
+        peer.disk(),
+        peer.workerOnly());
   }
 
   /** However long ago they went. */
@@ -143,6 +144,7 @@ public record PeerList(View view, Membership.@Nullable Outlook outlook, long wal
         peer.devices(),
         cordoned,
         sinceMs == 0 ? null : sinceMs,
-        Member.diskName(peer.disk()));
+        Member.diskName(peer.disk()),
+        peer.workerOnly());
   }
 }

@@ -39,9 +39,10 @@ public final class CordonCheck implements Observer {
    * a wrong halt pass.
    */
   private static boolean mustHalt(AgreedView view) {
-    List<Member> staying = view.members().stream().filter(member -> !member.stopping()).toList();
+    List<Member> staying =
+        view.roster().stable().stream().filter(member -> !member.stopping()).toList();
     long working = staying.stream().filter(each -> each.state() != Member.State.SUSPECT).count();
-    return staying.size() < view.members().size()
+    return staying.size() < view.roster().stable().size()
         && (working < 3
             || 2 * working <= Math.min(staying.size(), Quorums.MAX)
             || (view.voters().size() >= 8 && working < 5));

@@ -85,6 +85,7 @@ public final class ViewCheck implements Observer {
       Promise.PROGRESS.require(views.size() <= MOST_VIEWS, "views change without end");
       noteMembers(view);
       requireSeats(view);
+      requireWorkersHoldNothing(view);
       noteLanes(view.charter().lanes());
     } else {
       Promise.AGREEMENT.require(
@@ -120,7 +121,7 @@ public final class ViewCheck implements Observer {
       return;
     }
     AgreedView before = views.get(view.epoch() - 1);
-    for (Member member : view.members()) {
+    for (Member member : view.roster().stable()) {
       boolean keepsSeat =
           member.state() == Member.State.SUSPECT
               && before != null
@@ -132,6 +133,21 @@ public final class ViewCheck implements Observer {
           member.id(),
           view.epoch());
     }
+  }
+
+  private static void requireWorkersHoldNothing(AgreedView view) {
+    Stream.concat(
+            view.voterIds().stream(),
+            view.shards().sets().stream().flatMap(set -> set.replicas().stream()))
+        .map(view::member)
+        .filter(Objects::nonNull)
+        .forEach(
+            member ->
+                Promise.DURABILITY.require(
+                    !member.workerOnly(),
+                    "%s is worker-only, and has a seat in epoch %d",
+                    member.id(),
+                    view.epoch()));
   }
 
   private void noteLanes(LaneTree tree) {

@@ -115,7 +115,8 @@ public final class SimulatedHost {
             name(),
             "",
             devices,
-            node);
+            node,
+            group.workerOnly());
     Peer started = machine.start(environment -> new Peer(config, environment, scheduler));
     peer = started;
     machine.run(started::start);

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** One host for each machine of a world, in the same order. */
 public final class SimulatedPool {
@@ -61,6 +62,15 @@ public final class SimulatedPool {
     return Collections.unmodifiableList(inService);
   }
 
+  /** Those of them that are not worker-only. */
+  public List<SimulatedHost> stableHosts() {
+    return stable(inService).toList();
+  }
+
+  private static Stream<SimulatedHost> stable(List<SimulatedHost> hosts) {
+    return hosts.stream().filter(host -> !host.group().workerOnly());
+  }
+
   /** Adds a host with an empty disk, and does not start it. */
   public SimulatedHost add(Workload.Group group) {
     SimulatedHost host = new SimulatedHost(world, world.addMachine(), group, scheduler);
@@ -82,19 +92,20 @@ public final class SimulatedPool {
     inService.remove(host);
   }
 
-  /** Starts a host's peer, with the first three hosts in service as its join list. */
+  /** Starts a host's peer, with the first three stable hosts in service as its join list. */
   public void start(SimulatedHost host) {
     start(host, inService);
   }
 
   /** The same, with the first three of these. */
   public void start(SimulatedHost host, List<SimulatedHost> seeds) {
-    host.start(seeds.stream().limit(FOUNDERS).map(seed -> seed.machine().address()).toList());
+    host.start(stable(seeds).limit(FOUNDERS).map(seed -> seed.machine().address()).toList());
   }
 
   /** Founds the pool on three hosts, then starts the others, and runs until all are members. */
   public void form(Lanes lanes, int shards) {
-    startApart(hosts.subList(0, FOUNDERS));
+    List<SimulatedHost> founders = stable(hosts).limit(FOUNDERS).toList();
+    startApart(founders);
     List<Peers> founded = new ArrayList<>();
     Reply<Peers> answer =
         Reply.of(
@@ -102,9 +113,11 @@ public final class SimulatedPool {
             error -> {
               throw new IllegalStateException("founding failed: " + error.message());
             });
-    host(0).call((api, reply) -> api.found(lanes, ADMIN_TOKEN_HASH, shards, reply), answer);
+    founders
+        .getFirst()
+        .call((api, reply) -> api.found(lanes, ADMIN_TOKEN_HASH, shards, reply), answer);
     checkState(world.runUntil(() -> !founded.isEmpty(), FORMING_LIMIT_MS), "founding never ended");
-    startApart(hosts.subList(FOUNDERS, hosts.size()));
+    startApart(hosts.stream().filter(host -> !founders.contains(host)).toList());
     checkState(
         await(() -> hosts.stream().allMatch(SimulatedHost::ready), FORMING_LIMIT_MS),
         "not every peer had joined after %s ms",

@@ -19,6 +19,9 @@ final class CrossChecks {
       List<Group> pool, Map<String, Double> lanes, List<TaskStream> streams, List<Fault> faults) {
     int peers = pool.stream().mapToInt(Group::peers).sum();
     checkArgument(peers >= 3, "pool has %s peers, and a pool needs 3 or more", peers);
+    int stable = pool.stream().filter(group -> !group.workerOnly()).mapToInt(Group::peers).sum();
+    checkArgument(
+        stable >= 3, "pool has %s peers that are not worker_only, and needs 3 or more", stable);
 
     Map<String, Double> createdAtS = new HashMap<>();
     addLanes("lanes", lanes, 0, createdAtS);
@@ -26,6 +29,10 @@ final class CrossChecks {
     for (Fault fault : inOrder) {
       String where = "faults[" + faults.indexOf(fault) + "]";
       addLanes(where + ".lanes", fault.lanes(), fault.atS(), createdAtS);
+      checkArgument(
+          fault.workerOnly() == null || pool.stream().anyMatch(fault::mayPick),
+          "%s.worker_only: no group of the pool is worker_only",
+          where);
       checkArgument(
           fault.zone() == null || pool.stream().anyMatch(g -> g.zone().equals(fault.zone())),
           "%s.zone: no group of the pool is in zone %s",

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Something that goes wrong, or changes, during a run.
  *
+ * @param workerOnly if set, it picks only among the worker-only peers, or only among the others
  * @param forS how long until it is undone; null for never
  * @param overS the time over which its peers are spread
  * @param ageS for a rollback: how old the disk is that comes back
@@ -29,6 +30,7 @@ public record Fault(
     @Nullable Integer count,
     @Nullable Double fraction,
     @Nullable String zone,
+    @Nullable Boolean workerOnly,
     @Nullable Double forS,
     double overS,
     @Nullable Double everyS,
@@ -91,6 +93,10 @@ public record Fault(
       checkArgument(pickers == 0 && overS == 0, "%s picks no peers", kind);
     }
     checkArgument(kind != Kind.JOIN || count != null, "join takes count");
+    checkArgument(
+        workerOnly == null || (kind.picksPeers() && kind != Kind.JOIN),
+        "%s takes no worker_only",
+        kind);
     checkArgument(count == null || count > 0, "count must be 1 or more");
     checkArgument(
         fraction == null || (fraction > 0 && fraction <= 1), "fraction must be over 0, up to 1");
@@ -111,5 +117,9 @@ public record Fault(
         "ms must be more than 0, and at most a day");
     lanes = Collections.unmodifiableMap(new LinkedHashMap<>(requireNonNullElse(lanes, Map.of())));
     checkArgument(lanes.isEmpty() != (kind == Kind.REWEIGHT), "lanes and reweight go together");
+  }
+
+  public boolean mayPick(Workload.Group group) {
+    return workerOnly == null || workerOnly == group.workerOnly();
   }
 }

@@ -47,6 +47,7 @@ public record Workload(
    * @param memoryMb what each simulated peer has for its tasks
    * @param cpuMsPerTask how long a task keeps the simulated peers' own threads busy
    * @param devices how many each peer has of each kind
+   * @param workerOnly they hold no shard and no vote, and the load sends no call to them
    */
   public record Group(
       int peers,
@@ -55,7 +56,8 @@ public record Workload(
       String zone,
       @Nullable Long memoryMb,
       double cpuMsPerTask,
-      Map<String, Integer> devices) {
+      Map<String, Integer> devices,
+      boolean workerOnly) {
     private static final long DEFAULT_SLOT_MEMORY_MB = 4096;
 
     public Group {
@@ -81,6 +83,21 @@ public record Workload(
         @Nullable Long memoryMb,
         double cpuMsPerTask) {
       this(peers, slots, labels, zone, memoryMb, cpuMsPerTask, Map.of());
+    }
+
+    public Group(
+        int peers,
+        int slots,
+        List<String> labels,
+        String zone,
+        @Nullable Long memoryMb,
+        double cpuMsPerTask,
+        Map<String, Integer> devices) {
+      this(peers, slots, labels, zone, memoryMb, cpuMsPerTask, devices, false);
+    }
+
+    public Group asWorkerOnly() {
+      return new Group(peers, slots, labels, zone, memoryMb, cpuMsPerTask, devices, true);
     }
 
     public boolean has(Map<String, Integer> needed) {

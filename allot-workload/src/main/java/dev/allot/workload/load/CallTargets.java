@@ -1,6 +1,7 @@
 package dev.allot.workload.load;
 
 import dev.allot.workload.driver.Machines;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -8,11 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /**
  * Picks the peer for a call. Like a client behind a health check, it knows which peers the workload
- * has stopped; of any other trouble it learns by failing.
+ * has stopped; of any other trouble it learns by failing. It calls no worker-only peer.
  */
 final class CallTargets {
   private static final long SHUN_MICROS = 2_000_000;
@@ -28,12 +28,23 @@ final class CallTargets {
   private final BitSet down = new BitSet();
   private final BitSet cutOff = new BitSet();
   private final Map<Integer, Long> shunnedUntil = new HashMap<>();
+  private final IntPredicate workerOnly;
+  private final List<Integer> stable = new ArrayList<>();
   private int peers;
 
-  CallTargets(int peers, Clock clock, SplittableRandom random) {
-    this.peers = peers;
+  CallTargets(int peers, IntPredicate workerOnly, Clock clock, SplittableRandom random) {
+    this.workerOnly = workerOnly;
+    growTo(peers);
     this.clock = clock;
     this.random = random;
+  }
+
+  private void growTo(int count) {
+    for (; peers < count; peers++) {
+      if (!workerOnly.test(peers)) {
+        stable.add(peers);
+      }
+    }
   }
 
   int count() {
@@ -72,13 +83,16 @@ final class CallTargets {
   }
 
   void setDown(int peer, boolean isDown) {
-    peers = Math.max(peers, peer + 1);
-    down.set(peer, isDown);
+    growTo(peer + 1);
+    down.set(peer, isDown && !workerOnly.test(peer));
   }
 
   void setCutOff(List<Machines.Split> splits) {
     cutOff.clear();
-    splits.forEach(split -> split.peers().forEach(cutOff::set));
+    splits.stream()
+        .flatMap(split -> split.peers().stream())
+        .filter(peer -> !workerOnly.test(peer))
+        .forEach(cutOff::set);
   }
 
   void shun(int peer) {
@@ -95,21 +109,25 @@ final class CallTargets {
   }
 
   private boolean onLargerSide(int peer) {
-    return cutOff.get(peer) == (2 * cutOff.cardinality() > peers);
+    return cutOff.get(peer) == (2 * cutOff.cardinality() > stable.size());
   }
 
   /** With no peer that suits it takes any live one, and with none alive any at all. */
   private int pick(IntPredicate suits) {
     for (int draw = 0; draw < DRAWS; draw++) {
-      int peer = random.nextInt(peers);
+      int peer = anyAtAll();
       boolean shunned = shunnedUntil.getOrDefault(peer, Long.MIN_VALUE) > clock.now();
       if (!down.get(peer) && !shunned && suits.test(peer)) {
         return peer;
       }
     }
-    int[] live = IntStream.range(0, peers).filter(peer -> !down.get(peer)).toArray();
+    int[] live = stable.stream().mapToInt(peer -> peer).filter(peer -> !down.get(peer)).toArray();
     int[] suiting = Arrays.stream(live).filter(suits).toArray();
     int[] choice = suiting.length > 0 ? suiting : live;
-    return choice.length > 0 ? choice[random.nextInt(choice.length)] : random.nextInt(peers);
+    return choice.length > 0 ? choice[random.nextInt(choice.length)] : anyAtAll();
+  }
+
+  private int anyAtAll() {
+    return stable.get(random.nextInt(stable.size()));
   }
 }

@@ -94,14 +94,15 @@ final class FaultPlan {
     Span moment = new Span(from, from + 1);
     // No peer is stopped twice at once. A split or a clock needs it only to be there at the start.
     Span needed = fault.kind().stopsPeer() ? new Span(from, Math.max(to, from + 1)) : moment;
-    List<Integer> free = new ArrayList<>(presentThroughout(needed));
+    List<Integer> free = new ArrayList<>(presentThroughout(needed, fault));
     Collections.shuffle(free, random);
     int wanted;
     if (fault.zone() != null) {
       free.removeIf(peer -> !workload.groupOf(peer).zone().equals(fault.zone()));
       wanted = Math.max(1, free.size());
     } else if (fault.fraction() != null) {
-      wanted = Math.max(1, (int) Math.round(fault.fraction() * presentThroughout(moment).size()));
+      wanted =
+          Math.max(1, (int) Math.round(fault.fraction() * presentThroughout(moment, fault).size()));
     } else {
       wanted = requireNonNull(fault.count());
     }
@@ -113,8 +114,9 @@ final class FaultPlan {
     return free.subList(0, Math.min(wanted, free.size()));
   }
 
-  private List<Integer> presentThroughout(Span span) {
+  private List<Integer> presentThroughout(Span span, Fault fault) {
     return IntStream.range(0, away.size())
+        .filter(peer -> fault.mayPick(workload.groupOf(peer)))
         .filter(peer -> away.get(peer).stream().noneMatch(span::overlaps))
         .boxed()
         .toList();

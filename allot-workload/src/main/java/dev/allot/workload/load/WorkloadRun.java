@@ -64,7 +64,12 @@ public final class WorkloadRun {
     SplittableRandom random = new SplittableRandom(~workload.seed());
     Clock clock = new Clock(driver);
     int peers = requireNonNullElse(options.foreignPeers(), workload.initialPeers().size());
-    CallTargets targets = new CallTargets(peers, clock, random.split());
+    CallTargets targets =
+        new CallTargets(
+            peers,
+            peer -> options.foreignPeers() == null && workload.groupOf(peer).workerOnly(),
+            clock,
+            random.split());
     History history = new History(workload, options.keyPrefix());
     client = new Client(driver, clock, targets, new Calls(driver, clock, targets), history);
     streams = new Streams(client, random.split());

@@ -46,6 +46,12 @@ public final class UpCommand extends Subcommand {
   @Option(names = "--peers", paramLabel = "N", description = "Peers, 3 or more. Default: 5.")
   int peers = 5;
 
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description = "Worker-only peers besides those. A pool that exists grows to so many.")
+  int workers;
+
   @Option(names = "--slots", paramLabel = "N", description = "Slots of each peer. Default: 4.")
   int slots = 4;
 
@@ -69,12 +75,19 @@ public final class UpCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException {
+    if (workers < 0 || workers > MAX_PEERS) {
+      throw usage("--workers must be from 0 to " + MAX_PEERS);
+    }
+    if (peerArguments.contains(PeerSpec.WORKER_ONLY)) {
+      throw usage("a pool cannot be all worker-only; add such peers with --workers N");
+    }
     var pools = new LocalPools(host());
     Path folder = pools.folderIn(dir);
     LocalPool pool = LocalPool.existsIn(folder) ? resume(LocalPool.open(folder)) : found(folder);
     pools.makeCurrent(pool);
+    addWorkers(pool);
 
-    var client = new AllotClient(new ClientConfig(pool.urls(), pool.token()));
+    var client = new AllotClient(new ClientConfig(pool.stableUrls(), pool.token()));
     String lane = LaneShares.leaves(client.lanes()).getFirst();
     err().println(Text.count(pool.peers().size(), "peer") + " are up, in " + folder + ". Try:");
     err().println("  allot submit --lane " + lane + " --wait -- echo hello");
@@ -83,9 +96,16 @@ public final class UpCommand extends Subcommand {
     out()
         .println(
             "export ALLOT_URL="
-                + pool.urls().stream().map(URI::toString).collect(Collectors.joining(",")));
+                + pool.stableUrls().stream().map(URI::toString).collect(Collectors.joining(",")));
     out().println("export ALLOT_TOKEN=" + pool.token());
     return OK;
+  }
+
+  /** They have as many slots as the pool's other peers. */
+  private void addWorkers(LocalPool pool) {
+    int missing = workers - (pool.peers().size() - pool.stableUrls().size());
+    var worker = new PeerSpec(pool.peer(0).slots(), List.of(), null, List.of(PeerSpec.WORKER_ONLY));
+    pool.grow(Collections.nCopies(Math.max(0, missing), worker));
   }
 
   private LocalPool found(Path folder) throws IOException {

@@ -113,6 +113,11 @@ public class PeerCommand extends Subcommand {
   String zone = "";
 
   @Option(
+      names = "--worker-only",
+      description = "Only run tasks, and hold no shard and no vote. For machines that may vanish.")
+  boolean workerOnly;
+
+  @Option(
       names = "--grace",
       paramLabel = "TIME",
       description =
@@ -225,6 +230,7 @@ public class PeerCommand extends Subcommand {
         labels,
         DeviceOption.names(devices),
         zone,
+        workerOnly,
         grace,
         hide,
         !noIsolation,

@@ -24,7 +24,7 @@ public final class PeersCommand extends ReportCommand<Peers> {
     var table =
         new Table(
             "ID", "ADDRESS", "STATE", ">SLOTS", "HOST", "URL", "ZONE", "LABELS", "DEVICES", "DISK",
-            "SINCE");
+            "ROLE", "SINCE");
     for (Peers.Peer peer : peers.withGone()) {
       if (peer.state().equals("left") && !peer.cordoned()) {
         continue;
@@ -40,6 +40,7 @@ public final class PeersCommand extends ReportCommand<Peers> {
           String.join(",", peer.labels()),
           Joiner.on(",").withKeyValueSeparator("=").join(peer.devices()),
           peer.disk(),
+          peer.workerOnly() ? "worker" : "stable",
           PeerText.since(peer));
     }
     table.print(out());
