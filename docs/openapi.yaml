@@ -801,6 +801,7 @@ components:
         name: {type: string, description: The token's name.}
         account: {type: string, description: "The token's Unix account, or empty for none. By default, the one that it has now."}
         lane: {type: string, description: "Tells the task's lane from a later one of its name, in which it is not run again. For a result of 0.5.0 that is in the lane of today, give `present`."}
+        hold: {type: string, description: "For a task that was sent held. The pool's own reruns tell by it whether the job was released since."}
     Outcomes:
       type: object
       required: [tasks]

@@ -11,15 +11,21 @@ import org.jspecify.annotations.Nullable;
  * @param account the Unix account that the token had, or empty if it had none. Null if the task is
  *     from before accounts were recorded.
  * @param lane tells the task's lane from a later one of its name; null if it is not known
+ * @param hold if the task was sent held, this tells which releases of its job came after that
  */
-public record FirstSender(String name, @Nullable String account, @Nullable String lane) {
+public record FirstSender(String name, @Nullable String account, @Nullable String lane, @Nullable String hold) {
   /** For an old result, which names no lane, of a caller that has found it in today's. */
   public static final String PRESENT_LANE = "present";
 
-  public static FirstSender of(@Nullable Sender sender, long laneSerial) {
+  public FirstSender(String name, @Nullable String account, @Nullable String lane) {
+    this(name, account, lane, null);
+  }
+
+  public static FirstSender of(@Nullable Sender sender, long laneSerial, @Nullable Long heldIn) {
     String lane = Long.toString(laneSerial);
+    String hold = heldIn == null ? null : heldIn.toString();
     return sender == null
-        ? new FirstSender("", "", lane)
-        : new FirstSender(sender.name(), requireNonNullElse(sender.account(), ""), lane);
+        ? new FirstSender("", "", lane, hold)
+        : new FirstSender(sender.name(), requireNonNullElse(sender.account(), ""), lane, hold);
   }
 }

@@ -1,5 +1,6 @@
 package dev.allot.rpc;
 
+import dev.allot.shard.record.Waiver;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.allot.api.TaskQuery;
 import dev.allot.shard.job.JobControl;
@@ -98,7 +99,7 @@ public sealed interface Request {
   record SettleJobs(long request, List<Settlement> jobs) implements Request {}
 
   /** Answered with {@link Response.Noted}. */
-  record CloseJob(long laneVersion, JobRef name, @Nullable String part, boolean abandon)
+  record CloseJob(long laneVersion, JobRef name, @Nullable String part, boolean abandon, @Nullable Waiver waiver)
       implements Request {}
 
   /** To the job's home. Answered with {@link Response.Controlled}. */

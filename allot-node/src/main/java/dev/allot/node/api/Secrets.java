@@ -130,14 +130,17 @@ final class Secrets {
         && (SECRET_NAME.matcher(names).find() || SECRET_VALUE.matcher(value).find());
   }
 
-  /** It depends on all that decides what the process does, and not on limits or placement. */
+  /** A further component would keep values that earlier releases showed from opening. */
+ private record SealedFor(String name, @Nullable String account, @Nullable String lane) {}
+
+/** It depends on all that decides what the process does, and not on limits or placement. */
   private static byte[] keyFor(
       String poolSecret, String taskId, TaskRequest task, Map<String, String> shape) {
-    List<@Nullable Object> work =
+    FirstSender first = task.firstSender();
+List<@Nullable Object> work =
         Arrays.asList(
             "allot sealed variables",
-            taskId,
-            task.firstSender(),
+            taskId, first == null ? null : new SealedFor(first.name(), first.account(), first.lane()),
             task.lane(),
             task.command(),
             task.script(),

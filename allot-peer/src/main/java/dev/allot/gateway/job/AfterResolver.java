@@ -193,8 +193,11 @@ final class AfterResolver {
 
   /** The jobs that a name means, given in the task's own lane. Empty if there is no such job. */
   List<JobRef> meaningOf(JobRef name) {
-    JobRef withId = byId.get(idOf(name));
-    return withId != null && named(name).isEmpty() ? List.of(withId) : named(name);
+    return meansAnId(name) ? List.of(requireNonNull(byId.get(idOf(name)))) : named(name);
+  }
+
+  boolean meansAnId(JobRef name) {
+    return byId.containsKey(idOf(name)) && named(name).isEmpty();
   }
 
   private List<JobRef> named(JobRef name) {

@@ -1,5 +1,9 @@
 package dev.allot.gateway.job;
 
+import dev.allot.shard.record.Waiver;
+import dev.allot.shard.job.JobTally;
+import java.util.TreeMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -163,10 +167,46 @@ public final class JobCalls {
   public void close(JobClose close, Reply<List<Job>> reply) {
     TaskRules.checkName("part", close.part());
     JobRef name = nameOf(close.lane(), close.job());
+    if (close.part() != null || Boolean.TRUE.equals(close.abandon())) {
+      closeAtHome(close, name, null, reply);
+    } else {
+      homes.find(lanes(), List.of(name), Reply.of(found -> waive(close, name, found.get(name), reply), reply::fail));
+    }
+  }
+
+  private void waive(JobClose close, JobRef name, @Nullable JobRecord record, Reply<List<Job>> reply) {
+    if (record == null || record.missing() == 0) {
+      closeAtHome(close, name, null, reply);
+      return;
+    }
+    Map<Integer, JobTally> tallies = new TreeMap<>();
+    askShardsOf(name, new Request.CountJobs(List.of(name.lane()), name.job(), ""), 0,
+        answer -> answer.counted().counts().stream()
+            .filter(count -> count.job().equals(record.ref))
+            .forEach(count -> tallies.put(answer.counted().shard(), count.tally())),
+        away -> {
+          if (away.isEmpty()) {
+            closeAtHome(close, name, new Waiver(record.ref, record.gapRequests(), tallies), reply);
+          } else {
+            reply.fail(new ApiError(ApiError.Code.UNAVAILABLE, Outage.ofShards(away)));
+          }
+        });
+  }
+
+  private void askShardsOf(JobRef job, Request request, long holdMs, Consumer<Response.Jobs> onAnswer, Consumer<List<Integer>> onEnd) {
+    new Gather<>(rpc, Response.Jobs.class, onAnswer)
+        .atOnce(lanes().get(job.lane()).shards().stream().map(shard -> new Gather.Question(shard, request)).toList(), holdMs, onEnd);
+  }
+
+  private void closeAtHome(JobClose close, JobRef name, @Nullable Waiver waiver, Reply<List<Job>> reply) {
+    if (!name.livesIn(lanes())) {
+      reply.ok(List.of());
+      return;
+    }
     rpc.call(
         name.homeIn(lanes()),
         new Request.CloseJob(
-            lanes().version(), name, close.part(), Boolean.TRUE.equals(close.abandon())),
+            lanes().version(), name, close.part(), Boolean.TRUE.equals(close.abandon()), waiver),
         0,
         Response.Noted.class,
         _ -> countOne(name, reply),
@@ -189,14 +229,7 @@ public final class JobCalls {
           answer.counted().records().stream()
               .map(RecordRow::mend)
               .filter(mend -> mend != null && !mend.state().ended())
-              .forEach(mend -> reruns.add(requireNonNull(mend).rerun()));
-        };
-    new Gather<>(rpc, Response.Jobs.class, onAnswer)
-        .atOnce(
-            lanes().get(name.lane()).shards().stream()
-                .map(shard -> new Gather.Question(shard, request))
-                .toList(),
-            CANCEL_HOLD_MS,
+              .forEach(mend -> reruns.add(requireNonNull(mend).rerun())); }; askShardsOf(name, request, CANCEL_HOLD_MS, onAnswer,
             away -> {
               if (reruns.isEmpty() || !away.isEmpty()) {
                 answer(sums, away, reply.mapping(JobPage::jobs));

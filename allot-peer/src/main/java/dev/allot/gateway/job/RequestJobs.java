@@ -1,5 +1,7 @@
 package dev.allot.gateway.job;
 
+import java.util.TreeMap;
+import dev.allot.shard.job.Dependency.Naming;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -103,7 +105,7 @@ public final class RequestJobs {
     }
   }
 
-  private record Wait(JobRef name, WaitKind kind) {}
+  private record Wait(JobRef name, WaitKind kind, Naming naming, boolean done) {}
 
   /** {@code number} tells the request from all others. */
   public RequestJobs(
@@ -173,7 +175,7 @@ public final class RequestJobs {
     }
     List<Wait> waits = new ArrayList<>();
     for (WaitKind kind : WaitKind.ALL) {
-      Set<JobRef> jobs = new TreeSet<>(JobRef.ORDER);
+      Map<JobRef, Naming> jobs = new TreeMap<>(JobRef.ORDER);
       for (JobRef name : member.named(member.spec.job().awaited(kind))) {
         List<JobRef> meaning = resolver.meaningOf(name);
         if (meaning.isEmpty()) {
@@ -181,11 +183,15 @@ public final class RequestJobs {
               "%s: there is no job '%s', or its results have expired; send that job first"
                   .formatted(kind.field, name.job());
         }
-        meaning.stream().filter(job -> !resolver.isDone(job, kind)).forEach(jobs::add);
+        // A lane that is done may be extended while the task waits for another.
+        if (!meaning.stream().allMatch(job -> resolver.isDone(job, kind))) {
+          Naming naming = resolver.meansAnId(name) ? Naming.BY_ID : Naming.BY_NAME;
+          meaning.forEach(job -> jobs.merge(job, naming, Naming::and));
+        }
       }
       Collection<JobRef> inOrder =
-          kind == WaitKind.EACH && !jobs.isEmpty() ? sourcesOfItem(member, jobs, resolver) : jobs;
-      inOrder.forEach(job -> waits.add(new Wait(job, kind)));
+          kind == WaitKind.EACH && !jobs.isEmpty() ? sourcesOfItem(member, jobs.keySet(), resolver) : jobs.keySet();
+ for (JobRef job : inOrder) { waits.add(new Wait(job, kind, jobs.getOrDefault(job, Naming.BY_NAME), resolver.isDone(job, kind))); }
     }
     List<JobRef> awaited = waits.stream().map(Wait::name).distinct().toList();
     member.waits = waits;
@@ -393,7 +399,7 @@ public final class RequestJobs {
       JobRef name = wait.name();
       JobEntry own = entries.get(name);
       JobRef job = own != null ? own.job() : requireNonNull(awaitedElsewhere.get(name));
-      after.add(Dependency.on(job, wait.kind(), requireNonNull(siblingsKnown.get(name))));
+      after.add(Dependency.on(job, wait.kind(), requireNonNull(siblingsKnown.get(name)), wait.naming(), wait.done()));
     }
     return new NewTask(
         member.lane.id(),

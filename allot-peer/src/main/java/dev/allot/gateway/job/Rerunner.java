@@ -379,10 +379,8 @@ public final class Rerunner {
                               && firsts.contains(Reruns.firstOf(job))));
     }
 
-    /** A result does not say when its task was sent held, so any release counts. */
-    private boolean staysHeld(TaskRequest first) {
-      return holds != null
-          && (holds.held() || (Boolean.TRUE.equals(first.hold()) && holds.releasedIn() == 0));
+    private boolean staysHeld(FirstSender sender) {
+      return holds != null && holds.holdsSentIn(sender.hold() == null ? null : Long.valueOf(sender.hold()));
     }
 
     private TaskRequest again(Task task) {
@@ -406,7 +404,7 @@ public final class Rerunner {
           .afterAny(keepsWaits ? first.afterAny() : null)
           .afterFailure(keepsWaits ? first.afterFailure() : null)
           .afterEach(keepsWaits ? first.afterEach() : null)
-          .hold(staysHeld(first) ? true : null)
+          .hold(staysHeld(sender) ? true : null)
           .position(task.item())
           .firstSender(sender)
           .build();

@@ -1,5 +1,9 @@
 package dev.allot.shard.job;
 
+import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.Set;
+import java.util.Map;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
@@ -14,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param failure why its tasks will never start
  * @param passed the places of the dependencies that no longer hold it back
  * @param unmet those of them that gave it nothing to do
+ * @param round how often the lanes of a job have been asked again
+ * @param endings by place, those of the last verdicts on jobs that span lanes
+ * @param moved whether one of these has changed in this round
  */
 public record Gate(
     long tasksAwaited,
@@ -21,25 +28,41 @@ public record Gate(
     @Nullable String failure,
     boolean mayCloseCycle,
     boolean blind,
-    List<Integer> passed,
-    List<Integer> unmet) {
-
-  public static final Gate UNDECIDED = undecided(List.of(), List.of());
+    List<Integer> passed, List<Integer> unmet, int round, Map<Integer, Long> endings, boolean moved) {
+  public static final Gate UNDECIDED = blank(false, null);
 
   public Gate {
     passed = requireNonNullElse(passed, List.of());
     unmet = requireNonNullElse(unmet, List.of());
+    endings = requireNonNullElse(endings, Map.of());
   }
 
-  private static Gate undecided(List<Integer> passed, List<Integer> unmet) {
-    return new Gate(0, false, null, false, false, passed, unmet);
+  private static Gate blank(boolean decided, @Nullable String failure) {
+    return new Gate(0, decided, failure, false, false, List.of(), List.of(), 0, Map.of(), false);
   }
 
-  /** The first verdict on a dependency stands. */
-  Gate passing(int place, boolean isUnmet) {
-    return passed.contains(place)
-        ? this
-        : undecided(with(passed, place), isUnmet ? with(unmet, place) : unmet);
+  /** A round's first verdict on a dependency stands. So does the last on a job that has expired. */
+  Gate passing(int place, Letter.Verdict verdict, boolean spansLanes) {
+    if (passed.contains(place)) {
+      return this;
+    }
+    Set<Integer> unmetNow = new TreeSet<>(unmet);
+    Map<Integer, Long> endingsNow = new TreeMap<>(endings);
+    if (verdict.unmet()) {
+      unmetNow.add(place);
+    } else if (verdict.endings() != null) {
+      unmetNow.remove(place);
+    }
+    if (spansLanes && verdict.endings() != null) {
+      endingsNow.put(place, verdict.endings());
+    }
+    return new Gate(0, false, null, false, false, with(passed, place), List.copyOf(unmetNow), round, endingsNow, moved || !endingsNow.equals(endings));
+  }
+
+  /** Lanes answer at different times, so only two equal rounds show that all had ended at once. */
+  Gate nextRound() {
+    List<Integer> others = passed.stream().filter(place -> !endings.containsKey(place)).toList();
+    return new Gate(0, false, null, false, false, others, unmet, round + 1, endings, false);
   }
 
   private static List<Integer> with(List<Integer> places, int more) {
@@ -47,7 +70,7 @@ public record Gate(
   }
 
   public static Gate decidedWith(@Nullable String failure) {
-    return new Gate(0, true, failure, false, false, List.of(), List.of());
+    return blank(true, failure);
   }
 
   public boolean open() {

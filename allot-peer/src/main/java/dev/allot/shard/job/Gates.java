@@ -1,5 +1,6 @@
 package dev.allot.shard.job;
 
+import com.google.common.collect.Iterables;
 import dev.allot.api.Task;
 import dev.allot.shard.ShardState;
 import dev.allot.shard.claim.Cancellations;
@@ -82,19 +83,24 @@ public final class Gates {
   public void receive(Letter.Verdict verdict) {
     Letter.Follow asked = verdict.of();
     TaskQueue queue = parking.load(asked.queue());
-    if (queue == null || !queue.awaitsJobs() || queue.row().tail() != asked.tasks()) {
+    if (queue == null || !queue.awaitsJobs() || queue.row().tail() != asked.tasks() || queue.gate.round() != asked.round()) {
       return;
     }
-    queue.gate =
-        queue.gate.passing(queue.key().dependencies().indexOf(asked.on()), verdict.unmet());
+    List<Dependency> all = queue.key().dependencies();
+    boolean spansLanes = all.stream().filter(asked.on()::isOneWith).count() > 1;
+    queue.gate = queue.gate.passing(all.indexOf(asked.on()), verdict, spansLanes);
     if (verdict.failure() != null) {
       unfollow(queue);
       String job = asked.on().ref().describe(state.lanes);
       decide(queue, WAS_TO_FOLLOW + job + ", " + verdict.failure());
-    } else if (awaitedBy(queue.row()).isEmpty()) {
-      decide(queue, reasonToSkip(queue));
-    } else {
+    } else if (!awaitedBy(queue.row()).isEmpty()) {
       state.changed(queue);
+    } else if (queue.gate.moved()) {
+      queue.gate = queue.gate.nextRound();
+      state.changed(queue);
+      follow(queue.row());
+    } else {
+      decide(queue, reasonToSkip(queue));
     }
   }
 
@@ -111,18 +117,12 @@ public final class Gates {
   private @Nullable String reasonToSkip(TaskQueue queue) {
     List<Dependency> all = queue.key().dependencies();
     Set<Dependency> unmet = queue.gate.unmet().stream().map(all::get).collect(Collectors.toSet());
-    for (Dependency on : all) {
+    for (Dependency on : Iterables.filter(all, unmet::contains)) {
       if (on.kind() != WaitKind.FAILURE) {
-        if (unmet.contains(on)) {
-          return Task.SKIPPED
-              + WAS_TO_FOLLOW
-              + on.ref().describe(state.lanes)
-              + ", which was skipped";
-        }
-      } else if (all.stream()
-          .filter(other -> other.kind() == WaitKind.FAILURE && other.job().equals(on.job()))
-          .allMatch(unmet::contains)) {
-        // A job that spans lanes has failed if it has in any of them.
+        return Task.SKIPPED + WAS_TO_FOLLOW + on.ref().describe(state.lanes) + ", which was skipped";
+      }
+      // A job that spans lanes has failed if it has in any of them.
+      if (on.naming() != Dependency.Naming.BY_NAME || all.stream().filter(on::isOneWith).allMatch(unmet::contains)) {
         return Task.SKIPPED + "it was to run if job " + on.job() + " failed, which it did not";
       }
     }
@@ -172,7 +172,7 @@ public final class Gates {
               on,
               queue.id(),
               queue.tail(),
-              queue.key().jobIn(state.lanePart(queue.key().lane()).serial)));
+              queue.key().jobIn(state.lanePart(queue.key().lane()).serial), queue.gate().round()));
     }
   }
 

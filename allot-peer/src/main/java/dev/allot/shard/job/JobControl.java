@@ -29,7 +29,12 @@ public record JobControl(long version, boolean held, long releasedIn, @Nullable 
 
   /** A release lifts only the holds that were asked for before it. */
   public boolean holds(QueueKey queue) {
-    return held || (queue.heldIn() != null && releasedIn <= queue.heldIn());
+    return holdsSentIn(queue.heldIn());
+  }
+
+  /** {@code heldIn} is as in {@link QueueKey}. */
+  public boolean holdsSentIn(@Nullable Long heldIn) {
+    return held || (heldIn != null && releasedIn <= heldIn);
   }
 
   public int priorityOf(QueueKey queue) {

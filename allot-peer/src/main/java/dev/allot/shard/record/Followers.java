@@ -49,7 +49,7 @@ final class Followers {
     }
     byte[] key = RowKeys.follower(record.ref, shard, follow.queue(), follow.on().kind());
     Follower known = batch.get(key, Follower.class);
-    if (known == null || known.asked().tasks() < follow.tasks()) {
+    if (known == null || follow.supersedes(known.asked())) {
       batch.put(key, new Follower(shard, follow));
       record.followers += known == null ? 1 : 0;
       record.followedByItem |= follow.on().kind() == WaitKind.EACH;
@@ -106,7 +106,8 @@ final class Followers {
 
   private Letter.@Nullable Verdict verdictOn(@Nullable JobRecord record, Letter.Follow follow) {
     if (record == null) {
-      return new Letter.Verdict(follow, Gates.FORGOTTEN, false);
+      boolean hadPassed = follow.round() > 0 || follow.on().wasDone();
+      return new Letter.Verdict(follow, hadPassed ? null : Gates.FORGOTTEN, false, null);
     }
     Letter.Verdict verdict = record.verdictOn(follow);
     successors.note(follow, verdict);

@@ -188,7 +188,9 @@ public final class JobRecord {
     }
   }
 
-  public List<String> openParts() {
+  public List<Long> gapRequests() { return List.copyOf(gaps.keySet()); }
+
+public List<String> openParts() {
     return List.copyOf(openParts.keySet());
   }
 
@@ -371,15 +373,15 @@ public final class JobRecord {
     Integer known = follower.on().siblings();
     if (known != null && siblings.size() > known) {
       return new Letter.Verdict(
-          follower, "which has gained a lane since; rerun this task to wait for all of it", false);
+          follower, "which has gained a lane since; rerun this task to wait for all of it", false, endings);
     }
     if (!hasVerdictOn(follower.on().kind())) {
       return null;
     }
     return switch (follower.on().kind()) {
-      case SUCCESS -> new Letter.Verdict(follower, failure(), skipped());
-      case FAILURE -> new Letter.Verdict(follower, null, state() == Job.State.SUCCEEDED);
-      case END, EACH -> new Letter.Verdict(follower, null, false);
+      case SUCCESS -> new Letter.Verdict(follower, failure(), skipped(), endings);
+      case FAILURE -> new Letter.Verdict(follower, null, state() == Job.State.SUCCEEDED, endings);
+      case END, EACH -> new Letter.Verdict(follower, null, false, endings);
     };
   }
 

@@ -154,8 +154,7 @@ public final class RecordStore {
     }
   }
 
-  void dropGaps(JobRecord record) {
-    for (long request : List.copyOf(record.gaps.keySet())) {
+  void dropGaps(JobRecord record, List<Long> requests) { for (long request : requests) {
       setGap(record, request, RecordRow.Stage.SETTLED, 0, List.of());
     }
   }
@@ -230,7 +229,7 @@ public final class RecordStore {
       tellOrigin(
           record, tasks -> new RecordRow.Mend(record.ref, tasks, last, failure, true, false));
     }
-    dropGaps(record);
+    dropGaps(record, record.gapRequests());
     batch.delete(RowKeys.jobRecord(record.ref.lane(), record.ref.job()));
     batch.delete(RowKeys.jobId(record.id));
     // A control is also on shards that have no task of the job.

@@ -322,7 +322,7 @@ public final class Registry {
   }
 
   /** With no part and no {@code abandon}, the job is declared whole as it is. */
-  public void close(JobRef name, @Nullable String part, boolean abandon) {
+  public void close(JobRef name, @Nullable String part, boolean abandon, @Nullable Waiver waiver) {
     JobRecord record = records.named(name);
     if (record == null && abandon && state.lanes.get(name.lane()).open()) {
       record = records.create(name, true);
@@ -337,7 +337,10 @@ public final class Registry {
       record.closePart(part);
     } else if (!abandon) {
       record.openParts().forEach(record::closePart);
-      records.dropGaps(record);
+      if (waiver != null && waiver.job().equals(record.ref)) {
+        waiver.tallies().forEach(record::count);
+        records.dropGaps(record, waiver.requests());
+      }
       record.unlisted = 0;
       record.size = 0;
     }

@@ -108,9 +108,9 @@ public final class Results {
 
   /** As it is shown to those who may run it again. */
   private TaskRequest forRerun(OpenTask task) {
-    long laneSerial = state.queueOf(task.ref()).lanePart.serial;
+    TaskQueue queue = state.queueOf(task.ref());
     return task.spec().toRequest().toBuilder()
-        .firstSender(FirstSender.of(task.spec().sender(), laneSerial))
+        .firstSender(FirstSender.of(task.spec().sender(), queue.lanePart.serial, queue.key().heldIn()))
         .build();
   }
 

@@ -1,5 +1,7 @@
 package dev.allot.sim.stories;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.allot.sim.stories.Stage.inJob;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
@@ -139,6 +141,47 @@ class BrokenRequestStoriesTest {
     assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
     stage.world.runForMs(11_000);
     assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFollowerWaitsForALaneThatIsExtendedAfterItHadSucceeded(boolean peerDies) {
+    TaskRequest slow = inJob("a", "frames").toBuilder().sleepMs(3_000L).build();
+    stage.submit(List.of(slow, inJob("small", "frames")));
+    List<TaskRequest> more =
+        List.of(
+            inJob("a", "frames").withKey("k"),
+            inJob("small", "frames").toBuilder().key("k").sleepMs(20_000L).build());
+    if (peerDies) {
+      stage.world.runForMs(4_000);
+      stage.replicas(homeIn("small")).getFirst().machine().crash();
+      sendAndDie(List.of(more), Response.JobsOpened.class);
+      stage.world.runForMs(10_000);
+      assertThat(stage.jobs("frames")).map(Job::missing).containsExactly(1L, 0L);
+    }
+    String id = follow("a");
+    stage.world.runForMs(1_000);
+    stage.submit(more);
+
+    stage.world.runForMs(10_000);
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
+    stage.world.runForMs(11_000);
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void aJobThatIsClosedJustAfterAPeerDiedCountsWhatThatPeerStored() {
+    stage.send(frames("a", 0, 1), new OpenPart("a", "frames", "p", null, null));
+    String id = follow("a");
+    stage.world.runForMs(1_000);
+    TaskRequest slow = inJob("a", "frames").toBuilder().sleepMs(20_000L).build();
+    sendAndDie(List.of(List.of(slow)), Response.Admissions.class);
+    stage.close("a", "frames", null);
+
+    stage.world.runForMs(10_000);
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
+    stage.world.runForMs(30_000);
+    assertSucceeds(id);
   }
 
   @Test

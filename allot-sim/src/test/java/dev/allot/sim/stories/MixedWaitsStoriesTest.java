@@ -1,5 +1,6 @@
 package dev.allot.sim.stories;
 
+import static dev.allot.sim.stories.PipelineStage.failing;
 import static dev.allot.sim.stories.PipelineStage.job;
 import static dev.allot.sim.stories.PipelineStage.runsOf;
 import static dev.allot.sim.stories.PipelineStage.sleep;
@@ -100,7 +101,7 @@ class MixedWaitsStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("a queue does not know whether its jobs were named by id")
+  
   void twoJobsOfOneNameThatAreNamedByIdMustBothFail() {
     sendFirst();
     stage.submit(1, sleep("first", 10).lane("b").build());
@@ -112,7 +113,7 @@ class MixedWaitsStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("a result does not say whether its task was sent held after the last release")
+  
   void aFollowerThatWasSentHeldAfterAReleaseIsStillHeldInItsRerun() {
     stage.submit(1, sleep("deploy", 10).build());
     hold("deploy", false);
@@ -123,6 +124,35 @@ class MixedWaitsStoriesTest {
     rerunWithFollowers("first", 5_000);
 
     assertThat(job(stage, "deploy.rerun-1").held()).isEqualTo(1);
+  }
+
+  @Test
+  void aNameAndAnIdOfOneNameAreJudgedApart() {
+    stage.submit(1, sleep("first", 10).build());
+    stage.submit(1, failing("first").lane("b").build());
+    stage.submit(List.of(sleep("both", 10).build(), failing("both").lane("b").build()));
+    for (String job : List.of("first", "both")) {
+      String inB = String.valueOf(stage.jobs(job).getLast().id());
+      stage.submit(1, sleep("after " + job, 10).afterFailure(List.of(job, inB)).build());
+    }
+    stage.world.runForMs(3_000);
+
+    assertThat(job(stage, "after first").skipped()).isEqualTo(1);
+    assertThat(job(stage, "after both").succeeded()).isEqualTo(1);
+  }
+
+  @Test
+  void aRerunHoldsOnlyTheFollowersThatNoReleaseHasReached() {
+    sendFirst();
+    stage.submit(2, sleep("deploy", 10).after(FIRST).hold(true).build());
+    stage.world.runForMs(2_000);
+    hold("deploy", false);
+    stage.submit(1, sleep("deploy", 10).after(FIRST).hold(true).build());
+    stage.world.runForMs(2_000);
+    rerunWithFollowers("first", 5_000);
+
+    assertThat(job(stage, "deploy.rerun-1").held()).isEqualTo(1);
+    assertThat(job(stage, "deploy.rerun-1").succeeded()).isEqualTo(2);
   }
 
   /** It fails unless it is given 3 s. */
