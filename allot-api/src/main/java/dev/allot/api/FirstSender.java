@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param lane tells the task's lane from a later one of its name; null if it is not known
  * @param hold if the task was sent held, this tells which releases of its job came after that
  */
-public record FirstSender(String name, @Nullable String account, @Nullable String lane, @Nullable String hold) {
+public record FirstSender(
+    String name, @Nullable String account, @Nullable String lane, @Nullable String hold) {
   /** For an old result, which names no lane, of a caller that has found it in today's. */
   public static final String PRESENT_LANE = "present";
 

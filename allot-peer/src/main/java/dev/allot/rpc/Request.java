@@ -1,6 +1,5 @@
 package dev.allot.rpc;
 
-import dev.allot.shard.record.Waiver;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.allot.api.TaskQuery;
 import dev.allot.shard.job.JobControl;
@@ -10,6 +9,7 @@ import dev.allot.shard.job.PermitReport;
 import dev.allot.shard.queue.NewTask;
 import dev.allot.shard.record.Opening;
 import dev.allot.shard.record.Settlement;
+import dev.allot.shard.record.Waiver;
 import dev.allot.shard.result.Bookmark;
 import dev.allot.shard.store.LaneKey;
 import dev.allot.shard.usage.ChargeHistory;
@@ -99,7 +99,12 @@ public sealed interface Request {
   record SettleJobs(long request, List<Settlement> jobs) implements Request {}
 
   /** Answered with {@link Response.Noted}. */
-  record CloseJob(long laneVersion, JobRef name, @Nullable String part, boolean abandon, @Nullable Waiver waiver)
+  record CloseJob(
+      long laneVersion,
+      JobRef name,
+      @Nullable String part,
+      boolean abandon,
+      @Nullable Waiver waiver)
       implements Request {}
 
   /** To the job's home. Answered with {@link Response.Controlled}. */

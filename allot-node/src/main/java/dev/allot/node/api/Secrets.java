@@ -131,16 +131,17 @@ final class Secrets {
   }
 
   /** A further component would keep values that earlier releases showed from opening. */
- private record SealedFor(String name, @Nullable String account, @Nullable String lane) {}
+  private record SealedFor(String name, @Nullable String account, @Nullable String lane) {}
 
-/** It depends on all that decides what the process does, and not on limits or placement. */
+  /** It depends on all that decides what the process does, and not on limits or placement. */
   private static byte[] keyFor(
       String poolSecret, String taskId, TaskRequest task, Map<String, String> shape) {
     FirstSender first = task.firstSender();
-List<@Nullable Object> work =
+    List<@Nullable Object> work =
         Arrays.asList(
             "allot sealed variables",
-            taskId, first == null ? null : new SealedFor(first.name(), first.account(), first.lane()),
+            taskId,
+            first == null ? null : new SealedFor(first.name(), first.account(), first.lane()),
             task.lane(),
             task.command(),
             task.script(),

@@ -1,9 +1,5 @@
 package dev.allot.gateway.job;
 
-import dev.allot.shard.record.Waiver;
-import dev.allot.shard.job.JobTally;
-import java.util.TreeMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -28,12 +24,16 @@ import dev.allot.rpc.RpcClient;
 import dev.allot.shard.job.JobCounts;
 import dev.allot.shard.job.JobRange;
 import dev.allot.shard.job.JobRef;
+import dev.allot.shard.job.JobTally;
 import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.RecordRow;
 import dev.allot.shard.record.RecordStore;
+import dev.allot.shard.record.Waiver;
 import dev.allot.task.TaskRules;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -170,20 +170,28 @@ public final class JobCalls {
     if (close.part() != null || Boolean.TRUE.equals(close.abandon())) {
       closeAtHome(close, name, null, reply);
     } else {
-      homes.find(lanes(), List.of(name), Reply.of(found -> waive(close, name, found.get(name), reply), reply::fail));
+      homes.find(
+          lanes(),
+          List.of(name),
+          Reply.of(found -> waive(close, name, found.get(name), reply), reply::fail));
     }
   }
 
-  private void waive(JobClose close, JobRef name, @Nullable JobRecord record, Reply<List<Job>> reply) {
+  private void waive(
+      JobClose close, JobRef name, @Nullable JobRecord record, Reply<List<Job>> reply) {
     if (record == null || record.missing() == 0) {
       closeAtHome(close, name, null, reply);
       return;
     }
     Map<Integer, JobTally> tallies = new TreeMap<>();
-    askShardsOf(name, new Request.CountJobs(List.of(name.lane()), name.job(), ""), 0,
-        answer -> answer.counted().counts().stream()
-            .filter(count -> count.job().equals(record.ref))
-            .forEach(count -> tallies.put(answer.counted().shard(), count.tally())),
+    askShardsOf(
+        name,
+        new Request.CountJobs(List.of(name.lane()), name.job(), ""),
+        0,
+        answer ->
+            answer.counted().counts().stream()
+                .filter(count -> count.job().equals(record.ref))
+                .forEach(count -> tallies.put(answer.counted().shard(), count.tally())),
         away -> {
           if (away.isEmpty()) {
             closeAtHome(close, name, new Waiver(record.ref, record.gapRequests(), tallies), reply);
@@ -193,12 +201,23 @@ public final class JobCalls {
         });
   }
 
-  private void askShardsOf(JobRef job, Request request, long holdMs, Consumer<Response.Jobs> onAnswer, Consumer<List<Integer>> onEnd) {
+  private void askShardsOf(
+      JobRef job,
+      Request request,
+      long holdMs,
+      Consumer<Response.Jobs> onAnswer,
+      Consumer<List<Integer>> onEnd) {
     new Gather<>(rpc, Response.Jobs.class, onAnswer)
-        .atOnce(lanes().get(job.lane()).shards().stream().map(shard -> new Gather.Question(shard, request)).toList(), holdMs, onEnd);
+        .atOnce(
+            lanes().get(job.lane()).shards().stream()
+                .map(shard -> new Gather.Question(shard, request))
+                .toList(),
+            holdMs,
+            onEnd);
   }
 
-  private void closeAtHome(JobClose close, JobRef name, @Nullable Waiver waiver, Reply<List<Job>> reply) {
+  private void closeAtHome(
+      JobClose close, JobRef name, @Nullable Waiver waiver, Reply<List<Job>> reply) {
     if (!name.livesIn(lanes())) {
       reply.ok(List.of());
       return;
@@ -229,14 +248,20 @@ public final class JobCalls {
           answer.counted().records().stream()
               .map(RecordRow::mend)
               .filter(mend -> mend != null && !mend.state().ended())
-              .forEach(mend -> reruns.add(requireNonNull(mend).rerun())); }; askShardsOf(name, request, CANCEL_HOLD_MS, onAnswer,
-            away -> {
-              if (reruns.isEmpty() || !away.isEmpty()) {
-                answer(sums, away, reply.mapping(JobPage::jobs));
-              } else {
-                cancel(reruns.getFirst(), Reply.of(_ -> countOne(name, reply), reply::fail));
-              }
-            });
+              .forEach(mend -> reruns.add(requireNonNull(mend).rerun()));
+        };
+    askShardsOf(
+        name,
+        request,
+        CANCEL_HOLD_MS,
+        onAnswer,
+        away -> {
+          if (reruns.isEmpty() || !away.isEmpty()) {
+            answer(sums, away, reply.mapping(JobPage::jobs));
+          } else {
+            cancel(reruns.getFirst(), Reply.of(_ -> countOne(name, reply), reply::fail));
+          }
+        });
   }
 
   /** Adds what holds up these jobs, which a task waits for, to its explanation. */

@@ -1,7 +1,5 @@
 package dev.allot.gateway.job;
 
-import java.util.TreeMap;
-import dev.allot.shard.job.Dependency.Naming;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -28,6 +26,7 @@ import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.job.DeclaredTask;
 import dev.allot.shard.job.Dependency;
+import dev.allot.shard.job.Dependency.Naming;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.JobTally;
 import dev.allot.shard.queue.Admitted;
@@ -49,7 +48,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -190,8 +189,14 @@ public final class RequestJobs {
         }
       }
       Collection<JobRef> inOrder =
-          kind == WaitKind.EACH && !jobs.isEmpty() ? sourcesOfItem(member, jobs.keySet(), resolver) : jobs.keySet();
- for (JobRef job : inOrder) { waits.add(new Wait(job, kind, jobs.getOrDefault(job, Naming.BY_NAME), resolver.isDone(job, kind))); }
+          kind == WaitKind.EACH && !jobs.isEmpty()
+              ? sourcesOfItem(member, jobs.keySet(), resolver)
+              : jobs.keySet();
+      for (JobRef job : inOrder) {
+        waits.add(
+            new Wait(
+                job, kind, jobs.getOrDefault(job, Naming.BY_NAME), resolver.isDone(job, kind)));
+      }
     }
     List<JobRef> awaited = waits.stream().map(Wait::name).distinct().toList();
     member.waits = waits;
@@ -399,7 +404,13 @@ public final class RequestJobs {
       JobRef name = wait.name();
       JobEntry own = entries.get(name);
       JobRef job = own != null ? own.job() : requireNonNull(awaitedElsewhere.get(name));
-      after.add(Dependency.on(job, wait.kind(), requireNonNull(siblingsKnown.get(name)), wait.naming(), wait.done()));
+      after.add(
+          Dependency.on(
+              job,
+              wait.kind(),
+              requireNonNull(siblingsKnown.get(name)),
+              wait.naming(),
+              wait.done()));
     }
     return new NewTask(
         member.lane.id(),

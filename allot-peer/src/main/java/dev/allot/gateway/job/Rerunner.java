@@ -380,7 +380,8 @@ public final class Rerunner {
     }
 
     private boolean staysHeld(FirstSender sender) {
-      return holds != null && holds.holdsSentIn(sender.hold() == null ? null : Long.valueOf(sender.hold()));
+      return holds != null
+          && holds.holdsSentIn(sender.hold() == null ? null : Long.valueOf(sender.hold()));
     }
 
     private TaskRequest again(Task task) {

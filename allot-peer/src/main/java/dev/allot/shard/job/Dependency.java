@@ -12,30 +12,45 @@ import org.jspecify.annotations.Nullable;
  * @param wasDone whether it had done its part by then, so that it may expire at any time
  */
 public record Dependency(
-    int lane, long serial, String job, long id, WaitKind kind, @Nullable Integer siblings, Naming naming, boolean wasDone) {
+    int lane,
+    long serial,
+    String job,
+    long id,
+    WaitKind kind,
+    @Nullable Integer siblings,
+    Naming naming,
+    boolean wasDone) {
 
   /** A name can mean jobs in several lanes, and an id means one. */
   public enum Naming {
-    BY_NAME, BY_ID, BY_BOTH;
+    BY_NAME,
+    BY_ID,
+    BY_BOTH;
 
     public Naming and(Naming other) {
       return this == other ? this : BY_BOTH;
     }
   }
 
-
   /** Data formats before 5 have no kind or naming. */
   public Dependency {
-    kind = requireNonNullElse(kind, WaitKind.SUCCESS); naming = requireNonNullElse(naming, Naming.BY_NAME);
+    kind = requireNonNullElse(kind, WaitKind.SUCCESS);
+    naming = requireNonNullElse(naming, Naming.BY_NAME);
   }
 
-  public static Dependency on(JobRef job, WaitKind kind, int siblings, Naming naming, boolean wasDone) {
-    return new Dependency(job.lane(), job.serial(), job.job(), job.id(), kind, siblings, naming, wasDone);
+  public static Dependency on(
+      JobRef job, WaitKind kind, int siblings, Naming naming, boolean wasDone) {
+    return new Dependency(
+        job.lane(), job.serial(), job.job(), job.id(), kind, siblings, naming, wasDone);
   }
 
   /** Whether the task's sender meant the two as one job. */
   boolean isOneWith(Dependency other) {
-    return equals(other) || (naming != Naming.BY_ID && other.naming != Naming.BY_ID && kind == other.kind && job.equals(other.job));
+    return equals(other)
+        || (naming != Naming.BY_ID
+            && other.naming != Naming.BY_ID
+            && kind == other.kind
+            && job.equals(other.job));
   }
 
   public JobRef ref() {

@@ -1,12 +1,12 @@
 package dev.allot.shard.job;
 
-import java.util.TreeSet;
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.Map;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,11 @@ public record Gate(
     @Nullable String failure,
     boolean mayCloseCycle,
     boolean blind,
-    List<Integer> passed, List<Integer> unmet, int round, Map<Integer, Long> endings, boolean moved) {
+    List<Integer> passed,
+    List<Integer> unmet,
+    int round,
+    Map<Integer, Long> endings,
+    boolean moved) {
   public static final Gate UNDECIDED = blank(false, null);
 
   public Gate {
@@ -56,7 +60,17 @@ public record Gate(
     if (spansLanes && verdict.endings() != null) {
       endingsNow.put(place, verdict.endings());
     }
-    return new Gate(0, false, null, false, false, with(passed, place), List.copyOf(unmetNow), round, endingsNow, moved || !endingsNow.equals(endings));
+    return new Gate(
+        0,
+        false,
+        null,
+        false,
+        false,
+        with(passed, place),
+        List.copyOf(unmetNow),
+        round,
+        endingsNow,
+        moved || !endingsNow.equals(endings));
   }
 
   /** Lanes answer at different times, so only two equal rounds show that all had ended at once. */

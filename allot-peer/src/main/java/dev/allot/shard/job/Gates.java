@@ -83,7 +83,10 @@ public final class Gates {
   public void receive(Letter.Verdict verdict) {
     Letter.Follow asked = verdict.of();
     TaskQueue queue = parking.load(asked.queue());
-    if (queue == null || !queue.awaitsJobs() || queue.row().tail() != asked.tasks() || queue.gate.round() != asked.round()) {
+    if (queue == null
+        || !queue.awaitsJobs()
+        || queue.row().tail() != asked.tasks()
+        || queue.gate.round() != asked.round()) {
       return;
     }
     List<Dependency> all = queue.key().dependencies();
@@ -119,10 +122,14 @@ public final class Gates {
     Set<Dependency> unmet = queue.gate.unmet().stream().map(all::get).collect(Collectors.toSet());
     for (Dependency on : Iterables.filter(all, unmet::contains)) {
       if (on.kind() != WaitKind.FAILURE) {
-        return Task.SKIPPED + WAS_TO_FOLLOW + on.ref().describe(state.lanes) + ", which was skipped";
+        return Task.SKIPPED
+            + WAS_TO_FOLLOW
+            + on.ref().describe(state.lanes)
+            + ", which was skipped";
       }
       // A job that spans lanes has failed if it has in any of them.
-      if (on.naming() != Dependency.Naming.BY_NAME || all.stream().filter(on::isOneWith).allMatch(unmet::contains)) {
+      if (on.naming() != Dependency.Naming.BY_NAME
+          || all.stream().filter(on::isOneWith).allMatch(unmet::contains)) {
         return Task.SKIPPED + "it was to run if job " + on.job() + " failed, which it did not";
       }
     }
@@ -172,7 +179,8 @@ public final class Gates {
               on,
               queue.id(),
               queue.tail(),
-              queue.key().jobIn(state.lanePart(queue.key().lane()).serial), queue.gate().round()));
+              queue.key().jobIn(state.lanePart(queue.key().lane()).serial),
+              queue.gate().round()));
     }
   }
 

@@ -28,7 +28,8 @@ public sealed interface Letter {
   record SiblingExpired(JobRef job, JobRef sibling) implements Letter {}
 
   /** To the home: a queue of this many tasks waits for the job. It asks for a {@link Verdict}. */
-  record Follow(Dependency on, long queue, long tasks, JobRef follower, int round) implements Letter {
+  record Follow(Dependency on, long queue, long tasks, JobRef follower, int round)
+      implements Letter {
     public boolean supersedes(Follow other) {
       return tasks != other.tasks ? tasks > other.tasks : round > other.round;
     }
@@ -64,7 +65,8 @@ public sealed interface Letter {
    * @param unmet whether the job has ended in a way that gives the queue nothing to do
    * @param endings how often the job has ended; null if it has no record
    */
-  record Verdict(Follow of, @Nullable String failure, boolean unmet, @Nullable Long endings) implements Letter {}
+  record Verdict(Follow of, @Nullable String failure, boolean unmet, @Nullable Long endings)
+      implements Letter {}
 
   /**
    * From the home, of a job that has ended for this many times. It asks for a {@link CensusReturn}.

@@ -188,9 +188,11 @@ public final class JobRecord {
     }
   }
 
-  public List<Long> gapRequests() { return List.copyOf(gaps.keySet()); }
+  public List<Long> gapRequests() {
+    return List.copyOf(gaps.keySet());
+  }
 
-public List<String> openParts() {
+  public List<String> openParts() {
     return List.copyOf(openParts.keySet());
   }
 
@@ -373,7 +375,10 @@ public List<String> openParts() {
     Integer known = follower.on().siblings();
     if (known != null && siblings.size() > known) {
       return new Letter.Verdict(
-          follower, "which has gained a lane since; rerun this task to wait for all of it", false, endings);
+          follower,
+          "which has gained a lane since; rerun this task to wait for all of it",
+          false,
+          endings);
     }
     if (!hasVerdictOn(follower.on().kind())) {
       return null;

@@ -154,7 +154,8 @@ public final class RecordStore {
     }
   }
 
-  void dropGaps(JobRecord record, List<Long> requests) { for (long request : requests) {
+  void dropGaps(JobRecord record, List<Long> requests) {
+    for (long request : requests) {
       setGap(record, request, RecordRow.Stage.SETTLED, 0, List.of());
     }
   }

@@ -110,7 +110,8 @@ public final class Results {
   private TaskRequest forRerun(OpenTask task) {
     TaskQueue queue = state.queueOf(task.ref());
     return task.spec().toRequest().toBuilder()
-        .firstSender(FirstSender.of(task.spec().sender(), queue.lanePart.serial, queue.key().heldIn()))
+        .firstSender(
+            FirstSender.of(task.spec().sender(), queue.lanePart.serial, queue.key().heldIn()))
         .build();
   }
 

@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Waits, holds and reruns that meet in one task. */
 class MixedWaitsStoriesTest {
@@ -101,7 +100,6 @@ class MixedWaitsStoriesTest {
   }
 
   @Test
-  
   void twoJobsOfOneNameThatAreNamedByIdMustBothFail() {
     sendFirst();
     stage.submit(1, sleep("first", 10).lane("b").build());
@@ -113,7 +111,6 @@ class MixedWaitsStoriesTest {
   }
 
   @Test
-  
   void aFollowerThatWasSentHeldAfterAReleaseIsStillHeldInItsRerun() {
     stage.submit(1, sleep("deploy", 10).build());
     hold("deploy", false);
