@@ -1,5 +1,6 @@
 package dev.allot.sim;
 
+import java.util.function.Function;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.TaskRequest;
@@ -88,7 +89,10 @@ public final class Simulation {
     SimulatedPool pool = new SimulatedPool(world, scheduler);
     workload.initialPeers().forEach(pool::add);
 
-    pool.form(workload.initialLanes(), ShardTable.USUAL_COUNT);
+    placeZonesApart(pool);
+InsideWatch inside = new InsideWatch(world);
+world.watch(inside);
+pool.form(workload.initialLanes(), ShardTable.USUAL_COUNT);
     WorkloadRun run =
         new WorkloadRun(workload, new SimulatedDriver(pool, workload), WorkloadRun.Options.DEFAULT);
     History history = run.history();
@@ -108,7 +112,8 @@ public final class Simulation {
     if (workload.pool().stream().anyMatch(group -> group.cpuMsPerTask() > 0)) {
       world.watch(new CpuCost(pool));
     }
-    run.start();
+    inside.follow(history);
+run.start();
     world.afterMicros(Workload.micros(workload.warmupS()), this::meterTraffic);
     Map<Machine, Long> cpuMicros = new HashMap<>();
     for (long second = 1; !world.runUntil(run::finished, SECOND_MS); second++) {
@@ -118,8 +123,17 @@ public final class Simulation {
       }
       progress.accept(second);
     }
-    return new Evidence(history, runs);
+    history.setInsideView(inside.conclude());
+return new Evidence(history, runs);
   }
+
+private void placeZonesApart(SimulatedPool pool) {
+  long oneWayMicros = Math.round(workload.zoneRoundTripMs() * 500);
+  if (oneWayMicros > 0) {
+  Function<Machine, String> zone = machine -> pool.host(machine.index()).group().zone();
+  world.network().setDistances((from, to) -> zone.apply(from).equals(zone.apply(to)) ? 0 : oneWayMicros);
+  }
+}
 
   private MemoryUse.Profile memoryOf(@Nullable String key, TaskLog tasks) {
     int task = tasks.numberOf(key);

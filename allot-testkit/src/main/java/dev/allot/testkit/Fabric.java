@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The network between all machines: its delays and its faults. */
@@ -37,6 +38,7 @@ public final class Fabric {
   private Predicate<Envelope> lost = _ -> false;
   private Weather weather = Weather.CALM;
   private long extraDelayMicros;
+private ToLongBiFunction<Machine, Machine> distanceMicros = (_, _) -> 0;
   private long gossipLagMicros;
   private long handshakeCpuMicros;
   private long longestHandshakeMicros = MAX_HANDSHAKE_MICROS;
@@ -89,7 +91,12 @@ public final class Fabric {
     extraDelayMicros = delayMicros;
   }
 
-  /** Delays what one machine sends. TCP resends a lost packet, and later ones wait behind it. */
+  /** Adds to the one-way time between each two machines. */
+public void setDistances(ToLongBiFunction<Machine, Machine> oneWayMicros) { distanceMicros = oneWayMicros; }
+
+long distanceMicros(Machine from, Machine to) { return distanceMicros.applyAsLong(from, to); }
+
+/** Delays what one machine sends. TCP resends a lost packet, and later ones wait behind it. */
   public void setSlowSender(Machine machine, long delayMs, double loss) {
     slowSenders.put(machine, new SlowSender(delayMs * 1000, loss));
   }
@@ -176,7 +183,7 @@ public final class Fabric {
     long slowMicros =
         senderDelayMicros(one, Long.MAX_VALUE) + senderDelayMicros(other, Long.MAX_VALUE);
     return 2 * slowMicros
-        + 4 * extraDelayMicros
+        + 4 * (extraDelayMicros + distanceMicros(one, other))
         + random.nextLong(MIN_HANDSHAKE_MICROS, longestHandshakeMicros);
   }
 

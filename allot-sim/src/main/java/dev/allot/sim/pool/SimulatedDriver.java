@@ -1,5 +1,9 @@
 package dev.allot.sim.pool;
 
+import dev.allot.env.Address;
+import dev.allot.view.AgreedView;
+import java.util.ArrayList;
+import dev.allot.lane.Lane;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -61,6 +65,19 @@ public final class SimulatedDriver implements Driver, Machines {
   }
 
   @Override
+public List<Integer> peersWithDuties(List<String> lanes) {
+  AgreedView view = (AgreedView) requireNonNull(requireNonNull(host(0).peer()).view());
+  List<Address> addresses = new ArrayList<>(List.of(view.voters().getFirst().address()));
+  for (int place = 0; place < Lane.DEFAULT_SHARDS; place++) {
+    for (String lane : lanes) {
+      List<Integer> shards = requireNonNull(view.charter().lanes().leaf(lane)).firstShards();
+      addresses.add(view.shards().set(shards.get(place % shards.size())).seats().getFirst().address());
+    }
+  }
+  return addresses.stream().map(address -> requireNonNull(world.machineAt(address)).index()).distinct().toList();
+}
+
+@Override
   public void start(int peer) {
     pool.start(host(peer));
   }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param ms the gossip's lag, the clock's move, or what is added to each sync or packet
  * @param loss for a slow network: the fraction of the packets sent that are dropped
  * @param lanes for a reweight: new weights and new lanes
+ * @param aimed it picks the proposing voter and the owners of the watched lanes first
  */
 public record Fault(
     @JsonProperty(required = true) double atS,
@@ -39,7 +40,7 @@ public record Fault(
     boolean oneWay,
     @Nullable Long ms,
     @Nullable Double loss,
-    Map<String, Double> lanes) {
+    Map<String, Double> lanes, boolean aimed) {
 
   private static final long MOST_DELAY_MS = 86_400_000;
 
@@ -93,6 +94,7 @@ public record Fault(
       checkArgument(pickers == 0 && overS == 0, "%s picks no peers", kind);
     }
     checkArgument(kind != Kind.JOIN || count != null, "join takes count");
+    checkArgument(!aimed || (kind != Kind.JOIN && (count != null || fraction != null)), "aimed picks running peers by count or fraction");
     checkArgument(
         workerOnly == null || (kind.picksPeers() && kind != Kind.JOIN),
         "%s takes no worker_only",

@@ -40,6 +40,7 @@ public final class History {
   private long originMicros;
   private long endedAt;
   private @Nullable Usage usage;
+private @Nullable InsideView insideView;
   private @Nullable Long clockUncertaintyMicros;
 
   @JsonCreator
@@ -125,7 +126,12 @@ public final class History {
     endedAt = micros;
   }
 
-  public @Nullable Usage usage() {
+  /** Null on real peers. */
+public @Nullable InsideView insideView() { return insideView; }
+
+public void setInsideView(InsideView seen) { insideView = seen; }
+
+public @Nullable Usage usage() {
     return usage;
   }
 

@@ -37,6 +37,7 @@ public final class Judge {
   private final Service service;
   private final Fairness fairness;
   private final Pauses pauses;
+private final FaultWaitMeter faultWaits;
   private final Stalls stalls = new Stalls();
   private final Sample acceptWaits = new Sample();
   private final long[] chargedMsByStream;
@@ -58,6 +59,7 @@ public final class Judge {
     service = new Service(history, removals, meter);
     fairness = new Fairness(history, meter, service);
     pauses = new Pauses(history, findings);
+faultWaits = new FaultWaitMeter(history);
     chargedMsByStream = new long[workload.streams().size()];
     notes = new ArrayList<>(history.notes());
     runs.peaks().forEach(this::checkSlots);
@@ -91,6 +93,7 @@ public final class Judge {
     // A task that never started has waited at least until its cancel, or the end of the run.
     long waitedUntil = Math.min(startedAt, Math.min(tasks.resultAt(task), history.endedAt()));
     meter.started(stream, tasks.meantAt(task), waitedUntil);
+faultWaits.add(task, waitedUntil, attempts);
     stalls.asked(lane, tasks.meantAt(task), answeredAt);
     if (window.contains(tasks.meantAt(task))) {
       acceptWaits.add(answeredAt - tasks.meantAt(task));
@@ -175,7 +178,7 @@ public final class Judge {
         notes,
         shares.ideal(),
         shares.lanes(),
-        Bursts.of(history));
+        Bursts.of(history), faultWaits.figures());
   }
 
   private void checkSlots(RunLog.Peak peak) {

@@ -31,6 +31,7 @@ final class CallTargets {
   private final IntPredicate workerOnly;
   private final List<Integer> stable = new ArrayList<>();
   private int peers;
+private long stableCutOff;
 
   CallTargets(int peers, IntPredicate workerOnly, Clock clock, SplittableRandom random) {
     this.workerOnly = workerOnly;
@@ -108,8 +109,8 @@ final class CallTargets {
     shunnedUntil.clear();
   }
 
-  private boolean onLargerSide(int peer) {
-    return cutOff.get(peer) == (2 * cutOff.cardinality() > stable.size());
+  boolean onLargerSide(int peer) {
+    return cutOff.get(peer) == (2 * stableCutOff > stable.size());
   }
 
   /** With no peer that suits it takes any live one, and with none alive any at all. */

@@ -1,5 +1,7 @@
 package dev.allot.workload.load;
 
+import java.util.SplittableRandom;
+import dev.allot.workload.format.TaskStream;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.workload.driver.Machines;
@@ -23,7 +25,7 @@ final class FaultRunner {
   private record Step(long atMicros, Runnable act) {}
 
   private final Client client;
-  private final FaultPlan plan;
+  private final SplittableRandom random;
   private final PeerStates peers;
   private final Reweights reweights;
   private final Deque<Step> steps = new ArrayDeque<>();
@@ -33,14 +35,15 @@ final class FaultRunner {
 
   private long lastActAt = Long.MIN_VALUE;
 
-  FaultRunner(Client client, FaultPlan plan) {
+  FaultRunner(Client client, SplittableRandom random) {
     this.client = client;
-    this.plan = plan;
+    this.random = random;
     this.peers = new PeerStates(client);
     this.reweights = new Reweights(client);
   }
 
   void start() {
+FaultPlan plan = new FaultPlan(client.workload(), random, aims());
     client.history().notes().addAll(plan.shortfalls());
     List<Step> all = new ArrayList<>();
     for (int number = 0; number < plan.blows().size(); number++) {
@@ -60,7 +63,13 @@ final class FaultRunner {
     takeDueSteps();
   }
 
-  /** Every fault has struck, and has been undone if it ever will be. */
+  private List<Integer> aims() {
+  Workload workload = client.workload();
+  List<String> watched = workload.streams().stream().filter(TaskStream::watchWait).map(TaskStream::lane).toList();
+  return workload.faults().stream().anyMatch(Fault::aimed) ? client.machines().peersWithDuties(watched) : List.of();
+}
+
+/** Every fault has struck, and has been undone if it ever will be. */
   boolean over() {
     return steps.isEmpty();
   }
@@ -140,11 +149,11 @@ final class FaultRunner {
       case GOSSIP_LAG -> client.machines().setGossipLag(sumMs(alike, changed.peer()));
       case SLOW_DISK ->
           client.machines().setDiskDelay(changed.peer(), sumMs(alike, changed.peer()));
-      case SLOW_NETWORK ->
-          client
-              .machines()
-              .setNetworkDelay(
-                  changed.peer(), sumMs(alike, changed.peer()), loss(alike, changed.peer()));
+      case SLOW_NETWORK -> {
+double loss = loss(alike, changed.peer());
+client.machines().setNetworkDelay(changed.peer(), sumMs(alike, changed.peer()), loss);
+client.paths().setLoss(changed.peer(), loss);
+}
       case CLOCK -> client.machines().setClockOffset(changed.peer(), sumMs(alike, changed.peer()));
       default -> reweights.enforce(alike.stream().map(Blow::fault).toList());
     }

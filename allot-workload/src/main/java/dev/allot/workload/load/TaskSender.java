@@ -1,5 +1,8 @@
 package dev.allot.workload.load;
 
+import java.util.HashMap;
+import java.util.Map;
+import dev.allot.api.Reply;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -40,7 +43,11 @@ final class TaskSender {
   private final Listener listener;
   private final IntArrayList queued = new IntArrayList();
   private final BitSet maybeStored = new BitSet();
-  private boolean closing;
+  
+/** By stream, and by number within it. */
+private final Map<List<Integer>, UnwarnedClient> unwarned = new HashMap<>();
+
+private boolean closing;
   private @Nullable ApiError lastError;
 
   TaskSender(Client client, SplittableRandom random, Listener listener) {
@@ -82,13 +89,21 @@ final class TaskSender {
   }
 
   private int send(Batch batch) {
+if (batch.watched() && client.workload().clients() > 0) {
+  int[] sent = batch.tasks().toIntArray();
+  return senderOf(sent[0]).submit(requests(sent), taker(sent, () -> {}, () -> retryLater(batch)));
+}
     int peer = batch.watched() ? client.targets().steady() : client.targets().any();
     long limitMs = batch.watched() ? WATCHED_LIMIT_MS : Calls.USUAL_LIMIT_MS;
     submit(peer, limitMs, batch.tasks().toIntArray(), () -> retryLater(batch));
     return peer;
   }
 
-  /** Half of the copies race their originals, and the rest come when those may be running. */
+  private UnwarnedClient senderOf(int task) {
+  return unwarned.computeIfAbsent(List.of(tasks.stream(task), task % client.workload().clients()), _ -> new UnwarnedClient(client, random));
+}
+
+/** Half of the copies race their originals, and the rest come when those may be running. */
   private void sendCopies(int[] batch, int firstPeer) {
     int[] copies = Arrays.stream(batch).filter(this::drawsCopy).toArray();
     if (copies.length > 0) {
@@ -109,21 +124,22 @@ final class TaskSender {
   }
 
   private void submit(int peer, long limitMs, int[] batch, Runnable afterAnswer) {
-    List<TaskRequest> requests = Arrays.stream(batch).mapToObj(this::request).toList();
-    long sentAt = client.clock().now();
-    client
-        .calls()
-        .<List<Submission>>call(
-            peer,
-            limitMs,
-            (calls, answer) -> calls.submit(requests, answer),
-            answers -> {
+List<TaskRequest> requests = requests(batch);
+Reply<List<Submission>> taker = taker(batch, () -> client.targets().shun(peer), afterAnswer);
+client.calls().<List<Submission>>call(peer, limitMs, (calls, answer) -> calls.submit(requests, answer), taker::ok, taker::fail);
+}
+
+private List<TaskRequest> requests(int[] batch) { return Arrays.stream(batch).mapToObj(this::request).toList(); }
+
+private Reply<List<Submission>> taker(int[] batch, Runnable ifAllFailed, Runnable afterAnswer) {
+long sentAt = client.clock().now();
+return Reply.of(answers -> {
               checkState(answers.size() == batch.length, "one answer is due for each task");
               for (int i = 0; i < batch.length; i++) {
                 takeAnswer(batch[i], answers.get(i), sentAt);
               }
               if (answers.stream().allMatch(answer -> answer.error() != null)) {
-                client.targets().shun(peer);
+                ifAllFailed.run();
               }
               afterAnswer.run();
             },
@@ -134,7 +150,7 @@ final class TaskSender {
               }
               afterAnswer.run();
             });
-  }
+}
 
   private void takeAnswer(int task, Submission answer, long sentAt) {
     if (answer.error() != null) {

@@ -71,9 +71,10 @@ public final class WorkloadRun {
             clock,
             random.split());
     History history = new History(workload, options.keyPrefix());
-    client = new Client(driver, clock, targets, new Calls(driver, clock, targets), history);
+    ClientPaths paths = new ClientPaths(driver, clock, targets, new SplittableRandom(~workload.seed() + 1));
+client = new Client(driver, clock, targets, new Calls(driver, clock, targets), paths, history);
     streams = new Streams(client, random.split());
-    faults = new FaultRunner(client, new FaultPlan(workload, random.split()));
+    faults = new FaultRunner(client, random.split());
     settling =
         new Settling(client, () -> feeds.stream().allMatch(Feed::caughtUp), this::load, this::fail);
   }
