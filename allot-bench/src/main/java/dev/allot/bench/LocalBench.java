@@ -69,9 +69,9 @@ public final class LocalBench implements AutoCloseable {
           "packets can be dropped only in the bench's own network namespace");
     }
     if (workload.zoneRoundTripMs() > 0 || workload.faults().stream().anyMatch(Fault::aimed)) {
-throw new LocalPoolException("zone_round_trip_ms and aimed are only for the simulator");
-}
-this.workload = workload;
+      throw new LocalPoolException("zone_round_trip_ms and aimed are only for the simulator");
+    }
+    this.workload = workload;
     this.keepFiles = keptDir != null;
     this.dir = keptDir == null ? Files.createTempDirectory("allot-bench") : emptyFolder(keptDir);
     int cores = Runtime.getRuntime().availableProcessors();

@@ -1,28 +1,33 @@
 package dev.allot.lab;
 
-import picocli.CommandLine.Command;
+import com.google.common.io.MoreFiles;
+import dev.allot.cli.command.Subcommand;
+import dev.allot.cli.output.Text;
+import dev.allot.sim.Simulation;
+import dev.allot.sim.swarm.Swarm;
+import dev.allot.workload.format.Workload;
+import dev.allot.workload.report.Report;
+import dev.allot.workload.report.WaitTable;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import com.google.common.io.MoreFiles;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import dev.allot.workload.report.Report;
-import dev.allot.sim.Simulation;
-import dev.allot.cli.command.Subcommand;
-import dev.allot.sim.swarm.Swarm;
-import dev.allot.cli.output.Text;
-import dev.allot.workload.report.WaitTable;
-import dev.allot.workload.format.Workload;
-import java.util.concurrent.ConcurrentSkipListMap;
 
-@Command(name = "sim-waits", description = "Simulate workload files, and print a table of their start waits through faults.")
+@Command(
+    name = "sim-waits",
+    description = "Simulate workload files, and print a table of their start waits through faults.")
 public final class SimWaitsCommand extends Subcommand {
   @Parameters(paramLabel = "FILE", arity = "1..*", description = "The workloads.")
   List<Path> files = List.of();
 
-  @Option(names = "--runs", paramLabel = "N", description = "Take the worst of N seeds. Default: 3.")
+  @Option(
+      names = "--runs",
+      paramLabel = "N",
+      description = "Take the worst of N seeds. Default: 3.")
   int runs = 3;
 
   @Option(names = "--seed", paramLabel = "N", description = "The first seed. Default: 1.")
@@ -41,8 +46,16 @@ public final class SimWaitsCommand extends Subcommand {
     for (int i = 0; i < files.size(); i++) {
       Workload workload = workloads.get(i);
       Map<Long, Report> reports = new ConcurrentSkipListMap<>();
-      Swarm.forEachSeed(firstSeed, firstSeed + runs - 1, Runtime.getRuntime().availableProcessors(), seed -> reports.put(seed, Simulation.run(workload.withSeed(seed))));
-      out().println(Text.printable(WaitTable.row(MoreFiles.getNameWithoutExtension(files.get(i)), reports.values())));
+      Swarm.forEachSeed(
+          firstSeed,
+          firstSeed + runs - 1,
+          Runtime.getRuntime().availableProcessors(),
+          seed -> reports.put(seed, Simulation.run(workload.withSeed(seed))));
+      out()
+          .println(
+              Text.printable(
+                  WaitTable.row(
+                      MoreFiles.getNameWithoutExtension(files.get(i)), reports.values())));
       out().flush();
       passed &= reports.values().stream().allMatch(report -> report.violations().isEmpty());
     }

@@ -1,39 +1,40 @@
 package dev.allot.sim;
 
-import java.util.function.Predicate;
-import dev.allot.view.Seat;
-import java.util.stream.Stream;
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.TaskRequest;
 import dev.allot.env.Address;
-import dev.allot.view.AgreedView;
-import java.util.ArrayList;
-import dev.allot.task.Assignment;
-import java.util.stream.Collectors;
 import dev.allot.env.Envelope;
+import dev.allot.env.PeerId;
+import dev.allot.membership.MembershipFact;
+import dev.allot.routing.RoutingMessage;
+import dev.allot.task.Assignment;
+import dev.allot.task.WorkerMessage;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
+import dev.allot.testkit.World;
+import dev.allot.view.AgreedView;
+import dev.allot.view.ReplicaSet;
+import dev.allot.view.Seat;
+import dev.allot.view.ShardTable;
 import dev.allot.workload.format.Fault;
-import java.util.HashMap;
-import java.util.HashSet;
+import dev.allot.workload.format.Span;
+import dev.allot.workload.format.Workload;
 import dev.allot.workload.history.History;
 import dev.allot.workload.history.InsideView;
-import java.util.List;
-import dev.allot.testkit.Machine;
-import java.util.Map;
-import dev.allot.membership.MembershipFact;
-import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import dev.allot.testkit.Observer;
-import dev.allot.env.PeerId;
-import dev.allot.view.ReplicaSet;
-import dev.allot.routing.RoutingMessage;
-import java.util.Set;
-import dev.allot.view.ShardTable;
-import dev.allot.workload.format.Span;
 import dev.allot.workload.history.TaskLog;
-import dev.allot.api.TaskRequest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
-import dev.allot.task.WorkerMessage;
-import dev.allot.workload.format.Workload;
-import dev.allot.testkit.World;
-import static java.util.Objects.requireNonNull;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the views and the owners' orders, to tell which waits no pool could have spared. */
 final class InsideWatch implements Observer {
@@ -77,7 +78,8 @@ final class InsideWatch implements Observer {
   public void sent(Machine from, Address to, Envelope envelope) {
     if (envelope.body() instanceof WorkerMessage.Orders orders) {
       ordered(envelope.to(), orders);
-    } else if (envelope.body() instanceof RoutingMessage.Relay relay && relay.body() instanceof WorkerMessage.Orders orders) {
+    } else if (envelope.body() instanceof RoutingMessage.Relay relay
+        && relay.body() instanceof WorkerMessage.Orders orders) {
       ordered(relay.to(), orders);
     }
   }
@@ -93,7 +95,8 @@ final class InsideWatch implements Observer {
   }
 
   @Override
-  public void runStarted(Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {
+  public void runStarted(
+      Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {
     Course course = unstarted(request.key());
     if (course != null) {
       course.startedAt = now();
@@ -103,7 +106,8 @@ final class InsideWatch implements Observer {
 
   private @Nullable Course unstarted(@Nullable String key) {
     int task = history == null ? -1 : history.tasks().numberOf(key);
-    if (task < 0 || !history().workload().streams().get(history().tasks().stream(task)).watchWait()) {
+    if (task < 0
+        || !history().workload().streams().get(history().tasks().stream(task)).watchWait()) {
       return null;
     }
     Course course = courses.computeIfAbsent(task, _ -> new Course());
@@ -111,28 +115,52 @@ final class InsideWatch implements Observer {
   }
 
   InsideView conclude() {
-    List<History.Strike> outages = history().strikes().stream()
-        .filter(strike -> strike.kind().crashes() || strike.kind() == Fault.Kind.PAUSE || strike.kind() == Fault.Kind.SPLIT).toList();
+    List<History.Strike> outages =
+        history().strikes().stream()
+            .filter(
+                strike ->
+                    strike.kind().crashes()
+                        || strike.kind() == Fault.Kind.PAUSE
+                        || strike.kind() == Fault.Kind.SPLIT)
+            .toList();
     Set<Integer> inDoubt = new HashSet<>();
     Set<Integer> shardLost = new HashSet<>();
-    courses.forEach((task, course) -> {
-      Span wait = new Span(history().tasks().meantAt(task), course.startedAt);
-      Set<String> hidden = hiddenIn(wait, outages);
-ReplicaSet set = requireNonNull(tablesByWorldTime.floorEntry(history().originMicros() + wait.fromMicros())).getValue().set(course.shard);
-Predicate<Seat> gone = seat -> hidden.contains(seat.address().toString());
-boolean ownerHidden = gone.test(set.seats().getFirst());
-      // An heir cannot know whether the owner sent the orders of a claim that it committed.
-      if ((ownerHidden && course.attempt > 1) || course.orders.stream().anyMatch(order -> hiddenIn(new Span(order.atMicros(), course.startedAt), outages).contains(order.worker()))) {
-        inDoubt.add(task);
-      } else if (Stream.concat(Stream.of(set.seats()), set.earlier().stream().map(ReplicaSet.Earlier::seats)).anyMatch(seats -> gone.test(seats.getFirst()) && seats.stream().filter(gone).count() >= ReplicaSet.COPIES)) {
-        shardLost.add(task);
-      }
-    });
+    courses.forEach(
+        (task, course) -> {
+          Span wait = new Span(history().tasks().meantAt(task), course.startedAt);
+          Set<String> hidden = hiddenIn(wait, outages);
+          ReplicaSet set =
+              requireNonNull(
+                      tablesByWorldTime.floorEntry(history().originMicros() + wait.fromMicros()))
+                  .getValue()
+                  .set(course.shard);
+          Predicate<Seat> gone = seat -> hidden.contains(seat.address().toString());
+          boolean ownerHidden = gone.test(set.seats().getFirst());
+          // An heir cannot know whether the owner sent the orders of a claim that it committed.
+          if ((ownerHidden && course.attempt > 1)
+              || course.orders.stream()
+                  .anyMatch(
+                      order ->
+                          hiddenIn(new Span(order.atMicros(), course.startedAt), outages)
+                              .contains(order.worker()))) {
+            inDoubt.add(task);
+          } else if (Stream.concat(
+                  Stream.of(set.seats()), set.earlier().stream().map(ReplicaSet.Earlier::seats))
+              .anyMatch(
+                  seats ->
+                      gone.test(seats.getFirst())
+                          && seats.stream().filter(gone).count() >= ReplicaSet.COPIES)) {
+            shardLost.add(task);
+          }
+        });
     return new InsideView(inDoubt, shardLost, ownerMoves());
   }
 
   private static Set<String> hiddenIn(Span span, List<History.Strike> outages) {
-    return outages.stream().filter(strike -> strike.span().overlaps(span)).map(History.Strike::address).collect(Collectors.toSet());
+    return outages.stream()
+        .filter(strike -> strike.span().overlaps(span))
+        .map(History.Strike::address)
+        .collect(Collectors.toSet());
   }
 
   private int ownerMoves() {

@@ -1,6 +1,5 @@
 package dev.allot.sim;
 
-import java.util.function.Function;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.TaskRequest;
@@ -28,6 +27,7 @@ import dev.allot.workload.report.Violation.Promise;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -90,9 +90,9 @@ public final class Simulation {
     workload.initialPeers().forEach(pool::add);
 
     placeZonesApart(pool);
-InsideWatch inside = new InsideWatch(world);
-world.watch(inside);
-pool.form(workload.initialLanes(), ShardTable.USUAL_COUNT);
+    InsideWatch inside = new InsideWatch(world);
+    world.watch(inside);
+    pool.form(workload.initialLanes(), ShardTable.USUAL_COUNT);
     WorkloadRun run =
         new WorkloadRun(workload, new SimulatedDriver(pool, workload), WorkloadRun.Options.DEFAULT);
     History history = run.history();
@@ -113,7 +113,7 @@ pool.form(workload.initialLanes(), ShardTable.USUAL_COUNT);
       world.watch(new CpuCost(pool));
     }
     inside.follow(history);
-run.start();
+    run.start();
     world.afterMicros(Workload.micros(workload.warmupS()), this::meterTraffic);
     Map<Machine, Long> cpuMicros = new HashMap<>();
     for (long second = 1; !world.runUntil(run::finished, SECOND_MS); second++) {
@@ -124,16 +124,18 @@ run.start();
       progress.accept(second);
     }
     history.setInsideView(inside.conclude());
-return new Evidence(history, runs);
+    return new Evidence(history, runs);
   }
 
-private void placeZonesApart(SimulatedPool pool) {
-  long oneWayMicros = Math.round(workload.zoneRoundTripMs() * 500);
-  if (oneWayMicros > 0) {
-  Function<Machine, String> zone = machine -> pool.host(machine.index()).group().zone();
-  world.network().setDistances((from, to) -> zone.apply(from).equals(zone.apply(to)) ? 0 : oneWayMicros);
+  private void placeZonesApart(SimulatedPool pool) {
+    long oneWayMicros = Math.round(workload.zoneRoundTripMs() * 500);
+    if (oneWayMicros > 0) {
+      Function<Machine, String> zone = machine -> pool.host(machine.index()).group().zone();
+      world
+          .network()
+          .setDistances((from, to) -> zone.apply(from).equals(zone.apply(to)) ? 0 : oneWayMicros);
+    }
   }
-}
 
   private MemoryUse.Profile memoryOf(@Nullable String key, TaskLog tasks) {
     int task = tasks.numberOf(key);

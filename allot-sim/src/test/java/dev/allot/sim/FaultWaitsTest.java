@@ -1,15 +1,19 @@
 package dev.allot.sim;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.report.FaultWaits;
 import dev.allot.workload.report.Report;
 import org.junit.jupiter.api.Test;
-import dev.allot.workload.format.WorkloadFile;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.Objects.requireNonNull;
 
 class FaultWaitsTest {
   private static FaultWaits run(String fault) {
-    Report report = Simulation.run(WorkloadFile.parse("""
+    Report report =
+        Simulation.run(
+            WorkloadFile.parse(
+                """
         {"seed": 1, "run_s": 16, "warmup_s": 2, "zone_round_trip_ms": 10, "clients": 6,
          "pool": [{"peers": 3, "slots": 8, "zone": "a"}, {"peers": 3, "slots": 8, "zone": "b"},
                   {"peers": 3, "slots": 8, "zone": "c"}],
@@ -17,10 +21,15 @@ class FaultWaitsTest {
          "streams": [{"lane": "web", "arrival": {"per_s": 100}, "duration_ms": {"fixed": 50},
                       "watch_wait": true}],
          "faults": [%s]}
-        """.formatted(fault)));
+        """
+                    .formatted(fault)));
     assertThat(report.violations()).isEmpty();
     FaultWaits waits = report.faultWaits();
-    assertThat(requireNonNull(waits.healthy()).tasks() + requireNonNull(waits.faulty()).tasks() + waits.ordersInDoubt().tasks() + waits.shardLost().tasks())
+    assertThat(
+            requireNonNull(waits.healthy()).tasks()
+                + requireNonNull(waits.faulty()).tasks()
+                + waits.ordersInDoubt().tasks()
+                + waits.shardLost().tasks())
         .isEqualTo(report.figures().watchedTasks());
     return waits;
   }
@@ -41,7 +50,8 @@ class FaultWaitsTest {
 
   @Test
   void tasksOfAShardThatLostThreeSeatsAreCountedApart() {
-    FaultWaits waits = run("{\"at_s\": 6, \"do\": \"split\", \"count\": 4, \"aimed\": true, \"for_s\": 30}");
+    FaultWaits waits =
+        run("{\"at_s\": 6, \"do\": \"split\", \"count\": 4, \"aimed\": true, \"for_s\": 30}");
 
     assertThat(waits.shardLost().longestMs()).isGreaterThan(25_000);
     assertThat(requireNonNull(waits.faulty()).longestMs()).isLessThan(20_000);

@@ -69,7 +69,12 @@ final class Endpoint implements Network {
     long slowMicros = fabric.senderDelayMicros(machine, now - link.lastSentMicros);
     link.lastSentMicros = now;
     link.lastArrivalMicros =
-        Math.max(link.lastArrivalMicros, now + fabric.oneWayMicros() + fabric.distanceMicros(machine, link.far.machine) + slowMicros);
+        Math.max(
+            link.lastArrivalMicros,
+            now
+                + fabric.oneWayMicros()
+                + fabric.distanceMicros(machine, link.far.machine)
+                + slowMicros);
     for (int copies = fabric.copies(); copies > 0; copies--) {
       long delay =
           link.lastArrivalMicros - now + fabric.latenessMicros(envelope.body(), link.far.machine);

@@ -38,7 +38,7 @@ public final class Fabric {
   private Predicate<Envelope> lost = _ -> false;
   private Weather weather = Weather.CALM;
   private long extraDelayMicros;
-private ToLongBiFunction<Machine, Machine> distanceMicros = (_, _) -> 0;
+  private ToLongBiFunction<Machine, Machine> distanceMicros = (_, _) -> 0;
   private long gossipLagMicros;
   private long handshakeCpuMicros;
   private long longestHandshakeMicros = MAX_HANDSHAKE_MICROS;
@@ -92,11 +92,15 @@ private ToLongBiFunction<Machine, Machine> distanceMicros = (_, _) -> 0;
   }
 
   /** Adds to the one-way time between each two machines. */
-public void setDistances(ToLongBiFunction<Machine, Machine> oneWayMicros) { distanceMicros = oneWayMicros; }
+  public void setDistances(ToLongBiFunction<Machine, Machine> oneWayMicros) {
+    distanceMicros = oneWayMicros;
+  }
 
-long distanceMicros(Machine from, Machine to) { return distanceMicros.applyAsLong(from, to); }
+  long distanceMicros(Machine from, Machine to) {
+    return distanceMicros.applyAsLong(from, to);
+  }
 
-/** Delays what one machine sends. TCP resends a lost packet, and later ones wait behind it. */
+  /** Delays what one machine sends. TCP resends a lost packet, and later ones wait behind it. */
   public void setSlowSender(Machine machine, long delayMs, double loss) {
     slowSenders.put(machine, new SlowSender(delayMs * 1000, loss));
   }

@@ -1,20 +1,20 @@
 package dev.allot.sim.pool;
 
-import dev.allot.env.Address;
-import dev.allot.view.AgreedView;
-import java.util.ArrayList;
-import dev.allot.lane.Lane;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.env.Address;
+import dev.allot.lane.Lane;
 import dev.allot.testkit.Disk;
 import dev.allot.testkit.Fabric;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.World;
+import dev.allot.view.AgreedView;
 import dev.allot.workload.driver.Driver;
 import dev.allot.workload.driver.Machines;
 import dev.allot.workload.driver.PeerEndpoint;
 import dev.allot.workload.format.Workload;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,19 +65,23 @@ public final class SimulatedDriver implements Driver, Machines {
   }
 
   @Override
-public List<Integer> peersWithDuties(List<String> lanes) {
-  AgreedView view = (AgreedView) requireNonNull(requireNonNull(host(0).peer()).view());
-  List<Address> addresses = new ArrayList<>(List.of(view.voters().getFirst().address()));
-  for (int place = 0; place < Lane.DEFAULT_SHARDS; place++) {
-    for (String lane : lanes) {
-      List<Integer> shards = requireNonNull(view.charter().lanes().leaf(lane)).firstShards();
-      addresses.add(view.shards().set(shards.get(place % shards.size())).seats().getFirst().address());
+  public List<Integer> peersWithDuties(List<String> lanes) {
+    AgreedView view = (AgreedView) requireNonNull(requireNonNull(host(0).peer()).view());
+    List<Address> addresses = new ArrayList<>(List.of(view.voters().getFirst().address()));
+    for (int place = 0; place < Lane.DEFAULT_SHARDS; place++) {
+      for (String lane : lanes) {
+        List<Integer> shards = requireNonNull(view.charter().lanes().leaf(lane)).firstShards();
+        addresses.add(
+            view.shards().set(shards.get(place % shards.size())).seats().getFirst().address());
+      }
     }
+    return addresses.stream()
+        .map(address -> requireNonNull(world.machineAt(address)).index())
+        .distinct()
+        .toList();
   }
-  return addresses.stream().map(address -> requireNonNull(world.machineAt(address)).index()).distinct().toList();
-}
 
-@Override
+  @Override
   public void start(int peer) {
     pool.start(host(peer));
   }

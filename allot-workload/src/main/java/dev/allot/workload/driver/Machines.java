@@ -15,11 +15,11 @@ public interface Machines {
   record Split(List<Integer> peers, boolean oneWay) {}
 
   /** The voter that proposes, and then the owners of these lanes' shards, a lane at a time. */
-default List<Integer> peersWithDuties(List<String> lanes) {
-  throw new UnsupportedOperationException("only the simulator can aim a fault");
-}
+  default List<Integer> peersWithDuties(List<String> lanes) {
+    throw new UnsupportedOperationException("only the simulator can aim a fault");
+  }
 
-/** Starts a stopped peer on its disk, or a new peer if the number has not been used. */
+  /** Starts a stopped peer on its disk, or a new peer if the number has not been used. */
   void start(int peer);
 
   /** Ends the process without warning. */

@@ -38,7 +38,9 @@ public record Workload(
     List<String> neverSuspended,
     @Nullable Integer shards,
     List<TaskStream> streams,
-    List<Fault> faults, double zoneRoundTripMs, int clients) {
+    List<Fault> faults,
+    double zoneRoundTripMs,
+    int clients) {
 
   /** The longest window over which figures are taken, and the span of the fairness promise. */
   public static final double FULL_WINDOW_S = 600;
@@ -127,9 +129,11 @@ public record Workload(
     checkArgument(lanes != null && !lanes.isEmpty(), "lanes must have a lane");
     checkArgument(streams != null && !streams.isEmpty(), "streams must have a stream");
     checkArgument(shards == null || shards > 0, "shards must be 1 or more");
-    checkArgument(zoneRoundTripMs >= 0 && zoneRoundTripMs <= 1000, "zone_round_trip_ms must be from 0 to 1,000");
-checkArgument(clients >= 0, "clients must not be negative");
-pool = List.copyOf(pool);
+    checkArgument(
+        zoneRoundTripMs >= 0 && zoneRoundTripMs <= 1000,
+        "zone_round_trip_ms must be from 0 to 1,000");
+    checkArgument(clients >= 0, "clients must not be negative");
+    pool = List.copyOf(pool);
     lanes = Collections.unmodifiableMap(new LinkedHashMap<>(lanes));
     caps = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(caps, Map.of())));
     neverSuspended = List.copyOf(requireNonNullElse(neverSuspended, List.of()));
@@ -213,19 +217,55 @@ pool = List.copyOf(pool);
 
   public Workload withSeed(long newSeed) {
     return new Workload(
-        about, newSeed, runS, warmupS, pool, lanes, caps, neverSuspended, shards, streams, faults, zoneRoundTripMs, clients);
+        about,
+        newSeed,
+        runS,
+        warmupS,
+        pool,
+        lanes,
+        caps,
+        neverSuspended,
+        shards,
+        streams,
+        faults,
+        zoneRoundTripMs,
+        clients);
   }
 
   public Workload withShards(int count) {
     return new Workload(
-        about, seed, runS, warmupS, pool, lanes, caps, neverSuspended, count, streams, faults, zoneRoundTripMs, clients);
+        about,
+        seed,
+        runS,
+        warmupS,
+        pool,
+        lanes,
+        caps,
+        neverSuspended,
+        count,
+        streams,
+        faults,
+        zoneRoundTripMs,
+        clients);
   }
 
   /** With every stream preemptible. */
   public Workload allPreemptible() {
     List<TaskStream> changed = streams.stream().map(TaskStream::asPreemptible).toList();
     return new Workload(
-        about, seed, runS, warmupS, pool, lanes, caps, neverSuspended, shards, changed, faults, zoneRoundTripMs, clients);
+        about,
+        seed,
+        runS,
+        warmupS,
+        pool,
+        lanes,
+        caps,
+        neverSuspended,
+        shards,
+        changed,
+        faults,
+        zoneRoundTripMs,
+        clients);
   }
 
   /** The file's seconds in the unit of every clock and record. */

@@ -40,7 +40,7 @@ public final class History {
   private long originMicros;
   private long endedAt;
   private @Nullable Usage usage;
-private @Nullable InsideView insideView;
+  private @Nullable InsideView insideView;
   private @Nullable Long clockUncertaintyMicros;
 
   @JsonCreator
@@ -127,11 +127,15 @@ private @Nullable InsideView insideView;
   }
 
   /** Null on real peers. */
-public @Nullable InsideView insideView() { return insideView; }
+  public @Nullable InsideView insideView() {
+    return insideView;
+  }
 
-public void setInsideView(InsideView seen) { insideView = seen; }
+  public void setInsideView(InsideView seen) {
+    insideView = seen;
+  }
 
-public @Nullable Usage usage() {
+  public @Nullable Usage usage() {
     return usage;
   }
 

@@ -1,24 +1,24 @@
 package dev.allot.workload.judge;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.allot.workload.format.Fault;
+import dev.allot.workload.format.Span;
+import dev.allot.workload.format.TaskStream;
+import dev.allot.workload.history.History;
+import dev.allot.workload.history.InsideView;
+import dev.allot.workload.history.Members;
+import dev.allot.workload.report.FaultWaits;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
-import dev.allot.workload.format.Fault;
-import dev.allot.workload.report.FaultWaits;
 import java.util.HashMap;
-import dev.allot.workload.history.History;
-import dev.allot.workload.history.InsideView;
 import java.util.List;
-import com.google.common.collect.ListMultimap;
 import java.util.Map;
-import dev.allot.workload.history.Members;
-import org.jspecify.annotations.Nullable;
-import dev.allot.workload.format.Span;
-import dev.allot.workload.format.TaskStream;
 import java.util.TreeMap;
-import dev.allot.api.Waits;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 
 /** Sorts the start waits of watched tasks by the faults that they met. */
 final class FaultWaitMeter {
@@ -75,13 +75,17 @@ final class FaultWaitMeter {
     InsideView inside = history.insideView();
     if (onsets.isEmpty() || waitedUntil <= onsets.getFirst().span.fromMicros()) {
       healthy.add(stream.lane(), wait);
-    } else if (inside == null ? firstAttemptNeverRan(attempts) : inside.ordersInDoubt().contains(task)) {
+    } else if (inside == null
+        ? firstAttemptNeverRan(attempts)
+        : inside.ordersInDoubt().contains(task)) {
       ordersInDoubt.add(wait.lengthMicros());
     } else if (inside != null && inside.shardLost().contains(task)) {
       shardLost.add(wait.lengthMicros());
     } else {
       faulty.add(stream.lane(), wait);
-      onsets.stream().filter(onset -> onset.span.overlaps(wait)).forEach(onset -> onset.waits.add(stream.lane(), wait));
+      onsets.stream()
+          .filter(onset -> onset.span.overlaps(wait))
+          .forEach(onset -> onset.waits.add(stream.lane(), wait));
     }
   }
 
@@ -104,13 +108,22 @@ final class FaultWaitMeter {
 
   FaultWaits figures() {
     InsideView inside = history.insideView();
-    return new FaultWaits(healthy.figures(), faulty.figures(), onsets.stream().map(FaultWaitMeter::after).toList(),
-        apart(ordersInDoubt), apart(shardLost), inside == null ? null : inside.ownerMoves());
+    return new FaultWaits(
+        healthy.figures(),
+        faulty.figures(),
+        onsets.stream().map(FaultWaitMeter::after).toList(),
+        apart(ordersInDoubt),
+        apart(shardLost),
+        inside == null ? null : inside.ownerMoves());
   }
 
   private static FaultWaits.AfterFault after(Onset onset) {
     long at = onset.span.fromMicros();
-    return new FaultWaits.AfterFault(at / 1e6, onset.kind.toString(), onset.waits.figures(), (onset.lastStartThereAt - at) / 1e6);
+    return new FaultWaits.AfterFault(
+        at / 1e6,
+        onset.kind.toString(),
+        onset.waits.figures(),
+        (onset.lastStartThereAt - at) / 1e6);
   }
 
   private static FaultWaits.Apart apart(Sample waits) {
@@ -129,7 +142,14 @@ final class FaultWaitMeter {
     FaultWaits.@Nullable Waits figures() {
       return lanes.entrySet().stream()
           .max(Comparator.comparingDouble(lane -> ms(lane.getValue(), 99)))
-          .map(worst -> new FaultWaits.Waits(all.size(), worst.getKey(), ms(worst.getValue(), 50), ms(worst.getValue(), 99), ms(all, 100)))
+          .map(
+              worst ->
+                  new FaultWaits.Waits(
+                      all.size(),
+                      worst.getKey(),
+                      ms(worst.getValue(), 50),
+                      ms(worst.getValue(), 99),
+                      ms(all, 100)))
           .orElse(null);
     }
 

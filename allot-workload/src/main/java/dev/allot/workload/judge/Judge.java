@@ -37,7 +37,7 @@ public final class Judge {
   private final Service service;
   private final Fairness fairness;
   private final Pauses pauses;
-private final FaultWaitMeter faultWaits;
+  private final FaultWaitMeter faultWaits;
   private final Stalls stalls = new Stalls();
   private final Sample acceptWaits = new Sample();
   private final long[] chargedMsByStream;
@@ -59,7 +59,7 @@ private final FaultWaitMeter faultWaits;
     service = new Service(history, removals, meter);
     fairness = new Fairness(history, meter, service);
     pauses = new Pauses(history, findings);
-faultWaits = new FaultWaitMeter(history);
+    faultWaits = new FaultWaitMeter(history);
     chargedMsByStream = new long[workload.streams().size()];
     notes = new ArrayList<>(history.notes());
     runs.peaks().forEach(this::checkSlots);
@@ -93,7 +93,7 @@ faultWaits = new FaultWaitMeter(history);
     // A task that never started has waited at least until its cancel, or the end of the run.
     long waitedUntil = Math.min(startedAt, Math.min(tasks.resultAt(task), history.endedAt()));
     meter.started(stream, tasks.meantAt(task), waitedUntil);
-faultWaits.add(task, waitedUntil, attempts);
+    faultWaits.add(task, waitedUntil, attempts);
     stalls.asked(lane, tasks.meantAt(task), answeredAt);
     if (window.contains(tasks.meantAt(task))) {
       acceptWaits.add(answeredAt - tasks.meantAt(task));
@@ -178,7 +178,8 @@ faultWaits.add(task, waitedUntil, attempts);
         notes,
         shares.ideal(),
         shares.lanes(),
-        Bursts.of(history), faultWaits.figures());
+        Bursts.of(history),
+        faultWaits.figures());
   }
 
   private void checkSlots(RunLog.Peak peak) {

@@ -12,7 +12,13 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** What the parts of a run share. */
-record Client(Driver driver, Clock clock, CallTargets targets, Calls calls, ClientPaths paths, History history) {
+record Client(
+    Driver driver,
+    Clock clock,
+    CallTargets targets,
+    Calls calls,
+    ClientPaths paths,
+    History history) {
   Workload workload() {
     return history.workload();
   }

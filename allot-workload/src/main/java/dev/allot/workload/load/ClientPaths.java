@@ -1,19 +1,20 @@
 package dev.allot.workload.load;
 
 import dev.allot.api.ApiError;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import dev.allot.api.Reply;
 import dev.allot.workload.driver.Driver;
+import dev.allot.workload.driver.PeerEndpoint;
 import java.util.HashMap;
 import java.util.Map;
-import dev.allot.workload.driver.PeerEndpoint;
-import dev.allot.api.Reply;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** The network as an {@link UnwarnedClient} meets it, from the larger side of any split. */
 final class ClientPaths {
   /** Linux's least timeout, after which TCP sends a packet again. */
   private static final long FIRST_RESEND_MS = 200;
+
   private static final long LONGEST_RESEND_MS = 120_000;
 
   private final Driver driver;
@@ -34,9 +35,17 @@ final class ClientPaths {
   }
 
   /** The answer may come late, or never. */
-  <T> void call(int peer, BiConsumer<PeerEndpoint, Reply<T>> call, Consumer<T> onValue, Consumer<ApiError> onError) {
+  <T> void call(
+      int peer,
+      BiConsumer<PeerEndpoint, Reply<T>> call,
+      Consumer<T> onValue,
+      Consumer<ApiError> onError) {
     if (targets.onLargerSide(peer)) {
-      call.accept(driver.peer(peer), Reply.of(value -> deliver(peer, () -> onValue.accept(value)), error -> deliver(peer, () -> onError.accept(error))));
+      call.accept(
+          driver.peer(peer),
+          Reply.of(
+              value -> deliver(peer, () -> onValue.accept(value)),
+              error -> deliver(peer, () -> onError.accept(error))));
     }
   }
 

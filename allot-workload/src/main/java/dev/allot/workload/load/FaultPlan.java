@@ -31,7 +31,7 @@ final class FaultPlan {
 
   private final Workload workload;
   private final SplittableRandom random;
-private final List<Integer> aims;
+  private final List<Integer> aims;
   private final List<Blow> blows = new ArrayList<>();
   private final List<String> shortfalls = new ArrayList<>();
 
@@ -39,7 +39,8 @@ private final List<Integer> aims;
   private final List<List<Span>> away = new ArrayList<>();
 
   /** An aimed fault takes its peers from the start of {@code aims}. */
-FaultPlan(Workload workload, SplittableRandom random, List<Integer> aims) { this.aims = aims;
+  FaultPlan(Workload workload, SplittableRandom random, List<Integer> aims) {
+    this.aims = aims;
     this.workload = workload;
     this.random = random;
     workload.initialPeers().forEach(_ -> away.add(new ArrayList<>()));
@@ -98,7 +99,10 @@ FaultPlan(Workload workload, SplittableRandom random, List<Integer> aims) { this
     Span needed = fault.kind().stopsPeer() ? new Span(from, Math.max(to, from + 1)) : moment;
     List<Integer> free = new ArrayList<>(presentThroughout(needed, fault));
     Collections.shuffle(free, random);
-if (fault.aimed()) { free.sort(Comparator.comparingInt(peer -> aims.contains(peer) ? aims.indexOf(peer) : aims.size())); }
+    if (fault.aimed()) {
+      free.sort(
+          Comparator.comparingInt(peer -> aims.contains(peer) ? aims.indexOf(peer) : aims.size()));
+    }
     int wanted;
     if (fault.zone() != null) {
       free.removeIf(peer -> !workload.groupOf(peer).zone().equals(fault.zone()));

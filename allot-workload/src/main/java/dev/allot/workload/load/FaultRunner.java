@@ -1,12 +1,11 @@
 package dev.allot.workload.load;
 
-import java.util.SplittableRandom;
-import dev.allot.workload.format.TaskStream;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.workload.driver.Machines;
 import dev.allot.workload.format.Fault;
 import dev.allot.workload.format.Span;
+import dev.allot.workload.format.TaskStream;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.history.History;
 import dev.allot.workload.history.TaskLog;
@@ -17,6 +16,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -43,7 +43,7 @@ final class FaultRunner {
   }
 
   void start() {
-FaultPlan plan = new FaultPlan(client.workload(), random, aims());
+    FaultPlan plan = new FaultPlan(client.workload(), random, aims());
     client.history().notes().addAll(plan.shortfalls());
     List<Step> all = new ArrayList<>();
     for (int number = 0; number < plan.blows().size(); number++) {
@@ -64,12 +64,15 @@ FaultPlan plan = new FaultPlan(client.workload(), random, aims());
   }
 
   private List<Integer> aims() {
-  Workload workload = client.workload();
-  List<String> watched = workload.streams().stream().filter(TaskStream::watchWait).map(TaskStream::lane).toList();
-  return workload.faults().stream().anyMatch(Fault::aimed) ? client.machines().peersWithDuties(watched) : List.of();
-}
+    Workload workload = client.workload();
+    List<String> watched =
+        workload.streams().stream().filter(TaskStream::watchWait).map(TaskStream::lane).toList();
+    return workload.faults().stream().anyMatch(Fault::aimed)
+        ? client.machines().peersWithDuties(watched)
+        : List.of();
+  }
 
-/** Every fault has struck, and has been undone if it ever will be. */
+  /** Every fault has struck, and has been undone if it ever will be. */
   boolean over() {
     return steps.isEmpty();
   }
@@ -150,10 +153,10 @@ FaultPlan plan = new FaultPlan(client.workload(), random, aims());
       case SLOW_DISK ->
           client.machines().setDiskDelay(changed.peer(), sumMs(alike, changed.peer()));
       case SLOW_NETWORK -> {
-double loss = loss(alike, changed.peer());
-client.machines().setNetworkDelay(changed.peer(), sumMs(alike, changed.peer()), loss);
-client.paths().setLoss(changed.peer(), loss);
-}
+        double loss = loss(alike, changed.peer());
+        client.machines().setNetworkDelay(changed.peer(), sumMs(alike, changed.peer()), loss);
+        client.paths().setLoss(changed.peer(), loss);
+      }
       case CLOCK -> client.machines().setClockOffset(changed.peer(), sumMs(alike, changed.peer()));
       default -> reweights.enforce(alike.stream().map(Blow::fault).toList());
     }

@@ -1,12 +1,10 @@
 package dev.allot.workload.load;
 
-import java.util.HashMap;
-import java.util.Map;
-import dev.allot.api.Reply;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
 import dev.allot.workload.format.TaskStream;
@@ -15,7 +13,9 @@ import dev.allot.workload.report.Violation.Promise;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -43,11 +43,11 @@ final class TaskSender {
   private final Listener listener;
   private final IntArrayList queued = new IntArrayList();
   private final BitSet maybeStored = new BitSet();
-  
-/** By stream, and by number within it. */
-private final Map<List<Integer>, UnwarnedClient> unwarned = new HashMap<>();
 
-private boolean closing;
+  /** By stream, and by number within it. */
+  private final Map<List<Integer>, UnwarnedClient> unwarned = new HashMap<>();
+
+  private boolean closing;
   private @Nullable ApiError lastError;
 
   TaskSender(Client client, SplittableRandom random, Listener listener) {
@@ -89,10 +89,11 @@ private boolean closing;
   }
 
   private int send(Batch batch) {
-if (batch.watched() && client.workload().clients() > 0) {
-  int[] sent = batch.tasks().toIntArray();
-  return senderOf(sent[0]).submit(requests(sent), taker(sent, () -> {}, () -> retryLater(batch)));
-}
+    if (batch.watched() && client.workload().clients() > 0) {
+      int[] sent = batch.tasks().toIntArray();
+      return senderOf(sent[0])
+          .submit(requests(sent), taker(sent, () -> {}, () -> retryLater(batch)));
+    }
     int peer = batch.watched() ? client.targets().steady() : client.targets().any();
     long limitMs = batch.watched() ? WATCHED_LIMIT_MS : Calls.USUAL_LIMIT_MS;
     submit(peer, limitMs, batch.tasks().toIntArray(), () -> retryLater(batch));
@@ -100,10 +101,12 @@ if (batch.watched() && client.workload().clients() > 0) {
   }
 
   private UnwarnedClient senderOf(int task) {
-  return unwarned.computeIfAbsent(List.of(tasks.stream(task), task % client.workload().clients()), _ -> new UnwarnedClient(client, random));
-}
+    return unwarned.computeIfAbsent(
+        List.of(tasks.stream(task), task % client.workload().clients()),
+        _ -> new UnwarnedClient(client, random));
+  }
 
-/** Half of the copies race their originals, and the rest come when those may be running. */
+  /** Half of the copies race their originals, and the rest come when those may be running. */
   private void sendCopies(int[] batch, int firstPeer) {
     int[] copies = Arrays.stream(batch).filter(this::drawsCopy).toArray();
     if (copies.length > 0) {
@@ -124,33 +127,43 @@ if (batch.watched() && client.workload().clients() > 0) {
   }
 
   private void submit(int peer, long limitMs, int[] batch, Runnable afterAnswer) {
-List<TaskRequest> requests = requests(batch);
-Reply<List<Submission>> taker = taker(batch, () -> client.targets().shun(peer), afterAnswer);
-client.calls().<List<Submission>>call(peer, limitMs, (calls, answer) -> calls.submit(requests, answer), taker::ok, taker::fail);
-}
+    List<TaskRequest> requests = requests(batch);
+    Reply<List<Submission>> taker = taker(batch, () -> client.targets().shun(peer), afterAnswer);
+    client
+        .calls()
+        .<List<Submission>>call(
+            peer,
+            limitMs,
+            (calls, answer) -> calls.submit(requests, answer),
+            taker::ok,
+            taker::fail);
+  }
 
-private List<TaskRequest> requests(int[] batch) { return Arrays.stream(batch).mapToObj(this::request).toList(); }
+  private List<TaskRequest> requests(int[] batch) {
+    return Arrays.stream(batch).mapToObj(this::request).toList();
+  }
 
-private Reply<List<Submission>> taker(int[] batch, Runnable ifAllFailed, Runnable afterAnswer) {
-long sentAt = client.clock().now();
-return Reply.of(answers -> {
-              checkState(answers.size() == batch.length, "one answer is due for each task");
-              for (int i = 0; i < batch.length; i++) {
-                takeAnswer(batch[i], answers.get(i), sentAt);
-              }
-              if (answers.stream().allMatch(answer -> answer.error() != null)) {
-                ifAllFailed.run();
-              }
-              afterAnswer.run();
-            },
-            error -> {
-              lastError = error;
-              if (error.code() == ApiError.Code.UNAVAILABLE) {
-                Arrays.stream(batch).forEach(maybeStored::set);
-              }
-              afterAnswer.run();
-            });
-}
+  private Reply<List<Submission>> taker(int[] batch, Runnable ifAllFailed, Runnable afterAnswer) {
+    long sentAt = client.clock().now();
+    return Reply.of(
+        answers -> {
+          checkState(answers.size() == batch.length, "one answer is due for each task");
+          for (int i = 0; i < batch.length; i++) {
+            takeAnswer(batch[i], answers.get(i), sentAt);
+          }
+          if (answers.stream().allMatch(answer -> answer.error() != null)) {
+            ifAllFailed.run();
+          }
+          afterAnswer.run();
+        },
+        error -> {
+          lastError = error;
+          if (error.code() == ApiError.Code.UNAVAILABLE) {
+            Arrays.stream(batch).forEach(maybeStored::set);
+          }
+          afterAnswer.run();
+        });
+  }
 
   private void takeAnswer(int task, Submission answer, long sentAt) {
     if (answer.error() != null) {

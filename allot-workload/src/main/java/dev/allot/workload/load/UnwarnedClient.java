@@ -1,16 +1,16 @@
 package dev.allot.workload.load;
 
 import dev.allot.api.ApiError;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.allot.workload.driver.PeerEndpoint;
 import dev.allot.api.Peers;
 import dev.allot.api.Reply;
-import java.util.SplittableRandom;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
+import dev.allot.workload.driver.PeerEndpoint;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * Submits as the shipped clients do, and is told of no fault. It keeps to one peer, and moves to
@@ -21,9 +21,10 @@ final class UnwarnedClient {
   private static final long PROBE_LIMIT_MS = 1000;
 
   private final Client client;
-  
+
   /** In no order, or a zone's peers would all come in a row. */
   private final List<Integer> peers;
+
   private int current;
 
   UnwarnedClient(Client client, SplittableRandom random) {
@@ -50,13 +51,18 @@ final class UnwarnedClient {
     }
 
     void send(List<TaskRequest> tasks) {
-      client.paths().<List<Submission>>call(peer, (calls, reply) -> calls.submit(tasks, reply), this::answered, this::failed);
+      client
+          .paths()
+          .<List<Submission>>call(
+              peer, (calls, reply) -> calls.submit(tasks, reply), this::answered, this::failed);
       client.clock().afterMs(FIRST_PROBE_AFTER_MS, this::probe);
       client.clock().afterMs(Calls.USUAL_LIMIT_MS, this::giveUp);
     }
 
     private void giveUp() {
-      failed(new ApiError(ApiError.Code.UNAVAILABLE, client.driver().address(peer) + " did not answer"));
+      failed(
+          new ApiError(
+              ApiError.Code.UNAVAILABLE, client.driver().address(peer) + " did not answer"));
     }
 
     private void probe() {
@@ -64,13 +70,18 @@ final class UnwarnedClient {
         giveUp();
       } else if (!ended) {
         probeIsOut = true;
-        client.paths().<Peers>call(peer, PeerEndpoint::peers, _ -> probeIsOut = false, _ -> probeIsOut = false);
+        client
+            .paths()
+            .<Peers>call(
+                peer, PeerEndpoint::peers, _ -> probeIsOut = false, _ -> probeIsOut = false);
         client.clock().afterMs(PROBE_LIMIT_MS, this::probe);
       }
     }
 
     private void answered(List<Submission> answers) {
-      if (end(client.driver().peer(peer).saysSlow() || answers.stream().anyMatch(each -> each.error() != null))) {
+      if (end(
+          client.driver().peer(peer).saysSlow()
+              || answers.stream().anyMatch(each -> each.error() != null))) {
         answer.ok(answers);
       }
     }

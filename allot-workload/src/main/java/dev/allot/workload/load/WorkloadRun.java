@@ -71,8 +71,9 @@ public final class WorkloadRun {
             clock,
             random.split());
     History history = new History(workload, options.keyPrefix());
-    ClientPaths paths = new ClientPaths(driver, clock, targets, new SplittableRandom(~workload.seed() + 1));
-client = new Client(driver, clock, targets, new Calls(driver, clock, targets), paths, history);
+    ClientPaths paths =
+        new ClientPaths(driver, clock, targets, new SplittableRandom(~workload.seed() + 1));
+    client = new Client(driver, clock, targets, new Calls(driver, clock, targets), paths, history);
     streams = new Streams(client, random.split());
     faults = new FaultRunner(client, random.split());
     settling =

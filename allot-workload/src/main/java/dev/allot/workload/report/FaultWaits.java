@@ -10,8 +10,13 @@ import org.jspecify.annotations.Nullable;
  * @param faulty from the first fault to the end of the load
  * @param ownerMoves null on real peers
  */
-public record FaultWaits(@Nullable Waits healthy, @Nullable Waits faulty, List<AfterFault> afterFaults,
-    Apart ordersInDoubt, Apart shardLost, @Nullable Integer ownerMoves) {
+public record FaultWaits(
+    @Nullable Waits healthy,
+    @Nullable Waits faulty,
+    List<AfterFault> afterFaults,
+    Apart ordersInDoubt,
+    Apart shardLost,
+    @Nullable Integer ownerMoves) {
   /** The percentiles are those of the lane with the worst 99th. The longest is of any lane. */
   public record Waits(int tasks, String worstLane, double p50Ms, double p99Ms, double longestMs) {}
 
@@ -20,7 +25,8 @@ public record FaultWaits(@Nullable Waits healthy, @Nullable Waits faulty, List<A
    *
    * @param lastStartThereS how long after it a peer that it still held last started any task
    */
-  public record AfterFault(double atS, String fault, @Nullable Waits waits, double lastStartThereS) {}
+  public record AfterFault(
+      double atS, String fault, @Nullable Waits waits, double lastStartThereS) {}
 
   /** Tasks that must wait whatever the pool does. They are in none of the other figures here. */
   public record Apart(int tasks, @Nullable Double longestMs) {}

@@ -45,7 +45,8 @@ public record Report(
     List<String> notes,
     Figures ideal,
     List<LaneShare> lanes,
-    List<Burst> jobs, FaultWaits faultWaits) {
+    List<Burst> jobs,
+    FaultWaits faultWaits) {
 
   /** The slot-time of the window that idled while work waited or was slowed, by its reason. */
   public record IdleSlotSeconds(

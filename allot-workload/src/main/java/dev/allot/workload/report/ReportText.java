@@ -1,6 +1,5 @@
 package dev.allot.workload.report;
 
-import dev.allot.api.Waits;
 import com.google.errorprone.annotations.FormatMethod;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** A report as a table for people. */
 public final class ReportText {
   private static final int LANES_SHOWN = 12;
-private static final int FAULTS_SHOWN = 12;
+  private static final int FAULTS_SHOWN = 12;
 
   private final StringBuilder text = new StringBuilder();
   private final Report report;
@@ -29,7 +28,7 @@ private static final int FAULTS_SHOWN = 12;
     ReportText page = new ReportText(report);
     page.addFigures();
     page.addFaultWaits();
-page.addCounts();
+    page.addCounts();
     page.addIdleSlots();
     page.addLanes();
     page.addJobs();
@@ -76,27 +75,39 @@ page.addCounts();
   }
 
   private void addFaultWaits() {
-  FaultWaits waits = report.faultWaits();
-  if (waits.faulty() == null) { return; }
-  line("%n%-34s %8s %9s %9s %9s", "start wait in the worst lane, ms", "tasks", "p50", "p99", "longest");
-  addWaits("before the first fault", waits.healthy());
-  addWaits("from then on", waits.faulty());
-  waits.afterFaults().stream().limit(FAULTS_SHOWN).forEach(after -> addWaits("  5 s from " + after.fault() + number(" at %.0f s", after.atS()), after.waits()));
-  addApart("apart: orders in doubt", waits.ordersInDoubt());
-  addApart("apart: shard lost three seats", waits.shardLost());
-}
-
-private void addWaits(String name, FaultWaits.@Nullable Waits waits) {
-  if (waits != null) {
-    line("%-34s %8d %9.1f %9.1f %9.1f", name, waits.tasks(), waits.p50Ms(), waits.p99Ms(), waits.longestMs());
+    FaultWaits waits = report.faultWaits();
+    if (waits.faulty() == null) {
+      return;
+    }
+    line(
+        "%n%-34s %8s %9s %9s %9s",
+        "start wait in the worst lane, ms", "tasks", "p50", "p99", "longest");
+    addWaits("before the first fault", waits.healthy());
+    addWaits("from then on", waits.faulty());
+    waits.afterFaults().stream()
+        .limit(FAULTS_SHOWN)
+        .forEach(
+            after ->
+                addWaits(
+                    "  5 s from " + after.fault() + number(" at %.0f s", after.atS()),
+                    after.waits()));
+    addApart("apart: orders in doubt", waits.ordersInDoubt());
+    addApart("apart: shard lost three seats", waits.shardLost());
   }
-}
 
-private void addApart(String name, FaultWaits.Apart apart) {
-  line("%-34s %8d %29s", name, apart.tasks(), number("%.1f", apart.longestMs()));
-}
+  private void addWaits(String name, FaultWaits.@Nullable Waits waits) {
+    if (waits != null) {
+      line(
+          "%-34s %8d %9.1f %9.1f %9.1f",
+          name, waits.tasks(), waits.p50Ms(), waits.p99Ms(), waits.longestMs());
+    }
+  }
 
-private void addCounts() {
+  private void addApart(String name, FaultWaits.Apart apart) {
+    line("%-34s %8d %29s", name, apart.tasks(), number("%.1f", apart.longestMs()));
+  }
+
+  private void addCounts() {
     line(
         "%naccepted %,d, results %,d (%,d cancelled at the end), never accepted %,d",
         report.accepted(), report.results(), report.cancelled(), report.unaccepted());
