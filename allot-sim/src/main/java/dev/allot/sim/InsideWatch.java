@@ -128,14 +128,12 @@ final class InsideWatch implements Observer {
     courses.forEach(
         (task, course) -> {
           Span wait = new Span(history().tasks().meantAt(task), course.startedAt);
-          Set<String> hidden = hiddenIn(wait, outages);
-          ReplicaSet set =
-              requireNonNull(
-                      tablesByWorldTime.floorEntry(history().originMicros() + wait.fromMicros()))
-                  .getValue()
-                  .set(course.shard);
-          Predicate<Seat> gone = seat -> hidden.contains(seat.address().toString());
-          boolean ownerHidden = gone.test(set.seats().getFirst());
+Set<String> hidden = hiddenIn(wait, outages);
+// As the fault found it: a shard that the pool then moved to hidden peers has no excuse.
+long struckAt = outages.stream().map(History.Strike::span).filter(wait::overlaps).mapToLong(Span::fromMicros).min().orElse(0);
+List<Seat> seats = requireNonNull(tablesByWorldTime.floorEntry(history().originMicros() + struckAt)).getValue().set(course.shard).seats();
+Predicate<Seat> gone = seat -> hidden.contains(seat.address().toString());
+boolean ownerHidden = gone.test(seats.getFirst());
           // An heir cannot know whether the owner sent the orders of a claim that it committed.
           if ((ownerHidden && course.attempt > 1)
               || course.orders.stream()
@@ -144,12 +142,7 @@ final class InsideWatch implements Observer {
                           hiddenIn(new Span(order.atMicros(), course.startedAt), outages)
                               .contains(order.worker()))) {
             inDoubt.add(task);
-          } else if (Stream.concat(
-                  Stream.of(set.seats()), set.earlier().stream().map(ReplicaSet.Earlier::seats))
-              .anyMatch(
-                  seats ->
-                      gone.test(seats.getFirst())
-                          && seats.stream().filter(gone).count() >= ReplicaSet.COPIES)) {
+          } else if (ownerHidden && seats.stream().filter(gone).count() >= ReplicaSet.COPIES) {
             shardLost.add(task);
           }
         });

@@ -54,6 +54,6 @@ class FaultWaitsTest {
         run("{\"at_s\": 6, \"do\": \"split\", \"count\": 4, \"aimed\": true, \"for_s\": 30}");
 
     assertThat(waits.shardLost().longestMs()).isGreaterThan(25_000);
-    assertThat(requireNonNull(waits.faulty()).longestMs()).isLessThan(20_000);
+    assertThat(requireNonNull(waits.faulty()).tasks()).isGreaterThan(waits.shardLost().tasks());
   }
 }

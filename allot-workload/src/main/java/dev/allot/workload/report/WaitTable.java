@@ -40,21 +40,21 @@ public final class WaitTable {
             .toList();
     return cells(
             name,
-            worst(runs.stream().map(FaultWaits::healthy), FaultWaits.Waits::p99Ms),
-            worst(faults.stream().map(FaultWaits.AfterFault::waits), FaultWaits.Waits::p99Ms),
+            worst(runs.stream().map(FaultWaits::healthy).filter(Objects::nonNull), FaultWaits.Waits::p99Ms),
+            worst(faults.stream().map(FaultWaits.AfterFault::waits).filter(Objects::nonNull), FaultWaits.Waits::p99Ms),
             worst(runs.stream().map(FaultWaits::faulty), FaultWaits.Waits::p99Ms),
             worst(
-                runs.stream().flatMap(run -> Stream.of(run.healthy(), run.faulty())),
+                runs.stream().flatMap(run -> Stream.of(run.healthy(), run.faulty())).filter(Objects::nonNull),
                 FaultWaits.Waits::longestMs),
             worst(runs.stream().map(FaultWaits::ordersInDoubt), FaultWaits.Apart::tasks),
             worst(runs.stream().map(FaultWaits::shardLost), FaultWaits.Apart::tasks),
-            worst(runs.stream().map(FaultWaits::ownerMoves), Integer::doubleValue),
+            worst(runs.stream().map(FaultWaits::ownerMoves).filter(Objects::nonNull), Integer::doubleValue),
             worst(faults.stream(), FaultWaits.AfterFault::lastStartThereS))
         + (failed.isEmpty() ? "" : "  VIOLATIONS with seeds " + failed);
   }
 
-  private static <T> String worst(Stream<@Nullable T> figures, ToDoubleFunction<T> value) {
-    OptionalDouble most = figures.filter(Objects::nonNull).mapToDouble(value).max();
+  private static <T> String worst(Stream<T> figures, ToDoubleFunction<T> value) {
+    OptionalDouble most = figures.mapToDouble(value).max();
     return most.isEmpty() ? "-" : String.format(Locale.ROOT, "%,.0f", most.getAsDouble());
   }
 
