@@ -33,7 +33,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the views and the owners' orders, to tell which waits no pool could have spared. */
@@ -128,12 +127,22 @@ final class InsideWatch implements Observer {
     courses.forEach(
         (task, course) -> {
           Span wait = new Span(history().tasks().meantAt(task), course.startedAt);
-Set<String> hidden = hiddenIn(wait, outages);
-// As the fault found it: a shard that the pool then moved to hidden peers has no excuse.
-long struckAt = outages.stream().map(History.Strike::span).filter(wait::overlaps).mapToLong(Span::fromMicros).min().orElse(0);
-List<Seat> seats = requireNonNull(tablesByWorldTime.floorEntry(history().originMicros() + struckAt)).getValue().set(course.shard).seats();
-Predicate<Seat> gone = seat -> hidden.contains(seat.address().toString());
-boolean ownerHidden = gone.test(seats.getFirst());
+          Set<String> hidden = hiddenIn(wait, outages);
+          // As the fault found it: a shard that the pool then moved to hidden peers has no excuse.
+          long struckAt =
+              outages.stream()
+                  .map(History.Strike::span)
+                  .filter(wait::overlaps)
+                  .mapToLong(Span::fromMicros)
+                  .min()
+                  .orElse(0);
+          List<Seat> seats =
+              requireNonNull(tablesByWorldTime.floorEntry(history().originMicros() + struckAt))
+                  .getValue()
+                  .set(course.shard)
+                  .seats();
+          Predicate<Seat> gone = seat -> hidden.contains(seat.address().toString());
+          boolean ownerHidden = gone.test(seats.getFirst());
           // An heir cannot know whether the owner sent the orders of a claim that it committed.
           if ((ownerHidden && course.attempt > 1)
               || course.orders.stream()

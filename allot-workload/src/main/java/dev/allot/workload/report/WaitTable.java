@@ -9,7 +9,6 @@ import java.util.OptionalDouble;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Start waits through faults, a row for each workload. Each cell is the worst of its runs. */
 public final class WaitTable {
@@ -40,15 +39,23 @@ public final class WaitTable {
             .toList();
     return cells(
             name,
-            worst(runs.stream().map(FaultWaits::healthy).filter(Objects::nonNull), FaultWaits.Waits::p99Ms),
-            worst(faults.stream().map(FaultWaits.AfterFault::waits).filter(Objects::nonNull), FaultWaits.Waits::p99Ms),
+            worst(
+                runs.stream().map(FaultWaits::healthy).filter(Objects::nonNull),
+                FaultWaits.Waits::p99Ms),
+            worst(
+                faults.stream().map(FaultWaits.AfterFault::waits).filter(Objects::nonNull),
+                FaultWaits.Waits::p99Ms),
             worst(runs.stream().map(FaultWaits::faulty), FaultWaits.Waits::p99Ms),
             worst(
-                runs.stream().flatMap(run -> Stream.of(run.healthy(), run.faulty())).filter(Objects::nonNull),
+                runs.stream()
+                    .flatMap(run -> Stream.of(run.healthy(), run.faulty()))
+                    .filter(Objects::nonNull),
                 FaultWaits.Waits::longestMs),
             worst(runs.stream().map(FaultWaits::ordersInDoubt), FaultWaits.Apart::tasks),
             worst(runs.stream().map(FaultWaits::shardLost), FaultWaits.Apart::tasks),
-            worst(runs.stream().map(FaultWaits::ownerMoves).filter(Objects::nonNull), Integer::doubleValue),
+            worst(
+                runs.stream().map(FaultWaits::ownerMoves).filter(Objects::nonNull),
+                Integer::doubleValue),
             worst(faults.stream(), FaultWaits.AfterFault::lastStartThereS))
         + (failed.isEmpty() ? "" : "  VIOLATIONS with seeds " + failed);
   }
