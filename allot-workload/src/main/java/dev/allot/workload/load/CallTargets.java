@@ -48,7 +48,9 @@ private long stableCutOff;
     }
   }
 
-  int count() {
+  List<Integer> stable() { return stable; }
+
+int count() {
     return peers;
   }
 

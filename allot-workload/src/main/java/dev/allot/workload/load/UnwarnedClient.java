@@ -29,7 +29,7 @@ final class UnwarnedClient {
 
   UnwarnedClient(Client client, SplittableRandom random) {
     this.client = client;
-    peers = new ArrayList<>(IntStream.range(0, client.targets().count()).boxed().toList());
+    peers = new ArrayList<>(client.targets().stable());
     Collections.shuffle(peers, random);
     current = peers.getFirst();
   }
