@@ -40,7 +40,8 @@ public record Fault(
     boolean oneWay,
     @Nullable Long ms,
     @Nullable Double loss,
-    Map<String, Double> lanes, boolean aimed) {
+    Map<String, Double> lanes,
+    boolean aimed) {
 
   private static final long MOST_DELAY_MS = 86_400_000;
 
@@ -94,7 +95,9 @@ public record Fault(
       checkArgument(pickers == 0 && overS == 0, "%s picks no peers", kind);
     }
     checkArgument(kind != Kind.JOIN || count != null, "join takes count");
-    checkArgument(!aimed || (kind != Kind.JOIN && (count != null || fraction != null)), "aimed picks running peers by count or fraction");
+    checkArgument(
+        !aimed || (kind != Kind.JOIN && (count != null || fraction != null)),
+        "aimed picks running peers by count or fraction");
     checkArgument(
         workerOnly == null || (kind.picksPeers() && kind != Kind.JOIN),
         "%s takes no worker_only",

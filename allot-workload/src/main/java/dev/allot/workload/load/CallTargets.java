@@ -31,7 +31,7 @@ final class CallTargets {
   private final IntPredicate workerOnly;
   private final List<Integer> stable = new ArrayList<>();
   private int peers;
-private long stableCutOff;
+  private long stableCutOff;
 
   CallTargets(int peers, IntPredicate workerOnly, Clock clock, SplittableRandom random) {
     this.workerOnly = workerOnly;
@@ -48,9 +48,11 @@ private long stableCutOff;
     }
   }
 
-  List<Integer> stable() { return stable; }
+  List<Integer> stable() {
+    return stable;
+  }
 
-int count() {
+  int count() {
     return peers;
   }
 
