@@ -31,7 +31,6 @@ final class CallTargets {
   private final IntPredicate workerOnly;
   private final List<Integer> stable = new ArrayList<>();
   private int peers;
-  private long stableCutOff;
 
   CallTargets(int peers, IntPredicate workerOnly, Clock clock, SplittableRandom random) {
     this.workerOnly = workerOnly;
@@ -114,7 +113,7 @@ final class CallTargets {
   }
 
   boolean onLargerSide(int peer) {
-    return cutOff.get(peer) == (2 * stableCutOff > stable.size());
+    return cutOff.get(peer) == (2 * cutOff.cardinality() > stable.size());
   }
 
   /** With no peer that suits it takes any live one, and with none alive any at all. */
