@@ -105,6 +105,41 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Task"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/tasks/{id}/signal:
+    post:
+      operationId: signal
+      summary: Send a signal to a running task.
+      description: The answer is 409 if the task is not running. After a 503 the signal may have arrived.
+      parameters:
+        - $ref: "#/components/parameters/id"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/TaskSignal"}
+      responses:
+        "200": {$ref: "#/components/responses/Task"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/tasks/{id}/requeue:
+    post:
+      operationId: requeue
+      summary: Stop an attempt of a `requeueable` task, which then waits to start again.
+      description: It is safe to repeat, as it never stops a later attempt.
+      parameters:
+        - $ref: "#/components/parameters/id"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [attempt]
+              properties:
+                attempt: {type: integer, minimum: 1}
+      responses:
+        "200": {$ref: "#/components/responses/Task"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/tasks/{id}/why:
     get:
       operationId: why
@@ -781,6 +816,12 @@ components:
         followed: {type: boolean, description: "Its sender reads the output with `reader=true`. The task waits for that reader, and no byte is dropped."}
         devices: {type: object, additionalProperties: {type: integer}, description: "How many of its peer's devices of each kind it has to itself, as in `{gpu: 1}`."}
         grace_ms: {type: integer, default: 10000, maximum: 300000, description: "The time that its processes have to end, after SIGTERM or after the main one has ended. The latter is at least 1 s."}
+        exclusive: {type: boolean, default: false, description: "It takes every slot of its peer, which must have at least `slots`."}
+        warn_signal: {type: string, description: "A signal that it gets before its time limit, such as `USR1`."}
+        warn_before_ms: {type: integer, default: 60000, description: "How long before. If that is the whole limit or more, the signal comes half way."}
+        warn_to: {$ref: "#/components/schemas/TaskSignal/properties/to"}
+        requeueable: {type: boolean, default: false, description: "Its team may stop a running attempt, to have it start again."}
+        tags: {type: object, additionalProperties: {type: string}, description: "The sender's own notes, of up to 4,096 characters in all. They are shown with the task, and never sealed."}
         kill_leftovers: {type: boolean, default: false, description: "Processes that outlive the main one are killed at once, and the task still succeeds."}
         append: {type: boolean, default: false, description: "The files of `stdout` and `stderr` are appended to."}
         after: {type: array, items: {type: string}, description: "It starts once every task of these jobs has succeeded, and is cancelled if one does not."}
@@ -847,6 +888,15 @@ components:
         stderr_file: {type: string, description: As `stdout_file`.}
         cause: {$ref: "#/components/schemas/Explanation/properties/cause", description: Why it waits. Given only in a listing.}
         position: {type: integer, description: "Its place in its job, if its request gave one."}
+        job_id: {type: integer, description: The id of its job.}
+        tags: {type: object, additionalProperties: {type: string}, description: Those of its request.}
+    TaskSignal:
+      type: object
+      additionalProperties: false
+      required: [signal]
+      properties:
+        signal: {type: string, description: "Its name without SIG, such as `USR1`."}
+        to: {type: string, default: main, description: "`main`, `all`, or `env:NAME` for the processes that were started with that variable."}
     Attempt:
       type: object
       required: [attempt, started_at_ms, ended_at_ms]

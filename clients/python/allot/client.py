@@ -142,6 +142,17 @@ class Client:
         task = self._ask_to_cancel(task_id)
         return task if task.result is not None else self.wait(task_id)
 
+    def signal(self, task_id: str, signal: str, to: str = "main") -> Task:
+        """Sends a signal such as "USR1" to a running task's "main", "all" or "env:NAME"."""
+        body = {"signal": signal, "to": to}
+        return Task.from_json(self._transport.call("POST", _task_path(task_id) + "/signal", body))
+
+    def requeue(self, task_id: str) -> Task:
+        """Stops the present attempt of a `requeueable` task, which then waits to start again."""
+        task = self.task(task_id)
+        path, body = _task_path(task.id) + "/requeue", {"attempt": max(1, task.attempts)}
+        return Task.from_json(self._transport.call("POST", path, body, harmless_if_late=True))
+
     def why(self, task_id: str) -> Explanation:
         return Explanation(**known_fields(Explanation, self._get(_task_path(task_id) + "/why")))
 

@@ -73,6 +73,12 @@ class TaskRequest:
     job_size: int | None = None
     first_sender: Mapping[str, str] | None = None
     kill_leftovers: bool | None = None
+    exclusive: bool | None = None
+    warn_signal: str | None = None
+    warn_before_ms: int | None = None
+    warn_to: str | None = None
+    requeueable: bool | None = None
+    tags: Mapping[str, str] | None = None
     append: bool | None = None
     after_any: Sequence[str] | None = None
     after_failure: Sequence[str] | None = None
@@ -100,7 +106,7 @@ class TaskRequest:
             if isinstance(body[name], str):
                 raise TypeError(f"{name} must be a list of strings, not one string")
             body[name] = list(body[name])
-        for name in body.keys() & {"env", "devices"}:
+        for name in body.keys() & {"env", "devices", "tags"}:
             body[name] = dict(body[name])
         if isinstance(self.stdin, bytes):
             body["stdin_base64"] = base64.b64encode(body.pop("stdin")).decode()
@@ -212,6 +218,8 @@ class Task:
     stdout_file: str | None = None
     stderr_file: str | None = None
     cause: str | None = None
+    job_id: int | None = None
+    tags: Mapping[str, str] | None = None
 
     @property
     def skipped(self) -> bool:

@@ -1,6 +1,7 @@
 package dev.allot.api;
 
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param stdoutFile the file on the peer that takes its standard output, if it named one
  * @param cause why a task waits; given only in a listing
  * @param position its place in its job, if its sender gave one
+ * @param jobId the id of its job; null if it has none, or was accepted before data format 5
  */
 public record Task(
     String id,
@@ -41,7 +43,9 @@ public record Task(
     @Nullable String stdoutFile,
     @Nullable String stderrFile,
     Explanation.@Nullable Cause cause,
-    @Nullable Long position) {
+    @Nullable Long position,
+    @Nullable Long jobId,
+    @Nullable Map<String, String> tags) {
   /** Starts the reason of a task that was not needed. */
   public static final String SKIPPED = "skipped: ";
 
@@ -65,6 +69,8 @@ public record Task(
         attempts,
         result,
         job,
+        null,
+        null,
         null,
         null,
         null,
@@ -138,7 +144,9 @@ public record Task(
         stdoutFile,
         stderrFile,
         why,
-        position);
+        position,
+        jobId,
+        tags);
   }
 
   /** Every state but waiting and running is final. */

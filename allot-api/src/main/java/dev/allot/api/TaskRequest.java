@@ -45,6 +45,11 @@ import org.jspecify.annotations.Nullable;
  * @param beginAtMs it waits until this time, by the pool's date
  * @param afterEach it starts once the same item of this job has succeeded, and is cancelled if that
  *     does not, or does not exist
+ * @param exclusive it takes every slot of its peer, however many that has
+ * @param warnSignal it gets this {@link TaskSignal}, {@code warnBeforeMs} before its time limit, in
+ *     the processes that {@code warnTo} names
+ * @param requeueable its team may stop a running attempt, to have it start again
+ * @param tags its sender's own notes, which are shown with the task and its result
  */
 public record TaskRequest(
     String lane,
@@ -82,7 +87,13 @@ public record TaskRequest(
     @Nullable List<String> afterFailure,
     @Nullable Boolean hold,
     @Nullable Long beginAtMs,
-    @Nullable String afterEach) {
+    @Nullable String afterEach,
+    @Nullable Boolean exclusive,
+    @Nullable String warnSignal,
+    @Nullable Long warnBeforeMs,
+    @Nullable String warnTo,
+    @Nullable Boolean requeueable,
+    @Nullable Map<String, String> tags) {
 
   public static final long DEFAULT_GRACE_MS = 10_000;
 
@@ -139,6 +150,12 @@ public record TaskRequest(
         .hold(hold)
         .beginAtMs(beginAtMs)
         .afterEach(afterEach)
+        .exclusive(exclusive)
+        .warnSignal(warnSignal)
+        .warnBeforeMs(warnBeforeMs)
+        .warnTo(warnTo)
+        .requeueable(requeueable)
+        .tags(tags)
         .followed(followed);
   }
 
@@ -216,6 +233,12 @@ public record TaskRequest(
 
     private @Nullable Long beginAtMs;
     private @Nullable String afterEach;
+    private @Nullable Boolean exclusive;
+    private @Nullable String warnSignal;
+    private @Nullable Long warnBeforeMs;
+    private @Nullable String warnTo;
+    private @Nullable Boolean requeueable;
+    private @Nullable Map<String, String> tags;
 
     private Builder(String lane) {
       this.lane = lane;
@@ -401,6 +424,36 @@ public record TaskRequest(
       return this;
     }
 
+    public Builder exclusive(@Nullable Boolean exclusive) {
+      this.exclusive = exclusive;
+      return this;
+    }
+
+    public Builder warnSignal(@Nullable String warnSignal) {
+      this.warnSignal = warnSignal;
+      return this;
+    }
+
+    public Builder warnBeforeMs(@Nullable Long warnBeforeMs) {
+      this.warnBeforeMs = warnBeforeMs;
+      return this;
+    }
+
+    public Builder warnTo(@Nullable String warnTo) {
+      this.warnTo = warnTo;
+      return this;
+    }
+
+    public Builder requeueable(@Nullable Boolean requeueable) {
+      this.requeueable = requeueable;
+      return this;
+    }
+
+    public Builder tags(@Nullable Map<String, String> tags) {
+      this.tags = tags;
+      return this;
+    }
+
     public TaskRequest build() {
       return new TaskRequest(
           lane,
@@ -438,7 +491,13 @@ public record TaskRequest(
           afterFailure,
           hold,
           beginAtMs,
-          afterEach);
+          afterEach,
+          exclusive,
+          warnSignal,
+          warnBeforeMs,
+          warnTo,
+          requeueable,
+          tags);
     }
   }
 }

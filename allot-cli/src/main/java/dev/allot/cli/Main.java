@@ -33,7 +33,9 @@ import dev.allot.cli.command.task.CancelCommand;
 import dev.allot.cli.command.task.JobCommand;
 import dev.allot.cli.command.task.LogsCommand;
 import dev.allot.cli.command.task.QueueCommand;
+import dev.allot.cli.command.task.RequeueCommand;
 import dev.allot.cli.command.task.ResultsCommand;
+import dev.allot.cli.command.task.SignalCommand;
 import dev.allot.cli.command.task.SubmitCommand;
 import dev.allot.cli.command.task.TaskCommand;
 import dev.allot.cli.command.task.WhyCommand;
@@ -70,6 +72,8 @@ public final class Main implements CommandHost, Runnable {
           LogsCommand.class,
           WhyCommand.class,
           CancelCommand.class,
+          SignalCommand.class,
+          RequeueCommand.class,
           QueueCommand.class,
           JobCommand.class,
           ResultsCommand.class,

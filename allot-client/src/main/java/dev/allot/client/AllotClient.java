@@ -23,6 +23,7 @@ import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
+import dev.allot.api.TaskSignal;
 import dev.allot.api.Usage;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -215,6 +216,18 @@ public final class AllotClient {
     Call call = Call.idempotentPost(taskPath(id) + "/cancel", Map.of()).taking(CANCEL_HOLD);
     Task task = failover.send(call).as(Task.class);
     return task.result() != null ? task : await(id);
+  }
+
+  /** Signals a running task. If a peer fails meanwhile, the signal may arrive twice. */
+  public Task signal(String id, TaskSignal signal) {
+    return failover.send(Call.post(taskPath(id) + "/signal", signal)).as(Task.class);
+  }
+
+  /** Stops the present attempt of a {@code requeueable} task, which then waits to start again. */
+  public Task requeue(String id) {
+    Task task = task(id);
+    Map<String, Integer> body = Map.of("attempt", Math.max(1, task.attempts()));
+    return failover.send(Call.idempotentPost(taskPath(task.id()) + "/requeue", body)).as(Task.class);
   }
 
   public Explanation why(String id) {

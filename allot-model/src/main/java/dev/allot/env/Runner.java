@@ -2,6 +2,7 @@ package dev.allot.env;
 
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Sender;
+import dev.allot.api.TaskSignal;
 import dev.allot.spec.ProcessSpec;
 import dev.allot.spec.RunPolicy;
 import dev.allot.spec.TaskSpec;
@@ -69,6 +70,7 @@ public interface Runner {
    * @param account the account that the lane file names, in place of that identity
    * @param memoryMb the limit, beyond which the task fails
    * @param speed its first, as in {@link Run#setSpeed}
+   * @param jobId not positive unless its job has an id
    */
   record Launch(
       TaskName name,
@@ -82,7 +84,8 @@ public interface Runner {
       int laneId,
       @Nullable String account,
       long memoryMb,
-      double speed) {
+      double speed,
+      long jobId) {
     private static final String GPU = "gpu";
 
     /** At full speed. */
@@ -109,10 +112,19 @@ public interface Runner {
           laneId,
           account,
           memoryMb,
-          1);
+          1,
+          0);
     }
 
     public Launch withSpeed(double first) {
+      return with(first, jobId);
+    }
+
+    public Launch inJob(long id) {
+      return with(speed, id);
+    }
+
+    private Launch with(double first, long job) {
       return new Launch(
           name,
           acceptedAtMs,
@@ -125,7 +137,8 @@ public interface Runner {
           laneId,
           account,
           memoryMb,
-          first);
+          first,
+          job);
     }
 
     public String taskId() {
@@ -215,6 +228,9 @@ public interface Runner {
      * frozen run acts on it once it is thawed.
      */
     void terminate();
+
+    /** A frozen run acts on it once it is thawed, and one that has not begun once it has. */
+    default void signal(TaskSignal signal) {}
 
     /** Stops every process. A run that has none yet gets none until it is thawed. */
     void freeze();

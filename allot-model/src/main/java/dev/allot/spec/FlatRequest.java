@@ -59,8 +59,9 @@ public record FlatRequest(
             null,
             followed,
             null),
-        new Resources(slots, memoryMb, devices, needs, near, suspend),
-        new RunPolicy(priority, timeLimitMs, graceMs, retries, atMostOnce),
-        new JobLink(job, position, after, maxRunning, null, null, null, null, null));
+        new Resources(slots, memoryMb, devices, needs, near, suspend, null),
+        new RunPolicy(priority, timeLimitMs, graceMs, retries, atMostOnce, null, null, null, null),
+        new JobLink(job, position, after, maxRunning, null, null, null, null, null),
+        null);
   }
 }

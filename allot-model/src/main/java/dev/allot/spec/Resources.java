@@ -13,11 +13,18 @@ public record Resources(
     @Nullable Map<String, Integer> devices,
     @Nullable List<String> needs,
     @Nullable String near,
-    @Nullable Boolean suspend) {
+    @Nullable Boolean suspend,
+    @Nullable Boolean exclusive) {
 
   static Resources of(TaskRequest task) {
     return new Resources(
-        task.slots(), task.memoryMb(), task.devices(), task.needs(), task.near(), task.suspend());
+        task.slots(),
+        task.memoryMb(),
+        task.devices(),
+        task.needs(),
+        task.near(),
+        task.suspend(),
+        task.exclusive());
   }
 
   void copyTo(TaskRequest.Builder request) {
@@ -27,6 +34,7 @@ public record Resources(
         .devices(devices)
         .needs(needs)
         .near(near)
+        .exclusive(exclusive)
         .suspend(suspend);
   }
 
@@ -37,6 +45,10 @@ public record Resources(
   /** In order of kind. */
   public Map<String, Integer> devicesOrDefault() {
     return devices == null ? Map.of() : new TreeMap<>(devices);
+  }
+
+  public boolean takesWholePeer() {
+    return Boolean.TRUE.equals(exclusive);
   }
 
   public boolean maySuspend() {

@@ -59,6 +59,14 @@ public final class TaskDigest {
     putIfSet("memory_mb", resources.memoryMb());
     putUnless("suspend", resources.maySuspend(), true);
     putIfSet("near", resources.near());
+    putUnless("exclusive", resources.takesWholePeer(), false);
+    putIfSet("warn_signal", task.policy().warnSignal());
+    putIfSet("warn_before_ms", task.policy().warnBeforeMs());
+    putIfSet("warn_to", task.policy().warnTo());
+    putUnless("requeueable", Boolean.TRUE.equals(task.policy().requeueable()), false);
+    if (task.tags() != null) {
+      new TreeMap<>(task.tags()).forEach((name, value) -> putIfSet("tags." + name, value));
+    }
     putUnless("devices", resources.devicesOrDefault(), Map.of());
     putUnless("grace_ms", task.policy().graceMsOrDefault(), TaskRequest.DEFAULT_GRACE_MS);
     for (WaitKind kind : WaitKind.ALL) {

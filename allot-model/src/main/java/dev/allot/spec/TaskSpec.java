@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.allot.api.Sender;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,8 @@ public record TaskSpec(
     ProcessSpec process,
     Resources resources,
     RunPolicy policy,
-    JobLink job) {
+    JobLink job,
+    @Nullable Map<String, String> tags) {
 
   /** With no sender, for what does not depend on one. */
   public static TaskSpec of(TaskRequest task) {
@@ -36,12 +38,13 @@ public record TaskSpec(
         ProcessSpec.of(task),
         Resources.of(task),
         RunPolicy.of(task),
-        JobLink.of(task));
+        JobLink.of(task),
+        task.tags());
   }
 
   /** As it was sent, which is without its sender. */
   public TaskRequest toRequest() {
-    TaskRequest.Builder request = TaskRequest.builder(lane).key(key);
+    TaskRequest.Builder request = TaskRequest.builder(lane).key(key).tags(tags);
     process.copyTo(request);
     resources.copyTo(request);
     policy.copyTo(request);

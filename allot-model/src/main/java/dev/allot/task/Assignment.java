@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *     its worker has a slot for it, so that a crash loses only those that may have started.
  * @param offer the serial of the offer that it answers, or {@link Offer#NONE}
  * @param warned the owner knows that this job has been failing on this worker
+ * @param jobId not positive unless its job has an id
  */
 public record Assignment(
     TaskRef task,
@@ -25,7 +26,8 @@ public record Assignment(
     Standing standing,
     Urgency urgency,
     long offer,
-    boolean warned) {
+    boolean warned,
+    long jobId) {
 
   /**
    * What the lane file says of the task's lane. The worker's own view may be too old to tell.

@@ -31,6 +31,9 @@ public record Outcome(
   /** The reason of a run that its worker killed because the owner asked. */
   public static final String CANCELLED = "cancelled while running";
 
+  /** The reason of a run that its team stopped, so that it starts again. It is charged. */
+  public static final String REQUEUED = "requeued";
+
   /** The reason of a claim that is given back because its job keeps failing on this worker. */
   public static final String FAILS_HERE = "its job fails here";
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param pinned it is never slowed or paused
  * @param devices how many it needs of each kind
  * @param account the Unix account that its token or its lane names
+ * @param exclusive it takes all the slots of its peer, of which {@code slots} is then the least
  */
 public record Shape(
     int slots,
@@ -23,8 +24,9 @@ public record Shape(
     int memoryMb,
     boolean pinned,
     Map<String, Integer> devices,
-    @Nullable String account) {
-  public static final Shape PLAIN = new Shape(1, List.of(), 0, false, Map.of(), null);
+    @Nullable String account,
+    boolean exclusive) {
+  public static final Shape PLAIN = new Shape(1, List.of(), 0, false, Map.of(), null, false);
 
   /** A task that needs this label has one device for each of its slots. */
   private static final String DEVICE_LABEL = "gpu";
@@ -36,6 +38,11 @@ public record Shape(
     devices = requireNonNullElse(devices, Map.of());
   }
 
+  /** Of a task that shares its peer. */
+  public Shape(int slots, List<String> labels, int memoryMb, boolean pinned, Map<String, Integer> devices, @Nullable String account) {
+    this(slots, labels, memoryMb, pinned, devices, account, false);
+  }
+
   public static Shape of(TaskSpec task) {
     Resources asked = task.resources();
     return new Shape(
@@ -44,7 +51,8 @@ public record Shape(
         requireNonNullElse(asked.memoryMb(), 0),
         !asked.maySuspend(),
         asked.devicesOrDefault(),
-        task.sender() == null ? null : task.sender().account());
+        task.sender() == null ? null : task.sender().account(),
+        asked.takesWholePeer());
   }
 
   /** A lane's account counts where the token names none. It may change while the task waits. */
@@ -53,7 +61,7 @@ public record Shape(
   }
 
   public Shape as(@Nullable String name) {
-    return new Shape(slots, labels, memoryMb, pinned, devices, name);
+    return new Shape(slots, labels, memoryMb, pinned, devices, name, exclusive);
   }
 
   /** The memory that comes with each of a peer's slots. */
@@ -93,6 +101,9 @@ public record Shape(
    * A task takes the slots whose memory it uses, or a lane could idle a pool and pay for little.
    */
   public int slotsOn(Member peer) {
+    if (exclusive) {
+      return Math.max(slots, peer.slots());
+    }
     if (memoryMb == 0) {
       return slots;
     }
@@ -101,6 +112,8 @@ public record Shape(
   }
 
   public long limitMb(long peerMemoryMb, int peerSlots) {
-    return memoryMb > 0 ? memoryMb : slots * memoryOfSlotMb(peerMemoryMb, peerSlots);
+    return memoryMb > 0
+        ? memoryMb
+        : (exclusive ? peerSlots : slots) * memoryOfSlotMb(peerMemoryMb, peerSlots);
   }
 }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.CharMatcher;
 import dev.allot.api.ApiException;
 import dev.allot.api.TaskRequest;
+import dev.allot.api.TaskSignal;
 import dev.allot.spec.JobLink;
 import dev.allot.spec.ProcessSpec;
 import dev.allot.spec.TaskDigest;
@@ -41,6 +42,10 @@ public final class TaskRules {
   private static final int MAX_MEMORY_MB = 64 << 20;
   private static final int MAX_PATH_CHARS = 4_095;
   private static final int MAX_LABELS = 16;
+
+  /** They are kept with every result. */
+  private static final int MAX_TAG_CHARS = 4_096;
+
   private static final int MAX_RETRIES = 100;
   private static final long MAX_MS = Duration.ofDays(30).toMillis();
 
@@ -104,6 +109,8 @@ public final class TaskRules {
         rangeProblem("slots", task.slots(), 1, MAX_SLOTS),
         rangeProblem("grace_ms", task.graceMs(), 0, MAX_GRACE_MS),
         task.devices() == null ? null : devicesProblem(task.devices()),
+        warningProblem(task),
+        task.tags() == null ? null : tagsProblem(task.tags()),
         afterProblem(task),
         Boolean.TRUE.equals(task.hold()) && task.job() == null
             ? "hold: is for the tasks of a job, and this one names none"
@@ -130,6 +137,49 @@ public final class TaskRules {
       }
     }
     return null;
+  }
+
+  /** Throws {@link ApiException} if it cannot be sent. */
+  public static void check(TaskSignal signal) {
+    String problem = signalProblem("", signal);
+    if (problem != null) {
+      throw ApiException.invalid(problem);
+    }
+  }
+
+  private static @Nullable String signalProblem(String prefix, TaskSignal signal) {
+    if (signal.number() == 0) {
+      return prefix + "signal: must be a signal's name without SIG, such as USR1";
+    }
+    return signal.to() == null || signal.to().matches("main|all|env:\\w{1,200}")
+        ? null
+        : prefix + "to: must be main, all or env:NAME";
+  }
+
+  private static @Nullable String warningProblem(TaskRequest task) {
+    if (task.warnSignal() == null) {
+      return task.warnBeforeMs() == null && task.warnTo() == null
+          ? null
+          : "warn_signal: is needed beside warn_before_ms and warn_to";
+    }
+    return firstOf(
+        signalProblem("warn_", new TaskSignal(task.warnSignal(), task.warnTo())),
+        rangeProblem("warn_before_ms", task.warnBeforeMs(), 0, MAX_MS));
+  }
+
+  private static @Nullable String tagsProblem(Map<String, String> tags) {
+    return validEnv(tags) && charactersOf(tags) <= MAX_TAG_CHARS
+        ? null
+        : "tags: at most %d characters in all, with no NUL, and names that are not empty and have no '='"
+            .formatted(MAX_TAG_CHARS);
+  }
+
+  private static int charactersOf(@Nullable Map<String, String> tags) {
+    return tags == null
+        ? 0
+        : tags.entrySet().stream()
+            .mapToInt(tag -> length(tag.getKey()) + length(tag.getValue()))
+            .sum();
   }
 
   private static @Nullable String afterProblem(TaskRequest task) {
@@ -168,6 +218,9 @@ public final class TaskRules {
   private static @Nullable String retriesProblem(TaskRequest task) {
     if (Boolean.TRUE.equals(task.atMostOnce()) && requireNonNullElse(task.retries(), 0) > 0) {
       return "retries: a task that runs at most once cannot be retried";
+    }
+    if (Boolean.TRUE.equals(task.atMostOnce()) && Boolean.TRUE.equals(task.requeueable())) {
+      return "requeueable: a task that runs at most once cannot be requeued";
     }
     return rangeProblem("retries", task.retries(), 0, MAX_RETRIES);
   }
@@ -253,11 +306,15 @@ public final class TaskRules {
 
   /** About the bytes that the parts which can be large take, in memory or in a message. */
   public static int size(TaskRequest task) {
-    return size(ProcessSpec.of(task), task.awaitedJobs());
+    return size(ProcessSpec.of(task), task.awaitedJobs()) + sizeOfTags(task.tags());
   }
 
   public static int size(TaskSpec task) {
-    return size(task.process(), task.job().awaited());
+    return size(task.process(), task.job().awaited()) + sizeOfTags(task.tags());
+  }
+
+  public static int sizeOfTags(@Nullable Map<String, String> tags) {
+    return tags == null ? 0 : 3 * charactersOf(tags) + BYTES_PER_VARIABLE * tags.size();
   }
 
   private static int size(ProcessSpec task, List<String> after) {

@@ -309,7 +309,8 @@ final class Explainer {
 
   private static String describe(Shape shape) {
     List<String> needs = new ArrayList<>();
-    needs.add(count(shape.slots(), "slot"));
+    needs.add(
+        (shape.exclusive() ? "a whole peer of at least " : "") + count(shape.slots(), "slot"));
     int memoryMb = shape.memoryMb();
     if (memoryMb > 0) {
       needs.add(

@@ -24,6 +24,7 @@ import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
+import dev.allot.api.TaskSignal;
 import dev.allot.api.Token;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
@@ -51,6 +52,7 @@ import dev.allot.gateway.submit.KeyConflicts;
 import dev.allot.gateway.submit.Submitter;
 import dev.allot.gateway.task.FeedReader;
 import dev.allot.gateway.task.OutputReader;
+import dev.allot.gateway.task.RunCalls;
 import dev.allot.gateway.task.TaskCalls;
 import dev.allot.gateway.task.TaskLister;
 import dev.allot.membership.Membership;
@@ -75,6 +77,7 @@ public final class Gateway {
   private final TaskCalls tasks;
   private final FeedReader feed;
   private final OutputReader output;
+  private final RunCalls runs;
   private final TaskLister lister;
   private final ChargeReader charges;
   private final JobCalls jobs;
@@ -105,6 +108,7 @@ public final class Gateway {
     tasks = new TaskCalls(context.loop(), router, rpc);
     feed = new FeedReader(context.loop(), router, rpc, fresh);
     output = new OutputReader(router, rpc, tasks);
+    runs = new RunCalls(rpc, tasks);
     lister = new TaskLister(context.loop(), router, rpc, fresh);
     charges = new ChargeReader(context.loop(), router, rpc, fresh);
     jobs = new JobCalls(context.loop(), router, rpc, fresh);
@@ -161,6 +165,16 @@ public final class Gateway {
   public void cancel(String id, Precondition condition, Reply<Task> reply) {
     condition.check(router.view().charter());
     tasks.cancel(id, reply);
+  }
+
+  public void signal(String id, TaskSignal signal, Precondition condition, Reply<Task> reply) {
+    condition.check(router.view().charter());
+    runs.signal(id, signal, reply);
+  }
+
+  public void requeue(String id, int attempt, Precondition condition, Reply<Task> reply) {
+    condition.check(router.view().charter());
+    runs.requeue(id, attempt, reply);
   }
 
   public void why(String id, Reply<Explanation> reply) {

@@ -23,6 +23,7 @@ import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
+import dev.allot.api.TaskSignal;
 import dev.allot.api.Token;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
@@ -57,6 +58,12 @@ public interface PoolApi {
   void laneOf(Task task, Reply<String> reply);
 
   void cancel(String id, Reply<Task> reply);
+
+  /** Answers with the task as it was, once its worker has taken the signal. */
+  void signal(String id, TaskSignal signal, Reply<Task> reply);
+
+  /** Answers with the task as it was, once that attempt is being stopped. */
+  void requeue(String id, int attempt, Reply<Task> reply);
 
   void why(String id, Reply<Explanation> reply);
 

@@ -28,6 +28,7 @@ import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
+import dev.allot.api.TaskSignal;
 import dev.allot.api.Token;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
@@ -113,6 +114,20 @@ public final class TeamApi implements PoolApi {
   public void cancel(String id, Reply<Task> reply) {
     if (mayChange(reply)) {
       ifOwn(id, reply, _ -> pool.cancel(id, reply));
+    }
+  }
+
+  @Override
+  public void signal(String id, TaskSignal signal, Reply<Task> reply) {
+    if (mayChange(reply)) {
+      ifOwn(id, reply, _ -> pool.signal(id, signal, reply));
+    }
+  }
+
+  @Override
+  public void requeue(String id, int attempt, Reply<Task> reply) {
+    if (mayChange(reply)) {
+      ifOwn(id, reply, _ -> pool.requeue(id, attempt, reply));
     }
   }
 

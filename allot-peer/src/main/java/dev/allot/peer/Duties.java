@@ -2,6 +2,7 @@ package dev.allot.peer;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.api.ApiError;
 import dev.allot.dispatch.DispatchMessage;
 import dev.allot.dispatch.Dispatcher;
 import dev.allot.env.Context;
@@ -17,6 +18,7 @@ import dev.allot.replication.ShardLog;
 import dev.allot.routing.Router;
 import dev.allot.routing.RoutingMessage;
 import dev.allot.rpc.CallMessage;
+import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcServer;
 import dev.allot.shard.ShardReadings;
 import dev.allot.task.OwnerMessage;
@@ -27,6 +29,7 @@ import dev.allot.worker.Worker;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What an incarnation does once a view has admitted it: work, own shards, and answer calls. */
 final class Duties {
@@ -110,6 +113,13 @@ final class Duties {
       case CallMessage.Answer answer -> keeper.receive(from, answer);
       case CallMessage.ReadFeed read -> answer(() -> rpcServer.receive(from, read));
       case CallMessage.ReadOutput read -> answer(() -> rpcServer.receive(from, read));
+      case CallMessage.SignalRun call ->
+          answerForRun(
+              from,
+              call.id(),
+              worker.controls().signal(call.task(), call.attempt(), call.signal()));
+      case CallMessage.RequeueRun call ->
+          answerForRun(from, call.id(), worker.controls().requeue(call.task(), call.attempt()));
       case CallMessage.FindCall find -> answer(() -> rpcServer.receive(from, find));
       case CallMessage.ReadRevision read -> answer(() -> rpcServer.receive(from, read));
       case CallMessage.ReadLoad read -> answer(() -> rpcServer.receive(from, read));
@@ -133,5 +143,9 @@ final class Duties {
     } catch (RuntimeException defect) {
       context.trace().bug("a call from another peer was dropped after an internal error", defect);
     }
+  }
+
+  private void answerForRun(PeerId caller, long call, @Nullable ApiError refusal) {
+    router.send(caller, new CallMessage.Answer(call, new Response.RunTold(refusal)));
   }
 }

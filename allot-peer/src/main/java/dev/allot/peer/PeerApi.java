@@ -26,6 +26,7 @@ import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
+import dev.allot.api.TaskSignal;
 import dev.allot.api.Token;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
@@ -123,6 +124,16 @@ final class PeerApi implements PoolApi {
   @Override
   public void cancel(String id, Reply<Task> reply) {
     serve(reply, (gateway, once) -> gateway.cancel(id, condition, once));
+  }
+
+  @Override
+  public void signal(String id, TaskSignal signal, Reply<Task> reply) {
+    serve(reply, (gateway, once) -> gateway.signal(id, signal, condition, once));
+  }
+
+  @Override
+  public void requeue(String id, int attempt, Reply<Task> reply) {
+    serve(reply, (gateway, once) -> gateway.requeue(id, attempt, condition, once));
   }
 
   @Override

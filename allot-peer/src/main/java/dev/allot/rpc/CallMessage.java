@@ -1,6 +1,7 @@
 package dev.allot.rpc;
 
 import dev.allot.api.OutputQuery;
+import dev.allot.api.TaskSignal;
 import dev.allot.env.Message;
 import dev.allot.env.TaskName;
 import dev.allot.shard.result.FeedPosition;
@@ -24,6 +25,12 @@ public sealed interface CallMessage extends Message {
 
   /** Asks a worker for a piece of an attempt's output. */
   record ReadOutput(long id, TaskName task, OutputQuery query) implements CallMessage {}
+
+  /** Asks a worker to signal an attempt. */
+  record SignalRun(long id, String task, int attempt, TaskSignal signal) implements CallMessage {}
+
+  /** Asks a worker to stop an attempt, so that its task waits again. */
+  record RequeueRun(long id, String task, int attempt) implements CallMessage {}
 
   /** Asks an owner for the pool's load, as only owners hear the gossip. */
   record ReadLoad(long id) implements CallMessage {}

@@ -1,6 +1,7 @@
 package dev.allot.rpc;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.allot.api.ApiError;
 import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.PoolStatus;
@@ -129,6 +130,9 @@ public sealed interface Response {
   record Loads(
       List<PoolStatus.Lane> lanes, List<Integer> serving, List<PoolStatus.Trouble> troubles)
       implements Response {}
+
+  /** Null if the worker has done what it was asked. */
+  record RunTold(@Nullable ApiError refusal) implements Response {}
 
   /** Null if the worker has no such output. */
   record Printed(Runner.@Nullable Output output) implements Response {}

@@ -2,6 +2,7 @@ package dev.allot.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.api.TaskSignal;
 import dev.allot.api.Times;
 import dev.allot.env.Context;
 import dev.allot.env.Loop;
@@ -58,6 +59,8 @@ final class TaskRun {
   private long ceilingMb;
   private boolean paused;
   private boolean ended;
+  private boolean requeued;
+  private @Nullable TaskSignal warningToCome;
   private Runner.@Nullable Run process;
   private Loop.@Nullable Timer timer;
   private @Nullable Stop stop;
@@ -82,6 +85,7 @@ final class TaskRun {
     Long own = launch.policy().timeLimitMs();
     Long lanes = assignment.team().timeLimitMs();
     timeLimitMs = own == null || (lanes != null && lanes < own) ? lanes : own;
+    warningToCome = launch.policy().warning();
     startedAtWallMicros = loop.wallMicros();
     startedAtMicros = loop.nowMicros();
     startedAtMs = startedAtWallMicros / 1000;
@@ -91,15 +95,16 @@ final class TaskRun {
   static Runner.Launch launchOf(
       int shard, Assignment assignment, Map<String, List<String>> devices, long limitMb) {
     return Runner.Launch.of(
-        new TaskId(shard, assignment.task()).toString(),
-        assignment.acceptedAtMs(),
-        assignment.attempt(),
-        assignment.spec(),
-        assignment.slots(),
-        devices,
-        (int) assignment.team().identity(),
-        assignment.team().account(),
-        limitMb);
+            new TaskId(shard, assignment.task()).toString(),
+            assignment.acceptedAtMs(),
+            assignment.attempt(),
+            assignment.spec(),
+            assignment.slots(),
+            devices,
+            (int) assignment.team().identity(),
+            assignment.team().account(),
+            limitMb)
+        .inJob(assignment.jobId());
   }
 
   void start(
@@ -211,6 +216,20 @@ final class TaskRun {
     return stop != null;
   }
 
+  void signal(TaskSignal signal) {
+    if (process != null) {
+      process.signal(signal);
+    }
+  }
+
+  /**
+   * It then starts again however it ends, as a handler of its time limit's SIGTERM may ask this.
+   */
+  void requeue() {
+    requeued = true;
+    stop(Outcome.REQUEUED, Long.MAX_VALUE);
+  }
+
   /** Sends SIGTERM, and SIGKILL after the task's grace period or {@code withinMs}. */
   void stop(String reason, long withinMs) {
     stop(reason, KILLED_EXIT_CODE, withinMs);
@@ -293,7 +312,8 @@ final class TaskRun {
     } else if (process != null && timeLimitMs != null && !paused) {
       Runner.Run run = process;
       // Only fresh figures say how much of the time it was kept from a CPU.
-      timer = loop.afterMicros(Math.max(0, limitLeftMicros(run)), () -> run.measure(this::onLimit));
+      long dueMicros = limitLeftMicros(run) - warningLeadMicros();
+      timer = loop.afterMicros(Math.max(0, dueMicros), () -> run.measure(this::onLimit));
     }
   }
 
@@ -301,11 +321,23 @@ final class TaskRun {
     if (ended) {
       return;
     }
+    if (process != null
+        && warningToCome != null
+        && limitLeftMicros(process) <= warningLeadMicros()) {
+      process.signal(warningToCome);
+      warningToCome = null;
+    }
     if (process != null && limitLeftMicros(process) <= 0) {
       stop(overLimit(), TIME_LIMIT_EXIT_CODE, Long.MAX_VALUE);
     } else {
       setTimer();
     }
+  }
+
+  private long warningLeadMicros() {
+    return warningToCome == null || timeLimitMs == null
+        ? 0
+        : launch.policy().warningLeadMs(timeLimitMs) * 1000;
   }
 
   private long limitLeftMicros(Runner.Run run) {
@@ -402,6 +434,9 @@ final class TaskRun {
   private void finish(Runner.Exit exit, RunClock.Reading last, double chargedMicros) {
     ended = true;
     cancelTimer();
+    if (requeued) {
+      stop = new Stop(Outcome.REQUEUED, KILLED_EXIT_CODE, last);
+    }
     long frozenMicros = process == null ? 0 : process.frozenInAbsenceMicros();
     context.trace().runEnded(context.self(), taskId, assignment.attempt(), stop != null);
     String fault = exit.peerFault();

@@ -161,6 +161,10 @@ public final class Worker {
     }
   }
 
+  public RunControls controls() {
+    return new RunControls(links);
+  }
+
   /** Takes no more tasks. */
   public void drain() {
     draining = true;

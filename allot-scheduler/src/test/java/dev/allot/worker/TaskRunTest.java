@@ -234,7 +234,8 @@ class TaskRunTest {
             new Standing(1, false, false),
             Urgency.BORROWS,
             0,
-            false);
+            false,
+            0);
     var context =
         new Context(
             new PeerId(1),

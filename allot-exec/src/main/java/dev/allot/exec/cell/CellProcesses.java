@@ -1,5 +1,6 @@
 package dev.allot.exec.cell;
 
+import dev.allot.api.TaskSignal;
 import dev.allot.exec.limit.CellGroups;
 import dev.allot.exec.limit.Counters;
 import dev.allot.exec.limit.KillOrder;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Signals and meters the processes of a cell's task, through its cgroups where it has them. */
 public final class CellProcesses {
@@ -48,6 +50,18 @@ public final class CellProcesses {
     List<Long> all = list();
     all.forEach(pid -> Kernel.signal(pid, signal));
     return !all.isEmpty();
+  }
+
+  public void signal(TaskSignal signal, long mainPidInCell) {
+    String variable = signal.variable();
+    Stream<Long> chosen = list().stream();
+    if (variable != null) {
+      chosen = chosen.filter(pid -> ProcessTree.hasVariable(pid, variable));
+    } else if (!TaskSignal.ALL.equals(signal.to())) {
+      // A pid namespace of the task's own may use that number again, further down.
+      chosen = chosen.filter(pid -> ProcessTree.knowsItselfAs(pid, mainPidInCell)).limit(1);
+    }
+    chosen.toList().forEach(pid -> Kernel.signal(pid, signal.number()));
   }
 
   /** Parents come first, from the cell's first process on, so that new children inherit it. */

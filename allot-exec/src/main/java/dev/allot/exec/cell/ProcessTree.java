@@ -72,6 +72,17 @@ public final class ProcessTree {
     return read(Path.of("/proc/" + pid, "comm")).strip().replaceAll("[^ -~]", "?");
   }
 
+  static boolean hasVariable(long pid, String name) {
+    return ("\0" + read(Path.of("/proc/" + pid, "environ"))).contains("\0" + name + "=");
+  }
+
+  /** Whether that is its pid in its own namespace. */
+  static boolean knowsItselfAs(long pid, long ownPid) {
+    return read(Path.of("/proc/" + pid, "status"))
+        .lines()
+        .anyMatch(line -> line.startsWith("NSpid:") && line.endsWith("\t" + ownPid));
+  }
+
   static void setKillScore(long pid, String score) {
     try {
       Files.writeString(Path.of("/proc/" + pid, "oom_score_adj"), score, StandardOpenOption.WRITE);

@@ -76,6 +76,9 @@ public final class Command {
     environment.putAll(ofCell);
     environment.put("ALLOT_TASK_ID", launch.taskId());
     environment.put("ALLOT_TASK_KEY", requireNonNullElse(launch.name().key(), ""));
+    if (launch.jobId() > 0) {
+      environment.put("ALLOT_JOB_ID", Long.toString(launch.jobId()));
+    }
     environment.put("ALLOT_LANE", launch.lane());
     environment.put("ALLOT_ATTEMPT", Integer.toString(launch.attempt()));
     environment.put("ALLOT_SLOTS", Integer.toString(launch.slots()));

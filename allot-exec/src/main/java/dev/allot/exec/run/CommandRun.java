@@ -3,6 +3,7 @@ package dev.allot.exec.run;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.TaskSignal;
 import dev.allot.env.Runner;
 import dev.allot.exec.Launcher;
 import dev.allot.exec.account.AccountRefused;
@@ -59,6 +60,11 @@ public final class CommandRun implements Runner.Run {
   @Override
   public void terminate() {
     wishes.setTerminate(true);
+  }
+
+  @Override
+  public void signal(TaskSignal signal) {
+    wishes.signal(signal);
   }
 
   @Override

@@ -62,6 +62,7 @@ public final class Spawn {
   private @Nullable LaunchGate gate;
   private int code = KILLED;
   private int mainSignal;
+  private long mainPidInCell;
   private boolean mainEnded;
   private int othersKilled;
   private boolean cellEmpty;
@@ -238,6 +239,7 @@ public final class Spawn {
     if (peerFault != null) {
       return true;
     }
+    mainPidInCell = reply.at(mainPid);
     pipeFull = reply.of(pipesWithRoom) < PIPES;
     // A process that ended before its launch had no life.
     long sinceNanos = nanos(reply, reply.at(launchedAt) == 0 ? reapedAt : launchedAt);
@@ -307,6 +309,11 @@ public final class Spawn {
   /** Whether the first process is ready for another list. */
   boolean leftCellReady() {
     return cellEmpty && (gate == null || !gate.leftUnread());
+  }
+
+  /** As the cell knows it, or 0 if it has ended. */
+  long livingMainPid() {
+    return mainEnded ? 0 : mainPidInCell;
   }
 
   boolean mainEnded() {

@@ -1,5 +1,6 @@
 package dev.allot.exec.run;
 
+import dev.allot.api.TaskSignal;
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.cell.CellProcesses;
 import dev.allot.exec.cell.ProcessTree;
@@ -251,6 +252,11 @@ final class Supervision {
   /** Returns how long to wait. */
   private long steer() throws IOException {
     CellProcesses processes = cell.processes();
+    if (spawn.launch() != null) {
+      for (TaskSignal signal : wishes.takeSignals()) {
+        processes.signal(signal, spawn.livingMainPid());
+      }
+    }
     if (wishes.terminateWanted()) {
       long lookedAtNanos = System.nanoTime();
       if (!standsStill()) {

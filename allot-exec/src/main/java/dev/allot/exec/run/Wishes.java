@@ -1,9 +1,12 @@
 package dev.allot.exec.run;
 
+import dev.allot.api.TaskSignal;
 import dev.allot.exec.limit.LimitWatch;
 import dev.allot.exec.linux.Descriptor;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Wishes {
   private final List<Runnable> askers = new ArrayList<>();
+  private final Set<TaskSignal> signals = new LinkedHashSet<>();
   private double speed = 1;
   private boolean held = true;
   private @Nullable Runnable atGo;
@@ -67,6 +71,17 @@ public final class Wishes {
   synchronized void setTerminate(boolean wanted) {
     terminate = wanted;
     wake();
+  }
+
+  synchronized void signal(TaskSignal signal) {
+    signals.add(signal);
+    wake();
+  }
+
+  synchronized List<TaskSignal> takeSignals() {
+    List<TaskSignal> taken = List.copyOf(signals);
+    signals.clear();
+    return taken;
   }
 
   synchronized void setFreeze(boolean wanted) {

@@ -16,6 +16,7 @@ import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskRequest;
+import dev.allot.api.TaskSignal;
 import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.task.PageResults;
 import dev.allot.node.http.Access;
@@ -41,6 +42,8 @@ final class TaskRoutes {
   /** The error is that of the task which decides the HTTP status. */
   private record Outcomes(List<Submission> tasks, @Nullable ApiError error) {}
 
+  private record Requeue(@Nullable Integer attempt) {}
+
   private record Conflicts(List<Integer> conflicts) {}
 
   private final Secrets secrets;
@@ -60,6 +63,8 @@ final class TaskRoutes {
             .withQuery("lane", "job", "after", "wait"),
         Route.get("/v1/tasks/{id}", Access.TEAM, this::task).withQuery("wait"),
         Route.post("/v1/tasks/{id}/cancel", Access.TEAM, this::cancel),
+        Route.post("/v1/tasks/{id}/signal", Access.TEAM, this::signal),
+        Route.post("/v1/tasks/{id}/requeue", Access.TEAM, this::requeue),
         Route.get("/v1/tasks/{id}/why", Access.TEAM, TaskRoutes::why),
         Route.get("/v1/tasks/{id}/output", Access.TEAM, TaskRoutes::output)
             .withQuery("attempt", "stream", "offset", "wait", "reader"));
@@ -147,6 +152,20 @@ final class TaskRoutes {
   private CompletableFuture<ApiResponse> cancel(ApiRequest request) {
     return TaskNames.idIn(request)
         .thenCompose(id -> show(request, (api, reply) -> api.cancel(id, reply)));
+  }
+
+  private CompletableFuture<ApiResponse> signal(ApiRequest request) {
+    TaskSignal signal = request.json(TaskSignal.class);
+    ApiRequest.required(signal.signal(), "signal");
+    return TaskNames.idIn(request)
+        .thenCompose(id -> show(request, (api, reply) -> api.signal(id, signal, reply)));
+  }
+
+  private CompletableFuture<ApiResponse> requeue(ApiRequest request) {
+    int attempt = ApiRequest.required(request.json(Requeue.class).attempt(), "attempt");
+ if (attempt < 1) { throw ApiException.invalid("attempt: must be at least 1"); }
+    return TaskNames.idIn(request)
+        .thenCompose(id -> show(request, (api, reply) -> api.requeue(id, attempt, reply)));
   }
 
   private CompletableFuture<ApiResponse> show(

@@ -25,6 +25,7 @@ import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
+import dev.allot.api.TaskSignal;
 import dev.allot.api.Token;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
@@ -213,6 +214,16 @@ final class CannedPool implements PoolApi {
   @Override
   public void forceRecovery(Integer shard, boolean confirmed, Reply<String> reply) {
     reply.ok(shard + " " + confirmed);
+  }
+
+  @Override
+  public void signal(String id, TaskSignal signal, Reply<Task> reply) {
+    reply.ok(TASK);
+  }
+
+  @Override
+  public void requeue(String id, int attempt, Reply<Task> reply) {
+    reply.ok(TASK);
   }
 
   @Override

@@ -35,6 +35,8 @@ class OpenApiTest {
           Map.entry("previewLanes", LANES),
           Map.entry("cancelJob", "{\"lane\": \"a\", \"job\": \"j\"}"),
           Map.entry("addToken", "{\"name\": \"ci\", \"lane\": \"a\"}"),
+Map.entry("signal", "{\"signal\": \"USR1\"}"),
+Map.entry("requeue", "{\"attempt\": 1}"),
           Map.entry("init", LANES),
           Map.entry("cordon", "{\"peer\": \"h\"}"),
           Map.entry("forget", "{\"disk\": \"d\"}"),

@@ -274,9 +274,13 @@ public final class TaskLister {
   private static int charsOf(Task task) {
     Result result = task.result();
     int request = task.request() == null ? 0 : TaskRules.size(task.request());
+    int tags = TaskRules.sizeOfTags(task.tags());
     return result == null
-        ? 0
-        : request + result.output().length() + requireNonNullElse(result.stderr(), "").length();
+        ? tags
+        : tags
+            + request
+            + result.output().length()
+            + requireNonNullElse(result.stderr(), "").length();
   }
 
   /** One shard's part of a merge. */

@@ -136,7 +136,8 @@ public final class Claims {
             standing,
             urgency,
             offer,
-            queue.failing != null && queue.failing.tries(worker, loop.nowMs())));
+            queue.failing != null && queue.failing.tries(worker, loop.nowMs()),
+            queue.key().jobId()));
   }
 
   /** Its worker hears of a top-up once that is committed, so it never spends what was not given. */

@@ -45,7 +45,8 @@ public final class Retries {
       case RAN -> {
         boolean retriesLeft = claim.failures() < policy.retriesOrDefault();
         boolean failed = outcome.ending() == Task.State.FAILED;
-        yield failed && retriesLeft ? claim.failed(outcome.meteredMs(), outcome.cpuMs()) : null;
+        boolean again = (failed && retriesLeft) || Outcome.REQUEUED.equals(outcome.reason());
+        yield again ? claim.failed(outcome.meteredMs(), outcome.cpuMs()) : null;
       }
       case PEER_FAULT -> policy.runsAtMostOnce() ? null : afterPeerFault(claim);
       case NOT_LAUNCHED -> {

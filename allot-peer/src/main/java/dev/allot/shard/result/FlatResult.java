@@ -55,7 +55,9 @@ public record FlatResult(
             stdoutFile,
             stderrFile,
             cause,
-            position);
+            position,
+            null,
+            null);
     return request == null
         ? new StoredResult(task, null, null)
         : new StoredResult(task, request.toSpec(), request.firstSender());

@@ -82,6 +82,7 @@ public final class Results {
         attempts.isEmpty() || (attempts.size() == 1 && result != null && result.peer() != null);
     boolean mayBeRerun = result != null && taskState != Task.State.SUCCEEDED;
     boolean running = taskState == Task.State.RUNNING;
+    long jobId = state.queueOf(task.ref()).key().jobId();
     return new Task(
         new TaskId(state.shard, task.ref()).toString(),
         spec.key(),
@@ -103,7 +104,9 @@ public final class Results {
         spec.process().pathOf(spec.process().stdout()),
         spec.process().pathOf(spec.process().stderr()),
         null,
-        spec.job().position());
+        spec.job().position(),
+        jobId > 0 ? Long.valueOf(jobId) : null,
+        spec.tags());
   }
 
   /** As it is shown to those who may run it again. */
@@ -137,7 +140,10 @@ public final class Results {
     unreported.add(finished);
     state.resultsInTerm++;
     openChars +=
-        result.output().length() + (finished.request() == null ? 0 : TaskRules.size(task.spec()));
+        result.output().length()
+            + (finished.request() == null
+                ? TaskRules.sizeOfTags(finished.tags())
+                : TaskRules.size(task.spec()));
     if (++openTasks == MAX_BLOCK_TASKS || openChars >= MAX_BLOCK_CHARS) {
       closeBlock();
     }

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Utf8;
 import dev.allot.api.TaskRequest;
+import dev.allot.api.TaskSignal;
 import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.CommandHost;
 import dev.allot.cli.input.BeginTime;
@@ -152,6 +153,30 @@ final class TaskOptions {
   @Nullable Duration grace;
 
   @Option(
+      names = "--warn-signal",
+      paramLabel = "SIGNAL",
+      description = "Send it this signal, such as USR1, some time before its time limit.")
+  @Nullable String warnSignal;
+
+  @Option(names = "--warn-before", paramLabel = "TIME", description = "That time. Default: 1m.")
+  @Nullable Duration warnBefore;
+
+  @Option(
+      names = "--warn-to",
+      paramLabel = "WHICH",
+      description = "Its processes that get the warning: main (the default), all, or env:NAME.")
+  @Nullable String warnTo;
+
+  @Option(names = "--requeueable", description = "Let `allot requeue` stop it and start it again.")
+  @Nullable Boolean requeueable;
+
+  @Option(
+      names = "--tag",
+      paramLabel = "NAME=VALUE",
+      description = "A note of your own, which JSON listings show with the task.")
+  @Nullable Map<String, String> tags;
+
+  @Option(
       names = "--kill-leftovers",
       description =
           "Kill at once what outlives its main process, such as a server, and still succeed.")
@@ -168,6 +193,11 @@ final class TaskOptions {
       paramLabel = "N",
       description = "Slots that it takes, on one peer. Default: 1.")
   @Nullable Integer slots;
+
+  @Option(
+      names = "--exclusive",
+      description = "Take every slot of its peer, however many that has.")
+  @Nullable Boolean exclusive;
 
   @Option(
       names = "--memory",
@@ -246,6 +276,12 @@ final class TaskOptions {
         .timeLimitMs(timeLimit.isZero() ? null : timeLimit.toMillis())
         .graceMs(grace == null ? null : grace.toMillis())
         .killLeftovers(killLeftovers)
+        .warnSignal(warnSignal == null ? null : TaskSignal.nameOf(warnSignal))
+        .warnBeforeMs(warnBefore == null ? null : warnBefore.toMillis())
+        .warnTo(warnTo)
+        .requeueable(requeueable)
+        .tags(tags)
+        .exclusive(exclusive)
         .devices(devices.isEmpty() ? null : DeviceOption.counts(devices))
         .priority(priority)
         .slots(slots)

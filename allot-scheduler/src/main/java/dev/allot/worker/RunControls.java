@@ -1,0 +1,51 @@
+package dev.allot.worker;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.TaskSignal;
+import dev.allot.task.TaskId;
+import org.jspecify.annotations.Nullable;
+
+/** What a team asks of its running attempts. Each method answers with its refusal, or null. */
+public final class RunControls {
+  /** Its orders or its outcome are on their way, so the caller should look again. */
+  private static final ApiError NOT_HERE =
+      new ApiError(ApiError.Code.UNAVAILABLE, "the task is about to start, or has just ended");
+
+  private final ShardLinks links;
+
+  RunControls(ShardLinks links) {
+    this.links = links;
+  }
+
+  public @Nullable ApiError signal(String task, int attempt, TaskSignal signal) {
+    Execution execution = find(task, attempt);
+    if (execution == null) {
+      return NOT_HERE;
+    }
+    execution.run().signal(signal);
+    return null;
+  }
+
+  public @Nullable ApiError requeue(String task, int attempt) {
+    Execution execution = find(task, attempt);
+    if (execution == null) {
+      return NOT_HERE;
+    }
+    if (!execution.assignment.spec().policy().mayBeRequeuedAfter(attempt)) {
+      return new ApiError(
+          ApiError.Code.CONFLICT,
+          "id: task %s was not sent as requeueable, or has had too many attempts".formatted(task));
+    }
+    execution.run().requeue();
+    return null;
+  }
+
+  private @Nullable Execution find(String task, int attempt) {
+    TaskId id = TaskId.parse(task);
+    return links.executions().stream()
+        .filter(each -> each.started() && each.assignment.attempt() == attempt)
+        .filter(each -> new TaskId(each.shard, each.assignment.task()).equals(id))
+        .findAny()
+        .orElse(null);
+  }
+}
