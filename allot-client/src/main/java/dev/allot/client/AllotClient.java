@@ -227,7 +227,9 @@ public final class AllotClient {
   public Task requeue(String id) {
     Task task = task(id);
     Map<String, Integer> body = Map.of("attempt", Math.max(1, task.attempts()));
-    return failover.send(Call.idempotentPost(taskPath(task.id()) + "/requeue", body)).as(Task.class);
+    return failover
+        .send(Call.idempotentPost(taskPath(task.id()) + "/requeue", body))
+        .as(Task.class);
   }
 
   public Explanation why(String id) {

@@ -39,7 +39,13 @@ public record Shape(
   }
 
   /** Of a task that shares its peer. */
-  public Shape(int slots, List<String> labels, int memoryMb, boolean pinned, Map<String, Integer> devices, @Nullable String account) {
+  public Shape(
+      int slots,
+      List<String> labels,
+      int memoryMb,
+      boolean pinned,
+      Map<String, Integer> devices,
+      @Nullable String account) {
     this(slots, labels, memoryMb, pinned, devices, account, false);
   }
 

@@ -163,7 +163,9 @@ final class TaskRoutes {
 
   private CompletableFuture<ApiResponse> requeue(ApiRequest request) {
     int attempt = ApiRequest.required(request.json(Requeue.class).attempt(), "attempt");
- if (attempt < 1) { throw ApiException.invalid("attempt: must be at least 1"); }
+    if (attempt < 1) {
+      throw ApiException.invalid("attempt: must be at least 1");
+    }
     return TaskNames.idIn(request)
         .thenCompose(id -> show(request, (api, reply) -> api.requeue(id, attempt, reply)));
   }

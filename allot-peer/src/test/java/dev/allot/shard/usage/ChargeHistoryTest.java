@@ -171,7 +171,9 @@ class ChargeHistoryTest {
         null,
         null,
         null,
-        null, null, null);
+        null,
+        null,
+        null);
   }
 
   private List<Charges.Row> read(Charges.By by, long fromDay, long toDay) {
