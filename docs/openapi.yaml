@@ -1046,6 +1046,7 @@ components:
           description: Most first. Empty unless one of `lanes` has work that does not run, and is a slot or more short of its due.
         troubles: {type: array, items: {$ref: "#/components/schemas/PoolStatus.Trouble"}}
         slots_open: {type: integer, description: Those of the peers that take new tasks. Left out if this peer is cut off.}
+        risks: {type: array, items: {type: string}, description: "The zones whose loss would stop the pool, and what to add."}
         unavailable:
           type: array
           items: {$ref: "#/components/schemas/Peers.Peer"}

@@ -29,18 +29,23 @@
 #ifndef NEXT_WIDTH
 #define NEXT_WIDTH WIDTH
 #endif
-#if NEXT_WIDTH > WIDTH + 1
-#error a set gains one seat at a time
-#endif
 
-/* The second set adds a disk, which owns it, and drops the first few. With SAME_OWNER only the
- * followers change, and a set that shrinks adds none. */
-#if defined(SAME_OWNER) && NEXT_WIDTH < WIDTH
-#define DISKS WIDTH
+/* The second set has ADDED new disks, of which one owns it, and drops the first few. With
+ * SAME_OWNER only the followers change. With HEIR a follower takes over from the first disk. */
+#ifndef ADDED
+#if (defined(SAME_OWNER) || defined(HEIR)) && NEXT_WIDTH < WIDTH
+#define ADDED 0
 #else
-#define DISKS (WIDTH + 1)
+#define ADDED 1
 #endif
-#ifdef SAME_OWNER
+#endif
+#define DISKS (WIDTH + ADDED)
+#if NEXT_WIDTH > DISKS || DISKS > 8
+#error the sets do not fit the disks
+#endif
+#if defined(HEIR)
+#define OWNER(t) ((t) * (WIDTH - 1))
+#elif defined(SAME_OWNER)
 #define OWNER(t) (WIDTH - 1)
 #else
 #define OWNER(t) (WIDTH - 1 + (t))

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param borrowers who holds the slots that one of these lanes waits for, most first
  * @param slotsOpen those of the peers that take new tasks; null if this peer cannot tell
  * @param unavailable the members that take no new tasks, and the peers that died in the last day
+ * @param risks the zones whose loss would stop the pool, and what to add, in sentences
  */
 public record PoolStatus(
     String peer,
@@ -31,7 +32,7 @@ public record PoolStatus(
     List<Borrower> borrowers,
     List<Trouble> troubles,
     @Nullable Integer slotsOpen,
-    List<Peers.Peer> unavailable) {
+    List<Peers.Peer> unavailable, List<String> risks) {
 
   /** With no counts for the whole pool, no borrowers and no troubles. */
   public PoolStatus(
@@ -56,9 +57,7 @@ public record PoolStatus(
         null,
         List.of(),
         List.of(),
-        null,
-        List.of());
-  }
+        null, List.of(), List.of()); }
 
   /** A part of it, in which borrowers are named only if one of the lanes shown waits for them. */
   public PoolStatus showing(List<Lane> shown, List<Trouble> told) {
@@ -76,8 +75,7 @@ public record PoolStatus(
         slotsSuspended,
         named,
         told,
-        slotsOpen,
-        unavailable);
+        slotsOpen, unavailable, risks);
   }
 
   public List<Integer> unreachableShards() {

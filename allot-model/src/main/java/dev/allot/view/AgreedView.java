@@ -241,7 +241,8 @@ public final class AgreedView implements View {
   }
 
   /** The peers that decide the next view, in the order in which they offer to propose it. */
-  public List<Member> voters() {
+  @Override
+public List<Member> voters() {
     return voters;
   }
 

@@ -37,7 +37,10 @@ public interface View {
     return List.of();
   }
 
-  /** The voters that are members no more, but are expected back. */
+  /** The longest-serving first. */
+default List<Member> voters() { return List.of(); }
+
+/** The voters that are members no more, but are expected back. */
   default List<Member> stoppedVoters() {
     return List.of();
   }

@@ -35,8 +35,9 @@ enum Bug {
 
   /** A new owner takes a set of four for one of three, so that one witness seals it. */
   ONE_WITNESS,
-
-  /** A patch does not say that its source has written on, so newer rows pass for older ones. */
+/** The same of a set of five, which two witnesses then seal. */
+TWO_WITNESSES,
+/** A patch does not say that its source has written on, so newer rows pass for older ones. */
   GOAL_STANDS_STILL;
 
   Store store(Environment environment) {
@@ -84,7 +85,7 @@ enum Bug {
   }
 
   View view(View real) {
-    if (!Set.of(SKIP_SEAL, TRUST_OLD_DISK, ONE_WITNESS).contains(this)) {
+    if (!Set.of(SKIP_SEAL, TRUST_OLD_DISK, ONE_WITNESS, TWO_WITNESSES).contains(this)) {
       return real;
     }
     List<ReplicaSet> sets = real.shards().sets().stream().map(set -> distort(set, real)).toList();
@@ -107,9 +108,11 @@ enum Bug {
   }
 
   private List<Seat> distort(List<Seat> seats, View view) {
-    return this == ONE_WITNESS
-        ? seats.subList(0, ReplicaSet.COPIES)
-        : seats.stream().map(seat -> usurp(seat, view)).toList();
+    return switch (this) {
+case ONE_WITNESS -> seats.subList(0, ReplicaSet.COPIES);
+case TWO_WITNESSES -> seats.stream().limit(ReplicaSet.USUAL_SEATS).toList();
+default -> seats.stream().map(seat -> usurp(seat, view)).toList();
+};
   }
 
   private static Seat usurp(Seat seat, View view) {

@@ -28,6 +28,7 @@ final class ReplicationRig implements Observer {
   private final Views views;
   private final SplittableRandom random;
   private final Bug bug;
+private final int zones;
   private final List<ShardHistory> histories;
   private final Map<Machine, RigHost> hosts = new LinkedHashMap<>();
   private final Map<Machine, Long> disks = new HashMap<>();
@@ -35,7 +36,9 @@ final class ReplicationRig implements Observer {
   private final List<Record> facts = new ArrayList<>();
   private final List<String> logLines = new ArrayList<>();
 
-  ReplicationRig(long seed, int machines, int shards, Bug bug) {
+  ReplicationRig(long seed, int machines, int shards, Bug bug) { this(seed, machines, shards, bug, 0); }
+
+ReplicationRig(long seed, int machines, int shards, Bug bug, int zones) { this.zones = zones;
     this.world = new World(seed);
     this.views = new Views(world);
     this.random = world.forkRandom();
@@ -55,7 +58,9 @@ final class ReplicationRig implements Observer {
     return rig;
   }
 
-  World world() {
+  String zoneOf(Machine machine) { return zones == 0 ? "" : "zone" + machine.index() % zones; }
+
+World world() {
     return world;
   }
 

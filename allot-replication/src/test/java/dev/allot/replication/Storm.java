@@ -49,9 +49,7 @@ final class Storm {
     SLOW_DISK,
     TORN_LOG,
     TIGHT_DISK,
-    LOSSES_WHILE_ONE_LAGS,
-    OWNER_FAILS_UNSYNCED
-  }
+    LOSSES_WHILE_ONE_LAGS, OWNER_FAILS_UNSYNCED, ZONE_CUT_OFF, COMMITTERS_CUT_OFF }
 
   private final ReplicationRig rig;
   private final World world;
@@ -64,17 +62,19 @@ final class Storm {
 
   /** Without the last kinds of fault, which would change what the recorded seeds draw. */
   Storm(long seed, Bug bug) {
-    this(seed, bug, EnumSet.range(Fault.CRASH, Fault.SLOW_DISK));
+    this(seed, bug, EnumSet.range(Fault.CRASH, Fault.SLOW_DISK), 0);
   }
 
   static Storm withEveryFault(long seed, Bug bug) {
-    return new Storm(seed, bug, EnumSet.allOf(Fault.class));
-  }
+    return new Storm(seed, bug, EnumSet.range(Fault.CRASH, Fault.OWNER_FAILS_UNSYNCED), 0); }
 
-  private Storm(long seed, Bug bug, Set<Fault> kinds) {
+/** Its sets have five seats, and fewer while a zone or several peers are away. */
+static Storm inThreeZones(long seed, Bug bug) { return new Storm(seed, bug, EnumSet.allOf(Fault.class), 3); }
+
+  private Storm(long seed, Bug bug, Set<Fault> kinds, int zones) {
     random = new SplittableRandom(seed);
     shards = random.nextInt(1, 5);
-    rig = new ReplicationRig(seed, random.nextInt(3, 8), shards, bug);
+    rig = new ReplicationRig(seed, zones + random.nextInt(3, 8), shards, bug, zones);
     world = rig.world();
     kinds.stream().filter(_ -> random.nextBoolean()).forEach(faults::add);
     faults.add(Fault.CRASH);
@@ -158,7 +158,17 @@ final class Storm {
         replicas.stream().skip(1).forEach(follower -> strike(Fault.PAUSE, follower));
         strike(Fault.FULL_DISK, replicas.getFirst());
       }
-      case PAUSE -> {
+      case ZONE_CUT_OFF -> cutOff(world.machines().stream().filter(each -> rig.zoneOf(each).equals(rig.zoneOf(machine))).toList());
+case COMMITTERS_CUT_OFF -> {
+List<Machine> committers = new ArrayList<>(rig.machinesOf(0));
+List<Machine> laggards = new ArrayList<>();
+while (committers.size() > ReplicaSet.COPIES) { laggards.add(committers.remove(random.nextInt(1, committers.size()))); }
+Fabric.Split lag = world.network().split(laggards);
+world.runForMs(random.nextLong(200));
+lag.heal();
+cutOff(committers);
+}
+case PAUSE -> {
         machine.pause();
         suspectAWhile(machine);
         later(machine::resume);
@@ -192,7 +202,12 @@ final class Storm {
     }
   }
 
-  private void crash(Machine machine, Runnable whileDown) {
+  private void cutOff(List<Machine> side) {
+later(world.network().split(side)::heal);
+side.forEach(machine -> markAWhile(machine, Member.State.SUSPECT));
+}
+
+private void crash(Machine machine, Runnable whileDown) {
     if (!machine.running()) {
       return;
     }

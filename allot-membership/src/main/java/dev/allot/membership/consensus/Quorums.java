@@ -1,5 +1,6 @@
 package dev.allot.membership.consensus;
 
+import dev.allot.view.Zones;
 import dev.allot.env.PeerId;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Member;
@@ -119,7 +120,7 @@ public final class Quorums {
     List<PeerId> voters = new ArrayList<>();
     for (List<Member> eligible : List.of(up, leaving, recalled, suspects)) {
       voters.addAll(
-          acrossZones(eligible, MAX - voters.size()).stream().sorted(bySeniority).toList());
+          acrossZones(eligible, MAX - voters.size(), 0).stream().sorted(bySeniority).toList());
     }
     return List.copyOf(voters);
   }
@@ -128,17 +129,17 @@ public final class Quorums {
     return members.stream().filter(member -> member.state() == state).filter(test).toList();
   }
 
-  /** Takes one from each zone in turn, the larger zones first. */
-  private static List<PeerId> acrossZones(List<Member> eligible, int wanted) {
+  /** Takes one from each zone in turn, the larger zones first, and likewise within each. */
+  private static List<PeerId> acrossZones(List<Member> eligible, int wanted, int level) {
+if (level == Zones.LEVELS) { return eligible.stream().limit(wanted).map(Member::id).toList(); }
     Map<String, List<Member>> byZone = new LinkedHashMap<>();
     for (Member member : eligible.stream().sorted(BY_LOT).toList()) {
-      byZone.computeIfAbsent(member.zone(), _ -> new ArrayList<>()).add(member);
+      byZone.computeIfAbsent(Zones.at(member.zone(), level), _ -> new ArrayList<>()).add(member);
     }
-    List<List<Member>> zones = new ArrayList<>(byZone.values());
-    zones.sort(Comparator.comparingInt(zone -> -zone.size()));
+    List<List<PeerId>> zones = byZone.values().stream().sorted(Comparator.comparingInt(zone -> -zone.size())).map(zone -> acrossZones(zone, wanted, level + 1)).toList();
     return IntStream.range(0, wanted)
         .boxed()
-        .flatMap(turn -> zones.stream().filter(z -> turn < z.size()).map(z -> z.get(turn).id()))
+        .flatMap(turn -> zones.stream().filter(z -> turn < z.size()).map(z -> z.get(turn)))
         .limit(wanted)
         .toList();
   }

@@ -1,5 +1,9 @@
 package dev.allot.view.plan;
 
+import java.util.Arrays;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import dev.allot.view.Zones;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -33,12 +37,15 @@ import org.jspecify.annotations.Nullable;
  * every shard.
  */
 public final class ReplicaPlacement {
-  private static final int SAME_MACHINE = ReplicaSet.MOST_SEATS;
-  private static final int SAME_ZONE = 1;
-  private static final int BUSY_STRAY = SAME_ZONE * (ReplicaSet.MOST_SEATS - 1);
+  /** By the level of the zone. To share one with one replica is worse than the next with all. */
+private static final int[] SAME_LEVEL = {ReplicaSet.MOST_SEATS * ReplicaSet.MOST_SEATS, ReplicaSet.MOST_SEATS, 1};
+
+private static final int SAME_ZONE = IntStream.of(SAME_LEVEL).sum();
+private static final int SAME_MACHINE = SAME_ZONE * ReplicaSet.MOST_SEATS;
+private static final int BUSY_STRAY = SAME_ZONE * (ReplicaSet.USUAL_SEATS - 1);
 
   /** Up to this size, a seat in every shard is at most twice an even share. */
-  private static final int SMALL_POOL = 2 * ReplicaSet.MOST_SEATS;
+  private static final int SMALL_POOL = 2 * ReplicaSet.USUAL_SEATS;
 
   private final Map<PeerId, Node> nodes = new HashMap<>();
   private final List<Node> fit = new ArrayList<>();
@@ -50,7 +57,7 @@ public final class ReplicaPlacement {
   private final int shardCount;
   private final int width;
   private final int machineCount;
-  private final int zoneCount;
+  private final int[] zoneCounts;
   private final int leastMachineLoad;
   private final int evenShare;
 
@@ -63,7 +70,10 @@ public final class ReplicaPlacement {
   private static final class Node {
     final Member member;
     final Machine machine;
-    final int zone;
+    
+/** A number for its zone at each level. */
+final int[] zone;
+
     final boolean stray;
     final boolean fit;
     int load;
@@ -73,7 +83,7 @@ public final class ReplicaPlacement {
 
     final BitSet shards = new BitSet();
 
-    Node(Member member, Machine machine, int zone, boolean stray, boolean fit) {
+    Node(Member member, Machine machine, int[] zone, boolean stray, boolean fit) {
       this.member = member;
       this.machine = machine;
       this.zone = zone;
@@ -88,17 +98,21 @@ public final class ReplicaPlacement {
       Map<PeerId, Room> rooms,
       List<SetDraft> drafts) {
     Map<String, Machine> machines = new HashMap<>();
-    Map<Object, Integer> zones = new HashMap<>();
-    Multiset<String> zoneSizes = HashMultiset.create(members.stream().map(Member::zone).toList());
-    for (Member member : members) {
+    List<Map<Object, Integer>> zones = Stream.<Map<Object, Integer>>generate(HashMap::new).limit(Zones.LEVELS).toList();
+int outer = Zones.partingLevel(members);
+    Multiset<String> zoneSizes = HashMultiset.create(members.stream().map(member -> Zones.at(member.zone(), outer)).toList());
+    Function<Member, String> zoneOf = member -> {
+String zone = Zones.at(member.zone(), outer);
+return zoneSizes.count(zone) == 1 && members.size() > SMALL_POOL ? "" : zone;
+};
+for (Member member : members) {
       if (member.state() == Member.State.SUSPECT) {
         continue;
       }
       Machine machine = machines.computeIfAbsent(member.address().host(), _ -> new Machine());
-      boolean stray =
-          member.zone().isEmpty()
-              || (zoneSizes.count(member.zone()) == 1 && members.size() > SMALL_POOL);
-      int zone = zones.computeIfAbsent(stray ? member.id() : member.zone(), _ -> zones.size());
+      boolean stray = zoneOf.apply(member).isEmpty();
+      int[] zone = new int[Zones.LEVELS];
+Arrays.setAll(zone, level -> zones.get(level).computeIfAbsent(stray ? member.id() : Zones.at(member.zone(), outer + level), _ -> zones.get(level).size()));
       boolean isFit = member.state() == Member.State.UP && !sidelined.contains(member.id());
       Node node = new Node(member, machine, zone, stray, isFit);
       nodes.put(member.id(), node);
@@ -113,15 +127,9 @@ public final class ReplicaPlacement {
     drafts.forEach(draft -> count(draft, 1));
     shardCount = drafts.size();
     machineCount = machines.size();
-    zoneCount = zones.size();
+    zoneCounts = zones.stream().mapToInt(Map::size).toArray();
     leastMachineLoad = fit.stream().mapToInt(node -> node.machine.load).min().orElse(0);
-    // On three machines two of four seats would share one, and a commit could miss a machine.
-    boolean threeMachines =
-        fit.stream().map(node -> node.machine).distinct().count() == ReplicaSet.COPIES;
-    width =
-        threeMachines || fit.size() < ReplicaSet.MOST_SEATS
-            ? ReplicaSet.COPIES
-            : ReplicaSet.MOST_SEATS;
+    width = SetWidth.of(members, fit.stream().map(node -> node.member).toList(), zoneOf);
     evenShare = Math.ceilDiv(shardCount * width, Math.max(1, fit.size()));
   }
 
@@ -198,7 +206,7 @@ public final class ReplicaPlacement {
   private boolean unbeatable(Node node, List<Node> rest) {
     int leastCrowding =
         SAME_MACHINE * leastShared(machineCount, rest.stream().map(other -> other.machine))
-            + SAME_ZONE * leastShared(zoneCount, rest.stream().map(other -> other.zone));
+            + IntStream.range(0, Zones.LEVELS).map(level -> SAME_LEVEL[level] * leastShared(zoneCounts[level], rest.stream().map(other -> other.zone[level]))).sum();
     return node.load == 0
         && node.machine.load <= leastMachineLoad
         && crowding(node, rest) <= leastCrowding;
@@ -242,7 +250,7 @@ public final class ReplicaPlacement {
         && kept.stream().allMatch(other -> heldWhole(draft, other) == other.equals(node));
   }
 
-  /** Only a fit peer is worth a fourth seat. */
+  /** Only a fit peer is worth a seat beyond the third. */
   private List<Node> fill(SetDraft draft, List<Node> chosen) {
     List.of(returned(draft), fit).forEach(candidates -> fill(draft, chosen, candidates, width));
     List.of(heirs, reachable)
@@ -327,7 +335,7 @@ public final class ReplicaPlacement {
     int crowding = node.stray && node.load >= evenShare ? BUSY_STRAY : 0;
     for (int i = 0; i < rest.size(); i++) {
       crowding += rest.get(i).machine == node.machine ? SAME_MACHINE : 0;
-      crowding += rest.get(i).zone == node.zone ? SAME_ZONE : 0;
+      for (int level = 0; level < Zones.LEVELS; level++) { crowding += rest.get(i).zone[level] == node.zone[level] ? SAME_LEVEL[level] : 0; }
     }
     return crowding;
   }

@@ -18,11 +18,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A pool is written as its zones and their sizes, and "=9" is nine peers with no zone. */
-class StrayZonesTest {
-  private static final int SHARDS = 64;
 
-  private final List<Member> members = new ArrayList<>();
+class StrayZonesTest {
+  
+
+  
 
   @ParameterizedTest
   @ValueSource(
@@ -36,10 +36,11 @@ class StrayZonesTest {
       })
   void noPeerHoldsOverOneSeatMoreThanAnEvenShare(String pool) {
     Multiset<PeerId> seats = HashMultiset.create();
-    settle(pool).sets().forEach(set -> seats.addAll(set.replicas()));
+    ZonedPool settled = new ZonedPool(pool);
+settled.table.sets().forEach(set -> seats.addAll(set.replicas()));
 
     assertThat(seats.entrySet())
-        .allMatch(peer -> peer.getCount() <= Math.ceilDiv(4 * SHARDS, members.size()) + 1);
+        .allMatch(peer -> peer.getCount() <= Math.ceilDiv(seats.size(), settled.members.size()) + 1);
   }
 
   @ParameterizedTest
@@ -51,41 +52,15 @@ class StrayZonesTest {
     "a=6 b=6 c=1, 2"
   })
   void smallZonesStillKeepAnyZoneFromHoldingThreeSeats(String pool, int leastZones) {
-    assertThat(settle(pool).sets())
+    ZonedPool settled = new ZonedPool(pool);
+assertThat(settled.table.sets())
         .allSatisfy(
             set -> {
-              Multiset<String> zones = HashMultiset.create();
-              set.replicas().forEach(id -> zones.add(members.get((int) id.bits()).zone()));
+              Multiset<String> zones = settled.zonesOf(set, 0);
               assertThat(zones.entrySet())
                   .hasSizeGreaterThanOrEqualTo(leastZones)
                   .allMatch(zone -> zone.getCount() <= 2);
             });
   }
 
-  private ShardTable settle(String pool) {
-    SplittableRandom random = new SplittableRandom(1);
-    for (String group : pool.split(" ", -1)) {
-      String[] parts = group.split("=", -1);
-      for (String zone : Collections.nCopies(Integer.parseInt(parts[1]), parts[0])) {
-        int n = members.size();
-        Address address = new Address("m" + n, 1);
-        members.add(
-            new Member(
-                new PeerId(n), address, random.nextLong(), 8, List.of(), zone, Member.State.UP));
-      }
-    }
-    ShardTable table = ShardPlanner.founding(SHARDS, members.subList(0, 3), 1);
-    for (long epoch = 2; epoch < 100; epoch++) {
-      ShardTable before = table;
-      List<ShardAmendment> copied =
-          IntStream.range(0, SHARDS)
-              .<ShardAmendment>mapToObj(s -> new ShardAmendment.Whole(s, before.set(s).term()))
-              .toList();
-      table = ShardPlanner.next(before, members, copied, epoch);
-      if (table.equals(before)) {
-        return table;
-      }
-    }
-    throw new AssertionError("the shards move without end");
-  }
 }

@@ -207,8 +207,7 @@ final class CannedPool implements PoolApi {
             1L,
             BORROWERS,
             TROUBLES,
-            0,
-            PEERS.peers()));
+            0, PEERS.peers(), List.of()));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.allot.gateway.pool;
 
+import dev.allot.view.ZoneRisks;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.PoolStatus;
@@ -67,7 +68,7 @@ public final class StatusReader {
                         PoolStatus.Borrower.among(heard),
                         Stream.concat(loads.troubles().stream(), slowPeers(view)).toList(),
                         list.slotsOpen(),
-                        list.unavailable()));
+                        list.unavailable(), ZoneRisks.of(view.roster().stable(), view.voters(), view.shards())));
               });
         });
   }

@@ -23,8 +23,8 @@ import java.util.stream.Stream;
 /**
  * What a new owner can conclude from the disks that have answered it.
  *
- * <p>A batch commits on three disks, so it is on any one of a set of three, and on one of any two
- * of a set of four. That many witnesses therefore end their term, and hold every committed batch. A
+ * <p>A batch commits on three disks, so it is on any one of a set of three, on one of any two
+ * of four, and on one of any three of five. That many witnesses therefore end their term, and hold every committed batch. A
  * witness still has all that it synced, which is certain only of the very incarnation that was
  * seated. The term's owner is enough by itself, as no batch exists that it did not write. After
  * restarts any two disks may be old ones, so all must be heard. The exception is a disk that is

@@ -1,5 +1,6 @@
 package dev.allot.cli.command.operate;
 
+import dev.allot.view.Zones;
 import com.google.common.net.HostAndPort;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.input.DeviceOption;
@@ -109,7 +110,7 @@ public class PeerCommand extends Subcommand {
   @Option(
       names = "--zone",
       paramLabel = "ZONE",
-      description = "Its rack or zone. Copies spread over zones.")
+      description = "Its zone, or a path such as building/rack. Copies and votes spread over zones, by the outer level first.")
   String zone = "";
 
   @Option(
@@ -229,7 +230,7 @@ public class PeerCommand extends Subcommand {
         slotCount,
         labels,
         DeviceOption.names(devices),
-        zone,
+        Zones.tidy(zone),
         workerOnly,
         grace,
         hide,

@@ -50,7 +50,8 @@ public final class StatusCommand extends ReportCommand<PoolStatus> {
         .forEach((state, alike) -> summary.add(state, PeerText.explain(List.copyOf(alike))));
     status.waitingFor().forEach(sentence -> summary.add("stuck", sentence));
     status.troubles().forEach(each -> summary.add("trouble", Text.trouble(each)));
-    summary.print(out());
+    status.risks().forEach(sentence -> summary.add("risk", sentence));
+summary.print(out());
 
     List<PoolStatus.Lane> busy =
         status.lanes().stream().filter(lane -> !lane.surelyIdle()).toList();
