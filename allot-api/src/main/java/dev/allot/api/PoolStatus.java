@@ -32,7 +32,8 @@ public record PoolStatus(
     List<Borrower> borrowers,
     List<Trouble> troubles,
     @Nullable Integer slotsOpen,
-    List<Peers.Peer> unavailable, List<String> risks) {
+    List<Peers.Peer> unavailable,
+    List<String> risks) {
 
   /** With no counts for the whole pool, no borrowers and no troubles. */
   public PoolStatus(
@@ -57,7 +58,10 @@ public record PoolStatus(
         null,
         List.of(),
         List.of(),
-        null, List.of(), List.of()); }
+        null,
+        List.of(),
+        List.of());
+  }
 
   /** A part of it, in which borrowers are named only if one of the lanes shown waits for them. */
   public PoolStatus showing(List<Lane> shown, List<Trouble> told) {
@@ -75,7 +79,9 @@ public record PoolStatus(
         slotsSuspended,
         named,
         told,
-        slotsOpen, unavailable, risks);
+        slotsOpen,
+        unavailable,
+        risks);
   }
 
   public List<Integer> unreachableShards() {

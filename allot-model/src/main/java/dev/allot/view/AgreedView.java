@@ -242,7 +242,7 @@ public final class AgreedView implements View {
 
   /** The peers that decide the next view, in the order in which they offer to propose it. */
   @Override
-public List<Member> voters() {
+  public List<Member> voters() {
     return voters;
   }
 

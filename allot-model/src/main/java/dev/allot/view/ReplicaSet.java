@@ -33,8 +33,8 @@ public record ReplicaSet(
   /** One more than that, where the pool has the peers, so that no one replica holds a shard up. */
   public static final int USUAL_SEATS = COPIES + 1;
 
-/** In three zones, as 2 + 2 + 1, so that no one zone does. */
-public static final int MOST_SEATS = COPIES + 2;
+  /** In three zones, as 2 + 2 + 1, so that no one zone does. */
+  public static final int MOST_SEATS = COPIES + 2;
 
   /** A set that has been replaced. */
   public record Earlier(long term, List<Seat> seats) {}

@@ -38,9 +38,11 @@ public interface View {
   }
 
   /** The longest-serving first. */
-default List<Member> voters() { return List.of(); }
+  default List<Member> voters() {
+    return List.of();
+  }
 
-/** The voters that are members no more, but are expected back. */
+  /** The voters that are members no more, but are expected back. */
   default List<Member> stoppedVoters() {
     return List.of();
   }

@@ -1,9 +1,9 @@
 package dev.allot.view;
 
-import java.util.Collection;
-import java.util.stream.IntStream;
-import java.util.List;
 import com.google.common.base.Splitter;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** A zone is a path such as {@code building/rack}, whose outer level counts first. */
 public final class Zones {
@@ -26,10 +26,12 @@ public final class Zones {
 
   /** The outermost level at which the peers' zones differ, or the last if none does. */
   public static int partingLevel(Collection<Member> peers) {
-    List<String> zones = peers.stream().map(Member::zone).filter(zone -> !zone.isEmpty()).distinct().toList();
+    List<String> zones =
+        peers.stream().map(Member::zone).filter(zone -> !zone.isEmpty()).distinct().toList();
     return IntStream.range(0, LEVELS)
         .filter(level -> zones.stream().map(zone -> at(zone, level)).distinct().count() > 1)
-        .findFirst().orElse(LEVELS - 1);
+        .findFirst()
+        .orElse(LEVELS - 1);
   }
 
   /** Drops the spaces and slashes that name no level. */

@@ -35,9 +35,9 @@ enum Bug {
 
   /** A new owner takes a set of four for one of three, so that one witness seals it. */
   ONE_WITNESS,
-/** The same of a set of five, which two witnesses then seal. */
-TWO_WITNESSES,
-/** A patch does not say that its source has written on, so newer rows pass for older ones. */
+  /** The same of a set of five, which two witnesses then seal. */
+  TWO_WITNESSES,
+  /** A patch does not say that its source has written on, so newer rows pass for older ones. */
   GOAL_STANDS_STILL;
 
   Store store(Environment environment) {
@@ -109,10 +109,10 @@ TWO_WITNESSES,
 
   private List<Seat> distort(List<Seat> seats, View view) {
     return switch (this) {
-case ONE_WITNESS -> seats.subList(0, ReplicaSet.COPIES);
-case TWO_WITNESSES -> seats.stream().limit(ReplicaSet.USUAL_SEATS).toList();
-default -> seats.stream().map(seat -> usurp(seat, view)).toList();
-};
+      case ONE_WITNESS -> seats.subList(0, ReplicaSet.COPIES);
+      case TWO_WITNESSES -> seats.stream().limit(ReplicaSet.USUAL_SEATS).toList();
+      default -> seats.stream().map(seat -> usurp(seat, view)).toList();
+    };
   }
 
   private static Seat usurp(Seat seat, View view) {

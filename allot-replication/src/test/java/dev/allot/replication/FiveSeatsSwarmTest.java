@@ -1,12 +1,13 @@
 package dev.allot.replication;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** {@link Storm}s in three zones. {@code -Dreplication.seeds=100000} runs more of them. */
 class FiveSeatsSwarmTest {
@@ -14,10 +15,13 @@ class FiveSeatsSwarmTest {
 
   @Test
   void noCommittedBatchIsLostWhileSetsGrowAndShrink() {
-    LongStream.range(0, SEEDS).parallel().forEach(seed -> {
-      Storm storm = Storm.inThreeZones(seed, Bug.NONE);
-      assertThatCode(storm::run).as("seed %d", seed).doesNotThrowAnyException();
-    });
+    LongStream.range(0, SEEDS)
+        .parallel()
+        .forEach(
+            seed -> {
+              Storm storm = Storm.inThreeZones(seed, Bug.NONE);
+              assertThatCode(storm::run).as("seed %d", seed).doesNotThrowAnyException();
+            });
   }
 
   @Test
@@ -28,7 +32,8 @@ class FiveSeatsSwarmTest {
   @ParameterizedTest
   @EnumSource(names = {"TWO_WITNESSES", "ACKNOWLEDGE_EARLY"})
   void aPlantedBugIsCaught(Bug bug) {
-    assertThatThrownBy(() -> LongStream.range(0, 200).forEach(seed -> Storm.inThreeZones(seed, bug).run()))
+    assertThatThrownBy(
+            () -> LongStream.range(0, 200).forEach(seed -> Storm.inThreeZones(seed, bug).run()))
         .hasStackTraceContaining(ShardHistory.class.getName() + ".require");
   }
 }

@@ -28,7 +28,7 @@ final class ReplicationRig implements Observer {
   private final Views views;
   private final SplittableRandom random;
   private final Bug bug;
-private final int zones;
+  private final int zones;
   private final List<ShardHistory> histories;
   private final Map<Machine, RigHost> hosts = new LinkedHashMap<>();
   private final Map<Machine, Long> disks = new HashMap<>();
@@ -36,9 +36,12 @@ private final int zones;
   private final List<Record> facts = new ArrayList<>();
   private final List<String> logLines = new ArrayList<>();
 
-  ReplicationRig(long seed, int machines, int shards, Bug bug) { this(seed, machines, shards, bug, 0); }
+  ReplicationRig(long seed, int machines, int shards, Bug bug) {
+    this(seed, machines, shards, bug, 0);
+  }
 
-ReplicationRig(long seed, int machines, int shards, Bug bug, int zones) { this.zones = zones;
+  ReplicationRig(long seed, int machines, int shards, Bug bug, int zones) {
+    this.zones = zones;
     this.world = new World(seed);
     this.views = new Views(world);
     this.random = world.forkRandom();
@@ -58,9 +61,11 @@ ReplicationRig(long seed, int machines, int shards, Bug bug, int zones) { this.z
     return rig;
   }
 
-  String zoneOf(Machine machine) { return zones == 0 ? "" : "zone" + machine.index() % zones; }
+  String zoneOf(Machine machine) {
+    return zones == 0 ? "" : "zone" + machine.index() % zones;
+  }
 
-World world() {
+  World world() {
     return world;
   }
 

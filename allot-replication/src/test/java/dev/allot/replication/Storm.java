@@ -49,7 +49,11 @@ final class Storm {
     SLOW_DISK,
     TORN_LOG,
     TIGHT_DISK,
-    LOSSES_WHILE_ONE_LAGS, OWNER_FAILS_UNSYNCED, ZONE_CUT_OFF, COMMITTERS_CUT_OFF }
+    LOSSES_WHILE_ONE_LAGS,
+    OWNER_FAILS_UNSYNCED,
+    ZONE_CUT_OFF,
+    COMMITTERS_CUT_OFF
+  }
 
   private final ReplicationRig rig;
   private final World world;
@@ -66,10 +70,13 @@ final class Storm {
   }
 
   static Storm withEveryFault(long seed, Bug bug) {
-    return new Storm(seed, bug, EnumSet.range(Fault.CRASH, Fault.OWNER_FAILS_UNSYNCED), 0); }
+    return new Storm(seed, bug, EnumSet.range(Fault.CRASH, Fault.OWNER_FAILS_UNSYNCED), 0);
+  }
 
-/** Its sets have five seats, and fewer while a zone or several peers are away. */
-static Storm inThreeZones(long seed, Bug bug) { return new Storm(seed, bug, EnumSet.allOf(Fault.class), 3); }
+  /** Its sets have five seats, and fewer while a zone or several peers are away. */
+  static Storm inThreeZones(long seed, Bug bug) {
+    return new Storm(seed, bug, EnumSet.allOf(Fault.class), 3);
+  }
 
   private Storm(long seed, Bug bug, Set<Fault> kinds, int zones) {
     random = new SplittableRandom(seed);
@@ -158,17 +165,23 @@ static Storm inThreeZones(long seed, Bug bug) { return new Storm(seed, bug, Enum
         replicas.stream().skip(1).forEach(follower -> strike(Fault.PAUSE, follower));
         strike(Fault.FULL_DISK, replicas.getFirst());
       }
-      case ZONE_CUT_OFF -> cutOff(world.machines().stream().filter(each -> rig.zoneOf(each).equals(rig.zoneOf(machine))).toList());
-case COMMITTERS_CUT_OFF -> {
-List<Machine> committers = new ArrayList<>(rig.machinesOf(0));
-List<Machine> laggards = new ArrayList<>();
-while (committers.size() > ReplicaSet.COPIES) { laggards.add(committers.remove(random.nextInt(1, committers.size()))); }
-Fabric.Split lag = world.network().split(laggards);
-world.runForMs(random.nextLong(200));
-lag.heal();
-cutOff(committers);
-}
-case PAUSE -> {
+      case ZONE_CUT_OFF ->
+          cutOff(
+              world.machines().stream()
+                  .filter(each -> rig.zoneOf(each).equals(rig.zoneOf(machine)))
+                  .toList());
+      case COMMITTERS_CUT_OFF -> {
+        List<Machine> committers = new ArrayList<>(rig.machinesOf(0));
+        List<Machine> laggards = new ArrayList<>();
+        while (committers.size() > ReplicaSet.COPIES) {
+          laggards.add(committers.remove(random.nextInt(1, committers.size())));
+        }
+        Fabric.Split lag = world.network().split(laggards);
+        world.runForMs(random.nextLong(200));
+        lag.heal();
+        cutOff(committers);
+      }
+      case PAUSE -> {
         machine.pause();
         suspectAWhile(machine);
         later(machine::resume);
@@ -203,11 +216,11 @@ case PAUSE -> {
   }
 
   private void cutOff(List<Machine> side) {
-later(world.network().split(side)::heal);
-side.forEach(machine -> markAWhile(machine, Member.State.SUSPECT));
-}
+    later(world.network().split(side)::heal);
+    side.forEach(machine -> markAWhile(machine, Member.State.SUSPECT));
+  }
 
-private void crash(Machine machine, Runnable whileDown) {
+  private void crash(Machine machine, Runnable whileDown) {
     if (!machine.running()) {
       return;
     }

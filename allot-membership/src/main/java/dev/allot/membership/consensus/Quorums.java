@@ -1,10 +1,10 @@
 package dev.allot.membership.consensus;
 
-import dev.allot.view.Zones;
 import dev.allot.env.PeerId;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Member;
 import dev.allot.view.Member.State;
+import dev.allot.view.Zones;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -131,12 +131,18 @@ public final class Quorums {
 
   /** Takes one from each zone in turn, the larger zones first, and likewise within each. */
   private static List<PeerId> acrossZones(List<Member> eligible, int wanted, int level) {
-if (level == Zones.LEVELS) { return eligible.stream().limit(wanted).map(Member::id).toList(); }
+    if (level == Zones.LEVELS) {
+      return eligible.stream().limit(wanted).map(Member::id).toList();
+    }
     Map<String, List<Member>> byZone = new LinkedHashMap<>();
     for (Member member : eligible.stream().sorted(BY_LOT).toList()) {
       byZone.computeIfAbsent(Zones.at(member.zone(), level), _ -> new ArrayList<>()).add(member);
     }
-    List<List<PeerId>> zones = byZone.values().stream().sorted(Comparator.comparingInt(zone -> -zone.size())).map(zone -> acrossZones(zone, wanted, level + 1)).toList();
+    List<List<PeerId>> zones =
+        byZone.values().stream()
+            .sorted(Comparator.comparingInt(zone -> -zone.size()))
+            .map(zone -> acrossZones(zone, wanted, level + 1))
+            .toList();
     return IntStream.range(0, wanted)
         .boxed()
         .flatMap(turn -> zones.stream().filter(z -> turn < z.size()).map(z -> z.get(turn)))

@@ -1,9 +1,5 @@
 package dev.allot.view.plan;
 
-import java.util.Arrays;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import dev.allot.view.Zones;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -13,7 +9,9 @@ import dev.allot.env.Room;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.Seat;
+import dev.allot.view.Zones;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -23,7 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,11 +38,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicaPlacement {
   /** By the level of the zone. To share one with one replica is worse than the next with all. */
-private static final int[] SAME_LEVEL = {ReplicaSet.MOST_SEATS * ReplicaSet.MOST_SEATS, ReplicaSet.MOST_SEATS, 1};
+  private static final int[] SAME_LEVEL = {
+    ReplicaSet.MOST_SEATS * ReplicaSet.MOST_SEATS, ReplicaSet.MOST_SEATS, 1
+  };
 
-private static final int SAME_ZONE = IntStream.of(SAME_LEVEL).sum();
-private static final int SAME_MACHINE = SAME_ZONE * ReplicaSet.MOST_SEATS;
-private static final int BUSY_STRAY = SAME_ZONE * (ReplicaSet.USUAL_SEATS - 1);
+  private static final int SAME_ZONE = IntStream.of(SAME_LEVEL).sum();
+  private static final int SAME_MACHINE = SAME_ZONE * ReplicaSet.MOST_SEATS;
+  private static final int BUSY_STRAY = SAME_ZONE * (ReplicaSet.USUAL_SEATS - 1);
 
   /** Up to this size, a seat in every shard is at most twice an even share. */
   private static final int SMALL_POOL = 2 * ReplicaSet.USUAL_SEATS;
@@ -70,9 +72,9 @@ private static final int BUSY_STRAY = SAME_ZONE * (ReplicaSet.USUAL_SEATS - 1);
   private static final class Node {
     final Member member;
     final Machine machine;
-    
-/** A number for its zone at each level. */
-final int[] zone;
+
+    /** A number for its zone at each level. */
+    final int[] zone;
 
     final boolean stray;
     final boolean fit;
@@ -98,21 +100,32 @@ final int[] zone;
       Map<PeerId, Room> rooms,
       List<SetDraft> drafts) {
     Map<String, Machine> machines = new HashMap<>();
-    List<Map<Object, Integer>> zones = Stream.<Map<Object, Integer>>generate(HashMap::new).limit(Zones.LEVELS).toList();
-int outer = Zones.partingLevel(members);
-    Multiset<String> zoneSizes = HashMultiset.create(members.stream().map(member -> Zones.at(member.zone(), outer)).toList());
-    Function<Member, String> zoneOf = member -> {
-String zone = Zones.at(member.zone(), outer);
-return zoneSizes.count(zone) == 1 && members.size() > SMALL_POOL ? "" : zone;
-};
-for (Member member : members) {
+    List<Map<Object, Integer>> zones =
+        Stream.<Map<Object, Integer>>generate(HashMap::new).limit(Zones.LEVELS).toList();
+    int outer = Zones.partingLevel(members);
+    Multiset<String> zoneSizes =
+        HashMultiset.create(
+            members.stream().map(member -> Zones.at(member.zone(), outer)).toList());
+    Function<Member, String> zoneOf =
+        member -> {
+          String zone = Zones.at(member.zone(), outer);
+          return zoneSizes.count(zone) == 1 && members.size() > SMALL_POOL ? "" : zone;
+        };
+    for (Member member : members) {
       if (member.state() == Member.State.SUSPECT) {
         continue;
       }
       Machine machine = machines.computeIfAbsent(member.address().host(), _ -> new Machine());
       boolean stray = zoneOf.apply(member).isEmpty();
       int[] zone = new int[Zones.LEVELS];
-Arrays.setAll(zone, level -> zones.get(level).computeIfAbsent(stray ? member.id() : Zones.at(member.zone(), outer + level), _ -> zones.get(level).size()));
+      Arrays.setAll(
+          zone,
+          level ->
+              zones
+                  .get(level)
+                  .computeIfAbsent(
+                      stray ? member.id() : Zones.at(member.zone(), outer + level),
+                      _ -> zones.get(level).size()));
       boolean isFit = member.state() == Member.State.UP && !sidelined.contains(member.id());
       Node node = new Node(member, machine, zone, stray, isFit);
       nodes.put(member.id(), node);
@@ -206,7 +219,13 @@ Arrays.setAll(zone, level -> zones.get(level).computeIfAbsent(stray ? member.id(
   private boolean unbeatable(Node node, List<Node> rest) {
     int leastCrowding =
         SAME_MACHINE * leastShared(machineCount, rest.stream().map(other -> other.machine))
-            + IntStream.range(0, Zones.LEVELS).map(level -> SAME_LEVEL[level] * leastShared(zoneCounts[level], rest.stream().map(other -> other.zone[level]))).sum();
+            + IntStream.range(0, Zones.LEVELS)
+                .map(
+                    level ->
+                        SAME_LEVEL[level]
+                            * leastShared(
+                                zoneCounts[level], rest.stream().map(other -> other.zone[level])))
+                .sum();
     return node.load == 0
         && node.machine.load <= leastMachineLoad
         && crowding(node, rest) <= leastCrowding;
@@ -335,7 +354,9 @@ Arrays.setAll(zone, level -> zones.get(level).computeIfAbsent(stray ? member.id(
     int crowding = node.stray && node.load >= evenShare ? BUSY_STRAY : 0;
     for (int i = 0; i < rest.size(); i++) {
       crowding += rest.get(i).machine == node.machine ? SAME_MACHINE : 0;
-      for (int level = 0; level < Zones.LEVELS; level++) { crowding += rest.get(i).zone[level] == node.zone[level] ? SAME_LEVEL[level] : 0; }
+      for (int level = 0; level < Zones.LEVELS; level++) {
+        crowding += rest.get(i).zone[level] == node.zone[level] ? SAME_LEVEL[level] : 0;
+      }
     }
     return crowding;
   }

@@ -4,25 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import dev.allot.env.Address;
 import dev.allot.env.PeerId;
-import dev.allot.view.Member;
-import dev.allot.view.ShardAmendment;
-import dev.allot.view.ShardTable;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-
 class StrayZonesTest {
-  
-
-  
 
   @ParameterizedTest
   @ValueSource(
@@ -37,10 +24,11 @@ class StrayZonesTest {
   void noPeerHoldsOverOneSeatMoreThanAnEvenShare(String pool) {
     Multiset<PeerId> seats = HashMultiset.create();
     ZonedPool settled = new ZonedPool(pool);
-settled.table.sets().forEach(set -> seats.addAll(set.replicas()));
+    settled.table.sets().forEach(set -> seats.addAll(set.replicas()));
 
     assertThat(seats.entrySet())
-        .allMatch(peer -> peer.getCount() <= Math.ceilDiv(seats.size(), settled.members.size()) + 1);
+        .allMatch(
+            peer -> peer.getCount() <= Math.ceilDiv(seats.size(), settled.members.size()) + 1);
   }
 
   @ParameterizedTest
@@ -53,7 +41,7 @@ settled.table.sets().forEach(set -> seats.addAll(set.replicas()));
   })
   void smallZonesStillKeepAnyZoneFromHoldingThreeSeats(String pool, int leastZones) {
     ZonedPool settled = new ZonedPool(pool);
-assertThat(settled.table.sets())
+    assertThat(settled.table.sets())
         .allSatisfy(
             set -> {
               Multiset<String> zones = settled.zonesOf(set, 0);
@@ -62,5 +50,4 @@ assertThat(settled.table.sets())
                   .allMatch(zone -> zone.getCount() <= 2);
             });
   }
-
 }

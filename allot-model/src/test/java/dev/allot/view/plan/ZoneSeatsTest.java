@@ -1,21 +1,29 @@
 package dev.allot.view.plan;
 
-import java.util.stream.Collectors;
-import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.allot.view.Member;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.allot.view.ZoneRisks;
 import dev.allot.view.Zones;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ZoneSeatsTest {
   @ParameterizedTest
   @CsvSource({
-    "a=2 b=2 c=2, 122", "a=50 b=50 c=50, 122", "a=100 b=100 c=2, 122", "a=5 b=5, 22", "a=2 b=2 c=1, 112",
-    "a=3 b=3 c=3 d=3, 1111", "a/1=2 a/2=2 b/1=2 b/2=2 c/1=1 c/2=1, 122", "a/1=2 a/2=2 a/3=2 a/4=9 b/1=2 b/2=2, 22",
-    "x/a=4 x/b=4 x/c=4, 122"})
+    "a=2 b=2 c=2, 122",
+    "a=50 b=50 c=50, 122",
+    "a=100 b=100 c=2, 122",
+    "a=5 b=5, 22",
+    "a=2 b=2 c=1, 112",
+    "a=3 b=3 c=3 d=3, 1111",
+    "a/1=2 a/2=2 b/1=2 b/2=2 c/1=1 c/2=1, 122",
+    "a/1=2 a/2=2 a/3=2 a/4=9 b/1=2 b/2=2, 22",
+    "x/a=4 x/b=4 x/c=4, 122"
+  })
   void seatsSpreadOverTheOuterZones(String zones, String shape) {
     assertShape(new ZonedPool(zones), shape);
   }
@@ -52,16 +60,23 @@ class ZoneSeatsTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', value = {
-    "=9 | 0 |", "a=2 b=2 c=2 | 0 |", "a=10 b=10 c=2 | 0 |",
-    "a=5 | 1 | it has 5 of the 5 voters. Add stable peers in two more zones",
-    "a/1=2 a/2=2 b/1=2 b/2=2 | 2 | it has 4 of the 8 voters. Add stable peers in a third zone",
-    "a=6 b=2 c=2 | 1 | 3 in all would do",
-    "a=1 b=1 c=1 | 3 | fewer than 3 stable peers would be left"})
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "=9 | 0 |",
+        "a=2 b=2 c=2 | 0 |",
+        "a=10 b=10 c=2 | 0 |",
+        "a=5 | 1 | it has 5 of the 5 voters. Add stable peers in two more zones",
+        "a/1=2 a/2=2 b/1=2 b/2=2 | 2 | it has 4 of the 8 voters. Add stable peers in a third zone",
+        "a=6 b=2 c=2 | 1 | 3 in all would do",
+        "a=1 b=1 c=1 | 3 | fewer than 3 stable peers would be left"
+      })
   void theStatusNamesEachZoneThatThePoolNeeds(String zones, int risks, String words) {
     ZonedPool pool = new ZonedPool(zones);
 
-    assertThat(ZoneRisks.of(pool.members, pool.members, pool.table)).hasSize(risks).allSatisfy(risk -> assertThat(risk).contains(words));
+    assertThat(ZoneRisks.of(pool.members, pool.members, pool.table))
+        .hasSize(risks)
+        .allSatisfy(risk -> assertThat(risk).contains(words));
   }
 
   @Test
@@ -71,6 +86,14 @@ class ZoneSeatsTest {
 
   private static void assertShape(ZonedPool pool, String shape) {
     int level = Zones.partingLevel(pool.members);
-    assertThat(pool.table.sets().stream().map(set -> pool.zonesOf(set, level).entrySet().stream().map(zone -> "" + zone.getCount()).sorted().collect(Collectors.joining()))).containsOnly(shape);
+    assertThat(
+            pool.table.sets().stream()
+                .map(
+                    set ->
+                        pool.zonesOf(set, level).entrySet().stream()
+                            .map(zone -> "" + zone.getCount())
+                            .sorted()
+                            .collect(Collectors.joining())))
+        .containsOnly(shape);
   }
 }

@@ -1,21 +1,22 @@
 package dev.allot.view.plan;
 
-import dev.allot.env.Address;
-import java.util.ArrayList;
-import java.util.Collections;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.HashMultiset;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.allot.view.Member;
 import com.google.common.collect.Multiset;
+import dev.allot.env.Address;
 import dev.allot.env.PeerId;
-import java.util.function.Predicate;
+import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.ShardAmendment;
 import dev.allot.view.ShardTable;
-import java.util.SplittableRandom;
 import dev.allot.view.Zones;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** A pool is written as its zones and their sizes, and "=9" is nine peers with no zone. */
 final class ZonedPool {
@@ -51,7 +52,10 @@ final class ZonedPool {
   /** Makes one view, once all copying is done, and answers whether it changed anything. */
   boolean step() {
     ShardTable before = table;
-    List<ShardAmendment> copied = IntStream.range(0, SHARDS).<ShardAmendment>mapToObj(s -> new ShardAmendment.Whole(s, before.set(s).term())).toList();
+    List<ShardAmendment> copied =
+        IntStream.range(0, SHARDS)
+            .<ShardAmendment>mapToObj(s -> new ShardAmendment.Whole(s, before.set(s).term()))
+            .toList();
     table = ShardPlanner.next(before, members, copied, ++epoch);
     return !table.equals(before);
   }
@@ -61,6 +65,9 @@ final class ZonedPool {
   }
 
   Multiset<String> zonesOf(ReplicaSet set, int level) {
-    return HashMultiset.create(set.replicas().stream().map(id -> Zones.at(members.get((int) id.bits()).zone(), level)).toList());
+    return HashMultiset.create(
+        set.replicas().stream()
+            .map(id -> Zones.at(members.get((int) id.bits()).zone(), level))
+            .toList());
   }
 }

@@ -207,7 +207,9 @@ final class CannedPool implements PoolApi {
             1L,
             BORROWERS,
             TROUBLES,
-            0, PEERS.peers(), List.of()));
+            0,
+            PEERS.peers(),
+            List.of()));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.allot.gateway.pool;
 
-import dev.allot.view.ZoneRisks;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.PoolStatus;
@@ -14,6 +13,7 @@ import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.view.View;
+import dev.allot.view.ZoneRisks;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,7 +68,8 @@ public final class StatusReader {
                         PoolStatus.Borrower.among(heard),
                         Stream.concat(loads.troubles().stream(), slowPeers(view)).toList(),
                         list.slotsOpen(),
-                        list.unavailable(), ZoneRisks.of(view.roster().stable(), view.voters(), view.shards())));
+                        list.unavailable(),
+                        ZoneRisks.of(view.roster().stable(), view.voters(), view.shards())));
               });
         });
   }

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.function.ToIntFunction;
 
 /**
- * What an owner does about replicas that fall behind, itself among them. A set of four or five does not
- * wait for one, so there is no hurry: a swap copies all that the replica holds.
+ * What an owner does about replicas that fall behind, itself among them. A set of four or five does
+ * not wait for one, so there is no hurry: a swap copies all that the replica holds.
  */
 public final class ReplicaWatch {
   private static final int DOUBT_TICKS = 4;

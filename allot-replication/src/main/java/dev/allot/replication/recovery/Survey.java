@@ -23,13 +23,13 @@ import java.util.stream.Stream;
 /**
  * What a new owner can conclude from the disks that have answered it.
  *
- * <p>A batch commits on three disks, so it is on any one of a set of three, on one of any two
- * of four, and on one of any three of five. That many witnesses therefore end their term, and hold every committed batch. A
- * witness still has all that it synced, which is certain only of the very incarnation that was
- * seated. The term's owner is enough by itself, as no batch exists that it did not write. After
- * restarts any two disks may be old ones, so all must be heard. The exception is a disk that is
- * known to be lost: an operator has said so, or a new disk has joined under its node id and answers
- * in its place.
+ * <p>A batch commits on three disks, so it is on any one of a set of three, on one of any two of
+ * four, and on one of any three of five. That many witnesses therefore end their term, and hold
+ * every committed batch. A witness still has all that it synced, which is certain only of the very
+ * incarnation that was seated. The term's owner is enough by itself, as no batch exists that it did
+ * not write. After restarts any two disks may be old ones, so all must be heard. The exception is a
+ * disk that is known to be lost: an operator has said so, or a new disk has joined under its node
+ * id and answers in its place.
  */
 record Survey(ReplicaSet set, List<Report> reports) {
   /** One disk's answer. */

@@ -35,14 +35,14 @@ record Scenario(
   static Scenario draw(Dice dice) {
     int peerCount = dice.chance(0.03) ? dice.logBetween(10, 60) : dice.logBetween(3, 9);
     int zones = dice.between(1, 4);
-// Chance alone would seldom give each of three zones the two peers that five seats need.
-boolean fiveSeats = zones == 3 && peerCount > 5;
+    // Chance alone would seldom give each of three zones the two peers that five seats need.
+    boolean fiveSeats = zones == 3 && peerCount > 5;
     int slotMemoryMb = dice.logBetween(128, 4096);
     List<Workload.Group> peers = new ArrayList<>();
     for (int i = 0; i < peerCount; i++) {
       List<String> labels = dice.chance(0.3) ? List.of("gpu") : List.of();
       String zone = zones == 1 ? "" : "zone" + dice.between(1, zones);
-zone = fiveSeats && i < 6 ? "zone" + (1 + i % zones) : zone;
+      zone = fiveSeats && i < 6 ? "zone" + (1 + i % zones) : zone;
       int slots = dice.logBetween(1, 8);
       long memoryMb = (long) slots * slotMemoryMb * dice.logBetween(1, 2);
       peers.add(new Workload.Group(1, slots, labels, zone, memoryMb, 0));

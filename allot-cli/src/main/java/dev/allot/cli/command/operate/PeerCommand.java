@@ -1,6 +1,5 @@
 package dev.allot.cli.command.operate;
 
-import dev.allot.view.Zones;
 import com.google.common.net.HostAndPort;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.input.DeviceOption;
@@ -12,6 +11,7 @@ import dev.allot.exec.account.TaskUsers;
 import dev.allot.node.MisconfiguredException;
 import dev.allot.node.Node;
 import dev.allot.node.NodeConfig;
+import dev.allot.view.Zones;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -110,7 +110,8 @@ public class PeerCommand extends Subcommand {
   @Option(
       names = "--zone",
       paramLabel = "ZONE",
-      description = "Its zone, or a path such as building/rack. Copies and votes spread over zones, by the outer level first.")
+      description =
+          "Its zone, or a path such as building/rack. Copies and votes spread over zones, by the outer level first.")
   String zone = "";
 
   @Option(

@@ -51,7 +51,7 @@ public final class StatusCommand extends ReportCommand<PoolStatus> {
     status.waitingFor().forEach(sentence -> summary.add("stuck", sentence));
     status.troubles().forEach(each -> summary.add("trouble", Text.trouble(each)));
     status.risks().forEach(sentence -> summary.add("risk", sentence));
-summary.print(out());
+    summary.print(out());
 
     List<PoolStatus.Lane> busy =
         status.lanes().stream().filter(lane -> !lane.surelyIdle()).toList();
