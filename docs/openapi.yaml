@@ -1149,6 +1149,7 @@ components:
         job: {type: string}
         part: {type: string, description: "A name of the sender's choice. Closing `X/n` closes every open `X/...` of the job."}
         remaining: {type: integer, description: How many tasks will follow this request.}
+        remaining_digest: {type: integer, format: int64, description: "For the keys that will follow, the sum of the first 8 bytes of each one's SHA-256, as signed big-endian numbers that wrap around. The part closes by itself if other senders bring exactly those keys."}
         last: {type: boolean, default: false, description: Closes the part with this request. The pool must have answered all its earlier ones.}
     JobChange:
       type: object

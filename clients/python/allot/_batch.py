@@ -5,6 +5,7 @@ import logging
 import re
 import secrets
 from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import suppress
 from itertools import chain
 from typing import NamedTuple
 
@@ -12,7 +13,7 @@ from allot import _unsent
 from allot._parts import MADE_UP, Part, Parts
 from allot._peer import Request
 from allot._transport import Attempts, Transport
-from allot.model import TRANSIENT, AllotError, Job, Status, Submission, TaskRequest
+from allot.model import TRANSIENT, AllotError, Job, Json, Status, Submission, TaskRequest
 
 _KEY_BYTES = 16
 _MAX_TASKS = 10_000
@@ -21,6 +22,10 @@ _MAX_BYTES = 1 << 20
 # Beyond this, it is cheaper to list all of a lane's jobs.
 _MAX_LOOKUPS = 100
 _NOT_SENT = AllotError("unavailable", "not sent")
+_MAY_GROW = (
+    "job %r in lane %s stays open, as another generator began it and may still be running;"
+    " if that one has died, call close_job"
+)
 _log = logging.getLogger("allot")
 
 
@@ -47,6 +52,9 @@ def submit(
             call.send(bodies)
         call.close_ended()
         call.close_repeated(jobs)
+    except Exception:
+        call.stop()
+        raise
     finally:
         call.parts.leave()
     for job, key in call.taken_keys.items():
@@ -106,24 +114,34 @@ class _Call:
 
     def close_repeated(self, jobs: Callable[[str, str | None], list[Job]]) -> None:
         """A generator's earlier run may have stopped between two of this one's requests."""
-        parts = self.parts.of_generator(self._repeated if self._pool_serves else ())
+        parts = self.parts.of_generator(self._repeated) if self._pool_serves else {}
         few = len(parts) <= _MAX_LOOKUPS
         asked = {(lane, job if few else None) for job in parts for lane in parts[job].owed}
         try:
-            closing = [
-                {"lane": each.lane, "job": each.job, "part": name, "last": True}
-                for lane, job in asked
-                for each in jobs(lane, job)
-                if each.lane == lane and each.job in parts and each.open_parts
-                for name in parts[each.job].passed(each.open_parts)
-            ]
-            for at in range(0, len(closing), _MAX_TASKS):
-                body = {"tasks": [], "parts": closing[at : at + _MAX_TASKS]}
-                self._transport.call("POST", "/v1/tasks", body, harmless_if_late=True)
+            closing: list[Json] = []
+            for each in (one for at in asked for one in jobs(*at) if one.lane == at[0]):
+                part = parts.get(each.job) if each.open_parts else None
+                for name, stopped in part.passed(each.open_parts).items() if part else ():
+                    if stopped:
+                        closing.append(
+                            {"lane": each.lane, "job": each.job, "part": name, "last": True}
+                        )
+                    else:
+                        _log.warning(_MAY_GROW, each.job, each.lane)
+            self._send_parts(closing)
         except AllotError as failure:
             if failure.code not in TRANSIENT:
                 raise
             _log.warning("a job may be open until this call is repeated: %s", failure)
+
+    def stop(self) -> None:
+        with suppress(AllotError):
+            self._send_parts(self.parts.stop() if self._pool_serves else [])
+
+    def _send_parts(self, entries: list[Json]) -> None:
+        for at in range(0, len(entries), _MAX_TASKS):
+            body = {"tasks": [], "parts": entries[at : at + _MAX_TASKS]}
+            self._transport.call("POST", "/v1/tasks", body, harmless_if_late=True)
 
 
 def conflicts(transport: Transport, tasks: Iterable[TaskRequest]) -> list[int]:

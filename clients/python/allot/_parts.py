@@ -2,17 +2,21 @@
 
 import hashlib
 import json
+import re
 import secrets
 from array import array
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 
+from allot import _senders
 from allot.model import Json, TaskRequest
 
 # The pool knows a task that has such a key by its content, so the key may be drawn again.
 MADE_UP = "auto-"
 # A generator is taken to be done with a job that had none of this many tasks.
 _WINDOW = 100_000
+# The digest of its keys so far, and the mark of a generator that may give more.
+_NAME = re.compile(r"([0-9a-f]+)(?:/.*|-(\w+\.\d{1,9}\.\w+))")
 
 _Placed = tuple[int, TaskRequest]
 _Owed = dict[str, Counter[str | int]]
@@ -21,13 +25,17 @@ _Owed = dict[str, Counter[str | int]]
 class Part:
     """What one call has yet to send of the jobs of one name, by lane."""
 
-    def __init__(self, job: str, *, growing: bool) -> None:
+    def __init__(self, job: str, *, generator: str | None = None) -> None:
+        """`generator` is the mark of the call, if it reads one."""
         self.job = job
-        self.growing = growing
+        self.growing = generator is not None
+        self._generator = generator
         self.owed: _Owed = defaultdict(Counter)
         self.name: str | None = None
         self.latest: tuple[int, str, str | int] | None = None
         self._digest: int | None = 0
+        # By lane, the digest of the owed keys, once a request has needed it.
+        self._owed_digests: dict[str, int] = {}
         # A generator's part is named after its keys so far. These are all that it could have had.
         self._stages = array("Q")
         self._replaced: list[str] = []
@@ -62,13 +70,17 @@ class Part:
         if self.name is None and last:
             return []
         # Closing X/n closes every X/*, so a program that repeats its call ends the job.
-        stem = "" if self._digest is None else f"{self._digest:x}/"
-        if self.name is None or _stem(self.name) != stem:
-            self._replaced += [self.name] if self.name else []
-            self.name = stem + secrets.token_hex(8)
+        name, stem = self.name, "" if self._digest is None else f"{self._digest:x}/"
+        if self.growing and self._generator and stem:
+            name = f"{stem[:-1]}-{self._generator}"
+        elif name is None or _stem(name) != stem or "-" in name:
+            name = stem + secrets.token_hex(8)
+        if self.name and self.name != name:
+            self._replaced.append(self.name)
+        self.name = name
         return [
             {"lane": lane, "job": self.job, "part": self.name, "last": last}
-            | ({} if self.growing else {"remaining": count})
+            | ({} if self.growing else self._rest(lane, count, sent))
             for lane, count in left.items()
         ] + [
             {"lane": lane, "job": self.job, "part": name, "last": True}
@@ -76,19 +88,41 @@ class Part:
             for lane in left
         ]
 
+    def _rest(self, lane: str, count: int, sent: _Owed) -> Json:
+        """With the digest, the pool closes the part if another client sends the rest."""
+        if self._digest is None or not count:
+            return {"remaining": count}
+        owed = self.owed[lane]
+        if lane not in self._owed_digests:
+            self._owed_digests[lane] = sum(map(_digest_of, owed))
+        leaving = (key for key, n in sent.get(lane, Counter()).items() if n >= owed[key] > 0)
+        digest = self._owed_digests[lane] - sum(map(_digest_of, leaving))
+        return {"remaining": count, "remaining_digest": (digest + 2**63) % 2**64 - 2**63}
+
     def settle(self, answered: _Owed) -> None:
         self._replaced.clear()
         for lane in answered.keys() & self.owed.keys():
             owed = self.owed[lane]
-            for identity, count in answered[lane].items():
+            for identity, count in (answered[lane] & owed).items():
                 owed[identity] -= count
-                if owed[identity] <= 0:
+                if not owed[identity]:
                     del owed[identity]
+                    if lane in self._owed_digests:
+                        self._owed_digests[lane] -= _digest_of(identity)
 
-    def passed(self, names: Iterable[str]) -> list[str]:
-        """Those of generators that stopped at keys with which this one began."""
-        stems = {f"{stage:x}/" for stage in self._stages}
-        return [name for name in names if _stem(name) in stems]
+    def stop(self) -> list[Json]:
+        """Says that its generator has raised, so that a repeat from anywhere may close it."""
+        self._generator = None
+        return self.declare({}) if self.name and self._digest is not None else []
+
+    def passed(self, names: Iterable[str]) -> dict[str, bool]:
+        """Those with whose keys this generator began, and whether each can get no more."""
+        stages = {f"{stage:x}" for stage in self._stages}
+        return {
+            name: match[2] is None or _senders.has_stopped(match[2])
+            for name in names
+            if (match := _NAME.fullmatch(name)) and match[1] in stages
+        }
 
     def holds(self, other: "Part") -> bool:
         return all(owed <= self.owed.get(lane, Counter()) for lane, owed in other.owed.items())
@@ -99,6 +133,7 @@ class Parts:
 
     def __init__(self, unclosed: dict[str, list[Part]]) -> None:
         self._unclosed = unclosed
+        self._mark = ""
         self._by_job: dict[str, list[Part]] = {}
         self._growing: dict[str, Part] = {}
         self._generated: dict[str, Part] = {}
@@ -110,7 +145,7 @@ class Parts:
         for place, task in enumerate(tasks):
             if task.job and task.job_size is None:
                 if task.job not in own:
-                    own[task.job] = Part(task.job, growing=False)
+                    own[task.job] = Part(task.job)
                 own[task.job].add(place, task)
         for job, part in own.items():
             parts = self._by_job[job] = self._unclosed.pop(job, [])
@@ -119,6 +154,7 @@ class Parts:
 
     def stream(self, tasks: Iterable[TaskRequest]) -> Iterator[_Placed]:
         """A generator's tasks in the order to send them, each with its place among those given."""
+        self._mark = _senders.begin()
         # These cannot start before their jobs end, and could fill the lane until then.
         followers: list[_Placed] = []
         for place, task in enumerate(tasks):
@@ -146,7 +182,7 @@ class Parts:
                     f"tasks[{place}]: job {job!r} was sent as whole, since the generator gave it"
                     f" no task among {_WINDOW:,} of other jobs; pass a list, or give job_size"
                 )
-            self._growing[job] = self._generated[job] = Part(job, growing=True)
+            self._growing[job] = self._generated[job] = Part(job, generator=self._mark)
             self._by_job[job] = [*self._unclosed.pop(job, []), self._growing[job]]
         return self._growing[job]
 
@@ -174,11 +210,16 @@ class Parts:
         for part, sent in self._of(answered):
             part.settle(sent)
 
-    def of_generator(self, jobs: Iterable[str]) -> dict[str, Part]:
-        return {job: self._generated[job] for job in jobs if job in self._generated}
+    def of_generator(self, repeated: set[str]) -> dict[str, Part]:
+        """Those that may have passed an earlier one, which need not have stored anything."""
+        return {job: part for job, part in self._generated.items() if part.name or job in repeated}
+
+    def stop(self) -> list[Json]:
+        return [entry for part in self._growing.values() for entry in part.stop()]
 
     def leave(self) -> None:
         """A later call of this client closes each part that is still open, by sending the rest."""
+        _senders.end(self._mark)
         for job, parts in self._by_job.items():
             for part in parts:
                 if part.name and not part.growing and any(part.owed.values()):
@@ -190,6 +231,10 @@ class Parts:
             if task.job in self._by_job:
                 by_job[task.job][task.lane][_identity(task)] += 1
         return ((part, sent) for job, sent in by_job.items() for part in self._by_job[job])
+
+
+def _digest_of(key: str | int) -> int:
+    return int.from_bytes(hashlib.sha256(str(key).encode(errors="replace")).digest()[:8], "big")
 
 
 def _stem(name: str) -> str:

@@ -1,10 +1,23 @@
-"""A generator that is run again ends the job of one that stopped, and no other may."""
+"""A call that stopped is ended by one that repeats or completes it, and by no other."""
 
-import unittest
 from collections.abc import Iterable, Iterator
+from unittest.mock import patch
 
 from allot import Client, TaskRequest
 from tests.local_pool import PoolTestCase
+
+WAITING = """
+import time
+from allot import Client, TaskRequest
+
+def steps():
+    for n in range(7):
+        yield TaskRequest("a", sleep_ms=1, job="killed", key=f"killed-{n}", stdin="x" * 200_000)
+    print("waiting", flush=True)
+    time.sleep(600)
+
+Client().submit(steps())
+"""
 
 
 def steps(job: str, numbers: Iterable[int]) -> Iterator[TaskRequest]:
@@ -54,7 +67,6 @@ class RepeatedGeneratorsTest(PoolTestCase):
         self.send(slow())
         self.assertFalse(self.is_open("slow"))
 
-    @unittest.expectedFailure
     def test_one_that_is_only_slow_is_not_taken_for_one_that_stopped(self) -> None:
         def slow() -> Iterator[TaskRequest]:
             yield from steps("alive", range(7))
@@ -62,3 +74,35 @@ class RepeatedGeneratorsTest(PoolTestCase):
             self.assertTrue(self.is_open("alive"))
 
         self.send(slow())
+        self.assertFalse(self.is_open("alive"))
+
+    def test_one_in_another_process_holds_the_job_open_until_it_is_killed(self) -> None:
+        with self.python(WAITING, self.folder) as other:
+            try:
+                assert other.stdout
+                self.assertEqual(other.stdout.readline(), "waiting\n")
+                self.send(steps("killed", range(8)))
+                self.assertTrue(self.is_open("killed"))
+            finally:
+                other.kill()
+        with patch("allot._senders._machine", lambda: "elsewhere"), self.assertLogs("allot"):
+            self.send(steps("killed", range(8)))
+        self.assertTrue(self.is_open("killed"))
+        self.send(steps("killed", range(8)))
+        self.assertFalse(self.is_open("killed"))
+
+    def test_one_that_raised_may_be_repeated_on_any_machine(self) -> None:
+        with patch("allot._senders._machine", lambda: "elsewhere"):
+            self.stop_after(steps("raised", range(7)))
+        self.send(steps("raised", range(8)))
+        self.assertFalse(self.is_open("raised"))
+
+    def test_another_client_may_send_only_the_rest_of_a_list(self) -> None:
+        for job, last, whole in (("rest", 12, True), ("other", 13, False)):
+            with patch("allot._unsent.wait_for", side_effect=[True, False]):
+                outcomes = self.client.submit(list(steps(job, range(13))))
+            self.assertEqual(sum(outcome.stored for outcome in outcomes), 5)
+            Client(self.urls, self.token).submit(list(steps(job, range(4, 12))))
+            self.assertTrue(self.is_open(job))
+            Client(self.urls, self.token).submit(list(steps(job, [last])))
+            self.assertEqual(self.is_open(job), not whole)

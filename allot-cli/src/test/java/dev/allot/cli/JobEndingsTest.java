@@ -109,6 +109,23 @@ class JobEndingsTest {
   }
 
   @Test
+  void aHalfSentJobIsWholeOnceItHasAllItsTasksInAnyGrouping() {
+    sendUntilInterrupted("rest");
+    shell.ok("submit --lane a --job rest -- true");
+    shell.ok(largeTasks + " --job rest --array 6-8,10-12");
+    assertThat(client().jobs("a", "rest")).noneMatch(job -> job.openParts().isEmpty());
+    shell.ok(largeTasks + " --job rest --array 9");
+    assertThat(client().jobs("a", "rest")).allMatch(job -> job.openParts().isEmpty());
+    assertThat(shell.run("job wait rest").err()).endsWith("13 succeeded\n");
+
+    sendUntilInterrupted("evens", 2);
+    shell.ok(largeTasks + " --job evens --array 1-19");
+    assertThat(client().jobs("a", "evens")).noneMatch(job -> job.openParts().isEmpty());
+    shell.ok(largeTasks + " --job evens --array 19-21");
+    assertThat(client().jobs("a", "evens")).allMatch(job -> job.openParts().isEmpty());
+  }
+
+  @Test
   void aHalfSentJobEndsOnceItIsClosed() {
     sendUntilInterrupted("enough");
     String id = Long.toString(client().jobs("a", "enough").getFirst().id());
@@ -117,8 +134,12 @@ class JobEndingsTest {
     assertThat(shell.run("job wait", id).err()).endsWith("5 succeeded\n");
   }
 
-  /** Five of ten tasks, as five fill a request. */
   private static void sendUntilInterrupted(String job) {
+    sendUntilInterrupted(job, 1);
+  }
+
+  /** Five of ten tasks, as five fill a request. */
+  private static void sendUntilInterrupted(String job, long step) {
     AtomicInteger readings = new AtomicInteger();
     TaskRequest frame = TaskRequest.builder("a").sleepMs(1L).stdin(FILLING).build();
     JobSource source =
@@ -129,7 +150,7 @@ class JobEndingsTest {
             if (sending && n == 7) {
               throw new IOException("interrupted");
             }
-            action.accept(new JobSource.Item(n, () -> "a line", frame));
+            action.accept(new JobSource.Item(n * step, () -> "a line", frame));
           }
         };
     assertThatThrownBy(

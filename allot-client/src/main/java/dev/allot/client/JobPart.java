@@ -27,6 +27,9 @@ final class JobPart {
   private final Map<Identity, Integer> owed;
   private final Map<String, Long> owedByLane = new TreeMap<>();
 
+  /** Of the owed keys. Empty until it has a name, and if some task has no key. */
+  private final Map<String, Long> digestByLane = new HashMap<>();
+
   /** Null until a request has declared it. */
   private @Nullable String name;
 
@@ -39,25 +42,32 @@ final class JobPart {
   /** For a request that has these of its tasks. One that has them all needs no part. */
   List<OpenPart> declare(List<TaskRequest> sent) {
     Map<String, Long> left = new TreeMap<>(owedByLane);
-    among(sent).forEach((task, count) -> left.merge(task.lane(), (long) -count, Long::sum));
+    Map<Identity, Integer> sending = among(sent); sending.forEach((task, count) -> left.merge(task.lane(), (long) -count, Long::sum));
     boolean last = left.values().stream().allMatch(count -> count == 0);
     if (name == null && last) {
       return List.of();
     }
     String part = name != null ? name : newName();
-    name = part;
+    name = part; Map<String, Long> digests = new HashMap<>(digestByLane); subtract(sending, digests);
     return left.entrySet().stream()
-        .map(lane -> new OpenPart(lane.getKey(), job, part, lane.getValue(), last))
+        .map(lane -> new OpenPart(lane.getKey(), job, part, lane.getValue(), last, lane.getValue() == 0 ? null : digests.get(lane.getKey())))
         .toList();
   }
 
   void settle(List<TaskRequest> answered) {
-    among(answered)
-        .forEach(
+    Map<Identity, Integer> done = among(answered); subtract(done, digestByLane); done.forEach(
             (task, count) -> {
               owed.computeIfPresent(task, (_, had) -> had > count ? had - count : null);
               owedByLane.merge(task.lane(), (long) -count, Long::sum);
             });
+  }
+
+  private void subtract(Map<Identity, Integer> tasks, Map<String, Long> digests) {
+    tasks.forEach((task, count) -> {
+      if (count.equals(owed.get(task)) && task.keyOrTask() instanceof String key) {
+        digests.computeIfPresent(task.lane(), (_, sum) -> sum - OpenPart.digestOf(key));
+      }
+    });
   }
 
   boolean isOpen() {
@@ -71,15 +81,14 @@ final class JobPart {
 
   /** Closing X/n closes every X/*, so a program that repeats its call ends the job. */
   private String newName() {
-    long digest = 0;
     for (Identity task : owed.keySet()) {
       if (!(task.keyOrTask() instanceof String key)) {
+        digestByLane.clear();
         return UUID.randomUUID().toString();
       }
-      byte[] text = (task.lane() + "\0" + key).getBytes(UTF_8);
-      digest += UUID.nameUUIDFromBytes(text).getMostSignificantBits();
+      digestByLane.merge(task.lane(), OpenPart.digestOf(key), Long::sum);
     }
-    return Long.toHexString(digest) + "/" + UUID.randomUUID();
+    return Long.toHexString(OpenPart.digestOf(new TreeMap<>(digestByLane).toString())) + "/" + UUID.randomUUID();
   }
 
   private Map<Identity, Integer> among(List<TaskRequest> tasks) {

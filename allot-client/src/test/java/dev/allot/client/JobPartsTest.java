@@ -62,6 +62,17 @@ class JobPartsTest {
   }
 
   @Test
+  void aRequestTellsWhichKeysAreStillToCome() throws IOException {
+    try (var peer = new ScriptedPeer(all(ACCEPTED))) {
+      client(peer).submit(Stream.of("a", "b", "c").map(LARGE::withKey).toList());
+
+      long last = OpenPart.digestOf("c");
+      assertThat(peer.parts).map(parts -> parts.getFirst().remainingDigest())
+          .containsExactly(OpenPart.digestOf("b") + last, last, null);
+    }
+  }
+
+  @Test
   void onlyCallsWithTheSameKeysCloseEachOthersParts() throws IOException {
     String name = partOf("a", "b");
     String stem = name.substring(0, name.indexOf('/') + 1);

@@ -1,5 +1,7 @@
 package dev.allot.cli.job;
 
+import java.util.StringJoiner;
+import java.util.Arrays;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
@@ -52,6 +54,25 @@ record IndexRange(long first, long last, long step, int width) {
       open.add(range);
     }
     return ranges;
+  }
+
+  /** As {@link #parseAll} reads them, or empty if that takes too many characters. */
+  static String write(long[] indexes, int mostChars) {
+    long[] sorted = Arrays.stream(indexes).sorted().toArray();
+    var text = new StringJoiner(",");
+    for (int first = 0, last; first < sorted.length && text.length() <= mostChars; first = last + 1) {
+      last = Math.min(first + 1, sorted.length - 1);
+      long step = sorted[last] - sorted[first];
+      while (last + 1 < sorted.length && sorted[last + 1] - sorted[last] == step) {
+        last++;
+      }
+      text.add(sorted[first] + "-" + sorted[last] + (step > 1 ? ":" + step : ""));
+    }
+    return text.length() <= mostChars ? text.toString() : "";
+  }
+
+  boolean contains(long index) {
+    return index >= first && index <= last && (index - first) % step == 0;
   }
 
   /** Ranges with steps may interleave, as {@code 1-9:2,2-10:4} does. */

@@ -1,5 +1,11 @@
 package dev.allot.cli.job;
 
+import java.util.stream.Stream;
+import java.util.function.Predicate;
+import java.util.Comparator;
+import java.util.List;
+import dev.allot.api.Task;
+import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -14,23 +20,52 @@ import java.util.stream.IntStream;
 
 /**
  * The keys of one submission, in order. They name its part, so that a later submission can tell
- * whether it has all the tasks of one that stopped.
+ * whether the job has all the tasks of one that stopped.
  */
 final class JobKeys {
-  private static final Pattern PART = Pattern.compile("([1-9]\\d{0,8})-(\\p{XDigit}{1,16})/.*");
+  /** A count of keys, the sum of their hashes, and their indexes if those are short to write. */
+  private static final Pattern PART = Pattern.compile("([1-9]\\d{0,8})-(\\p{XDigit}{1,16})(?:@([-:,\\d]+))?/.*");
+
+  private static final int MOST_INDEX_CHARS = 120;
 
   /** Hashes, as the keys themselves might not fit in memory. */
   private final long[] hashes;
 
-  JobKeys(long[] hashes) {
+  private final String indexes;
+
+  /** {@code numbers} are those from which the keys were made, or none if some are the user's. */
+  JobKeys(long[] hashes, long[] numbers) {
     this.hashes = hashes;
+    indexes = IndexRange.write(numbers, MOST_INDEX_CHARS);
   }
 
   /** It leaves out the job's name, which a new job gets only once all its tasks are read. */
   static long hash(JobSource.Item item, String job) {
-    String key = Templates.keyIn(item.task(), job, item.number());
+    return hash(item.task().lane(), Templates.keyIn(item.task(), job, item.number()), job);
+  }
+
+  private static long hash(String lane, String key, String job) {
     String rest = key.startsWith(job + ":") ? key.substring(job.length()) : "/" + key;
-    return Hashing.murmur3_128().hashString(item.task().lane() + "\0" + rest, UTF_8).asLong();
+    return Hashing.murmur3_128().hashString(lane + "\0" + rest, UTF_8).asLong();
+  }
+
+  /** Whether these tasks of the job include all of the part's, whoever sent them. */
+  static boolean complete(Stream<Task> tasks, String job, String part) {
+    Matcher name = PART.matcher(part);
+    if (!name.matches()) {
+      return false;
+    }
+    record Key(long item, long hash) {}
+    Predicate<Task> mayBelong = task -> task.item() != null;
+    if (name.group(3) != null) {
+      List<IndexRange> ranges = IndexRange.parseAll(name.group(3));
+      mayBelong = task -> Task.itemOf(job, task.key(), null) instanceof Long index && ranges.stream().anyMatch(range -> range.contains(index));
+    }
+    long[] stored = tasks.filter(mayBelong)
+        .map(task -> new Key(requireNonNull(task.item()), hash(task.lane(), requireNonNull(task.key()), job)))
+        .sorted(Comparator.comparingLong(Key::item))
+        .mapToLong(Key::hash).toArray();
+    return new JobKeys(stored, new long[0]).include(part);
   }
 
   String newPart() {
@@ -70,6 +105,6 @@ final class JobKeys {
   }
 
   private String stem() {
-    return hashes.length + "-" + Long.toHexString(Arrays.stream(hashes).sum()) + "/";
+    return hashes.length + "-" + Long.toHexString(Arrays.stream(hashes).sum()) + (indexes.isEmpty() ? "" : "@" + indexes) + "/";
   }
 }

@@ -1,5 +1,11 @@
 package dev.allot.cli.job;
 
+import dev.allot.api.TaskQuery;
+import dev.allot.api.Task;
+import java.util.stream.Stream;
+import java.util.Collections;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -52,7 +58,7 @@ public final class JobSender {
   private final AllotClient client;
   private final JobSource source;
   private final Hasher fingerprint = Hashing.sha256().newHasher();
-  private final LongStream.Builder keyHashes = LongStream.builder();
+  private final LongStream.Builder keyHashes = LongStream.builder(); private final LongStream.Builder numbers = LongStream.builder();
   private final Map<String, Long> unsentByLane = new TreeMap<>();
   private final Map<Kind, JobSource.Item> firstOfKind = new LinkedHashMap<>();
   private final List<JobSource.Item> batch = new ArrayList<>();
@@ -89,7 +95,7 @@ public final class JobSender {
     if (total == 0) {
       throw ApiException.invalid("the job has no tasks");
     }
-    var keys = new JobKeys(keyHashes.build().toArray());
+    var keys = new JobKeys(keyHashes.build().toArray(), withOwnKeys == 0 ? numbers.build().toArray() : new long[0]);
     checkRepeats(keys, requireNonNullElse(name, UNNAMED));
     if (limited && unsentByLane.size() > 1) {
       throw ApiException.invalid("max_running: a job that has a limit must be in one lane");
@@ -117,7 +123,7 @@ public final class JobSender {
         flush(job, true);
       }
     }
-    if (othersAreOpen) {
+    if (othersAreOpen && !closeCompletedParts(job)) {
       err.println(
           "allot: another submission of the job has not finished. If it has stopped, repeat it, or"
               + " give up its rest with `allot job close`.");
@@ -143,6 +149,26 @@ public final class JobSender {
       part = keys.newPart();
     }
     return others;
+  }
+
+  /** This submission may have brought the rest of others. Returns whether that leaves none open. */
+  private boolean closeCompletedParts(String job) {
+    SetMultimap<String, String> lanesByPart = LinkedHashMultimap.create();
+    client.jobs(null, job).forEach(one -> one.openParts().forEach(open -> lanesByPart.put(open, one.lane())));
+    boolean all = true;
+    for (String open : lanesByPart.keySet()) {
+      Set<String> lanes = lanesByPart.get(open);
+      if (Collections.disjoint(lanes, unsentByLane.keySet())) {
+        continue;
+      }
+      Stream<Task> tasks = lanes.stream().flatMap(lane -> client.allTasks(TaskQuery.ALL.inLane(lane).ofJob(job)).filter(task -> task.lane().equals(lane)));
+      if (JobKeys.complete(tasks, job, open)) {
+        var _ = client.submit(new TaskBatch(List.of(), lanes.stream().map(lane -> new OpenPart(lane, job, open, 0L, true)).toList()));
+      } else {
+        all = false;
+      }
+    }
+    return all;
   }
 
   /** The pool would take the first of two different tasks with one key, and all the others. */
@@ -265,7 +291,7 @@ public final class JobSender {
     if (firstOfKind.size() < batchTasks()) {
       firstOfKind.putIfAbsent(new Kind(task.lane(), task.timeLimitMs(), task.awaitedJobs()), item);
     }
-    keyHashes.add(JobKeys.hash(item, job));
+    keyHashes.add(JobKeys.hash(item, job)); numbers.add(item.number());
     unsentByLane.merge(task.lane(), 1L, Long::sum);
     withOwnKeys += task.key() == null ? 0 : 1;
     limited |= task.maxRunning() != null;

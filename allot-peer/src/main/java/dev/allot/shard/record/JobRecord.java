@@ -1,5 +1,7 @@
 package dev.allot.shard.record;
 
+import dev.allot.api.OpenPart;
+import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -39,6 +41,9 @@ public final class JobRecord {
 
   /** By name, with how many tasks each has said are still to be sent. */
   final Map<String, Long> openParts = new LinkedHashMap<>();
+
+  /** Of the open parts that gave one, the digest of the keys that are still to come. */
+  final Map<String, Long> owedDigests = new LinkedHashMap<>();
 
   /** The hashes of the latest names that were closed, which a late request must not open again. */
   private final List<Long> closedParts = new ArrayList<>();
@@ -107,7 +112,7 @@ public final class JobRecord {
     id = row.id();
     tallies.putAll(row.tallies());
     gaps.putAll(row.gaps());
-    openParts.putAll(row.openParts());
+    openParts.putAll(row.openParts()); owedDigests.putAll(requireNonNullElse(row.owedDigests(), Map.of()));
     closedParts.addAll(row.closedParts());
     size = row.size();
     unlisted = row.unlisted();
@@ -155,7 +160,7 @@ public final class JobRecord {
         newSiblings.entrySet().stream()
             .filter(_ -> !whole())
             .map(one -> new RecordRow.NewSibling(one.getKey(), one.getValue()))
-            .toList());
+            .toList(), new LinkedHashMap<>(Maps.filterKeys(owedDigests, openParts::containsKey)));
   }
 
   public List<JobRef> siblings() {
@@ -246,6 +251,15 @@ public final class JobRecord {
   void openPart(String name, long remaining) {
     if (!closedParts.contains(hash(name))) {
       openParts.put(name, remaining);
+    }
+  }
+
+  /** Closes each part whose rest these keys complete. Any other key only keeps it open. */
+  void countTowardOtherParts(Set<String> keys, @Nullable String own) {
+    for (String part : List.copyOf(owedDigests.keySet())) {
+      if (!part.equals(own) && owedDigests.merge(part, -keys.stream().mapToLong(OpenPart::digestOf).sum(), Long::sum) == 0) {
+        closeOne(part);
+      }
     }
   }
 

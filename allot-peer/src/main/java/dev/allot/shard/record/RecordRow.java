@@ -32,7 +32,7 @@ public record RecordRow(
     @Nullable Census census,
     @Nullable JobControl control,
     boolean followedByItem,
-    List<NewSibling> newSiblings) {
+    List<NewSibling> newSiblings, Map<String, Long> owedDigests) {
 
   /**
    * A sibling whose own record may not have been opened.

@@ -106,7 +106,7 @@ public final class Registry {
       if (Boolean.TRUE.equals(part.last())) {
         record.closePart(part.part());
       } else {
-        record.openPart(part.part(), requireNonNullElse(part.remaining(), 0L));
+        record.openPart(part.part(), requireNonNullElse(part.remaining(), 0L)); record.owedDigests.compute(part.part(), (_, _) -> part.remainingDigest());
       }
     }
     boolean newWaits = waits.add(record, request, opening.awaited());
@@ -214,16 +214,15 @@ public final class Registry {
     outcome.conflicts().forEach(task -> lacking.add(new DeclaredTask(null, task.digest())));
     List<DeclaredTask> kept = outcome.keepsGap() ? lacking : List.of();
     // A task that is refused again moves to the new gap, so that it is listed once.
-    strikeOff(
-        record,
-        Sets.union(arrived, keysOf(kept)),
-        Iterables.concat(outcome.accepted(), kept),
-        earlier);
+Set<String> listed = strikeOff(record, Sets.union(arrived, keysOf(kept)), Iterables.concat(outcome.accepted(), kept), earlier);
+    if (!record.owedDigests.isEmpty()) {
+      record.countTowardOtherParts(Sets.difference(keysOf(Iterables.concat(outcome.accepted(), kept)), listed), outcome.part());
+    }
     if (!list(record, request, RecordRow.Stage.SETTLED, kept)) {
       // A sender closes its part only once it has sent them, so that can stand for them.
       String part = outcome.part();
       if (part != null && record.openParts.containsKey(part)) {
-        record.openParts.merge(part, (long) kept.size(), Long::sum);
+        record.openParts.merge(part, (long) kept.size(), Long::sum); record.owedDigests.remove(part);
       } else {
         record.unlisted += kept.size();
       }
@@ -255,12 +254,10 @@ public final class Registry {
   /**
    * Takes tasks out of the gaps: by key, and by content for those that have no other name. Every
    * try at such a task may have left a gap, so one that was {@code sent} leaves them all. Of the
-   * requests under way it reads only the {@code earlier} ones, which few are unless a peer died.
-   */
-  private void strikeOff(
+   * requests under way it reads only the {@code earlier} ones, which few are unless a peer died. Answers with the keys that those gaps listed. */ private Set<String> strikeOff(
       JobRecord record, Set<String> keys, Iterable<DeclaredTask> sent, Set<Long> earlier) {
     if (keys.isEmpty() && Iterables.isEmpty(sent)) {
-      return;
+      return Set.of();
     }
     SequencedMap<Long, List<DeclaredTask>> left = new LinkedHashMap<>();
     record.gaps.forEach(
@@ -270,7 +267,7 @@ public final class Registry {
           }
         });
     if (left.isEmpty()) {
-      return;
+      return Set.of();
     }
     Set<String> listed = keysOf(Iterables.concat(left.values()));
     Multiset<Long> later = HashMultiset.create();
@@ -299,7 +296,7 @@ public final class Registry {
               if (rest.size() < tasks.size()) {
                 records.setGap(record, request, gap.stage(), gap.size(), rest);
               }
-            });
+            }); return listed;
   }
 
   private static Set<String> keysOf(Iterable<DeclaredTask> tasks) {
