@@ -212,7 +212,11 @@ class Parts:
 
     def of_generator(self, repeated: set[str]) -> dict[str, Part]:
         """Those that may have passed an earlier one, which need not have stored anything."""
-        return {job: part for job, part in self._generated.items() if part.name or job in repeated}
+        return {
+            job: part
+            for job, part in self._generated.items()
+            if job in repeated or _NAME.fullmatch(part.name or "")
+        }
 
     def stop(self) -> list[Json]:
         return [entry for part in self._growing.values() for entry in part.stop()]

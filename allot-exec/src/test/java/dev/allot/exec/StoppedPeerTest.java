@@ -1,5 +1,13 @@
 package dev.allot.exec;
 
+import dev.allot.exec.output.SpillFile;
+import dev.allot.api.OutputQuery;
+import dev.allot.api.Output;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.io.ByteArrayOutputStream;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.allot.exec.TestRunner.await;
 import static dev.allot.exec.TestRunner.onHost;
 import static dev.allot.exec.TestRunner.shell;
@@ -28,7 +36,10 @@ class StoppedPeerTest extends RunnerCase {
   private static final String UNTIL_STOPPED =
       "printf .; until [ -e $1/stopped ]; do sleep 0.05; done; ";
 
-  private record End(int code, boolean killed, long ownMs, long cpuMs) {
+  private static final String FILL_SPILL = "head -c " + SpillFile.MOST_BYTES + " /dev/zero; ";
+ private static final String PRINT_ON = "until [ -e $1/continued ]; do head -c 1M /dev/zero; sleep 0.02; done";
+
+private record End(int code, boolean killed, long ownMs, long cpuMs) {
     static End parse(String line) {
       List<String> words = Splitter.on(' ').splitToList(line);
       return new End(
@@ -47,7 +58,7 @@ class StoppedPeerTest extends RunnerCase {
       assertThat(lines.readLine()).isEqualTo("running");
       onHost("kill -STOP $1", child.pid());
       Files.createFile(signs.resolve("stopped"));
-      await(() -> Files.exists(signs.resolve("ended")));
+      await(() -> Files.exists(signs.resolve("ended")) && Files.exists(signs.resolve("filled")));
       TimeUnit.MILLISECONDS.sleep(STOP_MS);
       onHost("kill -CONT $1", child.pid());
       child.getOutputStream().close();
@@ -100,26 +111,38 @@ class StoppedPeerTest extends RunnerCase {
     }
   }
 
-  @Test
-  @ExpectedToFail("K8: once one process waits at a full pipe, the rest of a stall counts for none")
-  void aStallCountsForATaskThatWorksOnBehindAFullPipe() throws Exception {
-    assertThat(stallBehindAFullPipe().uncountedMs()).isLessThan(500);
+  @ParameterizedTest
+  @ValueSource(strings = {"head -c 1M /dev/zero", PRINT_ON})
+  void aStallCountsForATaskThatWorksOnBehindAFullPipe(String printer) throws Exception {
+    assertThat(stallBehindAFullPipe(printer).uncountedMs()).isLessThan(500);
   }
 
   @Test
-  void aTaskThatWorksOnBehindAFullPipeGainsNoMoreThanTheStall() throws Exception {
-    Stall stall = stallBehindAFullPipe();
+  void aTaskThatPrintsMoreThanCanBeSpilledGainsNoMoreThanTheStall() throws Exception {
+    Stall stall = stallBehindAFullPipe(FILL_SPILL + PRINT_ON);
 
-    assertThat(stall.uncountedMs()).isLessThan(stall.lengthMs() + STOP_MS / 2);
+    assertThat(stall.uncountedMs()).isBetween(STOP_MS / 2, stall.lengthMs() + STOP_MS / 2);
+  }
+
+  @Test
+  void outputKeepsItsOrderThroughManyStalls() throws Exception {
+    Process child = TestRunner.startJava(Reader.class, folder.resolve("stopped"));
+    try (BufferedReader lines = child.inputReader()) {
+      assertThat(lines.readLine()).isEqualTo("running");
+      while (!lines.ready() && child.isAlive()) {
+        onHost("kill -STOP $1; sleep 0.15; kill -CONT $1; sleep 0.05", child.pid());
+      }
+      assertThat(lines.readLine()).isEqualTo(Reader.LINES + " in order");
+    } finally {
+      child.destroyForcibly();
+    }
   }
 
   private record Stall(long lengthMs, long uncountedMs) {}
 
-  /** The task prints without end, so its pipe is full again and again after the stall too. */
-  private Stall stallBehindAFullPipe() throws Exception {
+  private Stall stallBehindAFullPipe(String printer) throws Exception {
     Path signs = Folders.create(folder.resolve("signs"), "rwxrwxrwx");
-    String script =
-        "until [ -e $1/continued ]; do head -c 1M /dev/zero; sleep 0.02; done & : >$1/mark$2;"
+    String script = printer + " & : >$1/mark$2;"
             + " until [ -e $1/continued ]; do sleep 0.05; done";
     Process child = TestRunner.startJava(Patient.class, folder.resolve("stopped"), signs, script);
     try (BufferedReader lines = child.inputReader()) {
@@ -127,8 +150,7 @@ class StoppedPeerTest extends RunnerCase {
       long stoppedAtMs = System.currentTimeMillis();
       onHost("kill -STOP $1", child.pid());
       Files.createFile(signs.resolve("stopped"));
-      await(() -> Files.exists(signs.resolve("mark0")));
-      TimeUnit.MILLISECONDS.sleep(STOP_MS);
+      await(() -> Files.exists(signs.resolve("mark0"))); TimeUnit.MILLISECONDS.sleep(2 * STOP_MS);
       onHost("kill -CONT $1", child.pid());
       long lengthMs = System.currentTimeMillis() - stoppedAtMs;
       TimeUnit.MILLISECONDS.sleep(STOP_MS);
@@ -286,6 +308,30 @@ class StoppedPeerTest extends RunnerCase {
     }
   }
 
+  /** Reads all that its task prints, as {@code submit --wait} does. */
+  static final class Reader {
+    static final int LINES = 8_000_000;
+
+    private Reader() {}
+
+    public static void main(String[] arguments) throws IOException {
+      try (TestRunner peer = new TestRunner(Path.of(arguments[0]), Isolation.NAMESPACES)) {
+        String script = "for i in $(seq 10 17); do seq ${i}000000 ${i}999999; sleep 0.1; done";
+        var task = peer.start(shell("a", script).toBuilder().followed(true).build());
+        System.out.println("running");
+        var all = new ByteArrayOutputStream();
+        for (boolean ended = false; !ended; ) {
+          var piece = new CompletableFuture<Runner.Output>();
+          peer.runner.readOutput(task.name(), new OutputQuery(2, Output.Stream.STDOUT, all.size(), 1000, true), piece::complete);
+          all.writeBytes(piece.join().bytes());
+          ended = piece.join().ended();
+        }
+        var next = new AtomicInteger(10_000_000);
+        System.out.println(all.toString(UTF_8).lines().takeWhile(line -> line.equals(Integer.toString(next.getAndIncrement()))).count() + " in order");
+      }
+    }
+  }
+
   static final class Peer {
     private Peer() {}
 
@@ -295,7 +341,7 @@ class StoppedPeerTest extends RunnerCase {
         List<TestRunner.Started> tasks =
             List.of(
                     "sleep 0.2; : >$1/ended; exit 3",
-                    "head -c 1M /dev/zero; sleep 300",
+                    FILL_SPILL + ": >$1/filled; head -c 2M /dev/zero; sleep 300",
                     "sleep 300")
                 .stream()
                 .map(rest -> peer.start(shell("a", UNTIL_STOPPED + rest, arguments[1])))

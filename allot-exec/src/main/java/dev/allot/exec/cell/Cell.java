@@ -1,5 +1,8 @@
 package dev.allot.exec.cell;
 
+import dev.allot.exec.output.SpillFile;
+import java.util.ArrayList;
+import java.util.List;
 import dev.allot.exec.Folders;
 import dev.allot.exec.Janitor;
 import dev.allot.exec.account.TaskUser;
@@ -49,7 +52,8 @@ public final class Cell {
   private final Confinement confinement;
   private final CellProcesses processes;
   private final @Nullable DeadMansSwitch deadMansSwitch;
-  private boolean filtersGpus;
+  private final List<SpillFile> spills = new ArrayList<>();
+private boolean filtersGpus;
 
   /** Forks the first process, and throws with the system's own words if that fails. */
   Cell(
@@ -96,6 +100,10 @@ public final class Cell {
     confinement.setUp(list);
     list.end();
     var _ = first.run(list);
+    for (int stream = 1; stream <= 2; stream++) {
+      spills.add(new SpillFile(files.onHost(), stream));
+      spills.getLast().handTo(first);
+    }
   }
 
   boolean canServe(FilePlan currentPlan) {
@@ -136,7 +144,10 @@ public final class Cell {
     return confinement.vacate(first);
   }
 
-  public CellFiles files() {
+  /** For descriptor 1 or 2. */
+public SpillFile spillOf(int stream) { return spills.get(stream - 1); }
+
+public CellFiles files() {
     return files;
   }
 
@@ -186,7 +197,8 @@ public final class Cell {
       Kernel.signalGroup(handle.pid(), Linux.SIGKILL);
     }
     first.close();
-    if (deadMansSwitch != null) {
+    spills.forEach(SpillFile::close);
+if (deadMansSwitch != null) {
       deadMansSwitch.close();
     }
     Janitor.killAll(

@@ -1,5 +1,9 @@
 package dev.allot.exec.linux;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import java.lang.foreign.Arena;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.Files;
 import static dev.allot.exec.linux.Libc.check;
 import static dev.allot.exec.linux.Libc.syscall;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -17,12 +21,12 @@ public final class Descriptor implements AutoCloseable {
   private static final int SOCK_STREAM = 1;
   private static final int SOL_SOCKET = 1;
   private static final int SCM_RIGHTS = 1;
-  private static final int F_SETFL = 4;
+  private static final int O_RDWR = 2;
+private static final int F_SETFL = 4;
   private static final int F_OFD_GETLK = 36;
   private static final int F_OFD_SETLK = 37;
   private static final short F_RDLCK = 0;
-  private static final short F_WRLCK = 1;
-  private static final short F_UNLCK = 2;
+  public static final short F_WRLCK = 1; public static final short F_UNLCK = 2; public static final int F_SETLK = 6;
   private static final int LOCK_SH_AND_NB = 5;
   private static final int F_ADD_SEALS = 1033;
   private static final int NO_CHANGE_EVER = 0xF;
@@ -32,6 +36,10 @@ public final class Descriptor implements AutoCloseable {
   private static final short POLLPRI = 2;
   private static final int POLL_ENTRY_BYTES = 8;
   private static final int CONTROL_HEADER_BYTES = 16;
+
+  // These lie outside the thread's buffer, so that they spare the bytes that were just read.
+  private static final long WHOLE_LOCK = Arena.global().allocateFrom(JAVA_LONG, F_WRLCK, 0, 0, 0).address();
+  private static final long WHOLE_UNLOCK = Arena.global().allocateFrom(JAVA_LONG, F_UNLCK, 0, 0, 0).address();
 
   /** The ends of a pipe or of a connection. */
   public record Pair(Descriptor near, Descriptor far) {}
@@ -46,6 +54,17 @@ public final class Descriptor implements AutoCloseable {
     long name = Libc.inBuffer(FileNames.bytes(path));
     return new Descriptor(
         check(path.toString(), syscall(Syscall.OPENAT, Linux.AT_FDCWD, name, Linux.O_CLOEXEC)));
+  }
+
+  /** A new file to read and write, which has this name only for a moment. */
+  public static Descriptor nameless(Path path) throws IOException {
+    Files.createFile(path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    try {
+      long name = Libc.inBuffer(FileNames.bytes(path));
+      return new Descriptor(check(path.toString(), syscall(Syscall.OPENAT, Linux.AT_FDCWD, name, O_RDWR | Linux.O_CLOEXEC)));
+    } finally {
+      Files.delete(path);
+    }
   }
 
   /** The near end reads, and never blocks. */
@@ -149,10 +168,25 @@ public final class Descriptor implements AutoCloseable {
 
   /** The present text of one of the kernel's small files. */
   public String reread() throws IOException {
-    long count = syscall(Syscall.PREAD64, number, Libc.bufferAddress(), Libc.BUFFER_BYTES, 0);
-    byte[] text = new byte[(int) check("read", count)];
-    Libc.buffer().get(text);
+    ByteBuffer bytes = readAt(0);
+    byte[] text = new byte[bytes.remaining()];
+    bytes.get(text);
     return new String(text, UTF_8);
+  }
+
+  /** The bytes last until this thread's next system call. */
+  public ByteBuffer readAt(long offset) throws IOException {
+    long count = syscall(Syscall.PREAD64, number, Libc.bufferAddress(), Libc.BUFFER_BYTES, offset);
+    return Libc.buffer().limit((int) check("read", count));
+  }
+
+  public void truncate() throws IOException {
+    check("ftruncate", syscall(Syscall.FTRUNCATE, number, 0));
+  }
+
+  /** Tries to lock or unlock the file against other processes, also those that share it. */
+  public boolean setLocked(boolean locked) {
+    return syscall(Syscall.FCNTL, number, F_SETLK, locked ? WHOLE_LOCK : WHOLE_UNLOCK) == 0;
   }
 
   void write(ByteBuffer bytes) throws IOException {

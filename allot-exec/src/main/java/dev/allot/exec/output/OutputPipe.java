@@ -16,10 +16,10 @@ public final class OutputPipe implements AutoCloseable {
   private final OutputLog log;
   private final Runnable wake;
   private volatile boolean heldBack;
-  private boolean ended;
+  private final SpillFile spill; private boolean ended; private boolean spilled;
 
-  public OutputPipe(OutputLog log, Runnable wake) throws IOException {
-    this.log = log;
+ public OutputPipe(OutputLog log, SpillFile spill, Runnable wake) throws IOException {
+    this.log = log; this.spill = spill;
     this.wake = wake;
   }
 
@@ -29,8 +29,13 @@ public final class OutputPipe implements AutoCloseable {
     return ends.far();
   }
 
-  /** Null while there is no use in reading. */
+  /** Null while there is no use in reading. A task that must wait for its reader cannot spill. */
   public @Nullable Descriptor toWatch() {
+    if (heldBack) {
+      var _ = spill.tryLock();
+    } else if (!spilled) {
+      spill.unlock();
+    }
     return heldBack || ended ? null : ends.near();
   }
 
@@ -39,9 +44,32 @@ public final class OutputPipe implements AutoCloseable {
     return heldBack;
   }
 
+  /** Call it on news that the first process has begun to spill. */
+  public void expectSpill() {
+    spilled = true;
+  }
+
+  /** Whether there may be bytes to copy though the pipe is empty. */
+  public boolean hasSpill() {
+    return spilled;
+  }
+
+  public boolean canCopySpill() {
+    return spilled && !heldBack;
+  }
+
   /** Returns the count of bytes. */
   public int copy() throws IOException {
-    ByteBuffer bytes = ends.near().read();
+    if (!spill.tryLock()) {
+      return 0;
+    }
+    ByteBuffer earlier = spill.take();
+    spilled = earlier != null;
+    ByteBuffer bytes = spilled ? earlier : ends.near().read();
+    if (!spilled) {
+      // Before the log's disk is used, where a stall is likeliest.
+      spill.unlock();
+    }
     ended = bytes == null;
     int count = bytes == null ? 0 : bytes.remaining();
     if (bytes != null && count > 0 && !log.append(bytes)) {
@@ -60,13 +88,13 @@ public final class OutputPipe implements AutoCloseable {
     int total = 0;
     do {
       count = copy();
-      total += count;
+      total += spilled ? 0 : count;
     } while (count > 0 && total <= MOST_HELD_BYTES);
   }
 
   @Override
   public void close() {
-    ends.near().close();
+    spill.unlock(); ends.near().close();
     ends.far().close();
   }
 }

@@ -1,5 +1,7 @@
 package dev.allot.exec.run;
 
+import dev.allot.exec.output.SpillFile;
+import static dev.allot.exec.linux.Linux.CLOCK_MONOTONIC;
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.linux.CallList;
@@ -22,12 +24,14 @@ import org.jspecify.annotations.Nullable;
 public final class Spawn {
   static final int KILLED = 128 + Linux.SIGKILL;
   private static final int STREAMS = 3;
-  private static final int PIPES = 2;
+  
 
   /** No event tells that a pipe is full, so the first process looks this often. */
   private static final long PROBE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private static final int CLONE_VM = 0x100;
+  private static final long SPILL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+private static final int CLONE_VM = 0x100;
   private static final int CLONE_PARENT_SETTID = 0x100000;
   private static final int WNOHANG = 1;
   private static final int POLLOUT = 4;
@@ -37,10 +41,11 @@ public final class Spawn {
   /** WEXITED, WNOHANG and WNOWAIT: only asks whether there is a child. */
   private static final int PEEK = 0x1000005;
 
-  private static final int USAGE_BYTES = 144;
+  private static final int FLAG_BYTES = 4 * Long.BYTES;
+private static final int USAGE_BYTES = 144;
   private static final int SIGNAL_INFO_BYTES = 128;
 
-  private static final int CLOCK_MONOTONIC = 1;
+  
   private static final int STOPPED = 0x7f;
 
   private final CallList list = new CallList();
@@ -53,9 +58,11 @@ public final class Spawn {
   private final int probedAt = list.output(2 * Long.BYTES);
   private final int launchedAt = list.output(2 * Long.BYTES);
   private final int reapedAt = list.output(2 * Long.BYTES);
+  private final int spilledAt = list.output(2 * Long.BYTES);
+  private final int fullSince = list.output(FLAG_BYTES);
 
   private final CallList.Call reaped;
-  private final CallList.Call pipesWithRoom;
+  
   private final CallList.Call anyLeft;
   private final CallList.Call gaveUp;
 
@@ -66,7 +73,7 @@ public final class Spawn {
   private boolean mainEnded;
   private int othersKilled;
   private boolean cellEmpty;
-  private boolean pipeFull;
+  private boolean pipeFull; private boolean spilled;
   private long probedAfterNanos;
 
   private @Nullable Launch launch;
@@ -111,10 +118,14 @@ public final class Spawn {
     list.call(Syscall.GETRUSAGE, RUSAGE_CHILDREN, totalBefore);
     fork(intoCgroup).require("fork").ifEqual(child);
 
-    list.mark(pause);
+    int spillingAt = list.output(FLAG_BYTES);
+    CallList.Label briefly = new CallList.Label();
+    list.mark(pause); ifSet(spillingAt, briefly);
     int childEnded = list.words(1L << (Linux.SIGCHLD - 1));
     int period = list.words(0, PROBE_PERIOD_NANOS);
-    list.call(Syscall.RT_SIGTIMEDWAIT, childEnded, 0, period, Linux.SIGSET_BYTES);
+    list.call(Syscall.RT_SIGTIMEDWAIT, childEnded, 0, period, Linux.SIGSET_BYTES).then(waiting);
+    list.mark(briefly);
+    list.call(Syscall.RT_SIGTIMEDWAIT, childEnded, 0, list.words(0, SPILL_PERIOD_NANOS), Linux.SIGSET_BYTES);
     list.mark(waiting);
     reaped = list.call(Syscall.WAIT4, -1, status, ANY_CHILD | WNOHANG, usage);
     reaped.comparedWith(mainPid).ifEqual(report);
@@ -122,19 +133,19 @@ public final class Spawn {
     ifSet(reapedAt, launchTold);
     ifSet(launchedAt, report).ifEqual(pause);
     list.mark(launchTold);
-    CallList.Call probe = countWritable(1, 2).ifLess(report).ifGreater(report);
+    CallList.Label mayReport = new CallList.Label(); addProbe(spillingAt, report, mayReport);
     // This returns 0, as the wait does if none has ended.
     list.call(Syscall.CLOCK_GETTIME, CLOCK_MONOTONIC, probedAt)
         .comparedWith(reaped.result())
         .ifEqual(pause);
-    // An orphan's end can go untold. A socket is unwritable when a quarter full, so the rest fits.
+    list.mark(mayReport);
+// An orphan's end can go untold. A socket is unwritable when a quarter full, so the rest fits.
     countWritable(CallList.CONNECTION).ifEqual(waiting);
 
     list.mark(report);
     list.call(Syscall.CLOCK_GETTIME, CLOCK_MONOTONIC, reapedAt);
     list.call(Syscall.GETRUSAGE, RUSAGE_CHILDREN, total);
-    pipesWithRoom = countWritable(1, 2);
-    probe.comparedWith(pipesWithRoom.result());
+    
 
     anyLeft = peekAtChildren().ifLess(empty);
     list.reply().then(waiting);
@@ -152,6 +163,34 @@ public final class Spawn {
     }
   }
 
+  /** Spills the pipes that are full, and tells when one comes to stay full or ceases to. */
+  private void addProbe(int spillingAt, CallList.Label report, CallList.Label mayReport) {
+    CallList.Label began = new CallList.Label();
+    CallList.Label full = new CallList.Label();
+    CallList.Label emptied = new CallList.Label();
+    CallList.Label same = new CallList.Label();
+    int fullNow = list.output(FLAG_BYTES);
+    clear(spillingAt);
+    clear(fullNow);
+    SpillFile.addTurn(list, 1, spillingAt, fullNow, began);
+    SpillFile.addTurn(list, 2, spillingAt, fullNow, began);
+    ifSet(fullNow, full);
+    ifSet(fullSince, emptied).ifEqual(same);
+    list.mark(emptied);
+    clear(fullSince).then(report);
+    list.mark(full);
+    ifSet(fullSince, same);
+    list.call(Syscall.CLOCK_GETTIME, CLOCK_MONOTONIC, fullSince).then(report);
+    list.mark(began);
+    list.call(Syscall.CLOCK_GETTIME, CLOCK_MONOTONIC, spilledAt).then(mayReport);
+    list.mark(same);
+  }
+
+  /** A proxy cannot store a value, so this reads the action of SIGKILL, which is all zeros. */
+  private CallList.Call clear(int flag) {
+    return list.call(Syscall.RT_SIGACTION, Linux.SIGKILL, 0, flag, Linux.SIGSET_BYTES);
+  }
+
   /** A proxy can compare only a call's result, so this makes a call that returns 0. */
   private CallList.Call ifSet(int time, CallList.Label next) {
     return list.call(Syscall.CLOCK_GETTIME, CLOCK_MONOTONIC, list.words(0, 0))
@@ -165,10 +204,7 @@ public final class Spawn {
     return list.call(Syscall.WAITID, 0, 0, unused, PEEK | ANY_CHILD);
   }
 
-  private CallList.Call countWritable(int... descriptors) {
-    int[] entries = IntStream.of(descriptors).flatMap(one -> IntStream.of(one, POLLOUT)).toArray();
-    return list.call(Syscall.PPOLL, list.integers(entries), descriptors.length, list.words(0, 0));
-  }
+  private CallList.Call countWritable(int descriptor) { return list.call(Syscall.PPOLL, list.integers(descriptor, POLLOUT), 1, list.words(0, 0)); }
 
   /** The child shares its parent's memory, which is cheaper, and shows its results in the reply. */
   private CallList.Call fork(boolean intoCgroup) {
@@ -240,7 +276,7 @@ public final class Spawn {
       return true;
     }
     mainPidInCell = reply.at(mainPid);
-    pipeFull = reply.of(pipesWithRoom) < PIPES;
+    pipeFull = reply.at(fullSince) != 0; spilled = reply.at(spilledAt) != 0;
     // A process that ended before its launch had no life.
     long sinceNanos = nanos(reply, reply.at(launchedAt) == 0 ? reapedAt : launchedAt);
     launch = new Launch(sinceNanos, Math.max(0, nanos(reply, reapedAt) - sinceNanos));
@@ -292,7 +328,9 @@ public final class Spawn {
     return wholeLifeNanos;
   }
 
-  /** As of the last reply. */
+  boolean hasSpilled() { return spilled; }
+
+/** Whether, as of the last reply, one was full and could not be spilled. */
   boolean pipeFull() {
     return pipeFull;
   }

@@ -29,7 +29,9 @@ final class Supervision {
   /** A process that waits in the kernel may not stop for long, and forks nothing meanwhile. */
   private static final long FREEZE_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private static final Path NO_INPUT = Path.of("/dev/null");
+  private static final long READER_PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+private static final Path NO_INPUT = Path.of("/dev/null");
 
   private final Cell cell;
   private final Spawn spawn;
@@ -108,8 +110,8 @@ final class Supervision {
 
   /** Returns when the cell is empty, or must be destroyed to be sure of it. */
   void run(byte[] input, RunOutput output) throws IOException, InterruptedException {
-    try (OutputPipe stdout = new OutputPipe(output.stdout(), wishes::wake);
-        OutputPipe stderr = new OutputPipe(output.stderr(), wishes::wake);
+    try (OutputPipe stdout = new OutputPipe(output.stdout(), cell.spillOf(1), wishes::wake);
+        OutputPipe stderr = new OutputPipe(output.stderr(), cell.spillOf(2), wishes::wake);
         Descriptor stdin =
             input.length == 0 ? Descriptor.open(NO_INPUT) : Descriptor.sealed("stdin", input);
         Descriptor alarm = Descriptor.event()) {
@@ -118,7 +120,7 @@ final class Supervision {
       begin();
       wishes.setAlarm(alarm);
       try {
-        follow(stdout, stderr, alarm);
+        follow(stdout, stderr, alarm); passOnSpills(List.of(stdout, stderr), alarm);
       } finally {
         wishes.setAlarm(null);
         limits.end();
@@ -166,7 +168,7 @@ final class Supervision {
       long polledAtNanos = System.nanoTime();
       int ready =
           Descriptor.poll(
-              answering ? 0 : waitNanos,
+              answering || stdout.canCopySpill() || stderr.canCopySpill() ? 0 : waitNanos,
               cell.first().connection(),
               stdout.toWatch(),
               stderr.toWatch(),
@@ -179,10 +181,11 @@ final class Supervision {
         return;
       }
       times.followLaunch(spawn.launch(), polledAtNanos, leftFrozen);
-      if ((ready & 2) != 0) {
+      if ((ready & 1) != 0 && spawn.hasSpilled()) { stdout.expectSpill(); stderr.expectSpill(); }
+ if ((ready & 2) != 0 || stdout.canCopySpill()) {
         var _ = stdout.copy();
       }
-      if ((ready & 4) != 0) {
+      if ((ready & 4) != 0 || stderr.canCopySpill()) {
         var _ = stderr.copy();
       }
       times.look(waitNanos, leftFrozen);
@@ -200,6 +203,23 @@ final class Supervision {
       if (answering && (ready & 1) == 0) {
         askers.forEach(Runnable::run);
         askers.clear();
+      }
+    }
+  }
+
+  /** A task that ended in a stall may have left more than its log can hold for a reader. */
+  private void passOnSpills(List<OutputPipe> pipes, Descriptor alarm) throws IOException {
+    long untilNanos = System.nanoTime() + READER_PATIENCE_NANOS;
+    while (pipes.stream().anyMatch(OutputPipe::hasSpill) && System.nanoTime() - untilNanos < 0) {
+      boolean copied = false;
+      for (OutputPipe pipe : pipes) {
+        copied |= pipe.canCopySpill() && (pipe.copy() > 0 || !pipe.hasSpill());
+      }
+      if (!copied && wishes.killWanted()) {
+        return;
+      }
+      if (!copied && Descriptor.poll(KILL_PERIOD_NANOS, alarm) != 0) {
+        var _ = alarm.read();
       }
     }
   }
