@@ -1,7 +1,5 @@
 package dev.allot.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.allot.api.OpenPart;
 import dev.allot.api.TaskRequest;
 import java.util.HashMap;
@@ -42,32 +40,46 @@ final class JobPart {
   /** For a request that has these of its tasks. One that has them all needs no part. */
   List<OpenPart> declare(List<TaskRequest> sent) {
     Map<String, Long> left = new TreeMap<>(owedByLane);
-    Map<Identity, Integer> sending = among(sent); sending.forEach((task, count) -> left.merge(task.lane(), (long) -count, Long::sum));
+    Map<Identity, Integer> sending = among(sent);
+    sending.forEach((task, count) -> left.merge(task.lane(), (long) -count, Long::sum));
     boolean last = left.values().stream().allMatch(count -> count == 0);
     if (name == null && last) {
       return List.of();
     }
     String part = name != null ? name : newName();
-    name = part; Map<String, Long> digests = new HashMap<>(digestByLane); subtract(sending, digests);
+    name = part;
+    Map<String, Long> digests = new HashMap<>(digestByLane);
+    subtract(sending, digests);
     return left.entrySet().stream()
-        .map(lane -> new OpenPart(lane.getKey(), job, part, lane.getValue(), last, lane.getValue() == 0 ? null : digests.get(lane.getKey())))
+        .map(
+            lane ->
+                new OpenPart(
+                    lane.getKey(),
+                    job,
+                    part,
+                    lane.getValue(),
+                    last,
+                    lane.getValue() == 0 ? null : digests.get(lane.getKey())))
         .toList();
   }
 
   void settle(List<TaskRequest> answered) {
-    Map<Identity, Integer> done = among(answered); subtract(done, digestByLane); done.forEach(
-            (task, count) -> {
-              owed.computeIfPresent(task, (_, had) -> had > count ? had - count : null);
-              owedByLane.merge(task.lane(), (long) -count, Long::sum);
-            });
+    Map<Identity, Integer> done = among(answered);
+    subtract(done, digestByLane);
+    done.forEach(
+        (task, count) -> {
+          owed.computeIfPresent(task, (_, had) -> had > count ? had - count : null);
+          owedByLane.merge(task.lane(), (long) -count, Long::sum);
+        });
   }
 
   private void subtract(Map<Identity, Integer> tasks, Map<String, Long> digests) {
-    tasks.forEach((task, count) -> {
-      if (count.equals(owed.get(task)) && task.keyOrTask() instanceof String key) {
-        digests.computeIfPresent(task.lane(), (_, sum) -> sum - OpenPart.digestOf(key));
-      }
-    });
+    tasks.forEach(
+        (task, count) -> {
+          if (count.equals(owed.get(task)) && task.keyOrTask() instanceof String key) {
+            digests.computeIfPresent(task.lane(), (_, sum) -> sum - OpenPart.digestOf(key));
+          }
+        });
   }
 
   boolean isOpen() {
@@ -88,7 +100,9 @@ final class JobPart {
       }
       digestByLane.merge(task.lane(), OpenPart.digestOf(key), Long::sum);
     }
-    return Long.toHexString(OpenPart.digestOf(new TreeMap<>(digestByLane).toString())) + "/" + UUID.randomUUID();
+    return Long.toHexString(OpenPart.digestOf(new TreeMap<>(digestByLane).toString()))
+        + "/"
+        + UUID.randomUUID();
   }
 
   private Map<Identity, Integer> among(List<TaskRequest> tasks) {

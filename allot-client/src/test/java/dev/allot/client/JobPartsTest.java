@@ -67,7 +67,8 @@ class JobPartsTest {
       client(peer).submit(Stream.of("a", "b", "c").map(LARGE::withKey).toList());
 
       long last = OpenPart.digestOf("c");
-      assertThat(peer.parts).map(parts -> parts.getFirst().remainingDigest())
+      assertThat(peer.parts)
+          .map(parts -> parts.getFirst().remainingDigest())
           .containsExactly(OpenPart.digestOf("b") + last, last, null);
     }
   }

@@ -1,24 +1,21 @@
 package dev.allot.exec;
 
-import dev.allot.exec.output.SpillFile;
-import dev.allot.api.OutputQuery;
-import dev.allot.api.Output;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.io.ByteArrayOutputStream;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.allot.exec.TestRunner.await;
 import static dev.allot.exec.TestRunner.onHost;
 import static dev.allot.exec.TestRunner.shell;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
 import dev.allot.env.Runner;
 import dev.allot.exec.account.TaskUsers;
 import dev.allot.exec.isolation.Isolation;
 import dev.allot.exec.limit.Cgroup;
+import dev.allot.exec.output.SpillFile;
 import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,8 +23,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A runner in a JVM of its own gets SIGSTOP, while its tasks go on. */
 class StoppedPeerTest extends RunnerCase {
@@ -37,9 +36,10 @@ class StoppedPeerTest extends RunnerCase {
       "printf .; until [ -e $1/stopped ]; do sleep 0.05; done; ";
 
   private static final String FILL_SPILL = "head -c " + SpillFile.MOST_BYTES + " /dev/zero; ";
- private static final String PRINT_ON = "until [ -e $1/continued ]; do head -c 1M /dev/zero; sleep 0.02; done";
+  private static final String PRINT_ON =
+      "until [ -e $1/continued ]; do head -c 1M /dev/zero; sleep 0.02; done";
 
-private record End(int code, boolean killed, long ownMs, long cpuMs) {
+  private record End(int code, boolean killed, long ownMs, long cpuMs) {
     static End parse(String line) {
       List<String> words = Splitter.on(' ').splitToList(line);
       return new End(
@@ -142,15 +142,16 @@ private record End(int code, boolean killed, long ownMs, long cpuMs) {
 
   private Stall stallBehindAFullPipe(String printer) throws Exception {
     Path signs = Folders.create(folder.resolve("signs"), "rwxrwxrwx");
-    String script = printer + " & : >$1/mark$2;"
-            + " until [ -e $1/continued ]; do sleep 0.05; done";
+    String script =
+        printer + " & : >$1/mark$2;" + " until [ -e $1/continued ]; do sleep 0.05; done";
     Process child = TestRunner.startJava(Patient.class, folder.resolve("stopped"), signs, script);
     try (BufferedReader lines = child.inputReader()) {
       assertThat(lines.readLine()).isEqualTo("running");
       long stoppedAtMs = System.currentTimeMillis();
       onHost("kill -STOP $1", child.pid());
       Files.createFile(signs.resolve("stopped"));
-      await(() -> Files.exists(signs.resolve("mark0"))); TimeUnit.MILLISECONDS.sleep(2 * STOP_MS);
+      await(() -> Files.exists(signs.resolve("mark0")));
+      TimeUnit.MILLISECONDS.sleep(2 * STOP_MS);
       onHost("kill -CONT $1", child.pid());
       long lengthMs = System.currentTimeMillis() - stoppedAtMs;
       TimeUnit.MILLISECONDS.sleep(STOP_MS);
@@ -322,12 +323,20 @@ private record End(int code, boolean killed, long ownMs, long cpuMs) {
         var all = new ByteArrayOutputStream();
         for (boolean ended = false; !ended; ) {
           var piece = new CompletableFuture<Runner.Output>();
-          peer.runner.readOutput(task.name(), new OutputQuery(2, Output.Stream.STDOUT, all.size(), 1000, true), piece::complete);
+          peer.runner.readOutput(
+              task.name(),
+              new OutputQuery(2, Output.Stream.STDOUT, all.size(), 1000, true),
+              piece::complete);
           all.writeBytes(piece.join().bytes());
           ended = piece.join().ended();
         }
         var next = new AtomicInteger(10_000_000);
-        System.out.println(all.toString(UTF_8).lines().takeWhile(line -> line.equals(Integer.toString(next.getAndIncrement()))).count() + " in order");
+        System.out.println(
+            all.toString(UTF_8)
+                    .lines()
+                    .takeWhile(line -> line.equals(Integer.toString(next.getAndIncrement())))
+                    .count()
+                + " in order");
       }
     }
   }

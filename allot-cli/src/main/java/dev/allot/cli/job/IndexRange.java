@@ -1,14 +1,14 @@
 package dev.allot.cli.job;
 
-import java.util.StringJoiner;
-import java.util.Arrays;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import dev.allot.api.ApiException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -60,7 +60,9 @@ record IndexRange(long first, long last, long step, int width) {
   static String write(long[] indexes, int mostChars) {
     long[] sorted = Arrays.stream(indexes).sorted().toArray();
     var text = new StringJoiner(",");
-    for (int first = 0, last; first < sorted.length && text.length() <= mostChars; first = last + 1) {
+    for (int first = 0, last;
+        first < sorted.length && text.length() <= mostChars;
+        first = last + 1) {
       last = Math.min(first + 1, sorted.length - 1);
       long step = sorted[last] - sorted[first];
       while (last + 1 < sorted.length && sorted[last + 1] - sorted[last] == step) {

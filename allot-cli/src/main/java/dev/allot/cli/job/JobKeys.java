@@ -1,22 +1,22 @@
 package dev.allot.cli.job;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
-import java.util.Comparator;
-import java.util.List;
-import dev.allot.api.Task;
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
+import dev.allot.api.Task;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The keys of one submission, in order. They name its part, so that a later submission can tell
@@ -24,7 +24,8 @@ import java.util.stream.IntStream;
  */
 final class JobKeys {
   /** A count of keys, the sum of their hashes, and their indexes if those are short to write. */
-  private static final Pattern PART = Pattern.compile("([1-9]\\d{0,8})-(\\p{XDigit}{1,16})(?:@([-:,\\d]+))?/.*");
+  private static final Pattern PART =
+      Pattern.compile("([1-9]\\d{0,8})-(\\p{XDigit}{1,16})(?:@([-:,\\d]+))?/.*");
 
   private static final int MOST_INDEX_CHARS = 120;
 
@@ -59,12 +60,22 @@ final class JobKeys {
     Predicate<Task> mayBelong = task -> task.item() != null;
     if (name.group(3) != null) {
       List<IndexRange> ranges = IndexRange.parseAll(name.group(3));
-      mayBelong = task -> Task.itemOf(job, task.key(), null) instanceof Long index && ranges.stream().anyMatch(range -> range.contains(index));
+      mayBelong =
+          task ->
+              Task.itemOf(job, task.key(), null) instanceof Long index
+                  && ranges.stream().anyMatch(range -> range.contains(index));
     }
-    long[] stored = tasks.filter(mayBelong)
-        .map(task -> new Key(requireNonNull(task.item()), hash(task.lane(), requireNonNull(task.key()), job)))
-        .sorted(Comparator.comparingLong(Key::item))
-        .mapToLong(Key::hash).toArray();
+    long[] stored =
+        tasks
+            .filter(mayBelong)
+            .map(
+                task ->
+                    new Key(
+                        requireNonNull(task.item()),
+                        hash(task.lane(), requireNonNull(task.key()), job)))
+            .sorted(Comparator.comparingLong(Key::item))
+            .mapToLong(Key::hash)
+            .toArray();
     return new JobKeys(stored, new long[0]).include(part);
   }
 
@@ -105,6 +116,10 @@ final class JobKeys {
   }
 
   private String stem() {
-    return hashes.length + "-" + Long.toHexString(Arrays.stream(hashes).sum()) + (indexes.isEmpty() ? "" : "@" + indexes) + "/";
+    return hashes.length
+        + "-"
+        + Long.toHexString(Arrays.stream(hashes).sum())
+        + (indexes.isEmpty() ? "" : "@" + indexes)
+        + "/";
   }
 }

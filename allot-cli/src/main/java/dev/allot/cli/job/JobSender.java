@@ -1,14 +1,10 @@
 package dev.allot.cli.job;
 
-import dev.allot.api.TaskQuery;
-import dev.allot.api.Task;
-import java.util.stream.Stream;
-import java.util.Collections;
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.SetMultimap;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.allot.api.ApiError;
@@ -17,7 +13,9 @@ import dev.allot.api.Job;
 import dev.allot.api.Json;
 import dev.allot.api.OpenPart;
 import dev.allot.api.Submission;
+import dev.allot.api.Task;
 import dev.allot.api.TaskBatch;
+import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.cli.command.ExitGuard;
 import dev.allot.cli.output.ProgressBar;
@@ -28,6 +26,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,6 +40,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a whole job first, and then sends it in batches. */
@@ -58,7 +58,8 @@ public final class JobSender {
   private final AllotClient client;
   private final JobSource source;
   private final Hasher fingerprint = Hashing.sha256().newHasher();
-  private final LongStream.Builder keyHashes = LongStream.builder(); private final LongStream.Builder numbers = LongStream.builder();
+  private final LongStream.Builder keyHashes = LongStream.builder();
+  private final LongStream.Builder numbers = LongStream.builder();
   private final Map<String, Long> unsentByLane = new TreeMap<>();
   private final Map<Kind, JobSource.Item> firstOfKind = new LinkedHashMap<>();
   private final List<JobSource.Item> batch = new ArrayList<>();
@@ -95,7 +96,10 @@ public final class JobSender {
     if (total == 0) {
       throw ApiException.invalid("the job has no tasks");
     }
-    var keys = new JobKeys(keyHashes.build().toArray(), withOwnKeys == 0 ? numbers.build().toArray() : new long[0]);
+    var keys =
+        new JobKeys(
+            keyHashes.build().toArray(),
+            withOwnKeys == 0 ? numbers.build().toArray() : new long[0]);
     checkRepeats(keys, requireNonNullElse(name, UNNAMED));
     if (limited && unsentByLane.size() > 1) {
       throw ApiException.invalid("max_running: a job that has a limit must be in one lane");
@@ -154,16 +158,28 @@ public final class JobSender {
   /** This submission may have brought the rest of others. Returns whether that leaves none open. */
   private boolean closeCompletedParts(String job) {
     SetMultimap<String, String> lanesByPart = LinkedHashMultimap.create();
-    client.jobs(null, job).forEach(one -> one.openParts().forEach(open -> lanesByPart.put(open, one.lane())));
+    client
+        .jobs(null, job)
+        .forEach(one -> one.openParts().forEach(open -> lanesByPart.put(open, one.lane())));
     boolean all = true;
     for (String open : lanesByPart.keySet()) {
       Set<String> lanes = lanesByPart.get(open);
       if (Collections.disjoint(lanes, unsentByLane.keySet())) {
         continue;
       }
-      Stream<Task> tasks = lanes.stream().flatMap(lane -> client.allTasks(TaskQuery.ALL.inLane(lane).ofJob(job)).filter(task -> task.lane().equals(lane)));
+      Stream<Task> tasks =
+          lanes.stream()
+              .flatMap(
+                  lane ->
+                      client
+                          .allTasks(TaskQuery.ALL.inLane(lane).ofJob(job))
+                          .filter(task -> task.lane().equals(lane)));
       if (JobKeys.complete(tasks, job, open)) {
-        var _ = client.submit(new TaskBatch(List.of(), lanes.stream().map(lane -> new OpenPart(lane, job, open, 0L, true)).toList()));
+        var _ =
+            client.submit(
+                new TaskBatch(
+                    List.of(),
+                    lanes.stream().map(lane -> new OpenPart(lane, job, open, 0L, true)).toList()));
       } else {
         all = false;
       }
@@ -291,7 +307,8 @@ public final class JobSender {
     if (firstOfKind.size() < batchTasks()) {
       firstOfKind.putIfAbsent(new Kind(task.lane(), task.timeLimitMs(), task.awaitedJobs()), item);
     }
-    keyHashes.add(JobKeys.hash(item, job)); numbers.add(item.number());
+    keyHashes.add(JobKeys.hash(item, job));
+    numbers.add(item.number());
     unsentByLane.merge(task.lane(), 1L, Long::sum);
     withOwnKeys += task.key() == null ? 0 : 1;
     limited |= task.maxRunning() != null;

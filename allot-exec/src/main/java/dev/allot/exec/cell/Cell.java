@@ -1,8 +1,5 @@
 package dev.allot.exec.cell;
 
-import dev.allot.exec.output.SpillFile;
-import java.util.ArrayList;
-import java.util.List;
 import dev.allot.exec.Folders;
 import dev.allot.exec.Janitor;
 import dev.allot.exec.account.TaskUser;
@@ -23,6 +20,7 @@ import dev.allot.exec.linux.Kernel;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Proxy;
 import dev.allot.exec.linux.Syscall;
+import dev.allot.exec.output.SpillFile;
 import dev.allot.exec.run.CannotRun;
 import dev.allot.exec.run.Command;
 import dev.allot.exec.run.DeadMansSwitch;
@@ -30,6 +28,8 @@ import dev.allot.exec.run.Spawn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,7 @@ public final class Cell {
   private final CellProcesses processes;
   private final @Nullable DeadMansSwitch deadMansSwitch;
   private final List<SpillFile> spills = new ArrayList<>();
-private boolean filtersGpus;
+  private boolean filtersGpus;
 
   /** Forks the first process, and throws with the system's own words if that fails. */
   Cell(
@@ -145,9 +145,11 @@ private boolean filtersGpus;
   }
 
   /** For descriptor 1 or 2. */
-public SpillFile spillOf(int stream) { return spills.get(stream - 1); }
+  public SpillFile spillOf(int stream) {
+    return spills.get(stream - 1);
+  }
 
-public CellFiles files() {
+  public CellFiles files() {
     return files;
   }
 
@@ -198,7 +200,7 @@ public CellFiles files() {
     }
     first.close();
     spills.forEach(SpillFile::close);
-if (deadMansSwitch != null) {
+    if (deadMansSwitch != null) {
       deadMansSwitch.close();
     }
     Janitor.killAll(

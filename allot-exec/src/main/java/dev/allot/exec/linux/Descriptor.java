@@ -1,16 +1,16 @@
 package dev.allot.exec.linux;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import java.lang.foreign.Arena;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.nio.file.Files;
 import static dev.allot.exec.linux.Libc.check;
 import static dev.allot.exec.linux.Libc.syscall;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +22,13 @@ public final class Descriptor implements AutoCloseable {
   private static final int SOL_SOCKET = 1;
   private static final int SCM_RIGHTS = 1;
   private static final int O_RDWR = 2;
-private static final int F_SETFL = 4;
+  private static final int F_SETFL = 4;
   private static final int F_OFD_GETLK = 36;
   private static final int F_OFD_SETLK = 37;
   private static final short F_RDLCK = 0;
-  public static final short F_WRLCK = 1; public static final short F_UNLCK = 2; public static final int F_SETLK = 6;
+  public static final short F_WRLCK = 1;
+  public static final short F_UNLCK = 2;
+  public static final int F_SETLK = 6;
   private static final int LOCK_SH_AND_NB = 5;
   private static final int F_ADD_SEALS = 1033;
   private static final int NO_CHANGE_EVER = 0xF;
@@ -38,8 +40,10 @@ private static final int F_SETFL = 4;
   private static final int CONTROL_HEADER_BYTES = 16;
 
   // These lie outside the thread's buffer, so that they spare the bytes that were just read.
-  private static final long WHOLE_LOCK = Arena.global().allocateFrom(JAVA_LONG, F_WRLCK, 0, 0, 0).address();
-  private static final long WHOLE_UNLOCK = Arena.global().allocateFrom(JAVA_LONG, F_UNLCK, 0, 0, 0).address();
+  private static final long WHOLE_LOCK =
+      Arena.global().allocateFrom(JAVA_LONG, F_WRLCK, 0, 0, 0).address();
+  private static final long WHOLE_UNLOCK =
+      Arena.global().allocateFrom(JAVA_LONG, F_UNLCK, 0, 0, 0).address();
 
   /** The ends of a pipe or of a connection. */
   public record Pair(Descriptor near, Descriptor far) {}
@@ -58,10 +62,14 @@ private static final int F_SETFL = 4;
 
   /** A new file to read and write, which has this name only for a moment. */
   public static Descriptor nameless(Path path) throws IOException {
-    Files.createFile(path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.createFile(
+        path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     try {
       long name = Libc.inBuffer(FileNames.bytes(path));
-      return new Descriptor(check(path.toString(), syscall(Syscall.OPENAT, Linux.AT_FDCWD, name, O_RDWR | Linux.O_CLOEXEC)));
+      return new Descriptor(
+          check(
+              path.toString(),
+              syscall(Syscall.OPENAT, Linux.AT_FDCWD, name, O_RDWR | Linux.O_CLOEXEC)));
     } finally {
       Files.delete(path);
     }

@@ -14,7 +14,7 @@ public final class Linux {
   public static final int O_PATH = 0x200000;
 
   public static final int CLOCK_MONOTONIC = 1;
-public static final int SIGKILL = 9;
+  public static final int SIGKILL = 9;
   public static final int SIGTERM = 15;
   public static final int SIGCHLD = 17;
   public static final int SIGCONT = 18;

@@ -56,7 +56,7 @@ public enum Syscall {
   SETSID(112, 157),
   SOCKETPAIR(53, 199),
   SPLICE(275, 76),
-STATFS(137, 43),
+  STATFS(137, 43),
   STATX(332, 291),
   SYMLINKAT(266, 36),
   UMASK(95, 166),

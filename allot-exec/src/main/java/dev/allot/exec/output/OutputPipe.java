@@ -16,10 +16,13 @@ public final class OutputPipe implements AutoCloseable {
   private final OutputLog log;
   private final Runnable wake;
   private volatile boolean heldBack;
-  private final SpillFile spill; private boolean ended; private boolean spilled;
+  private final SpillFile spill;
+  private boolean ended;
+  private boolean spilled;
 
- public OutputPipe(OutputLog log, SpillFile spill, Runnable wake) throws IOException {
-    this.log = log; this.spill = spill;
+  public OutputPipe(OutputLog log, SpillFile spill, Runnable wake) throws IOException {
+    this.log = log;
+    this.spill = spill;
     this.wake = wake;
   }
 
@@ -94,7 +97,8 @@ public final class OutputPipe implements AutoCloseable {
 
   @Override
   public void close() {
-    spill.unlock(); ends.near().close();
+    spill.unlock();
+    ends.near().close();
     ends.far().close();
   }
 }

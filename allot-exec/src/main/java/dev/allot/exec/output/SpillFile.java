@@ -22,7 +22,7 @@ public final class SpillFile implements AutoCloseable {
   private static final int READING_END = 30;
 
   private static final int PIPE_BYTES = 512 << 10;
- private static final int F_SETPIPE_SZ = 1031;
+  private static final int F_SETPIPE_SZ = 1031;
   private static final int POLLIN = 1;
   private static final int POLLOUT = 4;
   private static final int SEEK_END = 2;
@@ -55,7 +55,8 @@ public final class SpillFile implements AutoCloseable {
    * @param stuckAt gets the time if the pipe is full and stays so
    * @param began where to go after the first bytes, of which the peer must hear
    */
-  public static void addTurn(CallList list, int stream, int activeAt, int stuckAt, CallList.Label began) {
+  public static void addTurn(
+      CallList list, int stream, int activeAt, int stuckAt, CallList.Label began) {
     int file = READING_END + stream;
     CallList.Label spill = new CallList.Label();
     CallList.Label idle = new CallList.Label();
@@ -68,17 +69,22 @@ public final class SpillFile implements AutoCloseable {
     list.call(Syscall.PPOLL, pipe, 1, noTime).ifGreater(done);
 
     list.mark(spill);
-    CallList.Call end = list.open(list.text("/proc/self/fd/" + stream), Linux.O_NONBLOCK).ifLess(refused);
+    CallList.Call end =
+        list.open(list.text("/proc/self/fd/" + stream), Linux.O_NONBLOCK).ifLess(refused);
     list.call(Syscall.DUP3, 0, READING_END).argumentFrom(0, end.result());
     list.call(Syscall.CLOSE).argumentFrom(0, end.result());
     list.call(Syscall.PPOLL, list.integers(READING_END, POLLIN), 1, noTime).ifEqual(idle);
-    list.call(Syscall.FCNTL, file, Descriptor.F_SETLK, list.words(Descriptor.F_WRLCK, 0, 0, 0)).ifLess(refused);
+    list.call(Syscall.FCNTL, file, Descriptor.F_SETLK, list.words(Descriptor.F_WRLCK, 0, 0, 0))
+        .ifLess(refused);
     CallList.Call size = list.call(Syscall.LSEEK, file, 0, SEEK_END);
     size.comparedWith(list.words(MOST_BYTES)).ifGreater(refused);
-    list.call(Syscall.SPLICE, READING_END, 0, file, 0, PIPE_BYTES, SPLICE_F_NONBLOCK).ifLess(refused);
+    list.call(Syscall.SPLICE, READING_END, 0, file, 0, PIPE_BYTES, SPLICE_F_NONBLOCK)
+        .ifLess(refused);
     list.call(Syscall.CLOSE, READING_END);
     list.call(Syscall.CLOCK_GETTIME, Linux.CLOCK_MONOTONIC, activeAt);
-    list.call(Syscall.FCNTL, file, Descriptor.F_SETLK, unlock).comparedWith(size.result()).ifEqual(began);
+    list.call(Syscall.FCNTL, file, Descriptor.F_SETLK, unlock)
+        .comparedWith(size.result())
+        .ifEqual(began);
     // The peer is behind, so the pipe must hold what comes between two turns.
     list.call(Syscall.FCNTL, stream, F_SETPIPE_SZ, PIPE_BYTES).then(done);
 

@@ -1,7 +1,7 @@
 package dev.allot.exec.run;
 
-import dev.allot.exec.output.SpillFile;
 import static dev.allot.exec.linux.Linux.CLOCK_MONOTONIC;
+
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.linux.CallList;
@@ -9,10 +9,10 @@ import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Proxy;
 import dev.allot.exec.linux.Syscall;
+import dev.allot.exec.output.SpillFile;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,14 +24,13 @@ import org.jspecify.annotations.Nullable;
 public final class Spawn {
   static final int KILLED = 128 + Linux.SIGKILL;
   private static final int STREAMS = 3;
-  
 
   /** No event tells that a pipe is full, so the first process looks this often. */
   private static final long PROBE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final long SPILL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-private static final int CLONE_VM = 0x100;
+  private static final int CLONE_VM = 0x100;
   private static final int CLONE_PARENT_SETTID = 0x100000;
   private static final int WNOHANG = 1;
   private static final int POLLOUT = 4;
@@ -42,10 +41,9 @@ private static final int CLONE_VM = 0x100;
   private static final int PEEK = 0x1000005;
 
   private static final int FLAG_BYTES = 4 * Long.BYTES;
-private static final int USAGE_BYTES = 144;
+  private static final int USAGE_BYTES = 144;
   private static final int SIGNAL_INFO_BYTES = 128;
 
-  
   private static final int STOPPED = 0x7f;
 
   private final CallList list = new CallList();
@@ -62,7 +60,7 @@ private static final int USAGE_BYTES = 144;
   private final int fullSince = list.output(FLAG_BYTES);
 
   private final CallList.Call reaped;
-  
+
   private final CallList.Call anyLeft;
   private final CallList.Call gaveUp;
 
@@ -73,7 +71,8 @@ private static final int USAGE_BYTES = 144;
   private boolean mainEnded;
   private int othersKilled;
   private boolean cellEmpty;
-  private boolean pipeFull; private boolean spilled;
+  private boolean pipeFull;
+  private boolean spilled;
   private long probedAfterNanos;
 
   private @Nullable Launch launch;
@@ -120,12 +119,18 @@ private static final int USAGE_BYTES = 144;
 
     int spillingAt = list.output(FLAG_BYTES);
     CallList.Label briefly = new CallList.Label();
-    list.mark(pause); ifSet(spillingAt, briefly);
+    list.mark(pause);
+    ifSet(spillingAt, briefly);
     int childEnded = list.words(1L << (Linux.SIGCHLD - 1));
     int period = list.words(0, PROBE_PERIOD_NANOS);
     list.call(Syscall.RT_SIGTIMEDWAIT, childEnded, 0, period, Linux.SIGSET_BYTES).then(waiting);
     list.mark(briefly);
-    list.call(Syscall.RT_SIGTIMEDWAIT, childEnded, 0, list.words(0, SPILL_PERIOD_NANOS), Linux.SIGSET_BYTES);
+    list.call(
+        Syscall.RT_SIGTIMEDWAIT,
+        childEnded,
+        0,
+        list.words(0, SPILL_PERIOD_NANOS),
+        Linux.SIGSET_BYTES);
     list.mark(waiting);
     reaped = list.call(Syscall.WAIT4, -1, status, ANY_CHILD | WNOHANG, usage);
     reaped.comparedWith(mainPid).ifEqual(report);
@@ -133,19 +138,19 @@ private static final int USAGE_BYTES = 144;
     ifSet(reapedAt, launchTold);
     ifSet(launchedAt, report).ifEqual(pause);
     list.mark(launchTold);
-    CallList.Label mayReport = new CallList.Label(); addProbe(spillingAt, report, mayReport);
+    CallList.Label mayReport = new CallList.Label();
+    addProbe(spillingAt, report, mayReport);
     // This returns 0, as the wait does if none has ended.
     list.call(Syscall.CLOCK_GETTIME, CLOCK_MONOTONIC, probedAt)
         .comparedWith(reaped.result())
         .ifEqual(pause);
     list.mark(mayReport);
-// An orphan's end can go untold. A socket is unwritable when a quarter full, so the rest fits.
+    // An orphan's end can go untold. A socket is unwritable when a quarter full, so the rest fits.
     countWritable(CallList.CONNECTION).ifEqual(waiting);
 
     list.mark(report);
     list.call(Syscall.CLOCK_GETTIME, CLOCK_MONOTONIC, reapedAt);
     list.call(Syscall.GETRUSAGE, RUSAGE_CHILDREN, total);
-    
 
     anyLeft = peekAtChildren().ifLess(empty);
     list.reply().then(waiting);
@@ -204,7 +209,9 @@ private static final int USAGE_BYTES = 144;
     return list.call(Syscall.WAITID, 0, 0, unused, PEEK | ANY_CHILD);
   }
 
-  private CallList.Call countWritable(int descriptor) { return list.call(Syscall.PPOLL, list.integers(descriptor, POLLOUT), 1, list.words(0, 0)); }
+  private CallList.Call countWritable(int descriptor) {
+    return list.call(Syscall.PPOLL, list.integers(descriptor, POLLOUT), 1, list.words(0, 0));
+  }
 
   /** The child shares its parent's memory, which is cheaper, and shows its results in the reply. */
   private CallList.Call fork(boolean intoCgroup) {
@@ -276,7 +283,8 @@ private static final int USAGE_BYTES = 144;
       return true;
     }
     mainPidInCell = reply.at(mainPid);
-    pipeFull = reply.at(fullSince) != 0; spilled = reply.at(spilledAt) != 0;
+    pipeFull = reply.at(fullSince) != 0;
+    spilled = reply.at(spilledAt) != 0;
     // A process that ended before its launch had no life.
     long sinceNanos = nanos(reply, reply.at(launchedAt) == 0 ? reapedAt : launchedAt);
     launch = new Launch(sinceNanos, Math.max(0, nanos(reply, reapedAt) - sinceNanos));
@@ -328,9 +336,11 @@ private static final int USAGE_BYTES = 144;
     return wholeLifeNanos;
   }
 
-  boolean hasSpilled() { return spilled; }
+  boolean hasSpilled() {
+    return spilled;
+  }
 
-/** Whether, as of the last reply, one was full and could not be spilled. */
+  /** Whether, as of the last reply, one was full and could not be spilled. */
   boolean pipeFull() {
     return pipeFull;
   }

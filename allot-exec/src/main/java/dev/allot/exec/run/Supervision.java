@@ -31,7 +31,7 @@ final class Supervision {
 
   private static final long READER_PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(2);
 
-private static final Path NO_INPUT = Path.of("/dev/null");
+  private static final Path NO_INPUT = Path.of("/dev/null");
 
   private final Cell cell;
   private final Spawn spawn;
@@ -120,7 +120,8 @@ private static final Path NO_INPUT = Path.of("/dev/null");
       begin();
       wishes.setAlarm(alarm);
       try {
-        follow(stdout, stderr, alarm); passOnSpills(List.of(stdout, stderr), alarm);
+        follow(stdout, stderr, alarm);
+        passOnSpills(List.of(stdout, stderr), alarm);
       } finally {
         wishes.setAlarm(null);
         limits.end();
@@ -181,8 +182,11 @@ private static final Path NO_INPUT = Path.of("/dev/null");
         return;
       }
       times.followLaunch(spawn.launch(), polledAtNanos, leftFrozen);
-      if ((ready & 1) != 0 && spawn.hasSpilled()) { stdout.expectSpill(); stderr.expectSpill(); }
- if ((ready & 2) != 0 || stdout.canCopySpill()) {
+      if ((ready & 1) != 0 && spawn.hasSpilled()) {
+        stdout.expectSpill();
+        stderr.expectSpill();
+      }
+      if ((ready & 2) != 0 || stdout.canCopySpill()) {
         var _ = stdout.copy();
       }
       if ((ready & 4) != 0 || stderr.canCopySpill()) {

@@ -1,12 +1,12 @@
 package dev.allot.shard.record;
 
-import dev.allot.api.OpenPart;
-import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import dev.allot.api.Job;
+import dev.allot.api.OpenPart;
 import dev.allot.shard.job.Gates;
 import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobRef;
@@ -112,7 +112,8 @@ public final class JobRecord {
     id = row.id();
     tallies.putAll(row.tallies());
     gaps.putAll(row.gaps());
-    openParts.putAll(row.openParts()); owedDigests.putAll(requireNonNullElse(row.owedDigests(), Map.of()));
+    openParts.putAll(row.openParts());
+    owedDigests.putAll(requireNonNullElse(row.owedDigests(), Map.of()));
     closedParts.addAll(row.closedParts());
     size = row.size();
     unlisted = row.unlisted();
@@ -160,7 +161,8 @@ public final class JobRecord {
         newSiblings.entrySet().stream()
             .filter(_ -> !whole())
             .map(one -> new RecordRow.NewSibling(one.getKey(), one.getValue()))
-            .toList(), new LinkedHashMap<>(Maps.filterKeys(owedDigests, openParts::containsKey)));
+            .toList(),
+        new LinkedHashMap<>(Maps.filterKeys(owedDigests, openParts::containsKey)));
   }
 
   public List<JobRef> siblings() {
@@ -257,7 +259,9 @@ public final class JobRecord {
   /** Closes each part whose rest these keys complete. Any other key only keeps it open. */
   void countTowardOtherParts(Set<String> keys, @Nullable String own) {
     for (String part : List.copyOf(owedDigests.keySet())) {
-      if (!part.equals(own) && owedDigests.merge(part, -keys.stream().mapToLong(OpenPart::digestOf).sum(), Long::sum) == 0) {
+      if (!part.equals(own)
+          && owedDigests.merge(part, -keys.stream().mapToLong(OpenPart::digestOf).sum(), Long::sum)
+              == 0) {
         closeOne(part);
       }
     }

@@ -32,7 +32,8 @@ public record RecordRow(
     @Nullable Census census,
     @Nullable JobControl control,
     boolean followedByItem,
-    List<NewSibling> newSiblings, Map<String, Long> owedDigests) {
+    List<NewSibling> newSiblings,
+    Map<String, Long> owedDigests) {
 
   /**
    * A sibling whose own record may not have been opened.

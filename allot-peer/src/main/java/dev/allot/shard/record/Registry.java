@@ -106,7 +106,8 @@ public final class Registry {
       if (Boolean.TRUE.equals(part.last())) {
         record.closePart(part.part());
       } else {
-        record.openPart(part.part(), requireNonNullElse(part.remaining(), 0L)); record.owedDigests.compute(part.part(), (_, _) -> part.remainingDigest());
+        record.openPart(part.part(), requireNonNullElse(part.remaining(), 0L));
+        record.owedDigests.compute(part.part(), (_, _) -> part.remainingDigest());
       }
     }
     boolean newWaits = waits.add(record, request, opening.awaited());
@@ -214,15 +215,23 @@ public final class Registry {
     outcome.conflicts().forEach(task -> lacking.add(new DeclaredTask(null, task.digest())));
     List<DeclaredTask> kept = outcome.keepsGap() ? lacking : List.of();
     // A task that is refused again moves to the new gap, so that it is listed once.
-Set<String> listed = strikeOff(record, Sets.union(arrived, keysOf(kept)), Iterables.concat(outcome.accepted(), kept), earlier);
+    Set<String> listed =
+        strikeOff(
+            record,
+            Sets.union(arrived, keysOf(kept)),
+            Iterables.concat(outcome.accepted(), kept),
+            earlier);
     if (!record.owedDigests.isEmpty()) {
-      record.countTowardOtherParts(Sets.difference(keysOf(Iterables.concat(outcome.accepted(), kept)), listed), outcome.part());
+      record.countTowardOtherParts(
+          Sets.difference(keysOf(Iterables.concat(outcome.accepted(), kept)), listed),
+          outcome.part());
     }
     if (!list(record, request, RecordRow.Stage.SETTLED, kept)) {
       // A sender closes its part only once it has sent them, so that can stand for them.
       String part = outcome.part();
       if (part != null && record.openParts.containsKey(part)) {
-        record.openParts.merge(part, (long) kept.size(), Long::sum); record.owedDigests.remove(part);
+        record.openParts.merge(part, (long) kept.size(), Long::sum);
+        record.owedDigests.remove(part);
       } else {
         record.unlisted += kept.size();
       }
@@ -254,7 +263,10 @@ Set<String> listed = strikeOff(record, Sets.union(arrived, keysOf(kept)), Iterab
   /**
    * Takes tasks out of the gaps: by key, and by content for those that have no other name. Every
    * try at such a task may have left a gap, so one that was {@code sent} leaves them all. Of the
-   * requests under way it reads only the {@code earlier} ones, which few are unless a peer died. Answers with the keys that those gaps listed. */ private Set<String> strikeOff(
+   * requests under way it reads only the {@code earlier} ones, which few are unless a peer died.
+   * Answers with the keys that those gaps listed.
+   */
+  private Set<String> strikeOff(
       JobRecord record, Set<String> keys, Iterable<DeclaredTask> sent, Set<Long> earlier) {
     if (keys.isEmpty() && Iterables.isEmpty(sent)) {
       return Set.of();
@@ -296,7 +308,8 @@ Set<String> listed = strikeOff(record, Sets.union(arrived, keysOf(kept)), Iterab
               if (rest.size() < tasks.size()) {
                 records.setGap(record, request, gap.stage(), gap.size(), rest);
               }
-            }); return listed;
+            });
+    return listed;
   }
 
   private static Set<String> keysOf(Iterable<DeclaredTask> tasks) {
