@@ -62,8 +62,7 @@ final class JobKeys {
       List<IndexRange> ranges = IndexRange.parseAll(name.group(3));
       mayBelong =
           task ->
-              Task.itemOf(job, task.key(), null) instanceof Long index
-                  && ranges.stream().anyMatch(range -> range.contains(index));
+              { Long index = Task.itemOf(job, task.key(), null); return index != null && ranges.stream().anyMatch(range -> range.contains(index)); };
     }
     long[] stored =
         tasks
