@@ -61,8 +61,10 @@ final class JobKeys {
     if (name.group(3) != null) {
       List<IndexRange> ranges = IndexRange.parseAll(name.group(3));
       mayBelong =
-          task ->
-              { Long index = Task.itemOf(job, task.key(), null); return index != null && ranges.stream().anyMatch(range -> range.contains(index)); };
+          task -> {
+            Long index = Task.itemOf(job, task.key(), null);
+            return index != null && ranges.stream().anyMatch(range -> range.contains(index));
+          };
     }
     long[] stored =
         tasks
