@@ -35,6 +35,7 @@ final class DeciderScheduling implements Scheduling {
   private final Deciders deciders;
   private final BudgetedParts parts;
   private final PermitPulls permits;
+  private final HeardLanes heard = new HeardLanes();
   private final Map<Integer, Joined> shards = new TreeMap<>();
   private List<PassedOffer> passed = new ArrayList<>();
 
@@ -47,7 +48,10 @@ final class DeciderScheduling implements Scheduling {
 
   DeciderScheduling(Parts peer) {
     this.peer = peer;
-    pool = new PoolPicture(peer.router().view().charter().lanes());
+    pool =
+        new PoolPicture(
+            peer.router().view().charter().lanes(),
+            () -> heard.complete(peer.context().loop().nowMs()));
     mail = new LetterBox(peer.router());
     deciders = new Deciders(peer.context(), pool, mail, peer.scheduleRound());
     parts =
@@ -64,7 +68,9 @@ final class DeciderScheduling implements Scheduling {
   public void follow(View view) {
     Router router = peer.router();
     pool.follow(view, router.owners().stream().filter(router::answers).toList());
-    deciders.viewChanged();
+    deciders.viewChanged(
+        (owner, shard) -> router.ownerOf(shard).equals(owner) && router.answers(owner));
+    parts.viewChanged();
     peer.limits().follow(pool.sureShares());
     peer.forEachShard(owned -> owned.followLanes(pool.tree()));
   }
@@ -110,14 +116,8 @@ final class DeciderScheduling implements Scheduling {
 
   @Override
   public void hear() {
-    List<LaneReport> reports = new ArrayList<>();
-    for (LoadTable.Notice notice : peer.loadTable().notices()) {
-      for (LaneReport report : notice.report().lanes()) {
-        if (notice.owner().equals(pool.deciders().of(report.lane()))) {
-          reports.add(report);
-        }
-      }
-    }
+    List<LaneReport> reports =
+        heard.read(peer.loadTable().notices(), pool.deciders(), peer.context().loop().nowMs());
     pool.hear(reports, peer.loadTable().vacancies());
     deciders.gossipHeard();
   }

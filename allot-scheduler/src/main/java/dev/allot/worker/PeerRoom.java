@@ -15,6 +15,8 @@ import dev.allot.task.Standing;
 import dev.allot.task.Urgency;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -42,6 +44,9 @@ final class PeerRoom implements SlotKeeper {
   /** Lanes that are about equally far behind would only slow each other. */
   private static final double OUTRANKED = 0.8;
 
+  /** A task this short may take the borrowers' floor, as a search would cost more than it does. */
+  private static final long FLEETING_MS = 1_000;
+
   private static final long UNKNOWN_LENGTH_MS = 1_000;
 
   private static final double ROUNDING = 1e-6;
@@ -57,6 +62,14 @@ final class PeerRoom implements SlotKeeper {
 
   /** Those of the tasks that have not been paused. */
   private int busySlots;
+
+  /** Those of the tasks that were firm when they came, or were last regraded. */
+  private final Set<Tenant> firm = new HashSet<>();
+
+  private int firmSlots;
+
+  /** At least the sum of slots times speed. */
+  private double givenSlots;
 
   private boolean anySlowed;
   private @Nullable Prospect awaited;
@@ -128,7 +141,13 @@ final class PeerRoom implements SlotKeeper {
     devices.add(task);
     banker.add(task);
     banker.setCeilings();
-    rebalance(task.lane());
+    regraded(task);
+    // A task that takes the place of one that has ended changes no other's speed.
+    if (givenSlots + task.slots() <= slots + ROUNDING && !(anySlowed && task.borrows())) {
+      givenSlots += task.slots();
+    } else {
+      rebalance(task.lane());
+    }
     return null;
   }
 
@@ -136,6 +155,8 @@ final class PeerRoom implements SlotKeeper {
   public void remove(Tenant task) {
     if (tasks.remove(task)) {
       busySlots -= task.paused() ? 0 : task.slots();
+      givenSlots -= task.paused() ? 0 : task.slots() * task.speed();
+      firmSlots -= firm.remove(task) ? task.slots() : 0;
       banker.remove(task);
       growth.forget(task);
       devices.remove(task);
@@ -149,7 +170,13 @@ final class PeerRoom implements SlotKeeper {
   }
 
   @Override
-  public void regraded(Tenant task) {}
+  public void regraded(Tenant task) {
+    if (task.firm() && tasks.contains(task)) {
+      firmSlots += firm.add(task) ? task.slots() : 0;
+    } else {
+      firmSlots -= firm.remove(task) ? task.slots() : 0;
+    }
+  }
 
   @Override
   public void rebalance() {
@@ -188,11 +215,7 @@ final class PeerRoom implements SlotKeeper {
 
   @Override
   public int firmRoom() {
-    int room = slots - (starvation.due(loop.nowMs()) ? 1 : 0);
-    for (Tenant task : tasks) {
-      room -= task.firm() ? task.slots() : 0;
-    }
-    return room;
+    return slots - firmSlots - (starvation.due(loop.nowMs()) ? 1 : 0);
   }
 
   @Override
@@ -244,7 +267,12 @@ final class PeerRoom implements SlotKeeper {
    * memory, as their lanes could not keep the peer.
    */
   private boolean fitsBeside(Tenant task) {
+    if (!task.urgency().atLeast(Urgency.CALLS)) {
+      return false;
+    }
     double yielded = Math.max(0, freeSlots());
+    long usualMs = task.standing().usualMs();
+    boolean fleeting = task.firm() && usualMs > 0 && usualMs < FLEETING_MS;
     for (Tenant other : tasks) {
       if (other.slots() > task.slots() && other.limitMb() + task.limitMb() > memoryMb.getAsLong()) {
         return false;
@@ -255,11 +283,11 @@ final class PeerRoom implements SlotKeeper {
               && other.standing().weight() < OUTRANKED * task.standing().weight();
       yielded +=
           yields && !other.paused()
-              ? other.slots() * Math.max(0, other.speed() - other.standing().floor())
+              ? other.slots()
+                  * Math.max(0, other.speed() - (fleeting ? 0 : other.standing().floor()))
               : 0;
     }
-    return task.urgency().atLeast(Urgency.CALLS)
-        && yielded >= task.slots() * (1 - Standing.FLOOR) - ROUNDING;
+    return yielded >= task.slots() * (1 - Standing.FLOOR) - ROUNDING;
   }
 
   private @Nullable Prospect awaited() {
@@ -392,13 +420,20 @@ final class PeerRoom implements SlotKeeper {
     }
     room = share(sure, room, speeds);
     starvation.update(slots - (int) (room + ROUNDING), !others.isEmpty(), loop.nowMs());
-    share(others, room, speeds);
+    givenSlots = slots - share(others, room, speeds);
     anySlowed = speeds.values().stream().anyMatch(speed -> speed < 1);
+    Map<Integer, Integer> rivals = new HashMap<>();
     speeds.forEach(
         (task, speed) -> {
           if (speed < task.speed()) {
             boolean named = lender != NO_LENDER && lender != task.lane();
-            task.setSpeed(speed, named ? lender : task.speed() < 1 ? NO_LENDER : rivalOf(task));
+            task.setSpeed(
+                speed,
+                named
+                    ? lender
+                    : task.speed() < 1
+                        ? NO_LENDER
+                        : rivals.computeIfAbsent(task.lane(), this::rivalOf));
           }
         });
     speeds.forEach((task, speed) -> task.setSpeed(speed, NO_LENDER));
@@ -416,9 +451,9 @@ final class PeerRoom implements SlotKeeper {
   }
 
   /** The other lane here that has the best right to slots. */
-  private int rivalOf(Tenant task) {
+  private int rivalOf(int lane) {
     return tasks.stream()
-        .filter(other -> other.lane() != task.lane() && !other.paused())
+        .filter(other -> other.lane() != lane && !other.paused())
         .max(
             Comparator.comparing(Tenant::firm)
                 .thenComparingDouble(other -> other.standing().weight()))

@@ -143,7 +143,7 @@ final class RollCall {
             });
     workers.forEach(
         (worker, called) -> {
-          if (called.absent) {
+          if (called.absent && router.answers(worker)) {
             ask(worker, List.of());
           }
         });

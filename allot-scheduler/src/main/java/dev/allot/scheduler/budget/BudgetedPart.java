@@ -20,7 +20,6 @@ import dev.allot.task.Offer;
 import dev.allot.task.Shape;
 import dev.allot.task.Standing;
 import dev.allot.task.Urgency;
-import dev.allot.task.WorkerMessage;
 import dev.allot.view.Member;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -93,7 +92,7 @@ public final class BudgetedPart {
     pool = owner.pool;
     loop = owner.loop;
     renewals = new Renewals(meter, backlog);
-    calls = new RingCalls(pool, meter);
+    calls = new RingCalls(pool, meter, lane, shard);
     tickedAtMs = loop.nowMs();
   }
 
@@ -127,10 +126,11 @@ public final class BudgetedPart {
     return Math.max(widest, Math.min(waiting, (long) (share - meter.heldSlots())));
   }
 
-  void obey(PeerId from, PartOrder order) {
+  /** Answers false if the order is not for it to carry out. */
+  boolean obey(PeerId from, PartOrder order) {
     followDecider();
     if (!from.equals(decider) || order.serial() <= obeyed) {
-      return;
+      return false;
     }
     obeyed = order.serial();
     purse.delegate(order.delegateMs());
@@ -145,6 +145,7 @@ public final class BudgetedPart {
       pending.add(new Pending(order.grant(), loop.nowMs() + PERMITS_AWAITED_MS));
       mustReport = true;
     }
+    return true;
   }
 
   /** Reads its backlog, and carries out the grants that it can. Answers whether any is left. */
@@ -222,6 +223,16 @@ public final class BudgetedPart {
     mustReport = true;
   }
 
+  /** Answers whether it has tasks of which a new decider must hear. */
+  boolean deciderMoved() {
+    boolean moved =
+        told != null
+            && !told.shapes().isEmpty()
+            && !Objects.equals(decider, pool.deciders().of(lane));
+    mustReport |= moved;
+    return moved;
+  }
+
   /** Reports at once, unless its budget leaves the decider nothing to do about the news. */
   void reportIfNeeded() {
     PartOrder.Budget now = budget();
@@ -256,6 +267,7 @@ public final class BudgetedPart {
         told == null
             || obeyed == 0
             || nowMs - toldAtMs >= REPORT_EVERY_MS
+            || told.congested() != congested()
             || told.waitingTasks() != backlog.waitingTasks()
             || Math.abs(told.serving() - meter.servingSlots()) > 0.02 * Math.min(1, told.serving())
             || !sameCounts(shapes());
@@ -300,6 +312,7 @@ public final class BudgetedPart {
             (float) meter.slowedSlots(),
             meter.lender(),
             meter.inTheWay(),
+            congested(),
             meter.suspendedSlots(),
             backlog.waitingTasks(),
             lagMs(),
@@ -361,10 +374,7 @@ public final class BudgetedPart {
     } else if (line != null) {
       avoid.add(grant.worker());
     }
-    if (grant.offer() != Offer.NONE) {
-      owner.mail.tell(
-          grant.worker(), new WorkerMessage.Declined(grant.offer(), grant.slots(), true));
-    }
+    owner.decline(grant);
     mustReport = true;
     return true;
   }
@@ -385,7 +395,7 @@ public final class BudgetedPart {
     double sure = sure(lines.isEmpty() ? Shape.PLAIN : lines.getFirst().shape());
     boolean plain = settings.maySlow() && lines.stream().noneMatch(line -> fit(line).scarce());
     double share =
-        plain && loop.nowMs() - wokeAtMs >= Budgets.WAKING_MS
+        plain && pool.complete() && loop.nowMs() - wokeAtMs >= Budgets.WAKING_MS
             ? Math.max(sure, pool.entitlement(lane))
             : sure;
     long slots = Budgets.spare(Math.max(share, Math.min(1, pool.entitlement(lane))), settings);
@@ -396,7 +406,10 @@ public final class BudgetedPart {
         modest
             ? Standing.OWED_IN_FULL
             : Math.max(Standing.LEAST_WEIGHT, (float) slots / meter.claimedSlots());
-    return new PartOrder.Budget(slots, slots, new Standing(weight, firm, modest), modest);
+    // A backlog that runs on its other shards has not just woken, and can wait for its decider.
+    long calls = pool.backlogged(lane) && pool.running(lane) >= pool.due(lane) / 2 ? 0 : slots;
+    return new PartOrder.Budget(
+        slots, calls, Float.POSITIVE_INFINITY, new Standing(weight, firm, modest), modest);
   }
 
   private double sure(Shape shape) {
@@ -406,7 +419,16 @@ public final class BudgetedPart {
   private boolean mayStartWithin(long slots) {
     return meter.heldSlots() + meter.efficiency() <= (double) slots + Shares.ROUNDING
         && !meter.windowFull()
+        && !paced()
         && backlog.canFund();
+  }
+
+  private boolean paced() {
+    return owner.cpu.busy() && meter.congested() && meter.heldSlots() >= budget().pacedSlots();
+  }
+
+  private boolean congested() {
+    return !lines.isEmpty() && meter.congested();
   }
 
   private Standing standing(PartOrder.Budget now, Shape shape) {

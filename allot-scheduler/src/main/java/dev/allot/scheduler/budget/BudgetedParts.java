@@ -7,15 +7,17 @@ import dev.allot.env.PeerId;
 import dev.allot.ledger.Purse;
 import dev.allot.meter.Meter;
 import dev.allot.scheduler.Backlog;
+import dev.allot.scheduler.OwnCpu;
 import dev.allot.scheduler.decider.DeciderMail;
 import dev.allot.scheduler.decider.Deciders;
 import dev.allot.scheduler.decider.PartOrder;
 import dev.allot.scheduler.decider.PoolPicture;
 import dev.allot.task.Offer;
 import dev.allot.task.Shape;
+import dev.allot.task.WorkerMessage;
 import dev.allot.view.Member;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,10 +31,10 @@ public final class BudgetedParts {
   final PoolPicture pool;
   final Loop loop;
   final DeciderMail mail;
-
+  final OwnCpu cpu;
   private final Deciders deciders;
   private final BiConsumer<Integer, Runnable> guard;
-  private final Map<Key, BudgetedPart> parts = new HashMap<>();
+  private final Map<Key, BudgetedPart> parts = new LinkedHashMap<>();
   private final Set<BudgetedPart> hungry = new LinkedHashSet<>();
   private final Set<BudgetedPart> awaitingPermits = new LinkedHashSet<>();
   private final Set<BudgetedPart> changed = new LinkedHashSet<>();
@@ -55,6 +57,7 @@ public final class BudgetedParts {
     this.mail = mail;
     this.loop = loop;
     this.guard = guard;
+    cpu = new OwnCpu(loop);
   }
 
   /** {@code permits} gives the slots that the lane's limits let it start here, for such tasks. */
@@ -79,6 +82,11 @@ public final class BudgetedParts {
     changed.remove(part);
   }
 
+  /** Call it when the picture has a new view. */
+  public void viewChanged() {
+    parts.values().stream().filter(BudgetedPart::deciderMoved).forEach(changed::add);
+  }
+
   /** Those with a grant that waits for permits. */
   public Set<BudgetedPart> awaitingPermits() {
     return awaitingPermits;
@@ -91,9 +99,20 @@ public final class BudgetedParts {
 
   public void obey(PeerId decider, PartOrder order) {
     BudgetedPart part = parts.get(new Key(order.shard(), order.lane()));
+    boolean[] obeyed = {false};
     if (part != null) {
-      guard.accept(part.shard(), () -> part.obey(decider, order));
+      guard.accept(part.shard(), () -> obeyed[0] = part.obey(decider, order));
       changed.add(part);
+    }
+    if (!obeyed[0] && order.grant() != null) {
+      decline(order.grant());
+    }
+  }
+
+  /** Its worker would otherwise keep the room on offer until that lapses. */
+  void decline(PartOrder.Grant grant) {
+    if (grant.offer() != Offer.NONE) {
+      mail.tell(grant.worker(), new WorkerMessage.Declined(grant.offer(), grant.slots(), true));
     }
   }
 
@@ -105,6 +124,7 @@ public final class BudgetedParts {
 
   /** Starts all that can start, and hands the offers that are left to the deciders. */
   public void round() {
+    cpu.measure();
     changed.addAll(awaitingPermits);
     changed.removeIf(part -> parts.get(new Key(part.shard(), part.lane())) != part);
     forEachChanged(

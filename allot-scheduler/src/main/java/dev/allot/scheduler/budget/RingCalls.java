@@ -6,10 +6,12 @@ import dev.allot.scheduler.Backlog;
 import dev.allot.scheduler.Ring;
 import dev.allot.scheduler.decider.PoolPicture;
 import dev.allot.task.Shape;
+import dev.allot.task.Standing;
 import dev.allot.task.Urgency;
 import dev.allot.view.Member;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,14 +32,19 @@ final class RingCalls {
 
   private final PoolPicture pool;
   private final Meter meter;
+  private final int lane;
+  private final int shard;
   private final Map<PeerId, Long> refusedUntilMs = new HashMap<>();
   private long calledUntilMs = Long.MIN_VALUE;
   private int sent;
   private int refusals;
+  private boolean ownPlacesFull;
 
   record Target(Member worker, Urgency urgency) {}
 
-  RingCalls(PoolPicture pool, Meter meter) {
+  RingCalls(PoolPicture pool, Meter meter, int lane, int shard) {
+    this.lane = lane;
+    this.shard = shard;
     this.pool = pool;
     this.meter = meter;
   }
@@ -57,6 +64,7 @@ final class RingCalls {
     refusedUntilMs.values().removeIf(untilMs -> untilMs <= nowMs);
     sent = 0;
     refusals = 0;
+    ownPlacesFull = false;
   }
 
   /** A free slot if one is known, or else a place beside other tasks if it {@code maySlow} them. */
@@ -95,10 +103,26 @@ final class RingCalls {
       sent++;
       return new Target(peer, pool.full() ? Urgency.CALLS : Urgency.PAYS);
     }
-    peer = maySlow ? walk(first, shape, even) : null;
+    if (maySlow && !line.near() && !ownPlacesFull) {
+      peer = walk(first, shape, each -> hasOwnPlace(each) && even.test(each));
+      ownPlacesFull = peer == null;
+    }
+    peer = maySlow && peer == null ? walk(first, shape, even) : peer;
     peer = maySlow && peer == null ? walk(first, shape, open) : peer;
     sent += peer == null ? 0 : 1;
     return peer == null ? null : new Target(peer, Urgency.CALLS);
+  }
+
+  /**
+   * A lane's shards do not see each other's calls. So each has its own of the places on a peer that
+   * leave borrowers their floor, and a lane that takes back most of the pool is seldom refused.
+   */
+  private boolean hasOwnPlace(Member peer) {
+    List<Integer> shards = pool.settings(lane).shards();
+    int count = Math.max(1, shards.size());
+    int turn = Math.floorMod(shards.indexOf(shard) + pool.ring().placeOf(peer.id()), count);
+    int places = (int) (peer.slots() * (1 - Standing.FLOOR));
+    return meter.slotsAt(peer.id()) < (places + turn) / count;
   }
 
   private @Nullable Member walk(int first, Shape shape, Predicate<Member> wanted) {

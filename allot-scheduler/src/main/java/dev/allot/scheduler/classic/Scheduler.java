@@ -10,6 +10,7 @@ import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Purse;
 import dev.allot.meter.Meter;
 import dev.allot.scheduler.Backlog;
+import dev.allot.scheduler.OwnCpu;
 import dev.allot.scheduler.Ring;
 import dev.allot.scheduler.SureShares;
 import dev.allot.scheduler.Vacancy;

@@ -17,7 +17,6 @@ import dev.allot.task.WorkerMessage;
 import dev.allot.view.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Decider {
   private static final long PRICES_AWAITED_MS = 25;
-  private static final long AVOIDED_MS = 300;
 
   /** A claim takes about this long to reach its worker, whose prices are wrong until then. */
   private static final long CLAIM_ARRIVES_MS = 10;
@@ -49,8 +47,12 @@ final class Decider {
   private final LaneTally tally;
   private final LaneAccount account;
   private final LaneGauges gauges = new LaneGauges();
-  private final Map<PeerId, Long> avoidedUntilMs = new HashMap<>();
+  private final StartShare starts = new StartShare();
   private long askAgainAtMs;
+  private long tickedAtMs;
+
+  /** What the lane was due of peers that start nothing new, and no shard has been told. */
+  private double dueOfClosedMs;
 
   Decider(int lane, Deciders peer, PoolPicture pool, Loop loop) {
     this.lane = lane;
@@ -62,11 +64,12 @@ final class Decider {
             lane, pool, loop, peer::familyOf, () -> peer.decideAgain(this, Budgets.WAKING_MS));
     tally = order.tally;
     account = order.account;
+    tickedAtMs = loop.nowMs();
   }
 
   void hear(PeerId from, PartReport report) {
     if (tally.post(from, report, loop.nowMs())) {
-      report.avoid().forEach(worker -> avoidedUntilMs.put(worker, loop.nowMs() + AVOIDED_MS));
+
       order.count();
     }
   }
@@ -79,7 +82,9 @@ final class Decider {
   boolean tick() {
     long nowMs = loop.nowMs();
     tally.forgetSilent(nowMs);
-    avoidedUntilMs.values().removeIf(untilMs -> untilMs <= nowMs);
+    starts.tick(pool.shareOfStarts(lane), pool.running(lane), nowMs - tickedAtMs);
+    dueOfClosedMs += account.modest ? 0 : pool.dueOfClosed(lane) * (nowMs - tickedAtMs);
+    tickedAtMs = nowMs;
     tally.queues.forEach(
         queue ->
             queue.search.tick(
@@ -103,14 +108,17 @@ final class Decider {
         askPrices(queue);
       }
     }
-    tally.parts.values().forEach(this::renewBudget);
+    // The first shards to report would be given the whole lane's share.
+    if (!order.waking()) {
+      tally.parts.values().forEach(this::renewBudget);
+    }
   }
 
   /** Its bid for an offer: the first in turn that fits, and an owed one before a borrower's. */
   @Nullable Bid bidFor(Offer offer, Member worker, Predicate<Bid> fits) {
     Bid first = null;
-    if (!avoids(offer.worker())) {
-      for (Bid bid : order.bids()) {
+    for (Bid bid : order.bids()) {
+      if (!avoids(queueOf(bid), offer.worker())) {
         boolean better = first == null || (bid.owed() && !first.owed());
         first =
             better && fits.test(bid) && (offer.free() || maySlow(bid, worker, offer)) ? bid : first;
@@ -139,7 +147,7 @@ final class Decider {
       if (queue.width() > 1
           && queue.shape.fits(worker)
           && queue.shape.slotsOn(worker) <= keptSlots
-          && !avoids(worker.id())
+          && !avoids(queue, worker.id())
           && order.mayStart(queue)
           && order.keeps(queue)
           && holds(offer, order.bid(queue), worker)) {
@@ -166,24 +174,24 @@ final class Decider {
       }
       obstacle = obstacle == null ? order.obstacleTo(queue) : obstacle;
     }
-    return gauges.report(
-        lane, order.demand(), special, order.bids(), tally, account, obstacle, loop);
+    return gauges.report(order, special, obstacle, loop);
   }
 
   private void askPrices(ShapeQueue queue) {
     long round = peer.nextSerial();
     WorkerMessage.AskPrice ask = new WorkerMessage.AskPrice(round, order.bid(queue));
     for (PeerId worker :
-        queue.search.begin(round, queue, pool, each -> !avoids(each), loop.nowMs())) {
+        queue.search.begin(round, queue, pool, each -> !avoids(queue, each), loop.nowMs())) {
       peer.mail.tell(worker, ask);
     }
     peer.decideAgain(this, PRICES_AWAITED_MS);
   }
 
   private void usePrices(ShapeQueue queue, List<RoomSearch.Quote> quotes) {
-    quotes.removeIf(quote -> avoids(quote.peer().id()));
+
     double least = Double.NEGATIVE_INFINITY;
     while (order.presses(queue)) {
+      quotes.removeIf(quote -> avoids(queue, quote.peer().id()));
       quotes.removeIf(quote -> queue.shape.slotsOn(quote.peer()) > order.roomInCaps(queue));
       Prices prices = new Prices(pool, queue, account, order.bid(queue));
       RoomSearch.Quote best = prices.best(quotes);
@@ -246,7 +254,7 @@ final class Decider {
   /** {@code shard} is the one whose task freed the room, or a negative number. */
   private void grant(ShapeQueue queue, Member worker, long offer, Urgency urgency, int shard) {
     long nowMs = loop.nowMs();
-    PartState part = nextPart(queue, shard);
+    PartState part = nextPart(queue, worker.id(), shard);
     int slots = queue.shape.slotsOn(worker);
     Standing standing = order.standing(slots).usually(queue.usualMs);
     PartOrder.Grant grant =
@@ -270,9 +278,9 @@ final class Decider {
   }
 
   /** The highest priority goes first, and then the shard that has waited longest. */
-  private PartState nextPart(ShapeQueue queue, int freedOn) {
+  private PartState nextPart(ShapeQueue queue, PeerId worker, int freedOn) {
     return tally.parts.values().stream()
-        .filter(part -> part.tasks(queue.shape) > 0)
+        .filter(part -> part.takesGrants(queue) && !part.avoids(worker, loop.nowMs()))
         .min(
             Comparator.<PartState>comparingInt(
                     part -> requireNonNull(part.of(queue.shape)).priority())
@@ -298,6 +306,7 @@ final class Decider {
         new PartOrder.Budget(
             slots.taken(),
             slots.called(),
+            (float) (starts.mostSlots() / tally.parts.size()),
             order.standing(0),
             waiting.stream().anyMatch(order::owed));
     long nowMs = loop.nowMs();
@@ -309,10 +318,9 @@ final class Decider {
     part.budget = budget;
     part.budgetAtMs = nowMs;
     long delegateMs = account.delegate(part.lagMs(nowMs), tally.parts.size());
-    send(
-        part,
-        new PartOrder(
-            part.shard, lane, peer.nextSerial(), budget, delegateMs, account.takeDueMs(), null));
+    long dueMs = account.takeDueMs() + (long) dueOfClosedMs;
+    dueOfClosedMs = 0;
+    send(part, new PartOrder(part.shard, lane, peer.nextSerial(), budget, delegateMs, dueMs, null));
   }
 
   private void send(PartState part, PartOrder letter) {
@@ -320,8 +328,14 @@ final class Decider {
     peer.mail.order(letter);
   }
 
-  private boolean avoids(PeerId worker) {
-    return avoidedUntilMs.getOrDefault(worker, Long.MIN_VALUE) > loop.nowMs();
+  /** Whether no shard would send such a task there now. */
+  private boolean avoids(ShapeQueue queue, PeerId worker) {
+    for (PartState part : tally.parts.values()) {
+      if (part.takesGrants(queue) && !part.avoids(worker, loop.nowMs())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private ShapeQueue queueOf(Bid bid) {

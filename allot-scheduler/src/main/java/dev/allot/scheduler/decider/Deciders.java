@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -59,8 +60,13 @@ public final class Deciders {
   }
 
   /** Call it when the picture has a new view. */
-  public void viewChanged() {
+  public void viewChanged(BiPredicate<PeerId, Integer> serves) {
     keepOnly(decider -> self.equals(pool.deciders().of(decider.lane)));
+    for (Decider decider : lanes.values()) {
+      for (PartState part : decider.order.tally.parts.values()) {
+        part.doubted |= !serves.test(part.owner, part.shard);
+      }
+    }
   }
 
   /** Deciders store nothing, so they can begin anew from their shards' next reports. */

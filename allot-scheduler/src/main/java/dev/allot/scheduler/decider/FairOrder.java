@@ -19,6 +19,12 @@ final class FairOrder {
   /** A lane of plain tasks that is within this part of its due waits for tasks to end. */
   private static final double PATIENCE = 0.05;
 
+  /** One that has had its due waits this long for offers, before it slows others. */
+  private static final long OFFERS_AWAITED_MS = 1_500;
+
+  /** A decider that takes over a backlog waits this long for all its shards to report. */
+  private static final long SHARDS_AWAITED_MS = 2_000;
+
   /** Counts of slots are off by this much of a task, for the time that claims spend in transit. */
   private static final double NEARLY = 0.05;
 
@@ -32,10 +38,12 @@ final class FairOrder {
   private final Loop loop;
   private final IntFunction<CapFamily> families;
   private final Runnable onWaking;
-  private final LaneDebt debt = new LaneDebt();
+  final LaneDebt debt;
+  private final long takesOverUntilMs;
   private LaneSettings settings = LaneSettings.UNKNOWN;
   private long demand;
   private long wokeAtMs;
+  private long patientUntilMs;
 
   /** What it would be due if it asked for everything. */
   private double entitlement;
@@ -50,10 +58,16 @@ final class FairOrder {
     this.loop = loop;
     this.families = families;
     this.onWaking = onWaking;
+    takesOverUntilMs = pool.backlogged(lane) ? loop.nowMs() + SHARDS_AWAITED_MS : Long.MIN_VALUE;
+    debt = new LaneDebt(pool.of(lane).debtMs());
   }
 
   long demand() {
     return demand;
+  }
+
+  boolean waking() {
+    return loop.nowMs() - wokeAtMs < Budgets.WAKING_MS;
   }
 
   /** The slots of its share that it does not ask for. */
@@ -94,8 +108,13 @@ final class FairOrder {
       // Lanes that wake together each think themselves alone, and could not give this back.
       entitlement = Math.min(entitlement, Math.max(pool.due(lane) + widest, account.sure));
     }
-    if (nowMs - wokeAtMs < Budgets.WAKING_MS && demand > account.sure) {
+    if (waking() && demand > account.sure) {
       entitlement = Math.min(entitlement, Math.max(account.sure, widest));
+    }
+    // Without news of some lanes, or of its own shards, it takes only the slots that are offered.
+    if (!pool.complete()
+        || (nowMs < takesOverUntilMs && tally.parts.size() < settings.shards().size())) {
+      entitlement = Math.min(entitlement, Math.max(account.sure, tally.served));
     }
     boolean modest = asked <= Math.max(entitlement, account.sure) * (1 + Scarcity.PRECISION);
     ownDue = modest ? (double) demand : Math.min((double) demand, entitlement);
@@ -114,6 +133,9 @@ final class FairOrder {
 
   /** Call it once in each tick, after {@link #count}. */
   void tick() {
+    if (!account.modest && !shortOfOthers()) {
+      patientUntilMs = loop.nowMs() + OFFERS_AWAITED_MS;
+    }
     boolean holdsFast =
         tally.queues.stream().anyMatch(queue -> !queue.slowable && queue.claimed > 0)
             || tally.parts.values().stream().anyMatch(part -> part.report.inTheWay());
@@ -196,10 +218,14 @@ final class FairOrder {
   boolean presses(ShapeQueue queue) {
     return mayStart(queue)
         && owed(queue)
-        && (modest(queue)
-            || !queue.fluid()
-            || pool.anyFarAhead()
-            || account.fill(Math.min(1, account.due) / 2) < 1 - PATIENCE);
+        && (modest(queue) || !queue.fluid() || (shortOfOthers() && loop.nowMs() >= patientUntilMs));
+  }
+
+  /** Lag that all lanes have is left out, or each would slow the others without end. */
+  private boolean shortOfOthers() {
+    double fill =
+        account.fill(Math.min(1, account.due) / 2, account.behindMs() - pool.commonLagMs());
+    return fill < (pool.anyFarAhead() ? 1 : 1 - PATIENCE);
   }
 
   private float deadlineMs(ShapeQueue queue) {
@@ -214,7 +240,7 @@ final class FairOrder {
   }
 
   boolean mayStart(ShapeQueue queue) {
-    return queue.tasks > 0
+    return queue.grantable
         && withinPinnedLimit(queue)
         && !barred(queue)
         && roomInCaps(queue) >= queue.width();
@@ -296,6 +322,9 @@ final class FairOrder {
   @Nullable Obstacle obstacleTo(ShapeQueue queue) {
     if (queue.tasks == 0 || !owed(queue) || !withinPinnedLimit(queue) || barred(queue)) {
       return null;
+    }
+    if (!queue.grantable) {
+      return tally.congested() ? Obstacle.STARTS : null;
     }
     return mayStart(queue) ? queue.search.obstacle() : Obstacle.CAP;
   }

@@ -108,13 +108,21 @@ final class LaneAccount {
    * its share shrinks, unless the lane is falling behind all the same.
    */
   double used() {
-    double behind = Math.clamp(behindMs() / (BOUND_MS / 2), 0, 1);
+    return used(behindMs());
+  }
+
+  private double used(double behindMs) {
+    double behind = Math.clamp(behindMs / (BOUND_MS / 2), 0, 1);
     return served + Math.max(0, held - served) * (1 - behind);
   }
 
   /** Where it would stand with so many more slots: 1 is its due, and lower goes first. */
   double fill(double more) {
-    return (used() + more) / Math.max(due, LEAST_DUE) - behindMs() / REPAID_MS;
+    return fill(more, behindMs());
+  }
+
+  double fill(double more, double behindMs) {
+    return (used(behindMs) + more) / Math.max(due, LEAST_DUE) - behindMs / REPAID_MS;
   }
 
   /** The same by what it is given now, which is all that others could take from it. */

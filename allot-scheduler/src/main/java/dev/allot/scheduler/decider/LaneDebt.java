@@ -22,6 +22,15 @@ final class LaneDebt {
   private long ownShareAtMs;
   private long countedAtMs;
 
+  /** A new decider takes up the debt that the last one gossiped. */
+  LaneDebt(double owedMs) {
+    this.owedMs = owedMs;
+  }
+
+  double owedMs() {
+    return owedMs;
+  }
+
   /** {@code stuck} says that another lane waits, and that this one's tasks cannot make way. */
   void tick(LaneAccount account, double served, boolean stuck, long nowMs) {
     double elapsedMs = countedAtMs == 0 ? 0 : (double) (nowMs - countedAtMs);

@@ -4,7 +4,6 @@ import dev.allot.env.Loop;
 import dev.allot.scheduler.LaneReadings;
 import dev.allot.scheduler.ShapeDemand;
 import dev.allot.scheduler.Shares;
-import dev.allot.task.Bid;
 import dev.allot.task.Obstacle;
 import java.util.List;
 import java.util.Set;
@@ -28,14 +27,9 @@ final class LaneGauges {
 
   /** Call it once in each tick. */
   LaneReport report(
-      int lane,
-      long demand,
-      List<ShapeDemand> special,
-      List<Bid> bids,
-      LaneTally tally,
-      LaneAccount account,
-      @Nullable Obstacle obstacle,
-      Loop loop) {
+      FairOrder order, List<ShapeDemand> special, @Nullable Obstacle obstacle, Loop loop) {
+    LaneTally tally = order.tally;
+    LaneAccount account = order.account;
     long wallMs = loop.wallMs();
     long waitingTasks = (long) tally.sum(PartReport::waitingTasks);
     double given = tally.sum(PartReport::serving);
@@ -62,11 +56,11 @@ final class LaneGauges {
             && tally.queues.stream().anyMatch(queue -> queue.tasks > 0)
             && wallMs - movedAtMs >= LaneReadings.STALLED_AFTER_MS;
     return new LaneReport(
-        lane,
-        demand,
+        order.lane,
+        order.demand(),
         tally.claimed,
         special,
-        bids,
+        order.bids(),
         (float) Math.clamp(account.givenFill(), -1e6, 1e6),
         (float) account.behindMs(),
         evensOut,
@@ -77,6 +71,9 @@ final class LaneGauges {
         (long) tally.sum(PartReport::suspended),
         waitingTasks,
         stalled ? wallMs - movedAtMs : 0,
+        tally.congested(),
+        (float) order.debt.owedMs(),
+        tally.queues.stream().anyMatch(queue -> queue.tasks > 0 && order.barred(queue)),
         heldUpSinceMs <= wallMs - HELD_UP_AFTER_MS ? obstacle : null);
   }
 }

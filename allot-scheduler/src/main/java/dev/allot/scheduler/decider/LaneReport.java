@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param behindMs its lag, as time at its due
  * @param evensOut it has a backlog, and slowing can bring it level with other lanes
  * @param serving those that its tasks are given, as a mean over a few ticks
+ * @param congested its claims spend much of their time in queues inside the peers
+ * @param debtMs what it has had on loans that could not be called, for its next decider
+ * @param barred that debt keeps a task from starting
  * @param obstacle null unless it is under its due, and cannot start its next task
  */
 public record LaneReport(
@@ -35,10 +38,20 @@ public record LaneReport(
     long suspended,
     long waitingTasks,
     long stalledForMs,
+    boolean congested,
+    float debtMs,
+    boolean barred,
     @Nullable Obstacle obstacle) {
 
   static final LaneReport NONE =
-      new LaneReport(0, 0, 0, List.of(), List.of(), 1, 0, false, 0, 0, 0, List.of(), 0, 0, 0, null);
+      new LaneReport(
+          0, 0, 0, List.of(), List.of(), 1, 0, false, 0, 0, 0, List.of(), 0, 0, 0, false, 0, false,
+          null);
+
+  /** Whether other tasks are what keeps it under its due. */
+  boolean lacksRoom() {
+    return obstacle != null && obstacle != Obstacle.STARTS;
+  }
 
   double slowedPart() {
     return slowed > Shares.ROUNDING ? slowed / (slowed + serving) : 0;
@@ -48,7 +61,7 @@ public record LaneReport(
   public boolean sound() {
     return lane > 0
         && demand >= 0
-        && Float.isFinite(fill + behindMs + serving + slowed)
+        && Float.isFinite(fill + behindMs + serving + slowed + debtMs)
         && special.stream().allMatch(part -> part.slots() >= 0 && part.shape().slots() > 0)
         && bids.stream().allMatch(bid -> bid.slots() > 0 && Float.isFinite(bid.deadlineMs()));
   }

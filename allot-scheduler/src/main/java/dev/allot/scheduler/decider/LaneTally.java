@@ -75,6 +75,11 @@ final class LaneTally {
       queue.fit = ring.fit(queue.shape);
       queue.slowable = settings.slowable(queue.shape);
       queue.tasks = queue.fit.peers() == 0 ? 0 : queue.tasks;
+      queue.budgeted = queues.size() == 1 && Budgets.cover(queue.shape, queue.fit, settings);
+      queue.grantable = false;
+      for (PartState part : parts.values()) {
+        queue.grantable = queue.grantable || (queue.tasks > 0 && part.takesGrants(queue));
+      }
       held += queue.held;
       claimed += queue.claimed;
       pinnedClaimed += queue.shape.pinned() ? queue.claimed : 0;
@@ -89,6 +94,10 @@ final class LaneTally {
       lagMs += part.lagMs(nowMs);
     }
     return lagMs;
+  }
+
+  boolean congested() {
+    return parts.values().stream().anyMatch(part -> part.report.congested());
   }
 
   boolean slowable() {

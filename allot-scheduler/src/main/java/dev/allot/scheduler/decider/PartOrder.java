@@ -27,10 +27,12 @@ public record PartOrder(
    *
    * @param slots up to these, it takes the slots that workers offer it
    * @param callSlots up to these, it also sends tasks to workers that have not asked
+   * @param pacedSlots the most that it may hold while its owner is short of CPU
    * @param standing that of all the lane's tasks
    * @param owed the lane has earned its next start
    */
-  public record Budget(long slots, long callSlots, Standing standing, boolean owed) {}
+  public record Budget(
+      long slots, long callSlots, float pacedSlots, Standing standing, boolean owed) {}
 
   /**
    * One start.

@@ -14,6 +14,7 @@ import java.util.List;
  * @param slowed those that its running tasks have given up to others
  * @param lender the lane for which one of them was last slowed, or a negative number
  * @param inTheWay another lane has lately been turned away for what one of its tasks holds
+ * @param congested its claims spend much of their time in queues inside the peers
  * @param lagMs the lane's balance in this shard's ledger, with what its workers still hold
  * @param endedAtWallMs when a task last ended; 0 if none has
  * @param avoid workers that have just given a claim back, or that its next task shuns
@@ -29,6 +30,7 @@ public record PartReport(
     float slowed,
     int lender,
     boolean inTheWay,
+    boolean congested,
     long suspended,
     long waitingTasks,
     long lagMs,

@@ -4,6 +4,8 @@ import dev.allot.env.PeerId;
 import dev.allot.task.Shape;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class PartState {
   /** An order that has not been obeyed by then is taken to be lost. */
   private static final long ORDER_LAPSES_MS = 1_500;
+
+  private static final long LATE_MS = 250;
+  private static final long AVOIDED_MS = 300;
 
   final int shard;
   PeerId owner;
@@ -23,7 +28,12 @@ final class PartState {
   PartOrder.@Nullable Budget budget;
   long budgetAtMs;
 
+  /** Its owner has changed or is late with an answer, so a grant would probably waste its room. */
+  boolean doubted;
+
   private final Deque<Sent> unobeyed = new ArrayDeque<>();
+
+  private final Map<PeerId, Long> avoidedUntilMs = new HashMap<>();
 
   private record Sent(PartOrder order, long atMs) {}
 
@@ -33,6 +43,7 @@ final class PartState {
     this.report = report;
     heardAtMs = nowMs;
     servedAtMs = nowMs;
+    noteAvoided();
   }
 
   /** Answers false for a report that a later one has overtaken. */
@@ -41,19 +52,38 @@ final class PartState {
       return false;
     }
     budget = from.equals(owner) && next.obeyed() > 0 ? budget : null;
+    if (!from.equals(owner)) {
+      unobeyed.clear();
+    }
+    doubted = false;
     owner = from;
     report = next;
     heardAtMs = nowMs;
     unobeyed.removeIf(sent -> sent.order.serial() <= next.obeyed());
+    noteAvoided();
     return true;
+  }
+
+  private void noteAvoided() {
+    report.avoid().forEach(worker -> avoidedUntilMs.put(worker, heardAtMs + AVOIDED_MS));
+  }
+
+  boolean avoids(PeerId worker, long nowMs) {
+    return !avoidedUntilMs.isEmpty() && avoidedUntilMs.getOrDefault(worker, Long.MIN_VALUE) > nowMs;
   }
 
   void sent(PartOrder order, long nowMs) {
     unobeyed.add(new Sent(order, nowMs));
   }
 
+  /** An idle shard acknowledges nothing, so only a later report shows that allowance was lost. */
   void lapse(long nowMs) {
-    unobeyed.removeIf(sent -> nowMs - sent.atMs > ORDER_LAPSES_MS);
+    unobeyed.removeIf(
+        sent -> (sent.order.grant() == null ? heardAtMs : nowMs) - sent.atMs > ORDER_LAPSES_MS);
+    for (Sent sent : unobeyed) {
+      doubted |= sent.order.grant() != null && nowMs - Math.max(sent.atMs, heardAtMs) > LATE_MS;
+    }
+    avoidedUntilMs.values().removeIf(untilMs -> untilMs <= nowMs);
   }
 
   /** The grants that its report does not count yet. */
@@ -82,6 +112,11 @@ final class PartState {
       tasks -= sent.order.grant() != null && sent.order.grant().shape().equals(shape) ? 1 : 0;
     }
     return Math.max(0, tasks);
+  }
+
+  /** Grants would only lengthen a congested shard's queues, so it goes by its budget alone. */
+  boolean takesGrants(ShapeQueue queue) {
+    return !doubted && !(report.congested() && queue.budgeted) && tasks(queue.shape) > 0;
   }
 
   double heldSlots() {

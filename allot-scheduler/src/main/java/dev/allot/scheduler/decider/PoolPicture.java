@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The pool as one owner last heard of it: its peers, its lanes' deciders, and the dues. */
@@ -37,6 +38,7 @@ public final class PoolPicture implements LaneReadings {
   /** The scarce peers that some lane needs, and finds no room on. */
   private final BitSet awaited = new BitSet();
 
+  private final BooleanSupplier complete;
   private LaneTree tree;
   private Ring ring = new Ring(List.of(), List.of());
   private DeciderRing deciders;
@@ -44,14 +46,18 @@ public final class PoolPicture implements LaneReadings {
   private List<Vacancy> vacant = List.of();
   private LaneReport[] lanes;
   private Scarcity.Division dues;
+  private Shares duesWithClosed;
+  private @Nullable Shares starts;
   private double[] entitlements;
   private long heldUpLanes;
   private double driftMs;
+  private double commonLagMs;
   private boolean anyFarAhead;
   private @Nullable Vacancies vacancies;
 
   /** It knows no peer until it is told of a view. */
-  public PoolPicture(LaneTree tree) {
+  public PoolPicture(LaneTree tree, BooleanSupplier complete) {
+    this.complete = complete;
     this.tree = tree;
     deciders = new DeciderRing(tree, List.of());
     divide();
@@ -88,12 +94,17 @@ public final class PoolPicture implements LaneReadings {
         }
       }
     }
-    dues =
-        new Scarcity(ring, special, lane -> (long) demand[lane], sureShares())
-            .divide(tree, demand, (double) ring.slots());
+    Scarcity scarcity = new Scarcity(ring, special, lane -> (long) demand[lane], sureShares());
+    double slots = (double) ring.slots();
+    dues = scarcity.divide(tree, demand, slots);
+    double inUse = heard.stream().mapToDouble(LaneReport::serving).sum();
+    double closedInUse = Math.clamp(inUse - slots, 0, (double) ring.closedSlots());
+    duesWithClosed =
+        closedInUse > 0 ? scarcity.divide(tree, demand, slots + closedInUse).shares : dues.shares;
+    starts = heard.stream().anyMatch(LaneReport::congested) ? divideStarts() : null;
     entitlements = new double[lanes.length];
     Arrays.fill(entitlements, Double.NaN);
-    heldUpLanes = heard.stream().filter(report -> report.obstacle() != null).count();
+    heldUpLanes = heard.stream().filter(LaneReport::lacksRoom).count();
     measureDrift();
     awaited.clear();
     for (LaneReport report : heard) {
@@ -104,6 +115,17 @@ public final class PoolPicture implements LaneReadings {
       }
     }
     vacancies = null;
+  }
+
+  /** Divides what the congested lanes get in all. */
+  private Shares divideStarts() {
+    double[] demand = new double[lanes.length];
+    double serving = 0;
+    for (int lane = 0; lane < lanes.length; lane++) {
+      demand[lane] = lanes[lane].congested() ? (double) lanes[lane].demand() : 0;
+      serving += lanes[lane].congested() ? lanes[lane].serving() : 0;
+    }
+    return new Shares(tree, demand, serving);
   }
 
   /** Lanes cannot all be repaid for slots that idled, and only that much of their lag is drift. */
@@ -121,6 +143,7 @@ public final class PoolPicture implements LaneReadings {
       }
     }
     double meanMs = Math.clamp(lagMs / slots, -LaneAccount.BOUND_MS, LaneAccount.BOUND_MS);
+    commonLagMs = Math.max(0, meanMs);
     anyFarAhead = earliestMs < meanMs - FAR_AHEAD_MS;
     driftMs = Math.min(meanMs, Math.max(0, idle / slots) * LaneAccount.DRIFT_FADES_MS);
   }
@@ -193,19 +216,39 @@ public final class PoolPicture implements LaneReadings {
         .sum();
   }
 
+  /** False while it may lack some busy lanes, and so overstate the others' dues. */
+  public boolean complete() {
+    return complete.getAsBoolean();
+  }
+
   /** Whether the lanes ask for all the slots. */
   public boolean full() {
     return dues.shares.usable(Lane.ROOT) >= ring.slots();
   }
 
+  /** Its part of the slots that the peers' CPU lets congested lanes fill; 0 if it is not one. */
+  double shareOfStarts(int lane) {
+    return starts != null && lane < lanes.length ? starts.share(lane) : 0;
+  }
+
+  /** Its part of the slots in use on peers that start nothing new, for usage reports. */
+  double dueOfClosed(int lane) {
+    return lane < lanes.length ? duesWithClosed.share(lane) - dues.shares.share(lane) : 0;
+  }
+
   /** Whether another lane is under its due, and cannot start its next task. */
   boolean othersHeldUp(int lane) {
-    return heldUpLanes > (of(lane).obstacle() == null ? 0 : 1);
+    return heldUpLanes > (of(lane).lacksRoom() ? 1 : 0);
   }
 
   /** How far the lanes that slowing evens out are behind, on average. */
   double driftMs() {
     return driftMs;
+  }
+
+  /** The lag that those lanes have on average, which is no reason for one to slow another. */
+  double commonLagMs() {
+    return commonLagMs;
   }
 
   /** Whether some lane's tasks have too little beside them to be slowed to its due. */
@@ -218,7 +261,7 @@ public final class PoolPicture implements LaneReadings {
     return place >= 0 && awaited.get(place) && !bid.brief() && dues.excludes(bid.shape(), place);
   }
 
-  boolean backlogged(int lane) {
+  public boolean backlogged(int lane) {
     return due(lane) < of(lane).demand() * (1 - Scarcity.PRECISION);
   }
 
@@ -255,8 +298,14 @@ public final class PoolPicture implements LaneReadings {
     return of(lane).lenders().stream()
         .filter(lender -> tree.has(lender) && of(lender).demand() > 0)
         .filter(lender -> of(lender).slowedPart() < of(lane).slowedPart() + CLEARLY_MORE)
+        .filter(lender -> !of(lender).lenders().contains(lane) || givesUpMore(lane, lender))
         .map(tree::get)
         .toList();
+  }
+
+  /** Of two lanes that have each made room for the other, only one is said to be slowed for it. */
+  private boolean givesUpMore(int lane, int other) {
+    return of(lane).slowedPart() > of(other).slowedPart();
   }
 
   @Override
@@ -281,7 +330,7 @@ public final class PoolPicture implements LaneReadings {
 
   @Override
   public boolean barred(int lane) {
-    return false;
+    return of(lane).barred();
   }
 
   @Override

@@ -19,6 +19,12 @@ final class ShapeQueue {
   /** Neither its shape nor its lane forbids slowing. */
   boolean slowable;
 
+  /** Budgets cover them, and the lane has no other tasks. */
+  boolean budgeted;
+
+  /** Some shard could carry out a grant. */
+  boolean grantable;
+
   /** Those that could start. */
   long tasks;
 

@@ -146,7 +146,7 @@ public class DeciderStoriesTest {
     /** Its claim is in the commit that accepts it, so it starts as the client is answered. */
     A_SHARD_STARTS_WITHIN_ITS_BUDGET(
         "scheduler/budget/BudgetedPart",
-        "new PartOrder.Budget(slots, slots,",
+        "new PartOrder.Budget(slots, calls,",
         "new PartOrder.Budget(0, 0,") {
       @Override
       void play() {

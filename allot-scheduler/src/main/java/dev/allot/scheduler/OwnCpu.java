@@ -1,9 +1,9 @@
-package dev.allot.scheduler.classic;
+package dev.allot.scheduler;
 
 import dev.allot.env.Loop;
 
 /** How busy an owner's protocol thread has lately been. */
-final class OwnCpu {
+public final class OwnCpu {
   private static final long SPAN_MICROS = 1_000_000;
 
   /** Work comes in bursts, so queues form well before a thread is always busy. */
@@ -14,13 +14,13 @@ final class OwnCpu {
   private long usedMicros;
   private boolean busy;
 
-  OwnCpu(Loop loop) {
+  public OwnCpu(Loop loop) {
     this.loop = loop;
     measuredAtMicros = loop.nowMicros();
     usedMicros = loop.cpuMicros();
   }
 
-  void measure() {
+  public void measure() {
     long passedMicros = loop.nowMicros() - measuredAtMicros;
     if (passedMicros >= SPAN_MICROS) {
       long beforeMicros = usedMicros;
@@ -30,7 +30,7 @@ final class OwnCpu {
     }
   }
 
-  boolean busy() {
+  public boolean busy() {
     return busy;
   }
 }

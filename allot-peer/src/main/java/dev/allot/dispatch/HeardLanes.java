@@ -1,0 +1,51 @@
+package dev.allot.dispatch;
+
+import dev.allot.env.PeerId;
+import dev.allot.scheduler.decider.DeciderRing;
+import dev.allot.scheduler.decider.LaneReport;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The latest gossip of each lane. When a lane's decider moves, the old one's last word stands until
+ * the new one is heard, as the other lanes would otherwise take its share meanwhile.
+ */
+final class HeardLanes {
+  /** A lane of which its new decider says nothing for this long has no tasks. */
+  private static final long HANDOVER_MS = 3_000;
+
+  private Map<Integer, Heard> lanes = new LinkedHashMap<>();
+
+  private long listeningSinceMs;
+  private long readAtMs = Long.MIN_VALUE;
+
+  private record Heard(PeerId decider, LaneReport report, long atMs) {}
+
+  List<LaneReport> read(Collection<LoadTable.Notice> notices, DeciderRing deciders, long nowMs) {
+    listeningSinceMs = readAtMs < nowMs - HANDOVER_MS ? nowMs : listeningSinceMs;
+    readAtMs = nowMs;
+    Map<Integer, Heard> before = lanes;
+    lanes = LinkedHashMap.newLinkedHashMap(before.size());
+    for (LoadTable.Notice notice : notices) {
+      for (LaneReport report : notice.report().lanes()) {
+        if (notice.owner().equals(deciders.of(report.lane()))) {
+          lanes.put(report.lane(), new Heard(notice.owner(), report, nowMs));
+        }
+      }
+    }
+    before.forEach(
+        (lane, heard) -> {
+          if (!heard.decider.equals(deciders.of(lane)) && nowMs - heard.atMs < HANDOVER_MS) {
+            lanes.putIfAbsent(lane, heard);
+          }
+        });
+    return lanes.values().stream().map(Heard::report).toList();
+  }
+
+  /** A new owner has no last word of the lanes whose deciders moved as it became one. */
+  boolean complete(long nowMs) {
+    return readAtMs >= nowMs - HANDOVER_MS && nowMs - listeningSinceMs >= HANDOVER_MS;
+  }
+}
