@@ -47,8 +47,7 @@ public final class Deciders {
   private long serial;
   private long slotsInTick;
 
-  /** About how many slots all owners hand out between two rounds of gossip. */
-  private double slotsMeanwhile;
+  
 
   public Deciders(Context context, PoolPicture pool, DeciderMail mail, Runnable scheduleRound) {
     self = context.self();
@@ -114,7 +113,7 @@ public final class Deciders {
 
   /** Gives what there is to gossip. */
   public List<LaneReport> tick() {
-    slotsMeanwhile = (slotsMeanwhile + (double) slotsInTick * pool.deciders().peers()) / 2;
+    pool.handedOut(slotsInTick);
     slotsInTick = 0;
     keepOnly(Decider::tick);
     changed.addAll(lanes.values());
@@ -166,7 +165,7 @@ public final class Deciders {
       Offer left = offer;
       Predicate<Bid> fits = suits(left, worker, bid -> !spent.contains(bid.lane()));
       // Others can slow tasks anywhere, so a crowded peer's room travels only to blocked lanes.
-      Bid first = left.free() ? bids.first(fits, slotsMeanwhile, random) : bids.firstBlocked(fits);
+      Bid first = left.free() ? bids.first(fits, pool.slotsMeanwhile(), random) : bids.firstBlocked(fits);
       Bid own = visited == null ? null : visited.bidFor(left, worker, fits);
       if (visited != null && own == null) {
         spent.add(visited.lane);

@@ -50,7 +50,7 @@ public final class PoolPicture implements LaneReadings {
   private @Nullable Shares starts;
   private double[] entitlements;
   private long heldUpLanes;
-  private double driftMs;
+  private double slotsMeanwhile; private double driftMs;
   private double commonLagMs;
   private boolean anyFarAhead;
   private @Nullable Vacancies vacancies;
@@ -234,6 +234,16 @@ public final class PoolPicture implements LaneReadings {
   /** Its part of the slots in use on peers that start nothing new, for usage reports. */
   double dueOfClosed(int lane) {
     return lane < lanes.length ? duesWithClosed.share(lane) - dues.shares.share(lane) : 0;
+  }
+
+  /** Takes the slots that were offered to this peer's deciders in a tick. */
+  void handedOut(long slots) {
+    slotsMeanwhile = (slotsMeanwhile + (double) slots * deciders.peers()) / 2;
+  }
+
+  /** About how many slots all owners hand out between two rounds of gossip. */
+  double slotsMeanwhile() {
+    return slotsMeanwhile;
   }
 
   /** Whether another lane is under its due, and cannot start its next task. */
