@@ -280,7 +280,8 @@ final class PeerRoom implements SlotKeeper {
       boolean yields =
           !other.firm()
               && other.lane() != task.lane()
-              && (task.standing().modest() || other.standing().weight() < OUTRANKED * task.standing().weight());
+              && (task.standing().modest()
+                  || other.standing().weight() < OUTRANKED * task.standing().weight());
       yielded +=
           yields && !other.paused()
               ? other.slots()

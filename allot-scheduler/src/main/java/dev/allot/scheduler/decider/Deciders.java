@@ -47,8 +47,6 @@ public final class Deciders {
   private long serial;
   private long slotsInTick;
 
-  
-
   public Deciders(Context context, PoolPicture pool, DeciderMail mail, Runnable scheduleRound) {
     self = context.self();
     loop = context.loop();
@@ -165,7 +163,8 @@ public final class Deciders {
       Offer left = offer;
       Predicate<Bid> fits = suits(left, worker, bid -> !spent.contains(bid.lane()));
       // Others can slow tasks anywhere, so a crowded peer's room travels only to blocked lanes.
-      Bid first = left.free() ? bids.first(fits, pool.slotsMeanwhile(), random) : bids.firstBlocked(fits);
+      Bid first =
+          left.free() ? bids.first(fits, pool.slotsMeanwhile(), random) : bids.firstBlocked(fits);
       Bid own = visited == null ? null : visited.bidFor(left, worker, fits);
       if (visited != null && own == null) {
         spent.add(visited.lane);

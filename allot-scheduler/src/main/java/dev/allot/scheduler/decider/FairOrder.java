@@ -22,8 +22,8 @@ final class FairOrder {
   /** One that has had its due waits this long for offers, before it slows others. */
   private static final long OFFERS_AWAITED_MS = 1_500;
 
-/** It does so only if at least this many slots change hands between two rounds of gossip. */
-private static final double MANY_OFFERS = 20;
+  /** It does so only if at least this many slots change hands between two rounds of gossip. */
+  private static final double MANY_OFFERS = 20;
 
   /** A decider that takes over a backlog waits this long for all its shards to report. */
   private static final long SHARDS_AWAITED_MS = 2_000;
@@ -221,11 +221,14 @@ private static final double MANY_OFFERS = 20;
   boolean presses(ShapeQueue queue) {
     return mayStart(queue)
         && owed(queue)
-        && (modest(queue) || !queue.fluid() || (shortOfOthers() && !awaitsOffers())); }
+        && (modest(queue) || !queue.fluid() || (shortOfOthers() && !awaitsOffers()));
+  }
 
   /** A lane that is short by chance alone is soon made up by the ends of others' tasks. */
   private boolean awaitsOffers() {
-    return pool.slotsMeanwhile() >= MANY_OFFERS && loop.nowMs() < patientUntilMs && account.due - account.used() <= Math.sqrt(account.due);
+    return pool.slotsMeanwhile() >= MANY_OFFERS
+        && loop.nowMs() < patientUntilMs
+        && account.due - account.used() <= Math.sqrt(account.due);
   }
 
   /** Lag that all lanes have is left out, or each would slow the others without end. */

@@ -50,7 +50,8 @@ public final class PoolPicture implements LaneReadings {
   private @Nullable Shares starts;
   private double[] entitlements;
   private long heldUpLanes;
-  private double slotsMeanwhile; private double driftMs;
+  private double slotsMeanwhile;
+  private double driftMs;
   private double commonLagMs;
   private boolean anyFarAhead;
   private @Nullable Vacancies vacancies;
