@@ -1,5 +1,7 @@
 package dev.allot.sim;
 
+import java.util.List;
+import dev.allot.workload.report.WaitTable;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,8 +11,7 @@ import dev.allot.workload.report.Report;
 import org.junit.jupiter.api.Test;
 
 class FaultWaitsTest {
-  private static FaultWaits run(String fault) {
-    Report report =
+  private static Report simulate(String fault) { return
         Simulation.run(
             WorkloadFile.parse(
                 """
@@ -23,7 +24,10 @@ class FaultWaitsTest {
          "faults": [%s]}
         """
                     .formatted(fault)));
-    assertThat(report.violations()).isEmpty();
+    }
+
+private static FaultWaits run(String fault) { Report report = simulate(fault);
+assertThat(report.violations()).isEmpty();
     FaultWaits waits = report.faultWaits();
     assertThat(
             requireNonNull(waits.healthy()).tasks()
@@ -48,7 +52,11 @@ class FaultWaitsTest {
     assertThat(waits.ownerMoves()).isPositive();
   }
 
-  @Test
+  @Test void aRowWithNoFaultHasOnlyTheHealthyFigures() {
+assertThat(WaitTable.row("calm", List.of(simulate("")))).matches("calm +[0-9]+ +- +- +[0-9]+ +0 +0 +0 +-");
+}
+
+@Test
   void tasksOfAShardThatLostThreeSeatsAreCountedApart() {
     FaultWaits waits =
         run("{\"at_s\": 6, \"do\": \"split\", \"count\": 4, \"aimed\": true, \"for_s\": 30}");
