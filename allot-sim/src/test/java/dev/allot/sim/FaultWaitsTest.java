@@ -1,20 +1,20 @@
 package dev.allot.sim;
 
-import java.util.List;
-import dev.allot.workload.report.WaitTable;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.report.FaultWaits;
 import dev.allot.workload.report.Report;
+import dev.allot.workload.report.WaitTable;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FaultWaitsTest {
-  private static Report simulate(String fault) { return
-        Simulation.run(
-            WorkloadFile.parse(
-                """
+  private static Report simulate(String fault) {
+    return Simulation.run(
+        WorkloadFile.parse(
+            """
         {"seed": 1, "run_s": 16, "warmup_s": 2, "zone_round_trip_ms": 10, "clients": 6,
          "pool": [{"peers": 3, "slots": 8, "zone": "a"}, {"peers": 3, "slots": 8, "zone": "b"},
                   {"peers": 3, "slots": 8, "zone": "c"}],
@@ -23,11 +23,12 @@ class FaultWaitsTest {
                       "watch_wait": true}],
          "faults": [%s]}
         """
-                    .formatted(fault)));
-    }
+                .formatted(fault)));
+  }
 
-private static FaultWaits run(String fault) { Report report = simulate(fault);
-assertThat(report.violations()).isEmpty();
+  private static FaultWaits run(String fault) {
+    Report report = simulate(fault);
+    assertThat(report.violations()).isEmpty();
     FaultWaits waits = report.faultWaits();
     assertThat(
             requireNonNull(waits.healthy()).tasks()
@@ -52,11 +53,13 @@ assertThat(report.violations()).isEmpty();
     assertThat(waits.ownerMoves()).isPositive();
   }
 
-  @Test void aRowWithNoFaultHasOnlyTheHealthyFigures() {
-assertThat(WaitTable.row("calm", List.of(simulate("")))).matches("calm +[0-9]+ +- +- +[0-9]+ +0 +0 +0 +-");
-}
+  @Test
+  void aRowWithNoFaultHasOnlyTheHealthyFigures() {
+    assertThat(WaitTable.row("calm", List.of(simulate(""))))
+        .matches("calm +[0-9]+ +- +- +[0-9]+ +0 +0 +0 +-");
+  }
 
-@Test
+  @Test
   void tasksOfAShardThatLostThreeSeatsAreCountedApart() {
     FaultWaits waits =
         run("{\"at_s\": 6, \"do\": \"split\", \"count\": 4, \"aimed\": true, \"for_s\": 30}");

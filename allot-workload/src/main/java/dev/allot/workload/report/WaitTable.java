@@ -45,7 +45,9 @@ public final class WaitTable {
             worst(
                 faults.stream().map(FaultWaits.AfterFault::waits).filter(Objects::nonNull),
                 FaultWaits.Waits::p99Ms),
-            worst(runs.stream().map(FaultWaits::faulty).filter(Objects::nonNull), FaultWaits.Waits::p99Ms),
+            worst(
+                runs.stream().map(FaultWaits::faulty).filter(Objects::nonNull),
+                FaultWaits.Waits::p99Ms),
             worst(
                 runs.stream()
                     .flatMap(run -> Stream.of(run.healthy(), run.faulty()))
