@@ -53,7 +53,10 @@ final class Inbox {
         parts.forwarder.receive(from, batch, self.admitted() || parts.joiner.recovering());
         parts.feed.heardOf(batch.epoch(), batch.replyTo());
       }
-      case PetitionReceipt receipt -> parts.forwarder.receive(receipt);
+      case MembershipMessage.Doubt doubt -> parts.sentinel.receive(doubt);
+case MembershipMessage.Poll poll -> parts.sentinel.receive(from, poll);
+case MembershipMessage.Polled answer -> parts.sentinel.receive(from, answer);
+case PetitionReceipt receipt -> parts.forwarder.receive(receipt);
       case Latest latest -> {
         parts.refresher.receive(latest);
         parts.feed.heardOf(latest.epoch(), latest.holder());

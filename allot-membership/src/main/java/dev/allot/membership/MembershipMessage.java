@@ -1,5 +1,6 @@
 package dev.allot.membership;
 
+import dev.allot.env.PeerId;
 import dev.allot.env.Address;
 import dev.allot.env.Message;
 import dev.allot.membership.Petition.Application;
@@ -41,7 +42,16 @@ public sealed interface MembershipMessage extends Message {
       @Nullable Address replyTo)
       implements MembershipMessage {}
 
-  /** Petitions on their way to a proposer. With none, it only asks for a receipt. */
+  /** Tells a sentinel that these owners have left the sender without an answer. */
+record Doubt(List<PeerId> owners) implements MembershipMessage {}
+
+/** A sentinel asks for an answer at once, which echoes the time. */
+record Poll(long sentAtMs) implements MembershipMessage {}
+
+/** The answer to a poll. */
+record Polled(long echoMs) implements MembershipMessage {}
+
+/** Petitions on their way to a proposer. With none, it only asks for a receipt. */
   record Petitions(
       long pool,
       Ancestry ancestry,

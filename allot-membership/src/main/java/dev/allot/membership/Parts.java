@@ -1,5 +1,6 @@
 package dev.allot.membership;
 
+import dev.allot.membership.detector.Sentinel;
 import dev.allot.env.Loop;
 import dev.allot.membership.consensus.Acceptor;
 import dev.allot.membership.consensus.PetitionForwarder;
@@ -36,7 +37,8 @@ public final class Parts {
   public final RemovalPolicy removalPolicy;
   public final Proposer proposer;
   final PetitionForwarder forwarder;
-  public final JoinSponsor sponsor;
+  final Sentinel sentinel;
+public final JoinSponsor sponsor;
   public final OwnStanding standing;
   public final ViewRefresher refresher;
   public final OperatorRequests operator;
@@ -58,7 +60,8 @@ public final class Parts {
     standing = new OwnStanding(self, health, heartbeats, liveness, forwarder, feed);
     sponsor =
         new JoinSponsor(self, joiner, forwarder::submit, proposer::waitingFor, standing::inTouch);
-    refresher = new ViewRefresher(self, forwarder);
+    sentinel = new Sentinel(self, health, petition -> proposer.take(List.of(petition)), this::submit);
+refresher = new ViewRefresher(self, forwarder);
     operator = new OperatorRequests(self, feed, joiner);
   }
 

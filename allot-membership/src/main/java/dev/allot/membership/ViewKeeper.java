@@ -126,7 +126,8 @@ public final class ViewKeeper implements Membership {
     ticks++;
     watchSuspects(elapsedMs);
     stepAsideIfSlow();
-    // Peers that have all moved may know no address but those of their seeds.
+parts.sentinel.tick();
+// Peers that have all moved may know no address but those of their seeds.
     if (ticks % CHORE_TICKS == 0 && (parts.proposer.warm() || (self.seated() && !inTouch()))) {
       parts.sponsor.beckonMissingSeeds();
     }
@@ -198,6 +199,9 @@ public final class ViewKeeper implements Membership {
   }
 
   @Override
+public void doubt(List<PeerId> owners) { parts.sentinel.tell(owners); }
+
+@Override
   public void heardOf(long epoch, PeerId member) {
     parts.feed.heardOfSoon(epoch, member);
   }

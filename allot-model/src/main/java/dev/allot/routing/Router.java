@@ -1,5 +1,6 @@
 package dev.allot.routing;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -47,9 +48,11 @@ public final class Router {
   private final StandingLinks links;
   private final BusyLinks busyLinks;
   private final BrokenLinks brokenLinks;
+private final SilenceWatch silences;
   private View view;
 
-  public Router(Context context, View view, BiConsumer<PeerId, Message> local) {
+  public Router(Context context, View view, BiConsumer<PeerId, Message> local, Consumer<List<PeerId>> doubt) {
+silences = new SilenceWatch(context.loop(), to -> send(to, new RoutingMessage.Nudge(context.loop().nowMs())), to -> doubtOwnersOnTheWay(to, doubt));
     this.context = context;
     this.local = local;
     this.view = view;
@@ -133,12 +136,15 @@ public final class Router {
       case RoutingMessage.Relay relay -> forward(from, relay);
       case RoutingMessage.Ping _ -> transmit(from, new RoutingMessage.Pong());
       case RoutingMessage.Pong _ -> brokenLinks.answered(from);
+case RoutingMessage.Nudge nudge -> send(from, new RoutingMessage.Nudged(nudge.sentAtMs()));
+case RoutingMessage.Nudged answer -> silences.answerTookMs(context.loop().nowMs() - answer.echoMs());
     }
   }
 
   private void forward(PeerId from, RoutingMessage.Relay relay) {
     if (relay.to().equals(context.self())) {
-      local.accept(relay.from(), relay.body());
+      silences.heard(relay.from());
+local.accept(relay.from(), relay.body());
       return;
     }
     PeerId next = relay.hops() < MAX_HOPS ? nextHop(relay.to()) : relay.to();
@@ -148,6 +154,7 @@ public final class Router {
 
   /** Call it for each message that comes on a link of the sender's own. */
   public void heardDirectly(PeerId from, Message message) {
+silences.heard(from);
     if (!(message instanceof RoutingMessage.Ping)) {
       brokenLinks.heard(from);
     }
@@ -156,7 +163,15 @@ public final class Router {
     }
   }
 
-  public PeerId nextHop(PeerId to) {
+  /** The peer has just been sent something that a start waits for, and should answer at once. */
+public void expectAnswer(PeerId from) { if (!from.equals(context.self())) { silences.expect(from); } }
+
+private void doubtOwnersOnTheWay(PeerId to, Consumer<List<PeerId>> doubt) {
+List<PeerId> doubted = Stream.of(nextHop(to), to).distinct().filter(owners::contains).toList();
+if (!doubted.isEmpty() && answers(to)) { doubt.accept(doubted); }
+}
+
+public PeerId nextHop(PeerId to) {
     if (view.members().size() <= DIRECT_PEERS_PER_SHARD * view.shards().count()) {
       return to;
     }

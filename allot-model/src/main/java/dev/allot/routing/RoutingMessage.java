@@ -12,4 +12,9 @@ public sealed interface RoutingMessage extends Message {
   record Ping() implements RoutingMessage {}
 
   record Pong() implements RoutingMessage {}
+
+/** Asks a peer that owes an answer whether it is there. It takes the usual way. */
+record Nudge(long sentAtMs) implements RoutingMessage {}
+
+record Nudged(long echoMs) implements RoutingMessage {}
 }

@@ -57,7 +57,7 @@ final class Duties {
     this.clock = clock;
     clock.viewChanged(view);
     context = machine.on(clock);
-    router = new Router(context, view, this::receive);
+    router = new Router(context, view, this::receive, membership::doubt);
     HostAccounts accounts = new HostAccounts(context, runner, router, membership::propose);
     worker = new Worker(context, runner, router, membership::inTouch, config, accounts, scheduler);
     dispatcher = new Dispatcher(context, router, membership::propose, scheduler);

@@ -230,7 +230,8 @@ public final class RpcClient {
         unanswered.add(id);
         awaited.put(id, response -> answered(id, response));
         send(set.owner(), new CallMessage.Call(id, router.view().epoch(), shard, request));
-        lastId = id;
+        if (holdMs == 0) { router.expectAnswer(set.owner()); }
+lastId = id;
         inDoubt = true;
         retryAfter(
             holdMs + ATTEMPT_MS,

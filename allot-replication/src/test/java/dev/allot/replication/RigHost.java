@@ -143,6 +143,9 @@ final class RigHost implements Network.Listener, ShardLog.Listener, Membership {
   @Override
   public void need(PeerId other) {}
 
+@Override
+public void doubt(List<PeerId> owners) {}
+
   @Override
   public void heardOf(long laterEpoch, PeerId other) {}
 

@@ -1,5 +1,6 @@
 package dev.allot.membership.consensus;
 
+import dev.allot.view.ProbationChange;
 import static java.util.stream.Collectors.joining;
 
 import dev.allot.env.Address;
@@ -111,7 +112,7 @@ public final class Proposer implements PaxosRound.Question {
   }
 
   /** Takes petitions. Even none makes it look for suspects whose time is up. */
-  void take(List<Petition> petitions) {
+  public void take(List<Petition> petitions) {
     if (petitions.isEmpty()) {
       sitting.setWithinMs(Math.max(GATHER_MS, spacingLeftMs()));
     }
@@ -143,7 +144,8 @@ public final class Proposer implements PaxosRound.Question {
           Math.max(GATHER_MS, leftOfMs(usualSpacingMs()) / 2);
       case Accusation _, Application _, Inquiry _, Presence _ ->
           Math.max(GATHER_MS, spacingLeftMs());
-      case Amend(ShardAmendment.Whole _) -> Math.max(GATHER_COPIES_MS, spacingLeftMs());
+      case Amend(ProbationChange change) -> change.stage() == Member.Probation.SILENT ? 0 : Math.max(GATHER_MS, spacingLeftMs());
+case Amend(ShardAmendment.Whole _) -> Math.max(GATHER_COPIES_MS, spacingLeftMs());
       case Plea _, Resignation _, Amend _ -> spacingLeftMs();
     };
   }

@@ -103,7 +103,8 @@ public final class Quorums {
   static List<PeerId> draw(List<Member> members, List<PeerId> previous) {
     Map<PeerId, Integer> seniority = new HashMap<>();
     previous.forEach(voter -> seniority.put(voter, seniority.size()));
-    // The longest-serving come first, and so propose: they are warm and know the suspects' ages.
+    members.stream().filter(Member::silent).forEach(peer -> seniority.replace(peer.id(), MAX));
+// The longest-serving come first, and so propose: they are warm and know the suspects' ages.
     Comparator<PeerId> bySeniority = Comparator.comparing(id -> seniority.getOrDefault(id, MAX));
 
     Predicate<Member> sitting = member -> seniority.containsKey(member.id());

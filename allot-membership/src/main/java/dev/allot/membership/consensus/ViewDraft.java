@@ -1,5 +1,6 @@
 package dev.allot.membership.consensus;
 
+import dev.allot.view.ProbationChange;
 import dev.allot.api.Lanes;
 import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
@@ -224,7 +225,8 @@ public final class ViewDraft {
             changed.put(peer, member.refusing(accounts));
           }
         }
-        case ShardAmendment ofShard -> ofShards.add(ofShard);
+        case ProbationChange change -> changeProbation(change);
+case ShardAmendment ofShard -> ofShards.add(ofShard);
         case CharterAmendment change -> {
           Charter amended = charter.amend(change, base.slots());
           Revision.LostDisk lost = change.lostDisk();
@@ -278,7 +280,18 @@ public final class ViewDraft {
     return decree;
   }
 
-  private boolean isBack(Revision.LostDisk lost) {
+  /** Most of the pool stays off probation, or its duties would crowd onto the rest. */
+private void changeProbation(ProbationChange change) {
+List<Member> stable = base.roster().stable().stream().map(peer -> member(peer.id())).filter(Objects::nonNull).toList();
+Set<PeerId> named = Set.copyOf(change.members());
+long after = stable.stream().filter(peer -> peer.onProbation() || named.contains(peer.id())).count();
+boolean mayBegin = change.stage() == Member.Probation.SILENT && 2 * after < stable.size();
+for (Member peer : stable) {
+if (named.contains(peer.id()) && peer.probation() != change.stage() && (peer.onProbation() || mayBegin)) {
+changed.put(peer.id(), peer.on(change.stage()));
+}}}
+
+private boolean isBack(Revision.LostDisk lost) {
     return disksTaken.contains(lost.disk()) || base.mayHaveListed(lost.disk(), lost.epoch());
   }
 

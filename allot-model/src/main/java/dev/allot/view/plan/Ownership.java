@@ -22,9 +22,10 @@ final class Ownership {
 
   private final List<SetDraft> drafts;
   private final List<SetDraft> movable;
+private final Succession succession;
   private final Multiset<PeerId> owned = LinkedHashMultiset.create();
 
-  Ownership(List<SetDraft> drafts, List<SetDraft> movable) {
+  Ownership(List<SetDraft> drafts, List<SetDraft> movable, Succession succession) { this.succession = succession;
     this.drafts = drafts;
     this.movable = movable;
     drafts.forEach(draft -> owned.add(draft.owner()));
@@ -34,7 +35,7 @@ final class Ownership {
   void appoint(SetDraft draft) {
     PeerId present = draft.owner();
     Comparator<Seat> order =
-        Comparator.comparing((Seat seat) -> !seat.whole())
+        Comparator.comparing((Seat seat) -> !seat.whole()).thenComparing(seat -> succession.probationOf(seat.id()))
             .thenComparing(seat -> !draft.base().seated(seat.id()))
             .thenComparingInt(seat -> owned.count(seat.id()) - (seat.id().equals(present) ? 1 : 0))
             .thenComparingInt(seat -> clashes(draft, seat.id()));
@@ -45,7 +46,7 @@ final class Ownership {
   void introduce() {
     for (SetDraft draft : movable) {
       for (Seat seat : draft.seats()) {
-        if (owned.count(seat.id()) == 0 && owned.count(draft.owner()) > 1) {
+        if (owned.count(seat.id()) == 0 && owned.count(draft.owner()) > 1 && succession.welcome(seat.id())) {
           hand(draft, seat.id());
         }
       }
@@ -76,7 +77,7 @@ final class Ownership {
       for (SetDraft draft : ownedBy(frontier.remove())) {
         for (Seat seat : draft.seats()) {
           PeerId peer = seat.id();
-          if (peer.equals(from) || reachedBy.putIfAbsent(peer, draft) != null) {
+          if (peer.equals(from) || !succession.welcome(peer) || reachedBy.putIfAbsent(peer, draft) != null) {
             continue;
           }
           if (owned.count(peer) + 1 < owned.count(from)) {
@@ -106,12 +107,12 @@ final class Ownership {
     for (Seat seat : draft.seats()) {
       PeerId taker = seat.id();
       int gain = before - clashes(draft, taker);
-      if (gain <= 0) {
+      if (gain <= 0 || !succession.welcome(taker)) {
         continue;
       }
       boolean staysEven = owned.count(taker) < owned.count(giver);
       hand(draft, taker);
-      if (staysEven || handOneBack(taker, giver, gain)) {
+      if (staysEven || (succession.welcome(giver) && handOneBack(taker, giver, gain))) {
         return true;
       }
       hand(draft, giver);

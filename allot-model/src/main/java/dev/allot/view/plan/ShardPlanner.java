@@ -30,6 +30,7 @@ public final class ShardPlanner {
   private final long epoch;
   private final List<SetDraft> drafts;
   private final ReplicaPlacement placement;
+private final Succession succession;
 
   private ShardPlanner(
       List<SetDraft> drafts,
@@ -39,6 +40,7 @@ public final class ShardPlanner {
       long epoch) {
     this.epoch = epoch;
     this.drafts = drafts;
+succession = new Succession(members);
     this.placement = new ReplicaPlacement(members, sidelined, rooms, drafts);
   }
 
@@ -56,7 +58,7 @@ public final class ShardPlanner {
         moved |= placement.improveAtOnce(draft);
       }
     }
-    new Ownership(drafts, drafts).spread();
+    new Ownership(drafts, drafts, new Succession(members)).spread();
     return new ShardTable(
         drafts.stream().map(draft -> ReplicaSet.founding(epoch, draft.seats())).toList(),
         List.of());
@@ -123,14 +125,14 @@ public final class ShardPlanner {
 
   private List<ReplicaSet> plan() {
     drafts.forEach(placement::repair);
-    new Ownership(drafts, movable()).introduce();
+    new Ownership(drafts, movable(), succession).introduce();
     // In order of reversed bits, so that a newcomer's shards are far apart and serve many lanes.
     movable().stream()
         .sorted(
             Comparator.comparing(draft -> Integer.reverse(draft.shard()), Integer::compareUnsigned))
         .forEach(placement::improveGently);
-    Ownership ownership = new Ownership(drafts, movable());
-    drafts.stream().filter(SetDraft::needsOwner).forEach(ownership::appoint);
+    Ownership ownership = new Ownership(drafts, movable(), succession);
+    drafts.stream().filter(draft -> draft.needsOwner() || succession.shouldTakeOver(draft)).forEach(ownership::appoint);
     if (drafts.stream().noneMatch(this::moving)) {
       ownership.spread();
     }

@@ -204,7 +204,7 @@ public final class Recovery {
   }
 
   private boolean mayHoldMore(Member holder) {
-    return !term.view().shards().sidelined().contains(holder.id())
+    return !holder.silent() && !term.view().shards().sidelined().contains(holder.id())
         && term.set().earlier().stream()
             .flatMap(old -> old.seats().stream())
             .anyMatch(seat -> seat.answeredBy(holder));

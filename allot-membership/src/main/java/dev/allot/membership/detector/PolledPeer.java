@@ -1,0 +1,62 @@
+package dev.allot.membership.detector;
+
+
+/** How one peer has answered a sentinel's polls. */
+final class PolledPeer {
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  /** By then its link is open, and a new process is past its first stalls. */
+  private static final int ANSWERS_UNTIL_KNOWN = 2;
+
+  /** A longer silence that the pool has not acted on is only this link's. */
+  private static final long UNKNOWN_AFTER_MS = 5000;
+
+  private long polledAtMs = NEVER;
+  private long owesSinceMs = NEVER;
+  private long roundTripMs;
+  private int answers;
+
+  void polledAt(long nowMs) {
+    polledAtMs = nowMs;
+    if (!owes()) {
+      owesSinceMs = nowMs;
+    }
+  }
+
+  /** Returns for how long it had owed an answer. */
+  long answered(long echoMs, long nowMs) {
+    long owedMs = owedForMs(nowMs);
+    long tookMs = nowMs - echoMs;
+    // It falls at once and rises slowly, so that it measures the distance and not a stall.
+    roundTripMs = answers == 0 ? tookMs : Math.min(tookMs, roundTripMs + roundTripMs / 4 + 5);
+    answers = Math.min(answers + 1, ANSWERS_UNTIL_KNOWN);
+    owesSinceMs = NEVER;
+    return owedMs;
+  }
+
+  boolean owes() {
+    return owesSinceMs != NEVER;
+  }
+
+  private long owedForMs(long nowMs) {
+    return owes() ? nowMs - owesSinceMs : 0;
+  }
+
+  /** By how much the answer that it owes is later than its distance explains. */
+  long overdueMs(long nowMs) {
+    return owedForMs(nowMs) - roundTripMs;
+  }
+
+  /** Whether its silence would be news. */
+  boolean known(long nowMs) {
+    return answers == ANSWERS_UNTIL_KNOWN && owedForMs(nowMs) < UNKNOWN_AFTER_MS;
+  }
+
+  long polledAtMs() {
+    return polledAtMs;
+  }
+
+  long roundTripMs() {
+    return roundTripMs;
+  }
+}

@@ -1,0 +1,92 @@
+package dev.allot.membership.detector;
+
+import dev.allot.view.AgreedView;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import dev.allot.view.Member;
+import dev.allot.membership.MembershipMessage;
+import dev.allot.env.PeerId;
+import dev.allot.membership.Self;
+import java.util.Set;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * A sentinel's polls of the peers that have seats or votes. A slow round keeps their links open and
+ * measures their distances, so that a quick one can tell silence from either.
+ */
+final class Polls {
+  private static final long LEAST_PATIENCE_MS = 60;
+  private static final long MOST_PATIENCE_MS = 1000;
+
+  /** Halves what false alarms have added in about ten minutes. */
+  private static final double DECAY_PER_TICK = 0.9997;
+
+  private static final int POLLS_PER_TICK = 8;
+  private static final long LEAST_PERIOD_MS = 2000;
+
+  private final Self self;
+  private final LocalHealth health;
+  private final Map<PeerId, PolledPeer> peers = new LinkedHashMap<>();
+  private long epoch;
+  private double learntPatienceMs;
+
+  Polls(Self self, LocalHealth health) {
+    this.self = self;
+    this.health = health;
+  }
+
+  Map<PeerId, PolledPeer> peers() {
+    if (epoch != self.epoch()) {
+      epoch = self.epoch();
+      AgreedView view = self.view();
+      Set<PeerId> roll = new LinkedHashSet<>(view.voterIds());
+      view.shards().sets().forEach(set -> roll.addAll(set.replicas()));
+      view.roster().stable().stream().filter(Member::onProbation).forEach(peer -> roll.add(peer.id()));
+      roll.removeIf(id -> id.equals(self.id()) || !view.trusts(id));
+      peers.keySet().retainAll(roll);
+      roll.forEach(id -> peers.computeIfAbsent(id, _ -> new PolledPeer()));
+    }
+    return peers;
+  }
+
+  void forget() {
+    peers.clear();
+    epoch = 0;
+  }
+
+  void tick() {
+    learntPatienceMs *= DECAY_PER_TICK;
+    peers().entrySet().stream()
+        .filter(peer -> peer.getValue().polledAtMs() <= self.nowMs() - LEAST_PERIOD_MS)
+        .sorted(Comparator.comparingLong(peer -> peer.getValue().polledAtMs()))
+        .limit(POLLS_PER_TICK).map(Map.Entry::getKey).toList().forEach(this::poll);
+  }
+
+  void poll(PeerId id) {
+    PolledPeer peer = peers().get(id);
+    if (peer != null) {
+      peer.polledAt(self.nowMs());
+      self.send(requireNonNull(self.view().member(id)).address(), id, new MembershipMessage.Poll(self.nowMs()));
+    }
+  }
+
+  /** Returns how late the answer was. */
+  long answered(PeerId from, long echoMs) {
+    PolledPeer peer = peers.get(from);
+    return peer == null ? 0 : peer.answered(echoMs, self.nowMs()) - peer.roundTripMs();
+  }
+
+  /** A peer that was taken for silent answered this late. After much longer, it really was silent. */
+  void learnFrom(long lateMs) {
+    if (lateMs < MOST_PATIENCE_MS) {
+      learntPatienceMs = Math.max(learntPatienceMs, Math.min(2.0 * lateMs, MOST_PATIENCE_MS));
+    }
+  }
+
+  /** How overdue an answer may be. */
+  long patienceMs() {
+    return Math.max(LEAST_PATIENCE_MS, (long) learntPatienceMs) + health.allowanceMs();
+  }
+}

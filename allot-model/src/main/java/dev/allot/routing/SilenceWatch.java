@@ -1,0 +1,60 @@
+package dev.allot.routing;
+
+import java.util.function.Consumer;
+import java.util.HashMap;
+import dev.allot.env.Loop;
+import java.util.Map;
+import dev.allot.env.PeerId;
+
+/**
+ * Notices within a tenth of a second that a peer which owes an answer has gone silent, and names the
+ * owners on the way to it. A pool that answers quickly pays no message for this.
+ */
+final class SilenceWatch {
+  private static final long ASK_AFTER_MS = 25;
+  private static final long LEAST_PATIENCE_MS = 30;
+  private static final long MOST_PATIENCE_MS = 1000;
+
+  /** At growing intervals, which span the time until a silent peer is suspected. */
+  private static final int MOST_DOUBTS = 6;
+
+  private final Loop loop;
+  private final Consumer<PeerId> ask;
+  private final Consumer<PeerId> doubt;
+  private final Map<PeerId, Loop.Timer> awaited = new HashMap<>();
+  private long patienceMs = LEAST_PATIENCE_MS;
+
+  SilenceWatch(Loop loop, Consumer<PeerId> ask, Consumer<PeerId> doubt) {
+    this.loop = loop;
+    this.ask = ask;
+    this.doubt = doubt;
+  }
+
+  void expect(PeerId peer) {
+    awaited.computeIfAbsent(peer, _ -> loop.afterMs(Math.max(ASK_AFTER_MS, patienceMs / 2), () -> ask(peer, 0)));
+  }
+
+  private void ask(PeerId peer, int doubts) {
+    if (doubts == MOST_DOUBTS) {
+      awaited.remove(peer);
+      return;
+    }
+    ask.accept(peer);
+    awaited.put(peer, loop.afterMs(patienceMs << doubts, () -> {
+      doubt.accept(peer);
+      ask(peer, doubts + 1);
+    }));
+  }
+
+  void heard(PeerId peer) {
+    Loop.Timer timer = awaited.isEmpty() ? null : awaited.remove(peer);
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+
+  /** One late answer at most doubles the patience. */
+  void answerTookMs(long tookMs) {
+    patienceMs = Math.clamp(2 * Math.min(tookMs, patienceMs), LEAST_PATIENCE_MS, MOST_PATIENCE_MS);
+  }
+}

@@ -1,0 +1,50 @@
+package dev.allot.view.plan;
+
+import java.util.Collection;
+import java.util.HashMap;
+import com.google.common.collect.HashMultiset;
+import java.util.List;
+import java.util.Map;
+import dev.allot.view.Member;
+import com.google.common.collect.Multiset;
+import dev.allot.env.PeerId;
+import dev.allot.view.ReplicaSet;
+import dev.allot.view.Seat;
+
+/** What probation means for the choice of owners. */
+final class Succession {
+  private final Map<PeerId, Member> trusted = new HashMap<>();
+  private final Multiset<String> onProbationByZone = HashMultiset.create();
+  private final boolean severalZones;
+
+  Succession(Collection<Member> members) {
+    for (Member member : members) {
+      if (member.state() != Member.State.SUSPECT) {
+        trusted.put(member.id(), member);
+      }
+      if (member.onProbation()) {
+        onProbationByZone.add(member.zone());
+      }
+    }
+    severalZones = members.stream().map(Member::zone).distinct().limit(2).count() > 1;
+  }
+
+  Member.Probation probationOf(PeerId peer) {
+    Member member = trusted.get(peer);
+    return member == null ? Member.Probation.SILENT : member.probation();
+  }
+
+  /** Whether it may be given a shard that has a good owner. A zone in which two have failed may not. */
+  boolean welcome(PeerId peer) {
+    Member member = trusted.get(peer);
+    return member != null && !member.onProbation() && !(severalZones && onProbationByZone.count(member.zone()) > 1);
+  }
+
+  /** Whether the owner is on probation, and a better replica could open the shard at once. */
+  boolean shouldTakeOver(SetDraft draft) {
+    Member.Probation owners = probationOf(draft.owner());
+    List<Seat> answering = draft.seats().stream().filter(seat -> probationOf(seat.id()) != Member.Probation.SILENT).toList();
+    return answering.size() >= ReplicaSet.COPIES
+        && answering.stream().anyMatch(seat -> seat.whole() && probationOf(seat.id()).compareTo(owners) < 0);
+  }
+}
