@@ -23,7 +23,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class RollCall {
   /** From the commit, which has itself taken a round trip. */
-  private static final long PATIENCE_MS = 150;
+  private static final long LEAST_PATIENCE_MS = 25;
+
+/** Until answers have been timed. */
+private static final long FIRST_PATIENCE_MS = 150;
+
+private static final int PATIENCE_IN_ROUND_TRIPS = 4;
 
   private static final long MOST_PATIENCE_MS = 5_000;
   private static final long FORGET_AFTER_MS = 10_000;
@@ -38,14 +43,16 @@ final class RollCall {
   private final Map<PeerId, Called> workers = new LinkedHashMap<>();
   private Map<PeerId, List<Assignment>> unannounced = new LinkedHashMap<>();
 
-  private static final class Called {
+  private double roundTripMs = (double) FIRST_PATIENCE_MS / PATIENCE_IN_ROUND_TRIPS;
+
+private static final class Called {
     /** Committed orders. None passes another, as a worker takes claims only in their order. */
     final Deque<WorkerMessage.Orders> held = new ArrayDeque<>(1);
 
     long askedUpTo;
     long askedAtMs;
     long answeredUpTo;
-    long patienceMs = PATIENCE_MS;
+    long earnedPatienceMs;
     boolean absent;
     Loop.@Nullable Timer timeout;
 
@@ -88,6 +95,7 @@ final class RollCall {
     Called called = workers.get(worker);
     if (called != null) {
       router.send(worker, new WorkerMessage.Notice(shard, called.askedUpTo, commands));
+if (!called.absent) { router.expectAnswer(worker); }
     }
   }
 
@@ -108,10 +116,15 @@ final class RollCall {
     if (called == null) {
       return false;
     }
-    boolean late = called.absent;
+    if (upToClaim == called.askedUpTo && upToClaim > called.answeredUpTo) {
+// One stalled worker says little of the others.
+double tookMs = Math.min((double) (loop.nowMs() - called.askedAtMs), 2 * roundTripMs + LEAST_PATIENCE_MS);
+roundTripMs += (tookMs - roundTripMs) / 4;
+}
+boolean late = called.absent;
     if (late) {
       // Or a worker that is far away, or busy, would never be given a task.
-      called.patienceMs = Math.min(MOST_PATIENCE_MS, 2 * called.patienceMs);
+      called.earnedPatienceMs = Math.max(2 * FIRST_PATIENCE_MS, 2 * patienceMs(called));
       called.absent = false;
     }
     called.answeredUpTo = Math.max(called.answeredUpTo, upToClaim);
@@ -153,7 +166,7 @@ final class RollCall {
     while (!called.held.isEmpty()) {
       if (called.held.getFirst().assignments().stream().anyMatch(called::unanswered)) {
         if (called.timeout == null) {
-          called.timeout = loop.afterMs(called.patienceMs, () -> giveUp(worker, called));
+          called.timeout = loop.afterMs(patienceMs(called), () -> giveUp(worker, called));
         }
         return;
       }
@@ -165,7 +178,12 @@ final class RollCall {
     }
   }
 
-  private void giveUp(PeerId worker, Called called) {
+  private long patienceMs(Called called) {
+long usualMs = (long) (PATIENCE_IN_ROUND_TRIPS * roundTripMs);
+return Math.clamp(Math.max(usualMs, called.earnedPatienceMs), LEAST_PATIENCE_MS, MOST_PATIENCE_MS);
+}
+
+private void giveUp(PeerId worker, Called called) {
     called.timeout = null;
     called.absent = true;
     while (!called.held.isEmpty()) {

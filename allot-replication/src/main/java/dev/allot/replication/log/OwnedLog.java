@@ -93,9 +93,13 @@ public final class OwnedLog implements ShardLog {
     return served
         && live()
         && next.owner().equals(term.self())
-        && next.wholeTerm() == term.number()
-        && next.earlier().size() == 1;
-  }
+        && !next.earlier().isEmpty() && next.earlier().getLast().term() == term.number() && !next.forced()
+&& (next.wholeTerm() == term.number() || !regainsACopy(next)); }
+
+/** Only a recovery can bring an old copy forward, which a set that is not whole may need. */
+private boolean regainsACopy(ReplicaSet next) {
+return next.seats().stream().anyMatch(seat -> seat.whole() && !term.set().seated(seat.id()));
+}
 
   /** What is still pending from the term before commits with this one's first batch. */
   public void start(Term next) {
