@@ -10,15 +10,19 @@ import struct
 from contextlib import suppress
 
 from allot._peer import Peer, parse_url
+from allot._scouts import Scouts
 
 _HINT = re.compile(r"(\d{1,4})/([1-9]\d{0,3}) (\S+)")
 _WORD = 0xFFFFFFFF
 
 
 class Owners:
-    def __init__(self, given: dict[str, Peer], token: str, pool_tls: ssl.SSLContext | None) -> None:
+    def __init__(
+        self, given: dict[str, Peer], token: str, pool_tls: ssl.SSLContext | None, scouts: Scouts
+    ) -> None:
         """`pool_tls` is None unless it trusts the pool's certificate alone."""
         self._peers = dict(given)
+        self._scouts = scouts
         self._token = token
         self._pool_tls = pool_tls
         self._by_lane: dict[str, list[Peer | None]] = {}
@@ -42,7 +46,7 @@ class Owners:
         """The token goes only where the user sent it, or to a peer that proves its pool."""
         if url not in self._peers and self._pool_tls and url.startswith("https://"):
             with suppress(ValueError):
-                self._peers[url] = Peer(parse_url(url), self._token, self._pool_tls)
+                self._peers[url] = Peer(parse_url(url), self._token, self._pool_tls, self._scouts)
         return self._peers.get(url)
 
 

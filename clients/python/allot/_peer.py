@@ -14,12 +14,13 @@ from contextlib import suppress
 from dataclasses import dataclass
 from urllib.parse import SplitResult, urlsplit
 
-from allot._watch import PROBE_PERIOD_S, Waiter, Watch
+from allot._scouts import LONGEST_STEP_S, Scouts
+from allot._watch import Waiter, Watch
 from allot.model import AllotError, Json
 
 _CONNECT_LIMIT_S = 3.0
 REPLY_LIMIT_S = 15.0
-_FIRST_PROBE_AFTER_S = 0.3
+_HELD_PROBE_PERIOD_S = 1.0
 # A peer closes a connection after two idle minutes, and a firewall may forget it sooner.
 _IDLE_LIFE_S = 30.0
 _DIAL_EVERY_S = 4.0
@@ -63,7 +64,10 @@ class Peer:
     peer that is busy with a call, or holds it on purpose. That request is a probe of /healthz.
     """
 
-    def __init__(self, url: SplitResult, token: str, tls: ssl.SSLContext | None) -> None:
+    def __init__(
+        self, url: SplitResult, token: str, tls: ssl.SSLContext | None, scouts: Scouts
+    ) -> None:
+        self._scouts = scouts
         self._url = url
         self._tls = tls
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
@@ -80,7 +84,7 @@ class Peer:
         """As `send`, but gives up on a peer that leaves a probe unanswered for that long."""
         if request.harmless_if_late:
             return self._exchange(request, probe_limit_s, REPLY_LIMIT_S, watched=True)
-        if self._is_silent(probe_limit_s):
+        if self._scouts.is_silent(self, probe_limit_s):
             return self._no_reply(TimeoutError("timed out"), was_sent=False)
         return self.send(request)
 
@@ -107,7 +111,11 @@ class Peer:
     def _dial(self) -> None:
         self.shun_unless_well(self.send(Request("GET", "/healthz")))
 
-    def _is_silent(self, limit_s: float) -> bool:
+    def is_well(self) -> bool:
+        reply = self.send(Request("GET", "/healthz"))
+        return reply.error is None and not reply.slow
+
+    def leaves_probe_unanswered(self, limit_s: float) -> bool:
         return self._exchange(Request("GET", "/healthz"), limit_s, limit_s, watched=False).silent
 
     def _exchange(
@@ -117,8 +125,13 @@ class Peer:
             connection = self._take_idle() or self._connect(silence_limit_s)
         except OSError as failure:
             return self._no_reply(failure, was_sent=False)
-        probe_at = time.monotonic() + (PROBE_PERIOD_S if request.hold_s else _FIRST_PROBE_AFTER_S)
-        waiter = Waiter(connection.sock, probe_at, lambda: self._is_silent(silence_limit_s))
+        began = time.monotonic()
+        waiter = Waiter(
+            connection.sock,
+            began + (_HELD_PROBE_PERIOD_S if request.hold_s else self._scouts.step_s),
+            _HELD_PROBE_PERIOD_S if request.hold_s else LONGEST_STEP_S,
+            lambda: self._scouts.is_silent(self, silence_limit_s),
+        )
         watch = self._own_watch()
         reusable = False
         try:
@@ -129,6 +142,8 @@ class Peer:
             response = connection.getresponse()
             reply = _read(response, self._url)
             reusable = not response.will_close
+            if watched and not request.hold_s:
+                self._scouts.call_took(time.monotonic() - began)
             return reply
         except (OSError, http.client.HTTPException) as failure:
             cause = TimeoutError("timed out") if waiter.cut else failure

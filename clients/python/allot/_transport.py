@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 
 from allot._owners import Owners
 from allot._peer import REPLY_LIMIT_S, Peer, Reply, Request, parse_url
+from allot._scouts import Scouts
 from allot.model import AllotError, Json
 
 _FIRST_PAUSE_S = 0.05
@@ -30,9 +31,11 @@ class Transport:
             raise ValueError("no URL of a peer was given; set ALLOT_URL")
         needs_tls = any(url.scheme == "https" for url in parsed)
         tls = ssl.create_default_context(cafile=ca_file) if needs_tls else None
-        self.peers = [Peer(url, token, tls) for url in parsed]
+        self.scouts = Scouts()
+        self.peers = [Peer(url, token, tls, self.scouts) for url in parsed]
+        self.scouts.enlist(self.peers)
         given = {url.geturl(): peer for url, peer in zip(parsed, self.peers, strict=True)}
-        self.owners = Owners(given, token, tls if ca_file else None)
+        self.owners = Owners(given, token, tls if ca_file else None, self.scouts)
         self.patience_s = patience_s
         self.current = random.randrange(len(self.peers))
         self.ever_connected = False
@@ -101,7 +104,7 @@ class Attempts:
         self._peer_index = transport.current
         self._silent_peers = 0
         self._tries = 0
-        self._began = time.monotonic()
+        self._began = self._tried_at = time.monotonic()
         self._went_to_owner = False
         self.failure = AllotError("unavailable", "not sent")
 
@@ -114,7 +117,10 @@ class Attempts:
             if self._went_to_owner:
                 continue
             tries = self._tries
-            self._peer_index = transport.current = (self._peer_index + 1) % peers
+            found = transport.scouts.found_since(self._tried_at)
+            if found is None or found == self._peer_index:
+                found = (self._peer_index + 1) % peers
+            self._peer_index = transport.current = found
             if not self._last.was_sent and tries < peers:
                 continue
             left_s = self._began + transport.patience_s - time.monotonic()
@@ -144,6 +150,7 @@ class Attempts:
     def send(self, request: Request) -> Reply:
         transport = self._transport
         self._tries += 1
+        self._tried_at = time.monotonic()
         self._went_to_owner = False
         reply = self._send_to(transport.peers[self._peer_index], request)
         if self._tries == 1:

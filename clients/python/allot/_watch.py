@@ -8,8 +8,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
-PROBE_PERIOD_S = 1.0
-_TICK_S = 0.1
+_TICK_S = 0.02
 
 
 @dataclass(eq=False)
@@ -18,6 +17,7 @@ class Waiter:
 
     sock: socket.socket
     probe_at: float
+    period_s: float
     is_silent: Callable[[], bool]
     cut: bool = False
 
@@ -64,7 +64,7 @@ class Watch:
     def _settle(self, probed: list[Waiter], silent: bool) -> None:
         with self._lock:
             for waiter in self._waiters.intersection(probed):
-                waiter.probe_at = time.monotonic() + PROBE_PERIOD_S
+                waiter.probe_at = time.monotonic() + waiter.period_s
                 if silent:
                     waiter.cut = True
                     with suppress(OSError):

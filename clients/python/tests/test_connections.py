@@ -55,6 +55,18 @@ class ConnectionsTest(unittest.TestCase):
         left = self.left_with_a_paused_peer(lambda c: self.assertTrue(c.submit([TASK])[0].stored))
         self.assertIn(self.keys[-1], left[0])
 
+    def test_it_leaves_a_silent_peer_for_one_that_has_just_answered(self) -> None:
+        with (
+            socket.create_server(("127.0.0.1", 0)) as first,
+            socket.create_server(("127.0.0.1", 0)) as second,
+            mock.patch("random.randrange", return_value=0),
+        ):
+            urls = [f"127.0.0.1:{paused.getsockname()[1]}" for paused in (first, second)]
+            [outcome] = Client([*urls, self.serve()], "token").submit([TASK])
+            with second.accept()[0] as connection:
+                self.assertEqual(connection.recv(12), b"GET /healthz")
+        self.assertTrue(outcome.stored)
+
     def test_a_change_is_not_left_with_a_silent_peer_to_apply_later(self) -> None:
         left = self.left_with_a_paused_peer(lambda client: client.revoke_token("team"))
         self.assertEqual({request.split()[0] for request in left}, {"GET"})

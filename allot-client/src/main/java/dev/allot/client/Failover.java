@@ -1,5 +1,6 @@
 package dev.allot.client;
 
+import java.util.List;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.TaskRequest;
@@ -123,7 +124,8 @@ final class Failover {
   /** The tries of one call. */
   final class Attempts {
     private long startNs = System.nanoTime();
-    private int count;
+    private long triedAtNs;
+private int count;
     private int silentPeers;
     private int peerIndex;
     private long pauseMs = FIRST_PAUSE_MS;
@@ -163,6 +165,7 @@ final class Failover {
       count++;
       lastWentToOwner = false;
       peerIndex = current.get();
+triedAtNs = System.nanoTime();
       PeerReply response = sendTo(config.urls().get(peerIndex), call);
       if (count == 1) {
         long nowNs = System.nanoTime();
@@ -200,7 +203,9 @@ final class Failover {
     }
 
     private void moveOn() {
-      current.compareAndSet(peerIndex, (peerIndex + 1) % config.urls().size());
+      List<URI> urls = config.urls();
+URI found = http.scouts.foundSince(triedAtNs, urls.get(peerIndex));
+current.compareAndSet(peerIndex, found == null ? (peerIndex + 1) % urls.size() : urls.indexOf(found));
     }
 
     private Duration probeLimit() {

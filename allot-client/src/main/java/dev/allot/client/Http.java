@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Http {
   private static final Duration CONNECT_LIMIT = Duration.ofSeconds(3);
   static final Duration REPLY_LIMIT = Duration.ofSeconds(15);
-  private static final Duration FIRST_PROBE_AFTER = Duration.ofMillis(300);
+  
   private static final Duration PROBE_PERIOD = Duration.ofSeconds(1);
   static final Call PROBE = Call.get("/healthz");
 
@@ -29,13 +29,13 @@ final class Http {
     /** Whether the call itself had been started. */
     final boolean maybeSent;
 
-    SilentException(Duration probeLimit, boolean maybeSent) {
-      super("it was silent for " + probeLimit.toSeconds() + " s");
+    SilentException(boolean maybeSent) { super("it was silent");
       this.maybeSent = maybeSent;
     }
   }
 
-  private final String token;
+  final Scouts scouts;
+private final String token;
   private final @Nullable SSLSocketFactory tls;
 
   /** Lets the threads that wait for one peer share their probes. */
@@ -43,6 +43,7 @@ final class Http {
 
   Http(ClientConfig config) {
     token = config.token();
+scouts = new Scouts(config.urls(), this::answersProbe);
     if (config.caPem() != null) {
       tls = new LayeredTls(Trust.only(config.caPem()));
     } else if (config.urls().stream().anyMatch(url -> "https".equals(url.getScheme()))) {
@@ -64,46 +65,52 @@ final class Http {
   }
 
   /**
-   * As {@link #send}, but gives up on a peer that leaves a probe unanswered for {@code probeLimit}.
+   * As {@link #send}, but gives up on a peer that leaves a probe unanswered for {@code probeLimit}, or while another peer answers one.
    */
   PeerReply sendUnlessSilent(URI peer, Call call, Duration probeLimit) throws IOException {
     if (call.harmlessIfLate()) {
       return sendWhileProbing(peer, call, probeLimit);
     }
     if (isSilent(peer, probeLimit)) {
-      throw new SilentException(probeLimit, false);
+      throw new SilentException(false);
     }
     return send(peer, call);
   }
 
   private PeerReply sendWhileProbing(URI peer, Call call, Duration probeLimit) throws IOException {
-    long deadlineNs = System.nanoTime() + limitOf(call).toNanos();
+    long startNs = System.nanoTime();
+long deadlineNs = startNs + limitOf(call).toNanos();
+boolean held = !call.hold().isZero();
+Duration period = held ? PROBE_PERIOD : Scouts.LONGEST_STEP;
     try (ClientExchange exchange = start(peer, call)) {
-      PeerReply response = exchange.await(call.hold().isZero() ? FIRST_PROBE_AFTER : PROBE_PERIOD);
+      PeerReply response = exchange.await(held ? period : scouts.step());
       while (response == null) {
         if (System.nanoTime() - deadlineNs >= 0) {
           throw noReply(call);
         }
         boolean silent = !answeredJustNow(peer) && isSilent(peer, probeLimit);
-        response = exchange.await(silent ? Duration.ZERO : PROBE_PERIOD);
+        response = exchange.await(silent ? Duration.ZERO : period);
         if (silent && response == null) {
-          throw new SilentException(probeLimit, true);
+          throw new SilentException(true);
         }
       }
+if (!held) { scouts.callTookNs(System.nanoTime() - startNs); }
       return response;
     }
   }
 
   private boolean answeredJustNow(URI peer) {
     Long atNs = probedAtNs.get(peer);
-    return atNs != null && System.nanoTime() - atNs < FIRST_PROBE_AFTER.toNanos();
+    return atNs != null && System.nanoTime() - atNs < scouts.step().toNanos();
   }
 
   private boolean isSilent(URI peer, Duration limit) {
-    try (ClientExchange probe = start(peer, PROBE)) {
-      if (probe.await(limit) == null) {
-        return true;
-      }
+    long startNs = System.nanoTime();
+try (ClientExchange probe = start(peer, PROBE)) {
+for (int round = 1; probe.await(scouts.step()) == null; round++) {
+if (System.nanoTime() - startNs >= limit.toNanos() || (round > 1 && scouts.foundSince(startNs, peer) != null)) { return true; }
+scouts.send(peer, round);
+}
       probedAtNs.put(peer, System.nanoTime());
     } catch (IOException _) {
       // A failure is no silence: the call itself meets it too, or goes on unharmed.
@@ -111,7 +118,11 @@ final class Http {
     return false;
   }
 
-  private ClientExchange start(URI peer, Call call) throws IOException {
+  private boolean answersProbe(URI peer) {
+try { PeerReply reply = send(peer, PROBE); return reply.isOk() && !reply.slow(); } catch (IOException _) { return false; }
+}
+
+private ClientExchange start(URI peer, Call call) throws IOException {
     var connection =
         (HttpURLConnection) peer.resolve(call.target()).toURL().openConnection(Proxy.NO_PROXY);
     if (tls != null && connection instanceof HttpsURLConnection secure) {

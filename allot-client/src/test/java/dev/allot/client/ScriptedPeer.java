@@ -43,6 +43,12 @@ final class ScriptedPeer implements AutoCloseable {
   final AtomicInteger listingsWithAGap = new AtomicInteger();
 
   volatile boolean saysSlow;
+
+/** From then on it holds every request until it is closed. */
+volatile boolean silent;
+
+private final Semaphore closed = new Semaphore(0);
+
   volatile String namesOwner;
 
   private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -90,7 +96,10 @@ final class ScriptedPeer implements AutoCloseable {
     return requests.stream().map(tasks -> tasks.stream().map(TaskRequest::key).toList()).toList();
   }
 
-  private void answerProbe(HttpExchange exchange) throws IOException {
+  private void holdIfSilent() { if (silent) { closed.acquireUninterruptibly(); } }
+
+private void answerProbe(HttpExchange exchange) throws IOException {
+holdIfSilent();
     try (exchange) {
       exchange.sendResponseHeaders(200, -1);
     }
@@ -114,6 +123,7 @@ final class ScriptedPeer implements AutoCloseable {
   }
 
   private void answer(HttpExchange exchange) throws IOException {
+holdIfSilent();
     if (exchange.getRequestMethod().equals("GET")) {
       answerListing(exchange);
       return;
@@ -140,7 +150,8 @@ final class ScriptedPeer implements AutoCloseable {
 
   @Override
   public void close() {
-    server.stop(0);
+    closed.release(1000);
+server.stop(0);
     threads.shutdownNow();
   }
 }

@@ -23,6 +23,7 @@ final class UnwarnedClient {
   private static final long LONGEST_STEP_MS = 300;
   private static final long PROBE_LIMIT_MS = 1000;
   private static final int SCOUTS = 3;
+private static final int SCOUTING_ROUNDS = 3;
 
   private final Client client;
 
@@ -87,7 +88,7 @@ final class UnwarnedClient {
       } else if (scouted != null || steps * stepMs >= PROBE_LIMIT_MS) {
         giveUp();
       } else {
-        for (int i = 1; i <= SCOUTS; i++) {
+        for (int i = 1; i <= SCOUTS && steps <= SCOUTING_ROUNDS; i++) {
           int other = after(peer, (steps - 1) * SCOUTS + i);
           probe(other, () -> scouted = other);
         }
