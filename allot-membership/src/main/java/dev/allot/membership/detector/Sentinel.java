@@ -35,6 +35,7 @@ public final class Sentinel {
   private static final int BALLOT_ROUND_TRIPS = 3;
   private static final long VERDICT_LIFE_MS = 1000;
   private static final int MAX_VERDICTS = 4096;
+private static final long MOST_ALLOWANCE_MS = 500;
 
   private final Self self;
   private final LocalHealth health;
@@ -104,7 +105,7 @@ public final class Sentinel {
 
   public void receive(MembershipMessage.Doubt doubt) {
     // Where peers are starved, each move of a shard would bring on the next.
-    if (!onDuty || health.starved(self.nowMs())) {
+    if (!onDuty || health.allowanceMs() > MOST_ALLOWANCE_MS) {
       return;
     }
     if (doubted.isEmpty()) {

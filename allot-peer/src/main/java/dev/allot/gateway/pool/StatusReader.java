@@ -1,5 +1,7 @@
 package dev.allot.gateway.pool;
 
+import dev.allot.view.Member;
+import com.google.common.collect.Streams;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.PoolStatus;
@@ -66,7 +68,7 @@ public final class StatusReader {
                         all.suspended(),
                         // Dues come by gossip, so they are compared with use of the same age.
                         PoolStatus.Borrower.among(heard),
-                        Stream.concat(loads.troubles().stream(), slowPeers(view)).toList(),
+                        Streams.concat(loads.troubles().stream(), slowPeers(view), silentPeers(view)).toList(),
                         list.slotsOpen(),
                         list.unavailable(),
                         ZoneRisks.of(view.roster().stable(), view.voters(), view.shards())));
@@ -98,7 +100,12 @@ public final class StatusReader {
                     "was slow, so other peers keep its part of the task store for a while. If this repeats, check its disk, network and CPU"));
   }
 
-  /** A removed lane is unknown too, as a silent shard may still hold tasks of it. */
+  private static Stream<PoolStatus.Trouble> silentPeers(View view) {
+return view.roster().stable().stream().filter(peer -> peer.silent() && peer.state() == Member.State.UP)
+.map(peer -> new PoolStatus.Trouble(peer.id().toString(), peer.host(), "has answered late or not at all, so it gets no tasks until it answers steadily. If this lasts, check its network and CPU"));
+}
+
+/** A removed lane is unknown too, as a silent shard may still hold tasks of it. */
   private static List<PoolStatus.Lane> lanesOf(
       View view, List<PoolStatus.Lane> heard, Set<Integer> serving) {
     Map<String, PoolStatus.Lane> byPath = new LinkedHashMap<>();
