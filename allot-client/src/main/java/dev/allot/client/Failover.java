@@ -1,6 +1,5 @@
 package dev.allot.client;
 
-import java.util.List;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.TaskRequest;
@@ -12,6 +11,7 @@ import java.net.URI;
 import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -125,7 +125,7 @@ final class Failover {
   final class Attempts {
     private long startNs = System.nanoTime();
     private long triedAtNs;
-private int count;
+    private int count;
     private int silentPeers;
     private int peerIndex;
     private long pauseMs = FIRST_PAUSE_MS;
@@ -165,7 +165,7 @@ private int count;
       count++;
       lastWentToOwner = false;
       peerIndex = current.get();
-triedAtNs = System.nanoTime();
+      triedAtNs = System.nanoTime();
       PeerReply response = sendTo(config.urls().get(peerIndex), call);
       if (count == 1) {
         long nowNs = System.nanoTime();
@@ -204,8 +204,9 @@ triedAtNs = System.nanoTime();
 
     private void moveOn() {
       List<URI> urls = config.urls();
-URI found = http.scouts.foundSince(triedAtNs, urls.get(peerIndex));
-current.compareAndSet(peerIndex, found == null ? (peerIndex + 1) % urls.size() : urls.indexOf(found));
+      URI found = http.scouts.foundSince(triedAtNs, urls.get(peerIndex));
+      current.compareAndSet(
+          peerIndex, found == null ? (peerIndex + 1) % urls.size() : urls.indexOf(found));
     }
 
     private Duration probeLimit() {

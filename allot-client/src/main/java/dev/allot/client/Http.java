@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Http {
   private static final Duration CONNECT_LIMIT = Duration.ofSeconds(3);
   static final Duration REPLY_LIMIT = Duration.ofSeconds(15);
-  
+
   private static final Duration PROBE_PERIOD = Duration.ofSeconds(1);
   static final Call PROBE = Call.get("/healthz");
 
@@ -29,13 +29,14 @@ final class Http {
     /** Whether the call itself had been started. */
     final boolean maybeSent;
 
-    SilentException(boolean maybeSent) { super("it was silent");
+    SilentException(boolean maybeSent) {
+      super("it was silent");
       this.maybeSent = maybeSent;
     }
   }
 
   final Scouts scouts;
-private final String token;
+  private final String token;
   private final @Nullable SSLSocketFactory tls;
 
   /** Lets the threads that wait for one peer share their probes. */
@@ -43,7 +44,7 @@ private final String token;
 
   Http(ClientConfig config) {
     token = config.token();
-scouts = new Scouts(config.urls(), this::answersProbe);
+    scouts = new Scouts(config.urls(), this::answersProbe);
     if (config.caPem() != null) {
       tls = new LayeredTls(Trust.only(config.caPem()));
     } else if (config.urls().stream().anyMatch(url -> "https".equals(url.getScheme()))) {
@@ -65,7 +66,8 @@ scouts = new Scouts(config.urls(), this::answersProbe);
   }
 
   /**
-   * As {@link #send}, but gives up on a peer that leaves a probe unanswered for {@code probeLimit}, or while another peer answers one.
+   * As {@link #send}, but gives up on a peer that leaves a probe unanswered for {@code probeLimit},
+   * or while another peer answers one.
    */
   PeerReply sendUnlessSilent(URI peer, Call call, Duration probeLimit) throws IOException {
     if (call.harmlessIfLate()) {
@@ -79,9 +81,9 @@ scouts = new Scouts(config.urls(), this::answersProbe);
 
   private PeerReply sendWhileProbing(URI peer, Call call, Duration probeLimit) throws IOException {
     long startNs = System.nanoTime();
-long deadlineNs = startNs + limitOf(call).toNanos();
-boolean held = !call.hold().isZero();
-Duration period = held ? PROBE_PERIOD : Scouts.LONGEST_STEP;
+    long deadlineNs = startNs + limitOf(call).toNanos();
+    boolean held = !call.hold().isZero();
+    Duration period = held ? PROBE_PERIOD : Scouts.LONGEST_STEP;
     try (ClientExchange exchange = start(peer, call)) {
       PeerReply response = exchange.await(held ? period : scouts.step());
       while (response == null) {
@@ -94,7 +96,9 @@ Duration period = held ? PROBE_PERIOD : Scouts.LONGEST_STEP;
           throw new SilentException(true);
         }
       }
-if (!held) { scouts.callTookNs(System.nanoTime() - startNs); }
+      if (!held) {
+        scouts.callTookNs(System.nanoTime() - startNs);
+      }
       return response;
     }
   }
@@ -106,11 +110,14 @@ if (!held) { scouts.callTookNs(System.nanoTime() - startNs); }
 
   private boolean isSilent(URI peer, Duration limit) {
     long startNs = System.nanoTime();
-try (ClientExchange probe = start(peer, PROBE)) {
-for (int round = 1; probe.await(scouts.step()) == null; round++) {
-if (System.nanoTime() - startNs >= limit.toNanos() || (round > 1 && scouts.foundSince(startNs, peer) != null)) { return true; }
-scouts.send(peer, round);
-}
+    try (ClientExchange probe = start(peer, PROBE)) {
+      for (int round = 1; probe.await(scouts.step()) == null; round++) {
+        if (System.nanoTime() - startNs >= limit.toNanos()
+            || (round > 1 && scouts.foundSince(startNs, peer) != null)) {
+          return true;
+        }
+        scouts.send(peer, round);
+      }
       probedAtNs.put(peer, System.nanoTime());
     } catch (IOException _) {
       // A failure is no silence: the call itself meets it too, or goes on unharmed.
@@ -119,10 +126,15 @@ scouts.send(peer, round);
   }
 
   private boolean answersProbe(URI peer) {
-try { PeerReply reply = send(peer, PROBE); return reply.isOk() && !reply.slow(); } catch (IOException _) { return false; }
-}
+    try {
+      PeerReply reply = send(peer, PROBE);
+      return reply.isOk() && !reply.slow();
+    } catch (IOException _) {
+      return false;
+    }
+  }
 
-private ClientExchange start(URI peer, Call call) throws IOException {
+  private ClientExchange start(URI peer, Call call) throws IOException {
     var connection =
         (HttpURLConnection) peer.resolve(call.target()).toURL().openConnection(Proxy.NO_PROXY);
     if (tls != null && connection instanceof HttpsURLConnection secure) {

@@ -1,12 +1,12 @@
 package dev.allot.client;
 
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Probes other peers while one is late. If they answer and it does not, the fault is not this
@@ -33,7 +33,9 @@ final class Scouts {
 
   /** How long to wait before each probe: twice what calls have lately taken. */
   synchronized Duration step() {
-    return usualNs == 0 ? LONGEST_STEP : Duration.ofNanos(Math.clamp(2 * usualNs, LEAST_STEP_NS, LONGEST_STEP.toNanos()));
+    return usualNs == 0
+        ? LONGEST_STEP
+        : Duration.ofNanos(Math.clamp(2 * usualNs, LEAST_STEP_NS, LONGEST_STEP.toNanos()));
   }
 
   synchronized void callTookNs(long tookNs) {
@@ -50,16 +52,23 @@ final class Scouts {
     List<URI> others = new ArrayList<>(peers);
     others.removeIf(late::equals);
     Collections.shuffle(others);
-    others.stream().limit(A_ROUND).forEach(other -> ClientExchange.inBackground(() -> {
-      if (answers.test(other)) {
-        latest = new Find(other, System.nanoTime());
-      }
-    }));
+    others.stream()
+        .limit(A_ROUND)
+        .forEach(
+            other ->
+                ClientExchange.inBackground(
+                    () -> {
+                      if (answers.test(other)) {
+                        latest = new Find(other, System.nanoTime());
+                      }
+                    }));
   }
 
   /** A peer other than this one that has answered a scout since then. */
   @Nullable URI foundSince(long sinceNs, URI late) {
     Find find = latest;
-    return find != null && find.atNs() - sinceNs > 0 && !find.peer().equals(late) ? find.peer() : null;
+    return find != null && find.atNs() - sinceNs > 0 && !find.peer().equals(late)
+        ? find.peer()
+        : null;
   }
 }

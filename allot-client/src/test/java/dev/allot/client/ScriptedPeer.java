@@ -44,10 +44,10 @@ final class ScriptedPeer implements AutoCloseable {
 
   volatile boolean saysSlow;
 
-/** From then on it holds every request until it is closed. */
-volatile boolean silent;
+  /** From then on it holds every request until it is closed. */
+  volatile boolean silent;
 
-private final Semaphore closed = new Semaphore(0);
+  private final Semaphore closed = new Semaphore(0);
 
   volatile String namesOwner;
 
@@ -96,10 +96,14 @@ private final Semaphore closed = new Semaphore(0);
     return requests.stream().map(tasks -> tasks.stream().map(TaskRequest::key).toList()).toList();
   }
 
-  private void holdIfSilent() { if (silent) { closed.acquireUninterruptibly(); } }
+  private void holdIfSilent() {
+    if (silent) {
+      closed.acquireUninterruptibly();
+    }
+  }
 
-private void answerProbe(HttpExchange exchange) throws IOException {
-holdIfSilent();
+  private void answerProbe(HttpExchange exchange) throws IOException {
+    holdIfSilent();
     try (exchange) {
       exchange.sendResponseHeaders(200, -1);
     }
@@ -123,7 +127,7 @@ holdIfSilent();
   }
 
   private void answer(HttpExchange exchange) throws IOException {
-holdIfSilent();
+    holdIfSilent();
     if (exchange.getRequestMethod().equals("GET")) {
       answerListing(exchange);
       return;
@@ -151,7 +155,7 @@ holdIfSilent();
   @Override
   public void close() {
     closed.release(1000);
-server.stop(0);
+    server.stop(0);
     threads.shutdownNow();
   }
 }

@@ -92,21 +92,26 @@ class SilentPeerTest {
   }
 
   @Test
-void itLeavesASilentPeerForOneThatHasJustAnswered() throws IOException {
-try (var one = new ScriptedPeer(all(ACCEPTED)); var two = new ScriptedPeer(all(ACCEPTED)); var three = new ScriptedPeer(all(ACCEPTED))) {
-List<ScriptedPeer> peers = List.of(one, two, three);
-AllotClient client = client(one.url(), two.url(), three.url());
-client.submit(TASK);
-int used = peers.indexOf(peers.stream().filter(peer -> !peer.requests.isEmpty()).findFirst().orElseThrow());
-peers.get(used).silent = true;
-peers.get((used + 1) % 3).silent = true;
+  void itLeavesASilentPeerForOneThatHasJustAnswered() throws IOException {
+    try (var one = new ScriptedPeer(all(ACCEPTED));
+        var two = new ScriptedPeer(all(ACCEPTED));
+        var three = new ScriptedPeer(all(ACCEPTED))) {
+      List<ScriptedPeer> peers = List.of(one, two, three);
+      AllotClient client = client(one.url(), two.url(), three.url());
+      client.submit(TASK);
+      int used =
+          peers.indexOf(
+              peers.stream().filter(peer -> !peer.requests.isEmpty()).findFirst().orElseThrow());
+      peers.get(used).silent = true;
+      peers.get((used + 1) % 3).silent = true;
 
-assertThat(client.submit(TASK).status()).isEqualTo(ACCEPTED);
+      assertThat(client.submit(TASK).status()).isEqualTo(ACCEPTED);
 
-assertThat(peers.get((used + 2) % 3).probes.availablePermits()).isPositive();
-}}
+      assertThat(peers.get((used + 2) % 3).probes.availablePermits()).isPositive();
+    }
+  }
 
-private static ServerSocketChannel pausedPeer() throws IOException {
+  private static ServerSocketChannel pausedPeer() throws IOException {
     var socket =
         ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     socket.configureBlocking(false);

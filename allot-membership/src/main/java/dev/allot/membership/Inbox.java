@@ -54,9 +54,10 @@ final class Inbox {
         parts.feed.heardOf(batch.epoch(), batch.replyTo());
       }
       case MembershipMessage.Doubt doubt -> parts.sentinel.receive(doubt);
-case MembershipMessage.Poll poll -> parts.sentinel.receive(from, poll);
-case MembershipMessage.Polled answer -> parts.sentinel.receive(from, answer);
-case PetitionReceipt receipt -> parts.forwarder.receive(receipt);
+      case MembershipMessage.FoundSilent finding -> parts.sentinel.receive(from, finding);
+      case MembershipMessage.Poll poll -> parts.sentinel.receive(from, poll);
+      case MembershipMessage.Polled answer -> parts.sentinel.receive(from, answer);
+      case PetitionReceipt receipt -> parts.forwarder.receive(receipt);
       case Latest latest -> {
         parts.refresher.receive(latest);
         parts.feed.heardOf(latest.epoch(), latest.holder());

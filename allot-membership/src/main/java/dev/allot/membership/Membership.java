@@ -32,8 +32,8 @@ public interface Membership {
   /** Another part of this peer depends on that member just now, so it is watched more closely. */
   void need(PeerId member);
 
-/** These shard owners have left this peer without an answer, so the sentinels should look. */
-void doubt(List<PeerId> owners);
+  /** These stable peers have left this peer without an answer, so the sentinels should look. */
+  void doubt(List<PeerId> peers);
 
   /** Another part heard of a later epoch from that member, which prompts catching up. */
   void heardOf(long epoch, PeerId member);

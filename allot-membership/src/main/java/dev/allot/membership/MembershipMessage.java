@@ -1,8 +1,8 @@
 package dev.allot.membership;
 
-import dev.allot.env.PeerId;
 import dev.allot.env.Address;
 import dev.allot.env.Message;
+import dev.allot.env.PeerId;
 import dev.allot.membership.Petition.Application;
 import dev.allot.membership.Petition.Inquiry;
 import dev.allot.membership.consensus.Ballot;
@@ -42,16 +42,19 @@ public sealed interface MembershipMessage extends Message {
       @Nullable Address replyTo)
       implements MembershipMessage {}
 
-  /** Tells a sentinel that these owners have left the sender without an answer. */
-record Doubt(List<PeerId> owners) implements MembershipMessage {}
+  /** Tells a sentinel that these peers have left the sender without an answer. */
+  record Doubt(List<PeerId> peers) implements MembershipMessage {}
 
-/** A sentinel asks for an answer at once, which echoes the time. */
-record Poll(long sentAtMs) implements MembershipMessage {}
+  /** A sentinel asks for an answer at once, which echoes the time. */
+  record Poll(long sentAtMs) implements MembershipMessage {}
 
-/** The answer to a poll. */
-record Polled(long echoMs) implements MembershipMessage {}
+  /** The answer to a poll. */
+  record Polled(long echoMs) implements MembershipMessage {}
 
-/** Petitions on their way to a proposer. With none, it only asks for a receipt. */
+  /** What a sentinel tells the others when doubted peers have not answered it either. */
+  record FoundSilent(List<PeerId> doubted, List<PeerId> silent) implements MembershipMessage {}
+
+  /** Petitions on their way to a proposer. With none, it only asks for a receipt. */
   record Petitions(
       long pool,
       Ancestry ancestry,

@@ -1,6 +1,5 @@
 package dev.allot.membership;
 
-import dev.allot.membership.detector.Sentinel;
 import dev.allot.env.Loop;
 import dev.allot.membership.consensus.Acceptor;
 import dev.allot.membership.consensus.PetitionForwarder;
@@ -10,6 +9,7 @@ import dev.allot.membership.detector.Crowding;
 import dev.allot.membership.detector.Heartbeats;
 import dev.allot.membership.detector.LocalHealth;
 import dev.allot.membership.detector.RemovalPolicy;
+import dev.allot.membership.detector.Sentinel;
 import dev.allot.membership.detector.Sluggishness;
 import dev.allot.membership.detector.SuspicionPolicy;
 import dev.allot.membership.detector.VoterLiveness;
@@ -38,7 +38,7 @@ public final class Parts {
   public final Proposer proposer;
   final PetitionForwarder forwarder;
   final Sentinel sentinel;
-public final JoinSponsor sponsor;
+  public final JoinSponsor sponsor;
   public final OwnStanding standing;
   public final ViewRefresher refresher;
   public final OperatorRequests operator;
@@ -60,8 +60,9 @@ public final JoinSponsor sponsor;
     standing = new OwnStanding(self, health, heartbeats, liveness, forwarder, feed);
     sponsor =
         new JoinSponsor(self, joiner, forwarder::submit, proposer::waitingFor, standing::inTouch);
-    sentinel = new Sentinel(self, health, petition -> proposer.take(List.of(petition)), this::submit);
-refresher = new ViewRefresher(self, forwarder);
+    sentinel =
+        new Sentinel(self, health, petition -> proposer.take(List.of(petition)), this::submit);
+    refresher = new ViewRefresher(self, forwarder);
     operator = new OperatorRequests(self, feed, joiner);
   }
 

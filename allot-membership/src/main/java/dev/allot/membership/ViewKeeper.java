@@ -126,8 +126,8 @@ public final class ViewKeeper implements Membership {
     ticks++;
     watchSuspects(elapsedMs);
     stepAsideIfSlow();
-parts.sentinel.tick();
-// Peers that have all moved may know no address but those of their seeds.
+    parts.sentinel.tick();
+    // Peers that have all moved may know no address but those of their seeds.
     if (ticks % CHORE_TICKS == 0 && (parts.proposer.warm() || (self.seated() && !inTouch()))) {
       parts.sponsor.beckonMissingSeeds();
     }
@@ -199,9 +199,11 @@ parts.sentinel.tick();
   }
 
   @Override
-public void doubt(List<PeerId> owners) { parts.sentinel.tell(owners); }
+  public void doubt(List<PeerId> peers) {
+    parts.sentinel.tell(peers);
+  }
 
-@Override
+  @Override
   public void heardOf(long epoch, PeerId member) {
     parts.feed.heardOfSoon(epoch, member);
   }

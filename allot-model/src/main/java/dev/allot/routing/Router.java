@@ -1,6 +1,5 @@
 package dev.allot.routing;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -19,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -48,11 +48,16 @@ public final class Router {
   private final StandingLinks links;
   private final BusyLinks busyLinks;
   private final BrokenLinks brokenLinks;
-private final SilenceWatch silences;
+  private final SilenceWatch silences;
   private View view;
 
-  public Router(Context context, View view, BiConsumer<PeerId, Message> local, Consumer<List<PeerId>> doubt) {
-silences = new SilenceWatch(context.loop(), to -> send(to, new RoutingMessage.Nudge(context.loop().nowMs())), to -> doubtOwnersOnTheWay(to, doubt));
+  public Router(
+      Context context, View view, BiConsumer<PeerId, Message> local, Consumer<List<PeerId>> doubt) {
+    silences =
+        new SilenceWatch(
+            context.loop(),
+            to -> send(to, new RoutingMessage.Nudge(context.loop().nowMs())),
+            to -> doubtTheWayTo(to, doubt));
     this.context = context;
     this.local = local;
     this.view = view;
@@ -136,15 +141,16 @@ silences = new SilenceWatch(context.loop(), to -> send(to, new RoutingMessage.Nu
       case RoutingMessage.Relay relay -> forward(from, relay);
       case RoutingMessage.Ping _ -> transmit(from, new RoutingMessage.Pong());
       case RoutingMessage.Pong _ -> brokenLinks.answered(from);
-case RoutingMessage.Nudge nudge -> send(from, new RoutingMessage.Nudged(nudge.sentAtMs()));
-case RoutingMessage.Nudged answer -> silences.answerTookMs(context.loop().nowMs() - answer.echoMs());
+      case RoutingMessage.Nudge nudge -> send(from, new RoutingMessage.Nudged(nudge.sentAtMs()));
+      case RoutingMessage.Nudged answer ->
+          silences.answerTookMs(context.loop().nowMs() - answer.echoMs());
     }
   }
 
   private void forward(PeerId from, RoutingMessage.Relay relay) {
     if (relay.to().equals(context.self())) {
       silences.heard(relay.from());
-local.accept(relay.from(), relay.body());
+      local.accept(relay.from(), relay.body());
       return;
     }
     PeerId next = relay.hops() < MAX_HOPS ? nextHop(relay.to()) : relay.to();
@@ -154,7 +160,7 @@ local.accept(relay.from(), relay.body());
 
   /** Call it for each message that comes on a link of the sender's own. */
   public void heardDirectly(PeerId from, Message message) {
-silences.heard(from);
+    silences.heard(from);
     if (!(message instanceof RoutingMessage.Ping)) {
       brokenLinks.heard(from);
     }
@@ -164,14 +170,26 @@ silences.heard(from);
   }
 
   /** The peer has just been sent something that a start waits for, and should answer at once. */
-public void expectAnswer(PeerId from) { if (!from.equals(context.self())) { silences.expect(from); } }
+  public void expectAnswer(PeerId from) {
+    if (!from.equals(context.self())) {
+      silences.expect(from);
+    }
+  }
 
-private void doubtOwnersOnTheWay(PeerId to, Consumer<List<PeerId>> doubt) {
-List<PeerId> doubted = Stream.of(nextHop(to), to).distinct().filter(owners::contains).toList();
-if (!doubted.isEmpty() && answers(to)) { doubt.accept(doubted); }
-}
+  private void doubtTheWayTo(PeerId to, Consumer<List<PeerId>> doubt) {
+    List<PeerId> doubted =
+        Stream.of(nextHop(to), to)
+            .distinct()
+            .map(view::member)
+            .filter(peer -> peer != null && !peer.workerOnly() && !peer.silent())
+            .map(Member::id)
+            .toList();
+    if (!doubted.isEmpty() && answers(to)) {
+      doubt.accept(doubted);
+    }
+  }
 
-public PeerId nextHop(PeerId to) {
+  public PeerId nextHop(PeerId to) {
     if (view.members().size() <= DIRECT_PEERS_PER_SHARD * view.shards().count()) {
       return to;
     }

@@ -13,8 +13,8 @@ public sealed interface RoutingMessage extends Message {
 
   record Pong() implements RoutingMessage {}
 
-/** Asks a peer that owes an answer whether it is there. It takes the usual way. */
-record Nudge(long sentAtMs) implements RoutingMessage {}
+  /** Asks a peer that owes an answer whether it is there. It takes the usual way. */
+  record Nudge(long sentAtMs) implements RoutingMessage {}
 
-record Nudged(long echoMs) implements RoutingMessage {}
+  record Nudged(long echoMs) implements RoutingMessage {}
 }

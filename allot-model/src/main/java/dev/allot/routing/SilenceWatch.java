@@ -1,14 +1,14 @@
 package dev.allot.routing;
 
-import java.util.function.Consumer;
-import java.util.HashMap;
 import dev.allot.env.Loop;
-import java.util.Map;
 import dev.allot.env.PeerId;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
 
 /**
- * Notices within a tenth of a second that a peer which owes an answer has gone silent, and names the
- * owners on the way to it. A pool that answers quickly pays no message for this.
+ * Notices within a tenth of a second that a peer which owes an answer has gone silent. A pool that
+ * answers quickly pays no message for this.
  */
 final class SilenceWatch {
   private static final long ASK_AFTER_MS = 25;
@@ -31,7 +31,8 @@ final class SilenceWatch {
   }
 
   void expect(PeerId peer) {
-    awaited.computeIfAbsent(peer, _ -> loop.afterMs(Math.max(ASK_AFTER_MS, patienceMs / 2), () -> ask(peer, 0)));
+    awaited.computeIfAbsent(
+        peer, _ -> loop.afterMs(Math.max(ASK_AFTER_MS, patienceMs / 2), () -> ask(peer, 0)));
   }
 
   private void ask(PeerId peer, int doubts) {
@@ -40,10 +41,14 @@ final class SilenceWatch {
       return;
     }
     ask.accept(peer);
-    awaited.put(peer, loop.afterMs(patienceMs << doubts, () -> {
-      doubt.accept(peer);
-      ask(peer, doubts + 1);
-    }));
+    awaited.put(
+        peer,
+        loop.afterMs(
+            patienceMs << doubts,
+            () -> {
+              doubt.accept(peer);
+              ask(peer, doubts + 1);
+            }));
   }
 
   void heard(PeerId peer) {

@@ -7,4 +7,5 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
  * never, so each one says what it expects and does nothing if that no longer holds.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
-public sealed interface Amendment permits ProbationChange, AccountsRefused, CharterAmendment, ShardAmendment {}
+public sealed interface Amendment
+    permits ProbationChange, AccountsRefused, CharterAmendment, ShardAmendment {}

@@ -48,7 +48,8 @@ public record Member(
     boolean newDisk,
     long location,
     @Nullable NodeId node,
-    boolean workerOnly, Probation probation) {
+    boolean workerOnly,
+    Probation probation) {
 
   /** A member that was stored without a host name goes by its address. */
   public Member {
@@ -56,29 +57,52 @@ public record Member(
     url = requireNonNullElse(url, "");
     devices = requireNonNullElse(devices, Map.of());
     refusedAccounts = requireNonNullElse(refusedAccounts, List.of());
-probation = requireNonNullElse(probation, Probation.NONE); }
+    probation = requireNonNullElse(probation, Probation.NONE);
+  }
 
-/** As it is admitted. */
-public Member(
-    PeerId id,
-    Address address,
-    long disk,
-    int slots,
-    List<String> labels,
-    String zone,
-    State state,
-    long memoryMb,
-    String host,
-    String url,
-    boolean cordoned,
-    long sinceMs,
-    Map<String, Integer> devices,
-    List<String> refusedAccounts,
-    boolean stopping,
-    boolean newDisk,
-    long location,
-    @Nullable NodeId node,
-    boolean workerOnly) { this(id, address, disk, slots, labels, zone, state, memoryMb, host, url, cordoned, sinceMs, devices, refusedAccounts, stopping, newDisk, location, node, workerOnly, Probation.NONE); }
+  /** As it is admitted. */
+  public Member(
+      PeerId id,
+      Address address,
+      long disk,
+      int slots,
+      List<String> labels,
+      String zone,
+      State state,
+      long memoryMb,
+      String host,
+      String url,
+      boolean cordoned,
+      long sinceMs,
+      Map<String, Integer> devices,
+      List<String> refusedAccounts,
+      boolean stopping,
+      boolean newDisk,
+      long location,
+      @Nullable NodeId node,
+      boolean workerOnly) {
+    this(
+        id,
+        address,
+        disk,
+        slots,
+        labels,
+        zone,
+        state,
+        memoryMb,
+        host,
+        url,
+        cordoned,
+        sinceMs,
+        devices,
+        refusedAccounts,
+        stopping,
+        newDisk,
+        location,
+        node,
+        workerOnly,
+        Probation.NONE);
+  }
 
   public Member(
       PeerId id,
@@ -128,11 +152,15 @@ public Member(
     return state == State.UP && !cordoned && !silent();
   }
 
-  public boolean silent() { return probation == Probation.SILENT; }
+  public boolean silent() {
+    return probation == Probation.SILENT;
+  }
 
-public boolean onProbation() { return probation != Probation.NONE; }
+  public boolean onProbation() {
+    return probation != Probation.NONE;
+  }
 
-/** Whether both are lives of one peer: they have one disk, or one node id. */
+  /** Whether both are lives of one peer: they have one disk, or one node id. */
   public boolean samePeerAs(Member other) {
     return disk == other.disk || (node != null && node.equals(other.node));
   }
@@ -185,23 +213,48 @@ public boolean onProbation() { return probation != Probation.NONE; }
         stops,
         newDisk,
         location,
-        node, workerOnly, probation); }
+        node,
+        workerOnly,
+        probation);
+  }
 
-public Member on(Probation stage) { return new Member(id, address, disk, slots, labels, zone, state, memoryMb, host, url, cordoned, sinceMs, devices, refusedAccounts, stopping, newDisk, location, node, workerOnly, stage); }
+  public Member on(Probation stage) {
+    return new Member(
+        id,
+        address,
+        disk,
+        slots,
+        labels,
+        zone,
+        state,
+        memoryMb,
+        host,
+        url,
+        cordoned,
+        sinceMs,
+        devices,
+        refusedAccounts,
+        stopping,
+        newDisk,
+        location,
+        node,
+        workerOnly,
+        stage);
+  }
 
   /**
- * What a brief silence costs. The peer keeps its seats and its vote, and is no nearer to removal,
- * so a false alarm copies nothing and ends no task.
- */
-public enum Probation {
-NONE,
-/** It answers again and takes tasks, but owns no shard that another can. */
-ANSWERING,
-/** It owns no such shard, and takes no tasks either. */
-SILENT
-}
+   * What a brief silence costs. The peer keeps its seats and its vote, and is no nearer to removal,
+   * so a false alarm copies nothing and ends no task.
+   */
+  public enum Probation {
+    NONE,
+    /** It answers again and takes tasks, but owns no shard that another can. */
+    ANSWERING,
+    /** It owns no such shard, and takes no tasks either. */
+    SILENT
+  }
 
-/** A suspect and a draining peer get no new tasks and give up their shard duties. */
+  /** A suspect and a draining peer get no new tasks and give up their shard duties. */
   public enum State {
     UP,
     SUSPECT,

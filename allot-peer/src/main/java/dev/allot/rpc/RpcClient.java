@@ -230,8 +230,10 @@ public final class RpcClient {
         unanswered.add(id);
         awaited.put(id, response -> answered(id, response));
         send(set.owner(), new CallMessage.Call(id, router.view().epoch(), shard, request));
-        if (holdMs == 0) { router.expectAnswer(set.owner()); }
-lastId = id;
+        if (holdMs == 0) {
+          router.expectAnswer(set.owner());
+        }
+        lastId = id;
         inDoubt = true;
         retryAfter(
             holdMs + ATTEMPT_MS,

@@ -143,8 +143,8 @@ final class RigHost implements Network.Listener, ShardLog.Listener, Membership {
   @Override
   public void need(PeerId other) {}
 
-@Override
-public void doubt(List<PeerId> owners) {}
+  @Override
+  public void doubt(List<PeerId> peers) {}
 
   @Override
   public void heardOf(long laterEpoch, PeerId other) {}

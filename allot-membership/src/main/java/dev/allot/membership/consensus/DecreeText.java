@@ -41,6 +41,13 @@ final class DecreeText {
       if (earlier.stopping() != member.stopping()) {
         return "notes the stop of";
       }
+      if (earlier.probation() != member.probation()) {
+        return switch (member.probation()) {
+          case SILENT -> "passes over the silent";
+          case ANSWERING -> "gives tasks again to";
+          case NONE -> "ends the probation of";
+        };
+      }
       if (earlier.cordoned() == member.cordoned()) {
         return "notes the accounts of";
       }

@@ -1,6 +1,5 @@
 package dev.allot.membership.consensus;
 
-import dev.allot.view.ProbationChange;
 import static java.util.stream.Collectors.joining;
 
 import dev.allot.env.Address;
@@ -28,6 +27,7 @@ import dev.allot.view.AgreedView;
 import dev.allot.view.Amendment;
 import dev.allot.view.Decree;
 import dev.allot.view.Member;
+import dev.allot.view.ProbationChange;
 import dev.allot.view.ShardAmendment;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -144,8 +144,9 @@ public final class Proposer implements PaxosRound.Question {
           Math.max(GATHER_MS, leftOfMs(usualSpacingMs()) / 2);
       case Accusation _, Application _, Inquiry _, Presence _ ->
           Math.max(GATHER_MS, spacingLeftMs());
-      case Amend(ProbationChange change) -> change.stage() == Member.Probation.SILENT ? 0 : Math.max(GATHER_MS, spacingLeftMs());
-case Amend(ShardAmendment.Whole _) -> Math.max(GATHER_COPIES_MS, spacingLeftMs());
+      case Amend(ProbationChange change) ->
+          change.stage() == Member.Probation.SILENT ? 0 : Math.max(GATHER_MS, spacingLeftMs());
+      case Amend(ShardAmendment.Whole _) -> Math.max(GATHER_COPIES_MS, spacingLeftMs());
       case Plea _, Resignation _, Amend _ -> spacingLeftMs();
     };
   }

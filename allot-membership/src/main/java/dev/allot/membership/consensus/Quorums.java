@@ -104,7 +104,7 @@ public final class Quorums {
     Map<PeerId, Integer> seniority = new HashMap<>();
     previous.forEach(voter -> seniority.put(voter, seniority.size()));
     members.stream().filter(Member::silent).forEach(peer -> seniority.replace(peer.id(), MAX));
-// The longest-serving come first, and so propose: they are warm and know the suspects' ages.
+    // The longest-serving come first, and so propose: they are warm and know the suspects' ages.
     Comparator<PeerId> bySeniority = Comparator.comparing(id -> seniority.getOrDefault(id, MAX));
 
     Predicate<Member> sitting = member -> seniority.containsKey(member.id());

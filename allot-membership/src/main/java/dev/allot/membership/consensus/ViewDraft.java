@@ -1,6 +1,5 @@
 package dev.allot.membership.consensus;
 
-import dev.allot.view.ProbationChange;
 import dev.allot.api.Lanes;
 import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
@@ -13,6 +12,7 @@ import dev.allot.view.CharterAmendment;
 import dev.allot.view.Decree;
 import dev.allot.view.Member;
 import dev.allot.view.Member.State;
+import dev.allot.view.ProbationChange;
 import dev.allot.view.Revision;
 import dev.allot.view.Roster;
 import dev.allot.view.ShardAmendment;
@@ -226,7 +226,7 @@ public final class ViewDraft {
           }
         }
         case ProbationChange change -> changeProbation(change);
-case ShardAmendment ofShard -> ofShards.add(ofShard);
+        case ShardAmendment ofShard -> ofShards.add(ofShard);
         case CharterAmendment change -> {
           Charter amended = charter.amend(change, base.slots());
           Revision.LostDisk lost = change.lostDisk();
@@ -281,17 +281,26 @@ case ShardAmendment ofShard -> ofShards.add(ofShard);
   }
 
   /** Most of the pool stays off probation, or its duties would crowd onto the rest. */
-private void changeProbation(ProbationChange change) {
-List<Member> stable = base.roster().stable().stream().map(peer -> member(peer.id())).filter(Objects::nonNull).toList();
-Set<PeerId> named = Set.copyOf(change.members());
-long after = stable.stream().filter(peer -> peer.onProbation() || named.contains(peer.id())).count();
-boolean mayBegin = change.stage() == Member.Probation.SILENT && 2 * after < stable.size();
-for (Member peer : stable) {
-if (named.contains(peer.id()) && peer.probation() != change.stage() && (peer.onProbation() || mayBegin)) {
-changed.put(peer.id(), peer.on(change.stage()));
-}}}
+  private void changeProbation(ProbationChange change) {
+    List<Member> stable =
+        base.roster().stable().stream()
+            .map(peer -> member(peer.id()))
+            .filter(Objects::nonNull)
+            .toList();
+    Set<PeerId> named = Set.copyOf(change.members());
+    long after =
+        stable.stream().filter(peer -> peer.onProbation() || named.contains(peer.id())).count();
+    boolean mayBegin = change.stage() == Member.Probation.SILENT && 2 * after < stable.size();
+    for (Member peer : stable) {
+      if (named.contains(peer.id())
+          && peer.probation() != change.stage()
+          && (peer.onProbation() || mayBegin)) {
+        changed.put(peer.id(), peer.on(change.stage()));
+      }
+    }
+  }
 
-private boolean isBack(Revision.LostDisk lost) {
+  private boolean isBack(Revision.LostDisk lost) {
     return disksTaken.contains(lost.disk()) || base.mayHaveListed(lost.disk(), lost.epoch());
   }
 

@@ -1,6 +1,5 @@
 package dev.allot.membership.detector;
 
-
 /** How one peer has answered a sentinel's polls. */
 final class PolledPeer {
   private static final long NEVER = Long.MIN_VALUE / 2;
@@ -23,7 +22,7 @@ final class PolledPeer {
     }
   }
 
-  /** Returns for how long it had owed an answer. */
+  /** Returns for how long it had owed this answer, or an earlier one. */
   long answered(long echoMs, long nowMs) {
     long owedMs = owedForMs(nowMs);
     long tookMs = nowMs - echoMs;
@@ -31,7 +30,7 @@ final class PolledPeer {
     roundTripMs = answers == 0 ? tookMs : Math.min(tookMs, roundTripMs + roundTripMs / 4 + 5);
     answers = Math.min(answers + 1, ANSWERS_UNTIL_KNOWN);
     owesSinceMs = NEVER;
-    return owedMs;
+    return Math.max(owedMs, tookMs);
   }
 
   boolean owes() {

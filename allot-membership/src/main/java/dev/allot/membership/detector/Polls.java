@@ -1,16 +1,17 @@
 package dev.allot.membership.detector;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.env.PeerId;
+import dev.allot.membership.MembershipMessage;
+import dev.allot.membership.Self;
 import dev.allot.view.AgreedView;
+import dev.allot.view.Member;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import dev.allot.view.Member;
-import dev.allot.membership.MembershipMessage;
-import dev.allot.env.PeerId;
-import dev.allot.membership.Self;
 import java.util.Set;
-import static java.util.Objects.requireNonNull;
 
 /**
  * A sentinel's polls of the peers that have seats or votes. A slow round keeps their links open and
@@ -43,7 +44,9 @@ final class Polls {
       AgreedView view = self.view();
       Set<PeerId> roll = new LinkedHashSet<>(view.voterIds());
       view.shards().sets().forEach(set -> roll.addAll(set.replicas()));
-      view.roster().stable().stream().filter(Member::onProbation).forEach(peer -> roll.add(peer.id()));
+      view.roster().stable().stream()
+          .filter(Member::onProbation)
+          .forEach(peer -> roll.add(peer.id()));
       roll.removeIf(id -> id.equals(self.id()) || !view.trusts(id));
       peers.keySet().retainAll(roll);
       roll.forEach(id -> peers.computeIfAbsent(id, _ -> new PolledPeer()));
@@ -61,14 +64,20 @@ final class Polls {
     peers().entrySet().stream()
         .filter(peer -> peer.getValue().polledAtMs() <= self.nowMs() - LEAST_PERIOD_MS)
         .sorted(Comparator.comparingLong(peer -> peer.getValue().polledAtMs()))
-        .limit(POLLS_PER_TICK).map(Map.Entry::getKey).toList().forEach(this::poll);
+        .limit(POLLS_PER_TICK)
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::poll);
   }
 
   void poll(PeerId id) {
     PolledPeer peer = peers().get(id);
     if (peer != null) {
       peer.polledAt(self.nowMs());
-      self.send(requireNonNull(self.view().member(id)).address(), id, new MembershipMessage.Poll(self.nowMs()));
+      self.send(
+          requireNonNull(self.view().member(id)).address(),
+          id,
+          new MembershipMessage.Poll(self.nowMs()));
     }
   }
 
@@ -78,7 +87,9 @@ final class Polls {
     return peer == null ? 0 : peer.answered(echoMs, self.nowMs()) - peer.roundTripMs();
   }
 
-  /** A peer that was taken for silent answered this late. After much longer, it really was silent. */
+  /**
+   * A peer that was taken for silent answered this late. After much longer, it really was silent.
+   */
   void learnFrom(long lateMs) {
     if (lateMs < MOST_PATIENCE_MS) {
       learntPatienceMs = Math.max(learntPatienceMs, Math.min(2.0 * lateMs, MOST_PATIENCE_MS));

@@ -1,29 +1,33 @@
 package dev.allot.membership.detector;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.env.PeerId;
+import dev.allot.membership.Petition;
+import dev.allot.membership.Self;
+import dev.allot.view.Member;
+import dev.allot.view.ProbationChange;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.allot.view.Member;
-import dev.allot.env.PeerId;
-import dev.allot.membership.Petition;
-import dev.allot.view.ProbationChange;
-import dev.allot.membership.Self;
-import static java.util.Objects.requireNonNull;
+import java.util.function.Consumer;
 
 /** Polls the peers on probation at every tick, and gives them their duties back by stages. */
 final class Probations {
-  /** Timely answers in a row that earn it tasks. Each relapse doubles them. */
-  private static final int FIRST_RUN = 4;
+  /** Timely answers in a row that earn it tasks. Each relapse multiplies them. */
+  private static final int FIRST_RUN = 8;
+
+  private static final int RELAPSE_FACTOR = 4;
   private static final int LONGEST_RUN = 64;
 
   /** Those that earn it shards: half a minute's. */
   private static final int FULL_RUN = 120;
 
-  /** If more than one peer in so many keeps relapsing, the network is at fault, and work goes on. */
+  /**
+   * If more than one peer in so many keeps relapsing, the network is at fault, and work goes on.
+   */
   private static final int FEW_ONE_IN = 10;
 
   private static final class Progress {
@@ -32,7 +36,7 @@ final class Probations {
     int runNeeded = FIRST_RUN;
 
     void relapse() {
-      runNeeded = run == 0 ? runNeeded : Math.min(2 * runNeeded, LONGEST_RUN);
+      runNeeded = run == 0 ? runNeeded : Math.min(RELAPSE_FACTOR * runNeeded, LONGEST_RUN);
       run = 0;
     }
   }
@@ -52,25 +56,42 @@ final class Probations {
     progress.clear();
   }
 
-  void tick() {
-    List<Member> tried = polls.peers().keySet().stream().map(id -> requireNonNull(self.view().member(id))).filter(Member::onProbation).toList();
-    progress.keySet().retainAll(tried.stream().map(Member::id).collect(Collectors.toSet()));
-    boolean few = tried.stream().filter(Member::silent).count() <= Math.max(1, self.view().roster().stable().size() / FEW_ONE_IN);
+  /**
+   * Only the first sentinel is quick to give tasks back, or a lossy peer would have five chances.
+   */
+  void tick(boolean first) {
+    List<Member> tried =
+        polls.peers().keySet().stream()
+            .map(id -> requireNonNull(self.view().member(id)))
+            .filter(Member::onProbation)
+            .toList();
+    progress
+        .keySet()
+        .removeIf(
+            id -> {
+              Member peer = self.view().member(id);
+              return peer == null || !peer.onProbation();
+            });
+    boolean few =
+        tried.stream().filter(Member::silent).count()
+            <= Math.max(1, self.view().roster().stable().size() / FEW_ONE_IN);
     Map<Member.Probation, List<PeerId>> changes = new EnumMap<>(Member.Probation.class);
     for (Member peer : tried) {
-      Member.Probation due = judge(peer, few);
+      Member.Probation due = judge(peer, first, few);
       if (due != peer.probation()) {
         changes.computeIfAbsent(due, _ -> new ArrayList<>()).add(peer.id());
       }
       polls.poll(peer.id());
     }
-    changes.forEach((stage, peers) -> submit.accept(new Petition.Amend(new ProbationChange(peers, stage))));
+    changes.forEach(
+        (stage, peers) -> submit.accept(new Petition.Amend(new ProbationChange(peers, stage))));
   }
 
-  private Member.Probation judge(Member peer, boolean few) {
+  private Member.Probation judge(Member peer, boolean first, boolean few) {
     Progress made = progress.computeIfAbsent(peer.id(), _ -> new Progress());
     boolean wasAnswering = made.run > 0;
-    boolean overdue = requireNonNull(polls.peers().get(peer.id())).overdueMs(self.nowMs()) > polls.patienceMs();
+    boolean overdue =
+        requireNonNull(polls.peers().get(peer.id())).overdueMs(self.nowMs()) > polls.patienceMs();
     if (overdue || (peer.silent() && made.stage != Member.Probation.SILENT)) {
       made.relapse();
     }
@@ -81,7 +102,10 @@ final class Probations {
     } else if (made.run >= FULL_RUN) {
       return Member.Probation.NONE;
     }
-    return made.run >= (few ? made.runNeeded : FIRST_RUN) ? Member.Probation.ANSWERING : peer.probation();
+    int needed = few ? made.runNeeded : FIRST_RUN;
+    return made.run >= (first ? needed : LONGEST_RUN)
+        ? Member.Probation.ANSWERING
+        : peer.probation();
   }
 
   void answered(PeerId from, long lateMs) {

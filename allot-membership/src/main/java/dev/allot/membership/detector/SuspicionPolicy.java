@@ -8,7 +8,9 @@ import dev.allot.membership.Petition.Accusation;
 import dev.allot.membership.Petition.Evidence;
 import dev.allot.membership.Self;
 import dev.allot.membership.consensus.ViewDraft;
+import dev.allot.view.Member;
 import dev.allot.view.Member.State;
+import dev.allot.view.ReplicaSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -190,6 +192,13 @@ public final class SuspicionPolicy {
   }
 
   private boolean counts(Accusation accusation, ViewDraft draft) {
+    Member accuser = draft.member(accusation.accuser());
+    if (accuser != null
+        && accuser.silent()
+        && accusation.evidence() != Evidence.REFUSED
+        && self.view().roster().trusted() > ReplicaSet.COPIES) {
+      return false; // One that loses packets finds healthy peers silent.
+    }
     return Stream.of(accusation.accuser(), accusation.subject())
         .allMatch(
             party -> draft.trusts(party) && accusation.epoch() >= removalPolicy.restoredIn(party));

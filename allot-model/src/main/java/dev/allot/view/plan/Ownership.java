@@ -22,10 +22,11 @@ final class Ownership {
 
   private final List<SetDraft> drafts;
   private final List<SetDraft> movable;
-private final Succession succession;
+  private final Succession succession;
   private final Multiset<PeerId> owned = LinkedHashMultiset.create();
 
-  Ownership(List<SetDraft> drafts, List<SetDraft> movable, Succession succession) { this.succession = succession;
+  Ownership(List<SetDraft> drafts, List<SetDraft> movable, Succession succession) {
+    this.succession = succession;
     this.drafts = drafts;
     this.movable = movable;
     drafts.forEach(draft -> owned.add(draft.owner()));
@@ -35,7 +36,8 @@ private final Succession succession;
   void appoint(SetDraft draft) {
     PeerId present = draft.owner();
     Comparator<Seat> order =
-        Comparator.comparing((Seat seat) -> !seat.whole()).thenComparing(seat -> succession.probationOf(seat.id()))
+        Comparator.comparing((Seat seat) -> !seat.whole())
+            .thenComparing(seat -> succession.probationOf(seat.id()))
             .thenComparing(seat -> !draft.base().seated(seat.id()))
             .thenComparingInt(seat -> owned.count(seat.id()) - (seat.id().equals(present) ? 1 : 0))
             .thenComparingInt(seat -> clashes(draft, seat.id()));
@@ -46,7 +48,9 @@ private final Succession succession;
   void introduce() {
     for (SetDraft draft : movable) {
       for (Seat seat : draft.seats()) {
-        if (owned.count(seat.id()) == 0 && owned.count(draft.owner()) > 1 && succession.welcome(seat.id())) {
+        if (owned.count(seat.id()) == 0
+            && owned.count(draft.owner()) > 1
+            && succession.welcome(seat.id())) {
           hand(draft, seat.id());
         }
       }
@@ -77,7 +81,9 @@ private final Succession succession;
       for (SetDraft draft : ownedBy(frontier.remove())) {
         for (Seat seat : draft.seats()) {
           PeerId peer = seat.id();
-          if (peer.equals(from) || !succession.welcome(peer) || reachedBy.putIfAbsent(peer, draft) != null) {
+          if (peer.equals(from)
+              || !succession.welcome(peer)
+              || reachedBy.putIfAbsent(peer, draft) != null) {
             continue;
           }
           if (owned.count(peer) + 1 < owned.count(from)) {

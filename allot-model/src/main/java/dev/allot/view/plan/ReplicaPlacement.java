@@ -179,7 +179,9 @@ public final class ReplicaPlacement {
    * step, because its first ones run cold code, and every shard that it has by then waits for that.
    */
   void improveGently(SetDraft draft) {
-    Predicate<Node> ready = taker -> taker.copying < Math.max(1, taker.load - taker.copying);
+    Predicate<Node> ready =
+        taker ->
+            !taker.member.onProbation() && taker.copying < Math.max(1, taker.load - taker.copying);
     List<Node> seated = nodesOf(draft);
     if (seated.size() == width) {
       improve(draft, ready);
@@ -271,7 +273,14 @@ public final class ReplicaPlacement {
 
   /** Only a fit peer is worth a seat beyond the third. */
   private List<Node> fill(SetDraft draft, List<Node> chosen) {
-    List.of(returned(draft), fit).forEach(candidates -> fill(draft, chosen, candidates, width));
+    fill(draft, chosen, returned(draft), width);
+    // The peers of a silent zone become suspects one by one, and must not inherit from each other.
+    List<Node> answering = fit.stream().filter(node -> !node.member.silent()).toList();
+    fill(draft, chosen, answering, Math.min(width, ReplicaSet.USUAL_SEATS));
+    Node fifth = chosen.size() < width ? best(fit, draft.shard(), chosen) : null;
+    if (fifth != null && !fifth.member.onProbation()) {
+      chosen.add(fifth);
+    }
     List.of(heirs, reachable)
         .forEach(candidates -> fill(draft, chosen, candidates, ReplicaSet.COPIES));
     return chosen;
@@ -313,6 +322,11 @@ public final class ReplicaPlacement {
     long bestRank = 0;
     for (Node node : candidates) {
       int order = best == null ? -1 : compare(node, best, rest);
+      if (best != null
+          && node.member.onProbation() != best.member.onProbation()
+          && crowding(node, rest) == crowding(best, rest)) {
+        order = node.member.onProbation() ? 1 : -1;
+      }
       if (best != null && order == 0) {
         order = Integer.compare(seatsNear(node, shard), seatsNear(best, shard));
       }

@@ -30,7 +30,7 @@ public final class ShardPlanner {
   private final long epoch;
   private final List<SetDraft> drafts;
   private final ReplicaPlacement placement;
-private final Succession succession;
+  private final Succession succession;
 
   private ShardPlanner(
       List<SetDraft> drafts,
@@ -40,7 +40,7 @@ private final Succession succession;
       long epoch) {
     this.epoch = epoch;
     this.drafts = drafts;
-succession = new Succession(members);
+    succession = new Succession(members);
     this.placement = new ReplicaPlacement(members, sidelined, rooms, drafts);
   }
 
@@ -132,7 +132,9 @@ succession = new Succession(members);
             Comparator.comparing(draft -> Integer.reverse(draft.shard()), Integer::compareUnsigned))
         .forEach(placement::improveGently);
     Ownership ownership = new Ownership(drafts, movable(), succession);
-    drafts.stream().filter(draft -> draft.needsOwner() || succession.shouldTakeOver(draft)).forEach(ownership::appoint);
+    drafts.stream()
+        .filter(draft -> draft.needsOwner() || succession.shouldTakeOver(draft))
+        .forEach(ownership::appoint);
     if (drafts.stream().noneMatch(this::moving)) {
       ownership.spread();
     }

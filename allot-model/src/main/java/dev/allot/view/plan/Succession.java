@@ -1,15 +1,15 @@
 package dev.allot.view.plan;
 
-import java.util.Collection;
-import java.util.HashMap;
 import com.google.common.collect.HashMultiset;
-import java.util.List;
-import java.util.Map;
-import dev.allot.view.Member;
 import com.google.common.collect.Multiset;
 import dev.allot.env.PeerId;
+import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.Seat;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /** What probation means for the choice of owners. */
 final class Succession {
@@ -34,17 +34,25 @@ final class Succession {
     return member == null ? Member.Probation.SILENT : member.probation();
   }
 
-  /** Whether it may be given a shard that has a good owner. A zone in which two have failed may not. */
+  /**
+   * Whether it may be given a shard that has a good owner. A zone in which two have failed may not.
+   */
   boolean welcome(PeerId peer) {
     Member member = trusted.get(peer);
-    return member != null && !member.onProbation() && !(severalZones && onProbationByZone.count(member.zone()) > 1);
+    return member != null
+        && !member.onProbation()
+        && !(severalZones && onProbationByZone.count(member.zone()) > 1);
   }
 
   /** Whether the owner is on probation, and a better replica could open the shard at once. */
   boolean shouldTakeOver(SetDraft draft) {
     Member.Probation owners = probationOf(draft.owner());
-    List<Seat> answering = draft.seats().stream().filter(seat -> probationOf(seat.id()) != Member.Probation.SILENT).toList();
+    List<Seat> answering =
+        draft.seats().stream()
+            .filter(seat -> probationOf(seat.id()) != Member.Probation.SILENT)
+            .toList();
     return answering.size() >= ReplicaSet.COPIES
-        && answering.stream().anyMatch(seat -> seat.whole() && probationOf(seat.id()).compareTo(owners) < 0);
+        && answering.stream()
+            .anyMatch(seat -> seat.whole() && probationOf(seat.id()).compareTo(owners) < 0);
   }
 }

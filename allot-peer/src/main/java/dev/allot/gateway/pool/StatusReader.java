@@ -1,9 +1,8 @@
 package dev.allot.gateway.pool;
 
-import dev.allot.view.Member;
-import com.google.common.collect.Streams;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.env.Context;
@@ -14,6 +13,7 @@ import dev.allot.routing.Router;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
+import dev.allot.view.Member;
 import dev.allot.view.View;
 import dev.allot.view.ZoneRisks;
 import java.util.ArrayList;
@@ -68,7 +68,9 @@ public final class StatusReader {
                         all.suspended(),
                         // Dues come by gossip, so they are compared with use of the same age.
                         PoolStatus.Borrower.among(heard),
-                        Streams.concat(loads.troubles().stream(), slowPeers(view), silentPeers(view)).toList(),
+                        Streams.concat(
+                                loads.troubles().stream(), slowPeers(view), silentPeers(view))
+                            .toList(),
                         list.slotsOpen(),
                         list.unavailable(),
                         ZoneRisks.of(view.roster().stable(), view.voters(), view.shards())));
@@ -101,11 +103,17 @@ public final class StatusReader {
   }
 
   private static Stream<PoolStatus.Trouble> silentPeers(View view) {
-return view.roster().stable().stream().filter(peer -> peer.silent() && peer.state() == Member.State.UP)
-.map(peer -> new PoolStatus.Trouble(peer.id().toString(), peer.host(), "has answered late or not at all, so it gets no tasks until it answers steadily. If this lasts, check its network and CPU"));
-}
+    return view.roster().stable().stream()
+        .filter(peer -> peer.silent() && peer.state() == Member.State.UP)
+        .map(
+            peer ->
+                new PoolStatus.Trouble(
+                    peer.id().toString(),
+                    peer.host(),
+                    "has answered late or not at all, so it gets no tasks until it answers steadily. If this lasts, check its network and CPU"));
+  }
 
-/** A removed lane is unknown too, as a silent shard may still hold tasks of it. */
+  /** A removed lane is unknown too, as a silent shard may still hold tasks of it. */
   private static List<PoolStatus.Lane> lanesOf(
       View view, List<PoolStatus.Lane> heard, Set<Integer> serving) {
     Map<String, PoolStatus.Lane> byPath = new LinkedHashMap<>();

@@ -25,10 +25,13 @@ final class RollCall {
   /** From the commit, which has itself taken a round trip. */
   private static final long LEAST_PATIENCE_MS = 25;
 
-/** Until answers have been timed. */
-private static final long FIRST_PATIENCE_MS = 150;
+  /** Until answers have been timed. */
+  private static final long FIRST_PATIENCE_MS = 150;
 
-private static final int PATIENCE_IN_ROUND_TRIPS = 4;
+  private static final int PATIENCE_IN_ROUND_TRIPS = 4;
+
+  /** A later answer tells of an outage, and not of distance. */
+  private static final long LONGEST_ROUND_TRIP_MS = 1_000;
 
   private static final long MOST_PATIENCE_MS = 5_000;
   private static final long FORGET_AFTER_MS = 10_000;
@@ -45,7 +48,7 @@ private static final int PATIENCE_IN_ROUND_TRIPS = 4;
 
   private double roundTripMs = (double) FIRST_PATIENCE_MS / PATIENCE_IN_ROUND_TRIPS;
 
-private static final class Called {
+  private static final class Called {
     /** Committed orders. None passes another, as a worker takes claims only in their order. */
     final Deque<WorkerMessage.Orders> held = new ArrayDeque<>(1);
 
@@ -95,7 +98,9 @@ private static final class Called {
     Called called = workers.get(worker);
     if (called != null) {
       router.send(worker, new WorkerMessage.Notice(shard, called.askedUpTo, commands));
-if (!called.absent) { router.expectAnswer(worker); }
+      if (!called.absent) {
+        router.expectAnswer(worker);
+      }
     }
   }
 
@@ -116,15 +121,17 @@ if (!called.absent) { router.expectAnswer(worker); }
     if (called == null) {
       return false;
     }
+    long sinceAskedMs = loop.nowMs() - called.askedAtMs;
     if (upToClaim == called.askedUpTo && upToClaim > called.answeredUpTo) {
-// One stalled worker says little of the others.
-double tookMs = Math.min((double) (loop.nowMs() - called.askedAtMs), 2 * roundTripMs + LEAST_PATIENCE_MS);
-roundTripMs += (tookMs - roundTripMs) / 4;
-}
-boolean late = called.absent;
+      // One stalled worker says little of the others.
+      double tookMs = Math.min((double) sinceAskedMs, 2 * roundTripMs + LEAST_PATIENCE_MS);
+      roundTripMs += (tookMs - roundTripMs) / 4;
+    }
+    boolean late = called.absent;
     if (late) {
       // Or a worker that is far away, or busy, would never be given a task.
-      called.earnedPatienceMs = Math.max(2 * FIRST_PATIENCE_MS, 2 * patienceMs(called));
+      called.earnedPatienceMs =
+          2 * Math.max(patienceMs(called), sinceAskedMs < LONGEST_ROUND_TRIP_MS ? sinceAskedMs : 0);
       called.absent = false;
     }
     called.answeredUpTo = Math.max(called.answeredUpTo, upToClaim);
@@ -179,11 +186,12 @@ boolean late = called.absent;
   }
 
   private long patienceMs(Called called) {
-long usualMs = (long) (PATIENCE_IN_ROUND_TRIPS * roundTripMs);
-return Math.clamp(Math.max(usualMs, called.earnedPatienceMs), LEAST_PATIENCE_MS, MOST_PATIENCE_MS);
-}
+    long usualMs = (long) (PATIENCE_IN_ROUND_TRIPS * roundTripMs);
+    return Math.clamp(
+        Math.max(usualMs, called.earnedPatienceMs), LEAST_PATIENCE_MS, MOST_PATIENCE_MS);
+  }
 
-private void giveUp(PeerId worker, Called called) {
+  private void giveUp(PeerId worker, Called called) {
     called.timeout = null;
     called.absent = true;
     while (!called.held.isEmpty()) {

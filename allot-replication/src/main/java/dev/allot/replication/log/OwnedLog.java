@@ -93,13 +93,16 @@ public final class OwnedLog implements ShardLog {
     return served
         && live()
         && next.owner().equals(term.self())
-        && !next.earlier().isEmpty() && next.earlier().getLast().term() == term.number() && !next.forced()
-&& (next.wholeTerm() == term.number() || !regainsACopy(next)); }
+        && !next.earlier().isEmpty()
+        && next.earlier().getLast().term() == term.number()
+        && !next.forced()
+        && (next.wholeTerm() == term.number() || !regainsACopy(next));
+  }
 
-/** Only a recovery can bring an old copy forward, which a set that is not whole may need. */
-private boolean regainsACopy(ReplicaSet next) {
-return next.seats().stream().anyMatch(seat -> seat.whole() && !term.set().seated(seat.id()));
-}
+  /** Only a recovery can bring an old copy forward, which a set that is not whole may need. */
+  private boolean regainsACopy(ReplicaSet next) {
+    return next.seats().stream().anyMatch(seat -> seat.whole() && !term.set().seated(seat.id()));
+  }
 
   /** What is still pending from the term before commits with this one's first batch. */
   public void start(Term next) {

@@ -204,7 +204,8 @@ public final class Recovery {
   }
 
   private boolean mayHoldMore(Member holder) {
-    return !holder.silent() && !term.view().shards().sidelined().contains(holder.id())
+    return !holder.silent()
+        && !term.view().shards().sidelined().contains(holder.id())
         && term.set().earlier().stream()
             .flatMap(old -> old.seats().stream())
             .anyMatch(seat -> seat.answeredBy(holder));

@@ -1,7 +1,7 @@
 package dev.allot.workload.load;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.ApiError;
 import dev.allot.api.Peers;
 import dev.allot.api.Reply;
@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Submits as the shipped clients do, and is told of no fault. It keeps to one peer, and moves to
@@ -23,7 +24,7 @@ final class UnwarnedClient {
   private static final long LONGEST_STEP_MS = 300;
   private static final long PROBE_LIMIT_MS = 1000;
   private static final int SCOUTS = 3;
-private static final int SCOUTING_ROUNDS = 3;
+  private static final int SCOUTING_ROUNDS = 3;
 
   private final Client client;
 
@@ -53,7 +54,10 @@ private static final int SCOUTING_ROUNDS = 3;
   private final class Try {
     private final int peer = current;
     private final long sentAt = client.clock().now();
-    private final long stepMs = usualMs == null ? LONGEST_STEP_MS : Math.clamp((long) (2 * usualMs), LEAST_STEP_MS, LONGEST_STEP_MS);
+    private final long stepMs =
+        usualMs == null
+            ? LONGEST_STEP_MS
+            : Math.clamp((long) (2 * usualMs), LEAST_STEP_MS, LONGEST_STEP_MS);
     private final Reply<List<Submission>> answer;
     private boolean ended;
     private boolean probeIsOut;
@@ -64,7 +68,10 @@ private static final int SCOUTING_ROUNDS = 3;
     }
 
     void send(List<TaskRequest> tasks) {
-      client.paths().<List<Submission>>call(peer, (calls, reply) -> calls.submit(tasks, reply), this::answered, this::failed);
+      client
+          .paths()
+          .<List<Submission>>call(
+              peer, (calls, reply) -> calls.submit(tasks, reply), this::answered, this::failed);
       client.clock().afterMs(stepMs, this::probe);
       client.clock().afterMs(Calls.USUAL_LIMIT_MS, this::giveUp);
     }
@@ -97,11 +104,15 @@ private static final int SCOUTING_ROUNDS = 3;
     }
 
     private void giveUp() {
-      failed(new ApiError(ApiError.Code.UNAVAILABLE, client.driver().address(peer) + " did not answer"));
+      failed(
+          new ApiError(
+              ApiError.Code.UNAVAILABLE, client.driver().address(peer) + " did not answer"));
     }
 
     private void answered(List<Submission> answers) {
-      if (end(client.driver().peer(peer).saysSlow() || answers.stream().anyMatch(each -> each.error() != null))) {
+      if (end(
+          client.driver().peer(peer).saysSlow()
+              || answers.stream().anyMatch(each -> each.error() != null))) {
         double tookMs = Math.min((client.clock().now() - sentAt) / 1e3, 2.0 * stepMs);
         usualMs = usualMs == null ? tookMs : usualMs + (tookMs - usualMs) / 8;
         answer.ok(answers);
