@@ -180,10 +180,21 @@ paths:
             The caller has every byte before `offset` and wants every one after it. For the next
             minute, the task waits where its peer would otherwise drop some.
           schema: {type: boolean, default: false}
+        - name: ahead
+          in: query
+          description: How many of the bytes before `offset` a reader still lacks; 0 if left out.
+          schema: {type: integer}
+        - name: raw
+          in: query
+          description: >-
+            Gives the bytes as the body, and the other fields as the headers `Allot-Attempt`,
+            `Allot-Offset`, `Allot-Ended` and `Allot-File`, which is percent-encoded.
+          schema: {type: boolean, default: false}
       responses:
         "200":
           description: The piece.
           content:
+            application/octet-stream: {}
             application/json:
               schema: {$ref: "#/components/schemas/Output"}
         default: {$ref: "#/components/responses/Failure"}

@@ -248,8 +248,10 @@ public final class AllotClient {
             .with("stream", word(query.stream()))
             .with("offset", query.offset())
             .with("reader", query.reader())
+            .with("ahead", query.ahead())
+            .with("raw", true)
             .holding(Duration.ofMillis(query.waitMs()));
-    return failover.send(call).as(Output.class);
+    return requireNonNull(failover.send(call).output(), "the peer's reply has no output");
   }
 
   /**

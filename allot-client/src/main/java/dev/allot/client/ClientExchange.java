@@ -1,14 +1,18 @@
 package dev.allot.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.allot.api.Output;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.net.URLDecoder;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -26,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class ClientExchange implements AutoCloseable {
   private static final Executor THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("allot-client").daemon().factory());
+
+  private static final String CUT = "the connection broke within the reply";
 
   /** The request never left, so the peer surely did not act. */
   static final class NotSentException extends IOException {
@@ -104,14 +110,18 @@ final class ClientExchange implements AutoCloseable {
     int status = connection.getResponseCode();
     boolean failed = status >= HttpURLConnection.HTTP_BAD_REQUEST;
     JsonNode json = MissingNode.getInstance();
+    Output output = null;
     boolean isCut;
     try (InputStream in = failed ? connection.getErrorStream() : connection.getInputStream()) {
-      if (in != null) {
+      if (!failed && connection.getHeaderField("Allot-Attempt") != null) {
+        output = readOutput(in);
+      } else if (in != null) {
         json = PeerReply.JSON.readTree(in);
       }
       // The JDK takes a break in the headers for their end. It also withholds the body of a 401.
       isCut =
           json.isMissingNode()
+              && output == null
               && connection.getContentLengthLong() != 0
               && status != HttpURLConnection.HTTP_NO_CONTENT
               && status != HttpURLConnection.HTTP_UNAUTHORIZED;
@@ -122,7 +132,7 @@ final class ClientExchange implements AutoCloseable {
       isCut = e instanceof JsonEOFException;
     }
     if (isCut) {
-      throw new IOException("the connection broke within the reply");
+      throw new IOException(CUT);
     }
     return new PeerReply(
         peer,
@@ -130,6 +140,24 @@ final class ClientExchange implements AutoCloseable {
         json,
         Duration.ofSeconds(connection.getHeaderFieldInt("Retry-After", 0)),
         connection.getHeaderField("Allot-Slow") != null,
-        connection.getHeaderField("Allot-Owner"));
+        connection.getHeaderField("Allot-Owner"),
+        output);
+  }
+
+  private Output readOutput(InputStream in) throws IOException {
+    int length = connection.getContentLength();
+    byte[] bytes = new byte[Math.max(0, length)];
+    String ended = connection.getHeaderField("Allot-Ended");
+    boolean hasAllHeaders = "true".equals(ended) || "false".equals(ended);
+    if (!hasAllHeaders || in.readNBytes(bytes, 0, bytes.length) != length) {
+      throw new IOException(CUT);
+    }
+    String file = connection.getHeaderField("Allot-File");
+    return new Output(
+        connection.getHeaderFieldInt("Allot-Attempt", 0),
+        connection.getHeaderFieldLong("Allot-Offset", 0),
+        bytes,
+        Boolean.parseBoolean(ended),
+        file == null ? null : URLDecoder.decode(file, UTF_8));
   }
 }

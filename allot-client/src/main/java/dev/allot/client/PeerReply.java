@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Json;
+import dev.allot.api.Output;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param slow the peer says that another would serve the next call sooner
  * @param owner the header {@code Allot-Owner}; see {@link Owners}
+ * @param output the body, if it is a task's output and not JSON
  */
 record PeerReply(
     URI peer,
@@ -25,7 +27,8 @@ record PeerReply(
     JsonNode body,
     Duration retryAfter,
     boolean slow,
-    @Nullable String owner) {
+    @Nullable String owner,
+    @Nullable Output output) {
 
   /** Ignores unknown fields, so that an old client works with newer peers. */
   static final ObjectMapper JSON =

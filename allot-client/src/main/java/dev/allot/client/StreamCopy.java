@@ -76,6 +76,7 @@ final class StreamCopy {
   /** Returns false if the attempt ceased to matter before its end. */
   boolean untilEnd(Task first) throws IOException {
     var poll = new TaskPoll(client, id);
+    var pieces = new ReadAhead(query -> client.output(id, query));
     Task task = first;
     long progressNs = System.nanoTime();
     while (!abandoned && wanted <= task.attempts()) {
@@ -89,7 +90,7 @@ final class StreamCopy {
       Output piece = null;
       String cause = "it was cut short";
       try {
-        piece = client.output(id, new OutputQuery(wanted, stream, wantedOffset(), HOLD_MS, true));
+        piece = pieces.read(new OutputQuery(wanted, stream, wantedOffset(), HOLD_MS, true));
       } catch (ApiException e) {
         boolean isGone = e.error().code() == ApiError.Code.NOT_FOUND;
         if (isOver && !isEarlier && !isGone) {

@@ -14,12 +14,13 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A listing's tasks. It reads a page only when the last one is used up. */
+/** A listing's tasks. Once the caller has used up a page, it keeps the next on its way. */
 final class TaskPages extends Spliterators.AbstractSpliterator<Task> {
   private final Function<@Nullable String, TaskPage> pageAfter;
   private final Deque<Task> unread = new ArrayDeque<>();
   private final List<Integer> unreachable = new ArrayList<>();
   private @Nullable String cursor;
+  private @Nullable Prefetch<TaskPage> coming;
   private boolean ended;
 
   TaskPages(Function<@Nullable String, TaskPage> pageAfter) {
@@ -30,13 +31,18 @@ final class TaskPages extends Spliterators.AbstractSpliterator<Task> {
   @Override
   public boolean tryAdvance(Consumer<? super Task> action) {
     while (unread.isEmpty() && !ended) {
-      TaskPage page = pageAfter.apply(cursor);
+      boolean isFirst = cursor == null;
+      Prefetch<TaskPage> begun = coming;
+      coming = null;
+      TaskPage page = begun == null ? pageAfter.apply(cursor) : begun.get();
       unread.addAll(page.tasks());
       if (page.unreachableShards() != null) {
         unreachable.addAll(page.unreachableShards());
       }
       cursor = page.next();
       ended = cursor == null;
+      String next = cursor;
+      coming = isFirst || ended ? null : new Prefetch<>(() -> pageAfter.apply(next));
     }
     if (!unread.isEmpty()) {
       action.accept(unread.removeFirst());

@@ -10,7 +10,6 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
-import dev.allot.api.Output;
 import dev.allot.api.Task;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -140,7 +139,14 @@ class FollowingTest {
     if (printed instanceof ApiError.Code code) {
       reply(exchange, code.httpStatus(), Map.of("error", new ApiError(code, "no")));
     } else {
-      reply(exchange, 200, new Output(attempt, 0, printed.toString().getBytes(UTF_8), true));
+      byte[] bytes = printed.toString().getBytes(UTF_8);
+      try (exchange) {
+        exchange.getResponseHeaders().add("Allot-Attempt", "" + attempt);
+        exchange.getResponseHeaders().add("Allot-Offset", "0");
+        exchange.getResponseHeaders().add("Allot-Ended", "true");
+        exchange.sendResponseHeaders(200, bytes.length == 0 ? -1 : bytes.length);
+        exchange.getResponseBody().write(bytes);
+      }
     }
   }
 

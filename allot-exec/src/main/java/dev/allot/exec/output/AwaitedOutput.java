@@ -38,10 +38,12 @@ final class AwaitedOutput {
     byFile.put(file, first.readTo(readerAt.orElse(bytes), nowMs));
   }
 
-  synchronized void read(String file, Runner.Output piece) {
-    long offset = piece.offset() + piece.bytes().length;
+  /** {@code lacking} counts the bytes before the piece that its caller has yet to get. */
+  synchronized void read(String file, Runner.Output piece, int lacking) {
+    long offset = piece.offset() + (lacking > 0 ? -lacking : piece.bytes().length);
     byFile.computeIfPresent(
-        file, (_, wait) -> piece.ended() ? null : wait.readTo(offset, clock.millis()));
+        file,
+        (_, wait) -> piece.ended() && lacking == 0 ? null : wait.readTo(offset, clock.millis()));
   }
 
   synchronized void expire() {

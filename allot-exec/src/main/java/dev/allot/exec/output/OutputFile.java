@@ -1,5 +1,7 @@
 package dev.allot.exec.output;
 
+import static dev.allot.api.OutputQuery.PIECE_BYTES;
+
 import dev.allot.env.Runner;
 import java.io.Closeable;
 import java.io.IOException;
@@ -24,7 +26,6 @@ public final class OutputFile implements Closeable {
   public static final int RING_BYTES = 7 << 20;
   private static final int HEADER_BYTES = 2 * Integer.BYTES + Long.BYTES;
   private static final int BLOCK_BYTES = 64 << 10;
-  private static final int MOST_READ_BYTES = 256 << 10;
 
   /** As data format 1 has it. */
   private static final int ENDED_WITHOUT_CHECKSUM = 1;
@@ -113,8 +114,8 @@ public final class OutputFile implements Closeable {
     if (start >= HEAD_BYTES) {
       start = Math.max(start, totalBytes - RING_BYTES + (open && !writing ? BLOCK_BYTES : 0));
     }
-    long available = Math.min(totalBytes - start, contiguousBytes(start));
-    byte[] bytes = new byte[(int) Math.min(available, MOST_READ_BYTES)];
+    // The head and the ring are whole pieces, so no piece wraps.
+    byte[] bytes = new byte[(int) Math.min(totalBytes - start, PIECE_BYTES - start % PIECE_BYTES)];
     file.seek(position(start));
     file.readFully(bytes);
     return new Runner.Output(start, bytes, !open && start + bytes.length == totalBytes);
@@ -136,7 +137,7 @@ public final class OutputFile implements Closeable {
 
   private int checksumOfContents() throws IOException {
     var crc = new CRC32C();
-    byte[] buffer = new byte[(int) Math.min(size(), MOST_READ_BYTES)];
+    byte[] buffer = new byte[(int) Math.min(size(), BLOCK_BYTES)];
     file.seek(HEADER_BYTES);
     for (long left = size() - HEADER_BYTES; left > 0; left -= buffer.length) {
       int count = (int) Math.min(left, buffer.length);
@@ -169,12 +170,5 @@ public final class OutputFile implements Closeable {
   private static long position(long offset) {
     return HEADER_BYTES
         + (offset < HEAD_BYTES ? offset : HEAD_BYTES + (offset - HEAD_BYTES) % RING_BYTES);
-  }
-
-  /** The bytes from {@code offset} to the end of the head or the ring. */
-  private static long contiguousBytes(long offset) {
-    return offset < HEAD_BYTES
-        ? HEAD_BYTES - offset
-        : RING_BYTES - (offset - HEAD_BYTES) % RING_BYTES;
   }
 }

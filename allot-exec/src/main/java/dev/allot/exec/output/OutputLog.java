@@ -117,11 +117,12 @@ public final class OutputLog {
     }
     long nowMs = clock.millis();
     if (query.reader()) {
-      readUpTo = Math.max(readUpTo, query.offset());
+      readUpTo = Math.max(readUpTo, query.offset() - query.ahead());
       readerUntilMs = nowMs + READER_LEASE.toMillis();
     }
     long waitMs = waiting.size() < MOST_WAITING_QUERIES ? query.waitMs() : 0;
-    waiting.add(new Waiting(query.offset(), nowMs + waitMs, query.reader(), reply));
+    waiting.add(
+        new Waiting(query.offset(), nowMs + waitMs, query.reader() && query.ahead() == 0, reply));
     wake();
     return true;
   }

@@ -128,7 +128,7 @@ public final class OutputStore implements AutoCloseable {
     Consumer<Runner.@Nullable Output> answer =
         piece -> {
           if (piece != null) {
-            awaited.read(fileName(task, attempt.number(), query.stream()), piece);
+            awaited.read(fileName(task, attempt.number(), query.stream()), piece, query.ahead());
           }
           reply.accept(piece);
         };

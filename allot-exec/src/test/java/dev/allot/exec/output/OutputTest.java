@@ -213,6 +213,21 @@ class OutputTest {
   }
 
   @Test
+  void aReaderThatAsksAheadIsNotTakenToHaveTheBytesBetween() {
+    OutputStore store = open();
+    RunOutput run = begin(store, launch("task", TaskRequest.builder("a").followed(true)));
+    var _ = run.stdout().append(ByteBuffer.allocate(6 << 20));
+    var last = new OutputQuery(1, STDOUT, 5 << 20, 0, true, 5 << 20);
+
+    assertThat(ask(store, "task", last).join().bytes()).hasSize(OutputQuery.PIECE_BYTES);
+    assertThat(run.stdout().append(ByteBuffer.allocate(0))).as("it has room").isFalse();
+
+    store.end(run, true);
+    assertThat(ask(store, "task", last).join().ended()).isTrue();
+    assertThat(store.isAwaited()).isTrue();
+  }
+
+  @Test
   void aReaderThatHasGoneHoldsTheCommandOnlyForItsLease() {
     RunOutput run = begin(open(), launch("task", TaskRequest.builder("a").followed(true)));
     assertThat(run.stdout().append(ByteBuffer.allocate(OutputFile.RING_BYTES))).isFalse();

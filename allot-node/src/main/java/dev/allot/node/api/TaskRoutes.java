@@ -1,5 +1,6 @@
 package dev.allot.node.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
@@ -25,6 +26,8 @@ import dev.allot.node.http.ApiResponse;
 import dev.allot.node.http.Route;
 import dev.allot.task.TaskRules;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.net.URLEncoder;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -67,7 +70,7 @@ final class TaskRoutes {
         Route.post("/v1/tasks/{id}/requeue", Access.TEAM, this::requeue),
         Route.get("/v1/tasks/{id}/why", Access.TEAM, TaskRoutes::why),
         Route.get("/v1/tasks/{id}/output", Access.TEAM, TaskRoutes::output)
-            .withQuery("attempt", "stream", "offset", "wait", "reader"));
+            .withQuery("attempt", "stream", "offset", "wait", "reader", "ahead", "raw"));
   }
 
   private TaskBatch batchOf(ApiRequest request) {
@@ -188,11 +191,28 @@ final class TaskRoutes {
         isSecond(request, "stream", "stdout", "stderr")
             ? Output.Stream.STDERR
             : Output.Stream.STDOUT;
-    boolean reader = isSecond(request, "reader", "false", "true");
-    var query = new OutputQuery(attempt, stream, offset, waitMs(request), reader);
+    long ahead = requireNonNullElse(request.number("ahead", 0, Integer.MAX_VALUE), 0L);
+    var query =
+        new OutputQuery(
+            attempt, stream, offset, waitMs(request), request.flag("reader"), (int) ahead);
+    boolean raw = request.flag("raw");
     return TaskNames.idIn(request)
         .thenCompose(
-            id -> request.pool().<Output>json((api, reply) -> api.output(id, query, reply)));
+            id -> request.pool().<Output>call((api, reply) -> api.output(id, query, reply)))
+        .thenApply(piece -> raw ? asBytes(piece) : ApiResponse.json(piece));
+  }
+
+  private static ApiResponse asBytes(Output piece) {
+    var headers = new LinkedHashMap<String, String>();
+    headers.put("Allot-Attempt", String.valueOf(piece.attempt()));
+    headers.put("Allot-Offset", String.valueOf(piece.offset()));
+    if (piece.file() != null) {
+      headers.put("Allot-File", URLEncoder.encode(piece.file(), UTF_8).replace("+", "%20"));
+    }
+    // Last, so that a client can tell that no header was cut off.
+    headers.put("Allot-Ended", String.valueOf(piece.ended()));
+    return new ApiResponse(
+        HttpResponseStatus.OK.code(), "application/octet-stream", piece::bytes, 1, headers);
   }
 
   /** Reads a parameter that has two values, of which the first is the default. */

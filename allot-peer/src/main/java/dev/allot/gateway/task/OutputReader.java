@@ -62,14 +62,7 @@ public final class OutputReader {
               } else if (toCome) {
                 long nextMs =
                     Math.min(query.waitMs(), Math.clamp(2 * holdMs, FIRST_LOOK_MS, LAST_LOOK_MS));
-                var rest =
-                    new OutputQuery(
-                        wanted,
-                        query.stream(),
-                        query.offset(),
-                        query.waitMs() - nextMs,
-                        query.reader());
-                read(text, rest, nextMs, reply);
+                read(text, query.ofAttempt(wanted, query.waitMs() - nextMs), nextMs, reply);
               } else if (wanted < 1 || wanted > task.attempts()) {
                 reply.fail(
                     new ApiError(
@@ -106,9 +99,7 @@ public final class OutputReader {
             ? task.peers().get(attempt - 1)
             : requireNonNull(requireNonNull(task.result()).peer());
     Iterator<PeerId> holders = holders(new PeerId(HexFormat.fromHexDigitsToLong(ranOn))).iterator();
-    var exact =
-        new OutputQuery(attempt, query.stream(), query.offset(), query.waitMs(), query.reader());
-    askNext(holders, task, exact, reply);
+    askNext(holders, task, query.ofAttempt(attempt, query.waitMs()), reply);
   }
 
   private void askNext(
@@ -122,7 +113,7 @@ public final class OutputReader {
     // A silent peer is likely dead, and the reader should soon hear of the next attempt.
     boolean answers = router.answers(worker);
     long holdMs = answers ? Math.min(query.waitMs(), MAX_HOLD_MS) : 0;
-    var exact = new OutputQuery(attempt, query.stream(), query.offset(), holdMs, query.reader());
+    OutputQuery exact = query.ofAttempt(attempt, holdMs);
     rpc.ask(
         worker,
         id ->

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.allot.api.Job;
 import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
 import dev.allot.api.Result;
 import dev.allot.api.Task;
 import dev.allot.api.TaskQuery;
@@ -14,6 +15,7 @@ import dev.allot.cli.job.JobWatcher;
 import dev.allot.cli.output.JobText;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
+import dev.allot.client.Prefetch;
 import dev.allot.task.Reruns;
 import dev.allot.task.TaskRules;
 import java.io.BufferedOutputStream;
@@ -21,6 +23,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -39,6 +42,9 @@ final class JobLogsCommand extends Subcommand {
   /** Past this, output is not kept from the listing, and is read again in its turn. */
   private static final long MAX_BYTES_KEPT = 128 << 20;
 
+  /** The JDK keeps five connections to a peer, and any more would each cost a handshake. */
+  private static final int MOST_COMING = 4;
+
   private static final Duration PAUSE = Duration.ofMillis(500);
 
   @Mixin final NamedJob job = new NamedJob();
@@ -53,15 +59,22 @@ final class JobLogsCommand extends Subcommand {
 
   @Mixin final ConnectionOptions connection = new ConnectionOptions();
 
+  private final Map<Piece, Prefetch<Output>> coming = new HashMap<>();
   private long bytesKept;
   private long unfinished;
   private long unsuccessful;
   private boolean whole = true;
 
-  /** The streams are null unless the listing had them whole. */
+  private record Piece(String id, OutputQuery query) {}
+
+  /** A stream is null unless the listing had it whole. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Listed(
       String id, Task.State state, int attempts, byte @Nullable [] out, byte @Nullable [] err) {
+    byte @Nullable [] whole(Output.Stream stream) {
+      return stream == Output.Stream.STDOUT ? out : err;
+    }
+
     boolean finished() {
       return state != Task.State.WAITING && state != Task.State.RUNNING;
     }
@@ -84,7 +97,11 @@ final class JobLogsCommand extends Subcommand {
         .forEach(task -> tasks.put(ItemOrder.of(task), keep(task)));
     takeFromRerun(client, lane, job.name, tasks);
     OutputStream out = new BufferedOutputStream(host().stdio().out());
+    Iterator<Listed> later = tasks.values().iterator();
     for (Map.Entry<ItemOrder, Listed> entry : tasks.entrySet()) {
+      while (coming.size() < MOST_COMING && later.hasNext()) {
+        prefetch(client, later.next());
+      }
       print(client, Text.printable(entry.getKey().key()), entry.getValue(), out);
     }
     out.flush();
@@ -136,19 +153,47 @@ final class JobLogsCommand extends Subcommand {
   }
 
   private Listed keep(Task task) {
-    Result result = task.result();
-    boolean plain = task.stdoutFile() == null && task.stderrFile() == null;
-    if (result != null && result.exitCode() != null && plain && bytesKept < MAX_BYTES_KEPT) {
-      Output out = result.output(Output.Stream.STDOUT, 0);
-      Output err = result.output(Output.Stream.STDERR, 0);
-      if (out != null && err != null && out.offset() + err.offset() == 0) {
-        bytesKept += out.end() + err.end();
-        return new Listed(task.id(), task.state(), task.attempts(), out.bytes(), err.bytes());
-      }
-    }
     // A skipped task has printed nothing, and is no failure.
     Task.State state = task.wasSkipped() ? Task.State.SUCCEEDED : task.state();
-    return new Listed(task.id(), state, task.attempts(), null, null);
+    return new Listed(
+        task.id(),
+        state,
+        task.attempts(),
+        keep(task, Output.Stream.STDOUT),
+        keep(task, Output.Stream.STDERR));
+  }
+
+  private byte @Nullable [] keep(Task task, Output.Stream stream) {
+    Result result = task.result();
+    boolean plain = task.stdoutFile() == null && task.stderrFile() == null;
+    if (result == null || result.exitCode() == null || !plain || bytesKept >= MAX_BYTES_KEPT) {
+      return null;
+    }
+    Output tail = result.output(stream, 0);
+    if (tail == null || tail.offset() > 0) {
+      return null;
+    }
+    bytesKept += tail.end();
+    return tail.bytes();
+  }
+
+  private void prefetch(AllotClient client, Listed task) {
+    for (Output.Stream stream : Output.Stream.values()) {
+      if (task.finished() && task.attempts() > 0 && task.whole(stream) == null) {
+        OutputQuery first = OutputQuery.of(task.attempts(), stream, 0);
+        coming.put(
+            new Piece(task.id(), first), new Prefetch<>(() -> client.output(task.id(), first)));
+      }
+    }
+  }
+
+  private Output piece(AllotClient client, Listed task, OutputQuery query) {
+    byte[] listed = task.whole(query.stream());
+    if (listed != null) {
+      return new Output(task.attempts(), 0, listed, true);
+    }
+    Prefetch<Output> begun = coming.remove(new Piece(task.id(), query));
+    return begun == null ? client.output(task.id(), query) : begun.get();
   }
 
   private void print(AllotClient client, String name, Listed listed, OutputStream out)
@@ -174,7 +219,9 @@ final class JobLogsCommand extends Subcommand {
       }
     } else if (listed.attempts() > 0) {
       out.flush();
-      var copier = new OutputCopier(client, host().stdio(), err(), name + ": ");
+      var copier =
+          new OutputCopier(
+              (_, query) -> piece(client, listed, query), host().stdio(), err(), name + ": ");
       copier.copy(listed.id(), listed.attempts(), false);
       whole &= copier.wasWhole();
     }

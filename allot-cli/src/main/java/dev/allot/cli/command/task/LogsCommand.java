@@ -38,7 +38,7 @@ public final class LogsCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     AllotClient client = connection.open(host());
-    var copier = new OutputCopier(client, host().stdio(), err(), "");
+    var copier = new OutputCopier(client::output, host().stdio(), err(), "");
     Task task = NamedTask.call(client, id, "logs", client::task);
     if (attempt != null) {
       if (attempt < 1 || attempt > task.attempts()) {

@@ -9,7 +9,6 @@ import dev.allot.api.OutputQuery;
 import dev.allot.api.Task;
 import dev.allot.cli.command.Stdio;
 import dev.allot.cli.output.Text;
-import dev.allot.client.AllotClient;
 import dev.allot.task.KeptOutput;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -19,12 +18,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 
 /** Copies what is kept of an attempt's streams to their like, and says where some is missing. */
 final class OutputCopier {
   static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-  private final AllotClient client;
+  private final BiFunction<String, OutputQuery, Output> pieces;
   private final Stdio stdio;
   private final PrintWriter err;
   private final String prefix;
@@ -32,9 +32,10 @@ final class OutputCopier {
   private boolean silent;
 
   /** {@code prefix} goes before each notice. */
-  OutputCopier(AllotClient client, Stdio stdio, PrintWriter err, String prefix) {
+  OutputCopier(
+      BiFunction<String, OutputQuery, Output> pieces, Stdio stdio, PrintWriter err, String prefix) {
     this.prefix = prefix;
-    this.client = client;
+    this.pieces = pieces;
     this.stdio = stdio;
     this.err = err;
   }
@@ -130,7 +131,7 @@ final class OutputCopier {
 
     /** Returns whether it had any bytes. */
     private boolean copyPiece() throws IOException {
-      Output piece = client.output(id, OutputQuery.of(attempt, stream, offset));
+      Output piece = pieces.apply(id, OutputQuery.of(attempt, stream, offset));
       if (piece.file() != null && !inFile) {
         inFile = true;
         say("it is sent to the file " + piece.file());
