@@ -81,10 +81,10 @@ final class Polls {
     }
   }
 
-  /** Returns how late the answer was. */
+  /** Returns how late the answer was. One from a peer that is polled no more is too late. */
   long answered(PeerId from, long echoMs) {
     PolledPeer peer = peers.get(from);
-    return peer == null ? 0 : peer.answered(echoMs, self.nowMs()) - peer.roundTripMs();
+    return peer == null ? Long.MAX_VALUE : peer.answered(echoMs, self.nowMs()) - peer.roundTripMs();
   }
 
   /**

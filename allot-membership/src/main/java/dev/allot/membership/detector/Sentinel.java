@@ -79,7 +79,10 @@ public final class Sentinel {
 
   public void tick() {
     // A pool of three commits nothing without any one of them, whoever owns its shards.
-    boolean useful = self.seated() && self.view().roster().stable().size() > ReplicaSet.COPIES;
+    List<Member> stable = self.view().roster().stable();
+    boolean useful =
+        self.seated()
+            && (stable.size() > ReplicaSet.COPIES || stable.stream().anyMatch(Member::onProbation));
     List<Member> sentinels = useful ? sentinels() : List.of();
     onDuty = sentinels.contains(self.member());
     if (onDuty) {

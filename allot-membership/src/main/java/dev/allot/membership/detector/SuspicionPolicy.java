@@ -194,10 +194,11 @@ public final class SuspicionPolicy {
   private boolean counts(Accusation accusation, ViewDraft draft) {
     Member accuser = draft.member(accusation.accuser());
     if (accuser != null
-        && accuser.silent()
+        && accuser.onProbation()
         && accusation.evidence() != Evidence.REFUSED
         && self.view().roster().trusted() > ReplicaSet.COPIES) {
-      return false; // One that loses packets finds healthy peers silent.
+      // One that loses packets, or has just been cut off, finds healthy peers silent.
+      return false;
     }
     return Stream.of(accusation.accuser(), accusation.subject())
         .allMatch(
