@@ -4,6 +4,8 @@ import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.membership.MembershipMessage.Beat;
 import dev.allot.membership.MembershipMessage.Beckon;
+import dev.allot.membership.MembershipMessage.CheckIn;
+import dev.allot.membership.MembershipMessage.CheckedIn;
 import dev.allot.membership.MembershipMessage.Decided;
 import dev.allot.membership.MembershipMessage.Dismissed;
 import dev.allot.membership.MembershipMessage.FetchView;
@@ -49,6 +51,15 @@ final class Inbox {
 
     switch (message) {
       case Beat beat -> beat(from, beat);
+      case CheckIn checkIn -> {
+        if (self.admitted() && !self.workerOnly()) {
+          parts.wards.receive(from, checkIn);
+        }
+      }
+      case CheckedIn answer -> {
+        parts.checkIns.receive(from, answer);
+        parts.feed.heardOf(answer.epoch(), answer.watcher());
+      }
       case Petitions batch -> {
         parts.forwarder.receive(from, batch, self.admitted() || parts.joiner.recovering());
         parts.feed.heardOf(batch.epoch(), batch.replyTo());

@@ -41,6 +41,26 @@ public sealed interface MembershipMessage extends Message {
       @Nullable Address replyTo)
       implements MembershipMessage {}
 
+  /**
+   * A worker's sign of life to one of its watchers.
+   *
+   * @param nextInMs when to expect the next one
+   * @param hears whether that watcher's answers reach it, without which it counts as silent
+   * @param follows whether it wants the news of later views from that watcher
+   */
+  record CheckIn(
+      long epoch, long sentAtMs, long nextInMs, boolean hears, boolean follows, Address replyTo)
+      implements MembershipMessage {}
+
+  /**
+   * The watcher's answer.
+   *
+   * @param epoch the least that the worker should have
+   * @param majorityAgeMs for how long the watcher has not heard of a majority of the voters
+   */
+  record CheckedIn(long epoch, long echoMs, long majorityAgeMs, Address watcher)
+      implements MembershipMessage {}
+
   /** Petitions on their way to a proposer. With none, it only asks for a receipt. */
   record Petitions(
       long pool,

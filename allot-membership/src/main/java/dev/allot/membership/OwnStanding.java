@@ -1,11 +1,14 @@
 package dev.allot.membership;
 
+import static dev.allot.membership.detector.VoterLiveness.ADRIFT_MS;
+
 import com.google.common.collect.Maps;
 import dev.allot.env.PeerId;
 import dev.allot.membership.Petition.Plea;
 import dev.allot.membership.Petition.Resignation;
 import dev.allot.membership.consensus.LeaveRules;
 import dev.allot.membership.consensus.PetitionForwarder;
+import dev.allot.membership.detector.CheckIns;
 import dev.allot.membership.detector.Heartbeats;
 import dev.allot.membership.detector.LocalHealth;
 import dev.allot.membership.detector.VoterLiveness;
@@ -22,9 +25,6 @@ public final class OwnStanding {
   /** The worker needs up to a second more to hold every task, and has promised that in 10 s. */
   private static final long OUT_OF_TOUCH_MS = 9000;
 
-  /** Gossip brings a majority's news in 1 to 3 s. Older than this, something is wrong. */
-  private static final long ADRIFT_MS = 6000;
-
   private static final long FIRST_HOLD_MS = 250;
   private static final long MAX_HOLD_MS = 3000;
   private static final long FORGIVE_AFTER_MS = 60_000;
@@ -38,6 +38,7 @@ public final class OwnStanding {
   private final Self self;
   private final LocalHealth health;
   private final Heartbeats heartbeats;
+  private final CheckIns checkIns;
   private final VoterLiveness liveness;
   private final PetitionForwarder forwarder;
   private final ViewFeed feed;
@@ -59,12 +60,14 @@ public final class OwnStanding {
       Self self,
       LocalHealth health,
       Heartbeats heartbeats,
+      CheckIns checkIns,
       VoterLiveness liveness,
       PetitionForwarder forwarder,
       ViewFeed feed) {
     this.self = self;
     this.health = health;
     this.heartbeats = heartbeats;
+    this.checkIns = checkIns;
     this.liveness = liveness;
     this.forwarder = forwarder;
     this.feed = feed;
@@ -73,6 +76,11 @@ public final class OwnStanding {
   void drain() {
     draining = true;
     askNow();
+  }
+
+  /** Nothing needs a worker's disk, so any removal ends its drain. */
+  boolean drainEndsWithRemoval() {
+    return self.workerOnly() && draining && !stopping;
   }
 
   void stop() {
@@ -138,7 +146,7 @@ public final class OwnStanding {
 
   void tick() {
     noteTouch();
-    if (suspect && !heartbeats.steady()) {
+    if (suspect && !(self.workerOnly() ? checkIns.steady() : heartbeats.steady())) {
       unsteadyAtMs = self.nowMs();
     }
     if (self.nowMs() >= nextAskAtMs) {

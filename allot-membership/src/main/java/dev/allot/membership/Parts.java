@@ -5,6 +5,7 @@ import dev.allot.membership.consensus.Acceptor;
 import dev.allot.membership.consensus.PetitionForwarder;
 import dev.allot.membership.consensus.Proposer;
 import dev.allot.membership.consensus.RoomMaker;
+import dev.allot.membership.detector.CheckIns;
 import dev.allot.membership.detector.Crowding;
 import dev.allot.membership.detector.Heartbeats;
 import dev.allot.membership.detector.LocalHealth;
@@ -12,6 +13,7 @@ import dev.allot.membership.detector.RemovalPolicy;
 import dev.allot.membership.detector.Sluggishness;
 import dev.allot.membership.detector.SuspicionPolicy;
 import dev.allot.membership.detector.VoterLiveness;
+import dev.allot.membership.detector.Wards;
 import dev.allot.membership.detector.Witnesses;
 import dev.allot.membership.join.JoinSponsor;
 import dev.allot.membership.join.Joiner;
@@ -29,6 +31,8 @@ public final class Parts {
   public final Witnesses witnesses;
   final Sluggishness sluggishness;
   public final Heartbeats heartbeats;
+  public final CheckIns checkIns;
+  public final Wards wards;
   final ViewFeed feed;
   public final Joiner joiner;
   public final Acceptor acceptor;
@@ -46,7 +50,16 @@ public final class Parts {
     witnesses = new Witnesses(self);
     sluggishness = new Sluggishness(loop);
     heartbeats = new Heartbeats(self, health, liveness, witnesses, sluggishness, this::submit);
-    feed = new ViewFeed(self, heartbeats::neighbours, install);
+    checkIns = new CheckIns(self, health, liveness);
+    wards = new Wards(self, health, liveness, this::submit);
+    feed =
+        new ViewFeed(
+            self,
+            () ->
+                java.util.stream.Stream.concat(
+                        heartbeats.neighbours().stream(), wards.followers().stream())
+                    .toList(),
+            install);
     joiner = new Joiner(self, health);
     acceptor = new Acceptor(self, feed, joiner);
     roomMaker = new RoomMaker(self);
@@ -54,8 +67,8 @@ public final class Parts {
     removalPolicy = new RemovalPolicy(self, health, crowding);
     SuspicionPolicy suspicionPolicy = new SuspicionPolicy(self, witnesses, removalPolicy);
     proposer = new Proposer(self, suspicionPolicy, removalPolicy, crowding, feed, joiner);
-    forwarder = new PetitionForwarder(self, proposer, health, liveness);
-    standing = new OwnStanding(self, health, heartbeats, liveness, forwarder, feed);
+    forwarder = new PetitionForwarder(self, proposer, health, liveness, checkIns);
+    standing = new OwnStanding(self, health, heartbeats, checkIns, liveness, forwarder, feed);
     sponsor =
         new JoinSponsor(self, joiner, forwarder::submit, proposer::waitingFor, standing::inTouch);
     refresher = new ViewRefresher(self, forwarder);

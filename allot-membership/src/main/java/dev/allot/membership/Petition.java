@@ -17,6 +17,17 @@ public sealed interface Petition {
   /** A member that cannot reach some other says that it is there itself, before it is accused. */
   record Presence(PeerId member) implements Petition {}
 
+  /**
+   * A watcher's whole word on workers, which replaces its last.
+   *
+   * @param missing those that it answers for, and does not hear
+   * @param refused those of them at whose addresses nothing listens
+   * @param visiting those that it hears, although others answer for them
+   */
+  record Attendance(
+      PeerId watcher, long epoch, List<PeerId> missing, List<PeerId> refused, List<PeerId> visiting)
+      implements Petition {}
+
   /** What an accusation rests on, weakest first. */
   enum Evidence {
     /** A neighbour's beats have stopped. */

@@ -122,6 +122,7 @@ public final class ViewKeeper implements Membership {
     }
     parts.liveness.tick();
     parts.heartbeats.tick();
+    parts.checkIns.tick();
     parts.standing.tick();
     ticks++;
     watchSuspects(elapsedMs);
@@ -187,6 +188,8 @@ public final class ViewKeeper implements Membership {
     }
     if (self.admitted()) {
       parts.heartbeats.refused(address);
+      parts.checkIns.refused(address);
+      parts.wards.refused(address);
     } else {
       parts.joiner.refused(address);
     }
@@ -299,6 +302,7 @@ public final class ViewKeeper implements Membership {
   @Override
   public boolean drained() {
     return inbox.dismissedAsDrained
+        || parts.standing.drainEndsWithRemoval()
         || (self.hasView() && new LeaveRules(self.view()).drained(self.id()));
   }
 

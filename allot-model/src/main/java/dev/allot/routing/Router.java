@@ -87,6 +87,15 @@ public final class Router {
     if (owners.contains(peer)) {
       return peer;
     }
+    Member member = view.member(peer);
+    if (member != null && member.workerOnly()) {
+      // It has links to both already, so neither a start nor a failover waits for a handshake.
+      for (Member watcher : view.watchers().usualOf(peer)) {
+        if (owners.contains(watcher.id()) && answers(watcher.id())) {
+          return watcher.id();
+        }
+      }
+    }
     int count = view.shards().count();
     int first = Hashing.consistentHash(peer.bits(), count);
     for (int step = 0; step < count; step++) {

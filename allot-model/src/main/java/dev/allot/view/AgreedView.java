@@ -167,7 +167,9 @@ public final class AgreedView implements View {
     Stream<Member> going =
         decree.removed().stream()
             .filter(_ -> decree.wallMs() != 0)
-            .map(removed -> asGone(requireNonNull(roster.get(removed)), decree.wallMs()));
+            .map(removed -> requireNonNull(roster.get(removed)))
+            .filter(removed -> !removed.workerOnly())
+            .map(removed -> asGone(removed, decree.wallMs()));
     Multiset<Member.State> seen = EnumMultiset.create(Member.State.class);
     return Stream.concat(going, gone.stream())
         .filter(member -> admitted.stream().noneMatch(newcomer -> newcomer.succeeds(member)))
@@ -243,6 +245,11 @@ public final class AgreedView implements View {
   /** The peers that decide the next view, in the order in which they offer to propose it. */
   public List<Member> voters() {
     return voters;
+  }
+
+  @Override
+  public Watchers watchers() {
+    return new Watchers(voters.subList(0, voters.size() - stoppedVoters.size()));
   }
 
   /** They are the last of the voters. */

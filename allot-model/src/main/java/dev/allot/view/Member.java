@@ -106,6 +106,17 @@ public record Member(
     return state == State.UP && !cordoned;
   }
 
+  /** Whether both are in one zone, or in one building if their zones are paths. */
+  boolean sharesZoneWith(Member other) {
+    int length = outerLength(zone);
+    return length == outerLength(other.zone) && zone.regionMatches(0, other.zone, 0, length);
+  }
+
+  private static int outerLength(String zone) {
+    int slash = zone.indexOf('/');
+    return slash < 0 ? zone.length() : slash;
+  }
+
   /** Whether both are lives of one peer: they have one disk, or one node id. */
   public boolean samePeerAs(Member other) {
     return disk == other.disk || (node != null && node.equals(other.node));

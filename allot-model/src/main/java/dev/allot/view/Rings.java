@@ -6,9 +6,9 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * Who watches whom. The members that are not suspect stand on four rings, each in another random
- * order, and a peer's neighbours are the next ones either way on each. That gives every peer about
- * eight links in a well-connected graph, and a join or a removal changes only a few of them.
+ * Who watches whom. The stable members that are not suspect stand on four rings, each in another
+ * random order, and a peer's neighbours are the next ones either way on each. That gives every peer
+ * about eight links in a well-connected graph, and a join or a removal changes only a few of them.
  */
 final class Rings {
   private static final int COUNT = 4;

@@ -79,7 +79,8 @@ public final class Roster {
     long[] nextIds = SortedLongs.replace(ids, dropped, bitsOf(changed.stream()).toArray());
     Member[] next = placedAt(nextIds);
     changed.forEach(member -> next[Arrays.binarySearch(nextIds, member.id().bits())] = member);
-    Stream<Member> trusted = changed.stream().filter(m -> m.state() != Member.State.SUSPECT);
+    Stream<Member> trusted =
+        changed.stream().filter(m -> m.state() != Member.State.SUSPECT && !m.workerOnly());
     return new Roster(next, nextIds, rings.replace(dropped, bitsOf(trusted).toArray()));
   }
 

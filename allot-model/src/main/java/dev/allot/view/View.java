@@ -30,11 +30,20 @@ public interface View {
   }
 
   /**
-   * The latest peers that were removed and have not come back, newest first. One that died is
-   * suspect since it fell silent, and one that asked to leave is draining since it left.
+   * The latest stable peers that were removed and have not come back, newest first. One that died
+   * is suspect since it fell silent, and one that asked to leave is draining since it left.
    */
   default List<Member> gone() {
     return List.of();
+  }
+
+  default Watchers watchers() {
+    return new Watchers(List.of());
+  }
+
+  /** The peers to which that member keeps standing links: those that watch it. */
+  default List<Member> neighboursOf(Member member) {
+    return member.workerOnly() ? watchers().usualOf(member.id()) : roster().neighbours(member.id());
   }
 
   /** The voters that are members no more, but are expected back. */

@@ -70,7 +70,7 @@ final class PoolClock implements Loop {
   /** While it is outvoted it asks at every tick, as the others' dates may have been reset too. */
   private void ask() {
     View known = requireNonNull(view);
-    List<Member> neighbours = known.roster().neighbours(context.self());
+    List<Member> neighbours = known.neighboursOf(requireNonNull(known.member(context.self())));
     readings.keySet().retainAll(neighbours.stream().map(Member::id).toList());
     boolean outvoted = correctionMicros(loop.wallMicros()) != 0;
     for (Member neighbour : neighbours) {

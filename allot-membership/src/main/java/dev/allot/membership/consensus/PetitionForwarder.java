@@ -11,9 +11,11 @@ import dev.allot.membership.MembershipMessage.PetitionReceipt;
 import dev.allot.membership.MembershipMessage.Petitions;
 import dev.allot.membership.Petition;
 import dev.allot.membership.Petition.Accusation;
+import dev.allot.membership.Petition.Attendance;
 import dev.allot.membership.Petition.Evidence;
 import dev.allot.membership.Petition.Presence;
 import dev.allot.membership.Self;
+import dev.allot.membership.detector.CheckIns;
 import dev.allot.membership.detector.LocalHealth;
 import dev.allot.membership.detector.VoterLiveness;
 import dev.allot.view.Member;
@@ -56,6 +58,7 @@ public final class PetitionForwarder {
   private final Proposer proposer;
   private final LocalHealth health;
   private final VoterLiveness liveness;
+  private final CheckIns checkIns;
   private final Expiring<Petition, Petition> outbox;
   private final Expiring<Long, Long> silentDisks;
   private final Expiring<Long, Boolean> unableDisks;
@@ -69,7 +72,8 @@ public final class PetitionForwarder {
   private long slowestReceiptAtMs;
 
   public PetitionForwarder(
-      Self self, Proposer proposer, LocalHealth health, VoterLiveness liveness) {
+      Self self, Proposer proposer, LocalHealth health, VoterLiveness liveness, CheckIns checkIns) {
+    this.checkIns = checkIns;
     this.self = self;
     this.proposer = proposer;
     this.health = health;
@@ -83,7 +87,7 @@ public final class PetitionForwarder {
   }
 
   public void submit(Petition petition) {
-    boolean fleeting = petition instanceof Accusation || petition instanceof Presence;
+    boolean fleeting = petition instanceof Accusation || restsOnSilence(petition);
     outbox.put(petition, petition, fleeting ? REPORT_LIFE_MS : PETITION_LIFE_MS);
     departure.setWithinMs(0);
   }
@@ -213,13 +217,14 @@ public final class PetitionForwarder {
 
   private long patienceMs(Member voter) {
     boolean warm = self.seated() && self.view().voters().indexOf(voter) < Proposer.WARM_PROPOSERS;
-    long dialMs = warm ? 0 : self.view().roster().size() / MEMBERS_PER_DIAL_MS;
+    long dialMs = warm ? 0 : self.view().roster().stable().size() / MEMBERS_PER_DIAL_MS;
     long slownessMs = 50L * misses + 2 * slowReceiptMs() + health.allowanceMs();
     return Math.min(MIN_TIMEOUT_MS + dialMs + slownessMs, MAX_TIMEOUT_MS);
   }
 
   private static boolean restsOnSilence(Petition petition) {
     return petition instanceof Presence
+        || petition instanceof Attendance
         || (petition instanceof Accusation accusation && accusation.evidence() != Evidence.REFUSED);
   }
 
@@ -229,6 +234,12 @@ public final class PetitionForwarder {
     Stream<Member> open = voters.stream().filter(voter -> isSelf(voter) || !shunned(voter));
     if (self.seated()) {
       return open.findFirst().orElse(null);
+    }
+    if (self.workerOnly()) {
+      return open.min(
+              Comparator.<Member, Boolean>comparing(voter -> !checkIns.answeredBy(voter.id()))
+                  .thenComparingLong(this::lot))
+          .orElse(null);
     }
     // The proposers come last, as they must stay free to decide.
     List<Member> proposers = voters.stream().limit(Proposer.WARM_PROPOSERS).toList();

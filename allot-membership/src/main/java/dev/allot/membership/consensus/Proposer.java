@@ -12,17 +12,20 @@ import dev.allot.membership.Petition;
 import dev.allot.membership.Petition.Accusation;
 import dev.allot.membership.Petition.Amend;
 import dev.allot.membership.Petition.Application;
+import dev.allot.membership.Petition.Attendance;
 import dev.allot.membership.Petition.Evidence;
 import dev.allot.membership.Petition.Inquiry;
 import dev.allot.membership.Petition.Plea;
 import dev.allot.membership.Petition.Presence;
 import dev.allot.membership.Petition.Resignation;
 import dev.allot.membership.Self;
+import dev.allot.membership.detector.AbsencePolicy;
 import dev.allot.membership.detector.Crowding;
 import dev.allot.membership.detector.RemovalPolicy;
 import dev.allot.membership.detector.SuspicionPolicy;
 import dev.allot.membership.join.Joiner;
 import dev.allot.membership.spread.ViewFeed;
+import dev.allot.view.AccountsRefused;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Amendment;
 import dev.allot.view.Decree;
@@ -57,8 +60,14 @@ public final class Proposer implements PaxosRound.Question {
   /** Every peer handles every decree, so a larger pool takes routine changes in larger batches. */
   private static final int MEMBERS_PER_SPACING_MS = 16;
 
+  /** Well within the life of a petition. */
+  private static final long MOST_WORKER_SPACING_MS = 1000;
+
   private static final int MAX_APPLICATIONS = 4096;
-  private static final int MAX_REQUESTS = 8192;
+
+  /** Every worker may plead at once, and must not crowd out what the stable peers ask. */
+  private static final int MAX_REQUESTS = 1 << 17;
+
   private static final long PETITION_LIFE_MS = 2000;
 
   /** This many voters keep links to all the others, so that no election waits for a handshake. */
@@ -66,6 +75,7 @@ public final class Proposer implements PaxosRound.Question {
 
   private final Self self;
   private final SuspicionPolicy suspicionPolicy;
+  private final AbsencePolicy absencePolicy;
   private final RemovalPolicy removalPolicy;
   private final Crowding crowding;
   private final ViewFeed feed;
@@ -99,6 +109,7 @@ public final class Proposer implements PaxosRound.Question {
     this.feed = feed;
     this.joiner = joiner;
 
+    absencePolicy = new AbsencePolicy(self, removalPolicy);
     quorumRead = new QuorumRead(self, this::settle);
     sitting = new Alarm(self, this::sit);
     applications = new Expiring<>(self, MAX_APPLICATIONS);
@@ -119,6 +130,7 @@ public final class Proposer implements PaxosRound.Question {
       switch (petition) {
         case Accusation accusation -> suspicionPolicy.hear(accusation);
         case Presence(PeerId member) -> suspicionPolicy.notePresent(member);
+        case Attendance attendance -> absencePolicy.hear(attendance);
         case Application application -> {
           crowding.hear(application.member().id(), application.starved());
           applications.put(application.member().id(), application, PETITION_LIFE_MS);
@@ -141,6 +153,12 @@ public final class Proposer implements PaxosRound.Question {
       case Accusation accusation when accusation.evidence() == Evidence.REFUSED -> 0;
       case Accusation accusation when accusation.evidence() == Evidence.NEEDED ->
           Math.max(GATHER_MS, leftOfMs(usualSpacingMs()) / 2);
+      case Attendance _ -> Math.max(GATHER_MS, workerSpacingLeftMs());
+      case Application application when application.member().workerOnly() ->
+          Math.max(GATHER_MS, workerSpacingLeftMs());
+      case Plea plea when isWorker(plea.member()) -> workerSpacingLeftMs();
+      case Resignation(PeerId member) when isWorker(member) -> workerSpacingLeftMs();
+      case Amend(AccountsRefused word) when isWorker(word.member()) -> workerSpacingLeftMs();
       case Accusation _, Application _, Inquiry _, Presence _ ->
           Math.max(GATHER_MS, spacingLeftMs());
       case Amend(ShardAmendment.Whole _) -> Math.max(GATHER_COPIES_MS, spacingLeftMs());
@@ -148,12 +166,22 @@ public final class Proposer implements PaxosRound.Question {
     };
   }
 
+  private boolean isWorker(PeerId id) {
+    Member member = self.view().member(id);
+    return member != null && member.workerOnly();
+  }
+
+  private long workerSpacingLeftMs() {
+    return leftOfMs(
+        Math.min(self.view().roster().size() / MEMBERS_PER_SPACING_MS, MOST_WORKER_SPACING_MS));
+  }
+
   private long spacingLeftMs() {
     return leftOfMs(usualSpacingMs() * (1 + crowding.level()));
   }
 
   private long usualSpacingMs() {
-    return self.view().roster().size() / MEMBERS_PER_SPACING_MS;
+    return self.view().roster().stable().size() / MEMBERS_PER_SPACING_MS;
   }
 
   private long leftOfMs(long spacingMs) {
@@ -184,7 +212,11 @@ public final class Proposer implements PaxosRound.Question {
 
     // What came during the election must wait its turn too, counted from this view.
     sitting.cancel();
-    Stream.of(suspicionPolicy.standing(), requests.values(), applications.values())
+    Stream.of(
+            suspicionPolicy.standing(),
+            absencePolicy.standing(),
+            requests.values(),
+            applications.values())
         .flatMap(List::stream)
         .mapToLong(this::mayWaitMs)
         .min()
@@ -267,6 +299,7 @@ public final class Proposer implements PaxosRound.Question {
       draft.noteRestart();
     }
     suspicionPolicy.suspect(draft);
+    absencePolicy.suspect(draft);
     weighed = requests.values();
     for (Petition request : weighed) {
       switch (request) {

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Beats to this peer's neighbours, and to members that it needs.
+ * Beats to a stable peer's neighbours, and to stable members that it needs.
  *
  * <p>Each tick beats to two links, so each link carries only one beat a second, yet two of a peer's
  * observers always expect one within a tick. That makes detection quick and the cost low. A member
@@ -33,9 +33,9 @@ public final class Heartbeats {
   private static final long PING_AFTER_MS = 400;
 
   /** Links open slowly when thousands open at once. Meanwhile older ones watch the member. */
-  private static final long NEW_LINK_GRACE_MS = 6000;
+  static final long NEW_LINK_GRACE_MS = 6000;
 
-  private static final long WARM_UP_MS = 3000;
+  static final long WARM_UP_MS = 3000;
 
   private static final long URGENT_GRACE_MS = 500;
   private static final long ASK_NEEDED_FOR_MS = 1000;
@@ -92,6 +92,9 @@ public final class Heartbeats {
   public void noteArrivals(AgreedView before, List<Decree> steps) {
     for (Decree step : steps) {
       for (Member member : step.members()) {
+        if (member.workerOnly()) {
+          continue;
+        }
         if (before.member(member.id()) == null) {
           newcomers.put(member.id(), self.nowMs() + WARM_UP_MS, WARM_UP_MS);
         } else if (!before.trusts(member.id()) && member.state() != State.SUSPECT) {
@@ -102,6 +105,9 @@ public final class Heartbeats {
   }
 
   public void membersChanged() {
+    if (self.workerOnly()) {
+      return;
+    }
     Map<PeerId, WatchedLink> before = neighbours;
     neighbours = new LinkedHashMap<>();
     for (Member member : self.view().roster().neighbours(self.id())) {
@@ -257,7 +263,12 @@ public final class Heartbeats {
 
   private @Nullable Member trusted(PeerId id) {
     Member member = self.admitted() && !id.equals(self.id()) ? self.view().member(id) : null;
-    return member == null || member.state() == State.SUSPECT ? null : member;
+    return member == null
+            || member.state() == State.SUSPECT
+            || member.workerOnly()
+            || self.workerOnly()
+        ? null
+        : member;
   }
 
   private @Nullable WatchedLink linkTo(PeerId id) {

@@ -29,6 +29,9 @@ public final class RemovalPolicy {
   /** A pool that has worked this long without a stopped voter no longer expects it back. */
   private static final long SEAT_KEPT_MS = Duration.ofDays(1).toMillis();
 
+  /** When more workers than this are silent, these few show whether they are only starved. */
+  private static final int MOST_WORKER_PROBES = 128;
+
   private static final long MEMORY_MS = 120_000;
   private static final int MAX_REMEMBERED = 65_536;
 
@@ -50,6 +53,8 @@ public final class RemovalPolicy {
 
   /** Runs only while a suspect could have been heard: this peer is awake and hears a majority. */
   private long clockMs;
+
+  private int workerProbes;
 
   public RemovalPolicy(Self self, LocalHealth health, Crowding crowding) {
     this.self = self;
@@ -180,18 +185,31 @@ public final class RemovalPolicy {
 
   /** Asks the processes of the suspects that have been silent for a while whether they run. */
   public void probeSilent() {
+    boolean crowded = crowding.level() > 0;
     for (Member suspect : self.view().roster().suspects()) {
       Suspicion suspicion = suspicions.get(suspect.id());
       if (suspicion != null && suspicion.probeDue(clockMs)) {
-        suspicion.probeBegan(clockMs);
-        self.probe(
-            suspect,
-            running -> {
-              suspicion.probeEnded(running, clockMs);
-              crowding.hear(suspect.id(), running);
-            });
+        if (!suspect.workerOnly() || workerProbes < MOST_WORKER_PROBES) {
+          probe(suspect, suspicion);
+        } else if (!crowded) {
+          suspicion.probeBegan(clockMs);
+          suspicion.probeEnded(false, clockMs);
+        }
       }
     }
+  }
+
+  private void probe(Member suspect, Suspicion suspicion) {
+    int count = suspect.workerOnly() ? 1 : 0;
+    workerProbes += count;
+    suspicion.probeBegan(clockMs);
+    self.probe(
+        suspect,
+        running -> {
+          workerProbes -= count;
+          suspicion.probeEnded(running, clockMs);
+          crowding.hear(suspect.id(), running);
+        });
   }
 
   public boolean anyOverdue() {

@@ -13,6 +13,9 @@ import java.util.Map;
  * carries these ages, a byte each, so a whole minority side notices its loss with no extra message.
  */
 public final class VoterLiveness {
+  /** Gossip brings a majority's news in 1 to 3 s. Older than this, something is wrong. */
+  public static final long ADRIFT_MS = 6000;
+
   private static final long UNIT_MS = 100;
   private static final int UNKNOWN = 255;
   private static final long MISSED_AFTER_MS = 3000;
@@ -66,6 +69,12 @@ public final class VoterLiveness {
       ages[seat] = (byte) Math.min(Math.ceilDiv(ageMs, UNIT_MS), UNKNOWN);
     }
     return ages;
+  }
+
+  /** A worker has only its watchers' word for it. */
+  void heardOfMajority(long atMs) {
+    majorityAtMs = Math.max(majorityAtMs, atMs);
+    Arrays.fill(heardAtMs, majorityAtMs);
   }
 
   public void tick() {

@@ -1,5 +1,6 @@
 package dev.allot.membership.join;
 
+import com.google.common.collect.Iterables;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.membership.Expiring;
@@ -29,6 +30,10 @@ import java.util.function.Supplier;
  */
 public final class JoinSponsor {
   private static final int MAX_GUESTS = 8;
+
+  /** Workers do not sponsor in their turn, so a few stable peers must let a whole fleet in. */
+  private static final int MAX_WORKER_GUESTS = 64;
+
   private static final long GUEST_LIFE_MS = 2000;
   private static final long MIN_WAIT_MS = 200;
   private static final long MAX_WAIT_MS = 10_000;
@@ -52,6 +57,7 @@ public final class JoinSponsor {
   private final Supplier<Optional<String>> stuckBecause;
   private final BooleanSupplier inTouch;
   private final Expiring<PeerId, Member> guests;
+  private final Expiring<PeerId, Member> workerGuests;
   private long nextReturnAtMs;
   private long rationEndsAtMs;
   private int sentOn;
@@ -68,6 +74,7 @@ public final class JoinSponsor {
     this.stuckBecause = stuckBecause;
     this.inTouch = inTouch;
     guests = new Expiring<>(self, MAX_GUESTS);
+    workerGuests = new Expiring<>(self, MAX_WORKER_GUESTS);
   }
 
   public void receive(Knock knock) {
@@ -96,6 +103,14 @@ public final class JoinSponsor {
     // A member too: if most voters have moved, it needs their votes to suspect their old selves.
     if (mayVote) {
       joiner.sighted(new Sighting(peer, 0));
+    }
+    if (self.admitted() && self.workerOnly()) {
+      Address voter = self.anyOf(self.view().voters()).address();
+      reply(
+          peer,
+          new Referral(
+              voter, MIN_WAIT_MS, List.of(), "The peer at " + self.address() + " is worker-only."));
+      return;
     }
     if (self.admitted()) {
       sponsor(knock);
@@ -140,7 +155,7 @@ public final class JoinSponsor {
       reply(peer, new Referral(null, OTHER_POOL_WAIT_MS, List.of(), reason));
       return;
     }
-    if (!guests.put(peer.id(), peer, GUEST_LIFE_MS)) {
+    if (!guestsLike(peer).put(peer.id(), peer, GUEST_LIFE_MS)) {
       reply(peer, new Referral(nextDoor(), waitMs(), List.of(), "Many peers are joining at once."));
       return;
     }
@@ -149,7 +164,8 @@ public final class JoinSponsor {
     }
 
     // A peer that was removed may sit behind a partial cut, and would only be removed again.
-    boolean wasRemoved = !peer.newDisk() && view.roster().onDisk(peer.disk()) == null;
+    boolean wasRemoved =
+        !peer.workerOnly() && !peer.newDisk() && view.roster().onDisk(peer.disk()) == null;
     List<Member> witnesses = wasRemoved ? view.roster().neighbours(peer.id()) : List.of();
     List<Sighting> restarted = view.voterOn(peer.disk()) == null ? List.of() : joiner.sightings();
     String delay = stuckBecause.get().orElseGet(() -> awaited(peer));
@@ -162,6 +178,10 @@ public final class JoinSponsor {
             witnesses,
             self.address(),
             delay));
+  }
+
+  private Expiring<PeerId, Member> guestsLike(Member peer) {
+    return peer.workerOnly() ? workerGuests : guests;
   }
 
   private String awaited(Member applicant) {
@@ -203,9 +223,9 @@ public final class JoinSponsor {
   }
 
   public void viewChanged() {
-    for (Member guest : guests.values()) {
+    for (Member guest : Iterables.concat(guests.values(), workerGuests.values())) {
       if (self.view().member(guest.id()) != null) {
-        guests.remove(guest.id());
+        guestsLike(guest).remove(guest.id());
         reply(guest, new NewerView(self.epoch(), self.address()));
       }
     }

@@ -58,7 +58,7 @@ public final class ViewInstaller {
         self.log("admitted as " + self.id() + " by epoch " + next.epoch());
       }
       if (!sameMembers) {
-        membersChanged();
+        membersChanged(steps);
       }
       parts.standing.viewChanged();
       listener.viewChanged(next);
@@ -66,10 +66,12 @@ public final class ViewInstaller {
     }
   }
 
-  private void membersChanged() {
+  private void membersChanged(List<Decree> steps) {
     parts.liveness.viewChanged();
     parts.witnesses.membersChanged();
     parts.heartbeats.membersChanged();
+    parts.checkIns.membersChanged();
+    parts.wards.membersChanged(steps);
     parts.sponsor.viewChanged();
     parts.proposer.membersChanged();
     parts.joiner.rememberContacts();

@@ -330,11 +330,12 @@ final class Faults {
       pool.world().runForMs(apartMs);
     }
     pool.await(() -> machines(order).stream().noneMatch(Machine::running), graceMs + 1000L);
-    int kept = order.size() - Math.min(2, order.size() / 4);
-    List<SimulatedHost> lost = order.subList(kept, order.size());
+    List<SimulatedHost> stable = order.stream().filter(pool.stableHosts()::contains).toList();
+    int kept = stable.size() - Math.min(2, stable.size() / 4);
+    List<SimulatedHost> lost = stable.subList(kept, stable.size());
     lost.forEach(this::wipeFreely);
     if (dice.chance(0.3)) {
-      shuffleAddresses(order.subList(0, kept));
+      shuffleAddresses(stable.subList(0, kept));
     }
     order.forEach(this::restartSoon);
     return "stopped %s, %d ms apart and each within %d ms, and wiped %s"

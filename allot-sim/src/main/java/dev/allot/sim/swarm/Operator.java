@@ -65,7 +65,7 @@ final class Operator {
           complaints.stream().anyMatch(complaint -> complaint.contains("allot recover")),
           "the pool is down, and no status asks for an operator: %s",
           complaints);
-      force(pool.hosts().getFirst());
+      force(pool.stableHosts().getFirst());
       return;
     }
     SimulatedHost member =

@@ -49,6 +49,8 @@ public final class Trial {
   private static final double SHORT_RETENTIONS = 0.1;
   private static final double EACH_AIMED_FAULT = 0.05;
   private static final double STORMS_WITH_IDENTITY_FAULTS = 0.3;
+  private static final double POOLS_WITH_WORKERS = 0.25;
+  private static final double WORKERS_STRUCK_ALONE = 0.3;
 
   /**
    * The real limit is 1 GiB, too much to simulate. This is just over what a shard may send at once:
@@ -77,6 +79,10 @@ public final class Trial {
   private final Faults faults;
   private final AimedFaults aimed;
   private final IdentityFaults identities;
+
+  /** Null in a pool with no worker-only peers. */
+  private final @Nullable WorkerFaults fleet;
+
   private final Consumer<String> log;
   private final Nemesis nemesis;
   private final Operator operator;
@@ -122,6 +128,11 @@ public final class Trial {
     // Dice from outside the world, so that these faults shift no other draw.
     identities =
         new IdentityFaults(pool, targets, faults, losses, new Dice(new SplittableRandom(~seed)));
+    Dice fleetDice = new Dice(new SplittableRandom(Long.reverse(seed)));
+    fleet =
+        fleetDice.chance(POOLS_WITH_WORKERS)
+            ? new WorkerFaults(pool, views, scenario.peers(), fleetDice)
+            : null;
     List.of(
             fingerprint,
             copies,
@@ -162,6 +173,9 @@ public final class Trial {
       world.network().encodeWith(Wire.CODEC);
     }
     scenario.peers().forEach(pool::add);
+    if (fleet != null) {
+      fleet.rent();
+    }
     pool.form(scenario.lanes().toTree(), scenario.shards());
     PROGRESS.require(pool.await(operator::poolIsWhole, RECOVERY_MS), "a new pool is not whole");
     FeedFollower feed = new FeedFollower(pool, null, tasks::fed);
@@ -194,6 +208,9 @@ public final class Trial {
     if (identities.dice().chance(EACH_AIMED_FAULT)) {
       aim(0, identities::startDoubles);
     }
+    if (fleet != null && fleet.dice().chance(WORKERS_STRUCK_ALONE)) {
+      aim(0, fleet::strikeAlone);
+    }
     if (dice.chance(SHORT_RETENTIONS)) {
       ShortRetention retention = makeFreshResults();
       // Their checks allow for no result that has expired, so this comes last.
@@ -205,8 +222,13 @@ public final class Trial {
   }
 
   private void weatherAStorm() {
-    losses.recovered(pool.hosts().size());
+    losses.recovered(pool.stableHosts().size());
     nemesis.begin();
+    if (fleet != null) {
+      for (int left = fleet.dice().between(0, 5); left > 0; left--) {
+        nemesis.strikeAfterMs(fleet.dice().logBetween(100, 15_000), fleet::strike);
+      }
+    }
     if (identities.dice().chance(STORMS_WITH_IDENTITY_FAULTS)) {
       for (int left = identities.dice().between(1, 4); left > 0; left--) {
         nemesis.strikeAfterMs(identities.dice().logBetween(100, 15_000), identities::strike);
@@ -267,7 +289,7 @@ public final class Trial {
   }
 
   private void aim(int leastPeers, Supplier<String> fault) {
-    while (pool.hosts().size() < leastPeers) {
+    while (pool.stableHosts().size() < leastPeers) {
       pool.start(pool.add(dice.oneOf(scenario.peers())));
     }
     PROGRESS.require(pool.await(operator::poolIsWhole, RECOVERY_MS), "the pool does not grow");

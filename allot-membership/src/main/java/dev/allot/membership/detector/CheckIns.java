@@ -1,0 +1,164 @@
+package dev.allot.membership.detector;
+
+import dev.allot.env.Address;
+import dev.allot.env.PeerId;
+import dev.allot.membership.MembershipMessage.CheckIn;
+import dev.allot.membership.MembershipMessage.CheckedIn;
+import dev.allot.membership.Self;
+import dev.allot.view.Member;
+import dev.allot.view.Watchers;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A worker's links to its watchers. It checks in with its usual two, and while either is silent,
+ * with the next voter that answers. It accuses nobody.
+ */
+public final class CheckIns {
+  private static final long PERIOD_MS = 1000;
+  private static final long ASK_AGAIN_MS = 500;
+
+  /** Soon enough that a stand-in speaks for the worker before its usual watchers are believed. */
+  private static final long SILENT_AFTER_MS = 1000;
+
+  /** Hundreds dial a stand-in at once. If they moved on before their turn, they would dial all. */
+  private static final long NEW_LINK_SILENT_AFTER_MS = 3000;
+
+  private static final long RETRY_STAND_IN_MS = 5000;
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  private final Self self;
+  private final LocalHealth health;
+  private final VoterLiveness liveness;
+  private final Map<PeerId, Link> links = new LinkedHashMap<>();
+  private List<Member> ranked = List.of();
+  private long warmAtMs = NEVER;
+
+  private static final class Link {
+    long sentAtMs = NEVER;
+    long unansweredSinceMs = NEVER;
+    boolean everAnswered;
+    boolean refused;
+
+    // What the last check-in said.
+    boolean hears;
+    boolean follows;
+  }
+
+  public CheckIns(Self self, LocalHealth health, VoterLiveness liveness) {
+    this.self = self;
+    this.health = health;
+    this.liveness = liveness;
+  }
+
+  public void membersChanged() {
+    if (!self.workerOnly()) {
+      return;
+    }
+    if (warmAtMs == NEVER) {
+      warmAtMs = self.nowMs() + Heartbeats.WARM_UP_MS;
+    }
+    ranked = self.view().watchers().rankedBy(self.id());
+    links.keySet().retainAll(ranked.stream().map(Member::id).toList());
+    tick();
+  }
+
+  public void tick() {
+    int hopeful = 0;
+    boolean followed = false;
+    for (int rank = 0; rank < ranked.size(); rank++) {
+      Member watcher = ranked.get(rank);
+      boolean usual = rank < Watchers.PER_WORKER;
+      boolean trusted = watcher.state() != Member.State.SUSPECT;
+      if (!usual && (hopeful >= Watchers.PER_WORKER || !trusted)) {
+        links.remove(watcher.id());
+        continue;
+      }
+      Link link = links.computeIfAbsent(watcher.id(), _ -> new Link());
+      boolean silent = silent(link);
+      boolean follows = !followed && trusted && heard(link);
+      followed |= follows;
+      hopeful += silent ? 0 : 1;
+      if (follows != link.follows
+          || heard(link) != link.hears
+          || self.nowMs() - link.sentAtMs >= gapMs(link, usual) - Heartbeats.TICK_MS / 2) {
+        checkIn(watcher, link, follows);
+      }
+    }
+  }
+
+  private long gapMs(Link link, boolean usual) {
+    if (silent(link)) {
+      return usual ? PERIOD_MS : RETRY_STAND_IN_MS;
+    }
+    return link.unansweredSinceMs == NEVER ? PERIOD_MS : ASK_AGAIN_MS;
+  }
+
+  private boolean silent(Link link) {
+    long limitMs = link.everAnswered ? SILENT_AFTER_MS : NEW_LINK_SILENT_AFTER_MS;
+    long waitedMs = self.nowMs() - Math.max(link.unansweredSinceMs, health.awakeSinceMs());
+    return link.refused
+        || (link.unansweredSinceMs != NEVER && waitedMs >= limitMs + health.patienceMs());
+  }
+
+  private boolean heard(Link link) {
+    return link.everAnswered && !silent(link);
+  }
+
+  private void checkIn(Member watcher, Link link, boolean follows) {
+    long now = self.nowMs();
+    link.sentAtMs = now;
+    link.hears = heard(link);
+    link.follows = follows;
+    if (link.unansweredSinceMs == NEVER) {
+      link.unansweredSinceMs = now;
+    }
+    long nextInMs = Math.max(PERIOD_MS + health.allowanceMs(), warmAtMs - now);
+    CheckIn checkIn = new CheckIn(self.epoch(), now, nextInMs, link.hears, follows, self.address());
+    // If all the voters have restarted, only a successor can tell this worker so.
+    self.send(watcher.address(), silent(link) ? PeerId.ANY : watcher.id(), checkIn);
+  }
+
+  public void receive(PeerId from, CheckedIn answer) {
+    Link link = links.get(from);
+    // A watcher that is cut off from the pool cannot speak for this worker.
+    if (link == null || answer.majorityAgeMs() > VoterLiveness.ADRIFT_MS) {
+      return;
+    }
+    long now = self.nowMs();
+    if (heard(link)) {
+      health.answerTookMs(now - Math.max(answer.echoMs(), health.awakeSinceMs()), now);
+    }
+    if (answer.epoch() <= self.epoch()) {
+      liveness.heardOfMajority(answer.echoMs() - answer.majorityAgeMs());
+    }
+    link.everAnswered = true;
+    link.refused = false;
+    link.unansweredSinceMs = NEVER;
+    if (!link.hears) {
+      tick();
+    }
+  }
+
+  public void refused(Address address) {
+    for (Member watcher : ranked) {
+      Link link = links.get(watcher.id());
+      if (link != null && watcher.address().equals(address)) {
+        link.refused = true;
+      }
+    }
+  }
+
+  /** Whether that voter watches this worker, and answers it. */
+  public boolean answeredBy(PeerId voter) {
+    Link link = links.get(voter);
+    return link != null && heard(link);
+  }
+
+  /** Whether some watcher that the pool trusts answers. */
+  public boolean steady() {
+    return links.keySet().stream()
+        .anyMatch(voter -> answeredBy(voter) && self.view().trusts(voter));
+  }
+}

@@ -1,0 +1,64 @@
+package dev.allot.view;
+
+import dev.allot.env.PeerId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Who watches each worker-only peer. A worker ranks the voters by rendezvous hashing of their
+ * disks, one zone after another. So a suspicion or a restart moves no worker, and a voter that goes
+ * hands its workers to all the others.
+ *
+ * @param voters those that are members
+ */
+public record Watchers(List<Member> voters) {
+  public static final int PER_WORKER = 2;
+
+  /** The voters that the worker checks in with while they answer. */
+  public List<Member> usualOf(PeerId worker) {
+    return first(PER_WORKER, worker);
+  }
+
+  /** The usual ones, and then those that it turns to. */
+  public List<Member> rankedBy(PeerId worker) {
+    return first(voters.size(), worker);
+  }
+
+  /** The voters that must all miss the worker before it is suspected. */
+  public List<Member> answerableFor(PeerId worker) {
+    List<Member> usual = usualOf(worker).stream().filter(Watchers::trusted).toList();
+    return usual.isEmpty()
+        ? rankedBy(worker).stream().filter(Watchers::trusted).limit(1).toList()
+        : usual;
+  }
+
+  private static boolean trusted(Member voter) {
+    return voter.state() != Member.State.SUSPECT;
+  }
+
+  private List<Member> first(int count, PeerId worker) {
+    int size = voters.size();
+    long[] lots = new long[size];
+    int[] crowding = new int[size];
+    for (int i = 0; i < size; i++) {
+      lots[i] = new SplittableRandom(worker.bits() ^ voters.get(i).disk()).nextLong();
+    }
+    List<Member> chosen = new ArrayList<>(count);
+    while (chosen.size() < Math.min(count, size)) {
+      int best = 0;
+      for (int i = 1; i < size; i++) {
+        if (crowding[i] < crowding[best]
+            || (crowding[i] == crowding[best] && lots[i] > lots[best])) {
+          best = i;
+        }
+      }
+      chosen.add(voters.get(best));
+      for (int i = 0; i < size; i++) {
+        crowding[i] += voters.get(i).sharesZoneWith(voters.get(best)) ? 1 : 0;
+      }
+      crowding[best] += size;
+    }
+    return chosen;
+  }
+}
