@@ -4,6 +4,7 @@ import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.membership.MembershipMessage.Beat;
 import dev.allot.membership.MembershipMessage.Beckon;
+import dev.allot.membership.MembershipMessage.Briefing;
 import dev.allot.membership.MembershipMessage.CheckIn;
 import dev.allot.membership.MembershipMessage.CheckedIn;
 import dev.allot.membership.MembershipMessage.Decided;
@@ -75,6 +76,8 @@ final class Inbox {
       case Present present -> present(from, present);
       case MakeRoom question -> parts.roomMaker.receive(from, question);
       case RoomMade answer -> parts.roomMaker.receive(answer);
+      case Decided _, WholeView _ when self.workerOnly() -> {}
+      case Briefing news -> parts.feed.receive(news);
       case Decided decided -> parts.feed.receive(decided);
       case WholeView(AgreedView view) when unasked(from, view) -> parts.feed.decline();
       case WholeView whole -> parts.feed.receive(whole);

@@ -5,7 +5,7 @@ import dev.allot.view.Decree;
 
 /** What membership reports through {@link dev.allot.env.Trace#observe}. */
 public sealed interface MembershipFact {
-  /** The peer now holds this view, as a member or not. */
+  /** The peer now holds this view, as a member or not. A worker's is only an excerpt. */
   record ViewInstalled(AgreedView view) implements MembershipFact {}
 
   /** This disk has synced the view of that epoch. */

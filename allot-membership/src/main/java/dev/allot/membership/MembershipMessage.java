@@ -10,7 +10,10 @@ import dev.allot.membership.detector.Sluggishness;
 import dev.allot.membership.detector.VoterLiveness;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Ancestry;
+import dev.allot.view.Charter;
+import dev.allot.view.CharterAmendment;
 import dev.allot.view.Decree;
+import dev.allot.view.Excerpt;
 import dev.allot.view.Member;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -134,12 +137,40 @@ public sealed interface MembershipMessage extends Message {
   /** A view for a peer that is too far behind for decrees. */
   record WholeView(AgreedView view) implements MembershipMessage, Message.ViewNews {}
 
+  /**
+   * A view for a worker: the parts of its {@link Excerpt} that have changed.
+   *
+   * @param sinceEpoch the least that the worker must have, or zero if nothing is left out
+   * @param charter null unless nothing is left out
+   */
+  record Briefing(
+      long pool,
+      long sinceEpoch,
+      long epoch,
+      long viewId,
+      Member worker,
+      Excerpt.@Nullable Keepers keepers,
+      List<Decree.ShardChange> owners,
+      @Nullable Charter charter,
+      List<CharterStep> charterSteps,
+      Address holder)
+      implements MembershipMessage, Message.ViewNews {}
+
+  /** What the view of that epoch changed in the charter. */
+  record CharterStep(long epoch, List<CharterAmendment> amendments) {}
+
   /** The holder has reached this epoch, and can be asked for it. */
   record NewerView(long epoch, Address holder) implements MembershipMessage {}
 
   /** Asks for whatever follows this view. */
   record FetchView(
-      long pool, Ancestry ancestry, long epoch, long viewId, boolean admitted, Address replyTo)
+      long pool,
+      Ancestry ancestry,
+      long epoch,
+      long viewId,
+      boolean admitted,
+      boolean workerOnly,
+      Address replyTo)
       implements MembershipMessage {}
 
   /**

@@ -17,6 +17,7 @@ import dev.allot.membership.detector.Wards;
 import dev.allot.membership.detector.Witnesses;
 import dev.allot.membership.join.JoinSponsor;
 import dev.allot.membership.join.Joiner;
+import dev.allot.membership.spread.Briefings;
 import dev.allot.membership.spread.ViewFeed;
 import dev.allot.membership.spread.ViewRefresher;
 import dev.allot.view.AgreedView;
@@ -33,6 +34,7 @@ public final class Parts {
   public final Heartbeats heartbeats;
   public final CheckIns checkIns;
   public final Wards wards;
+  public final Briefings briefings;
   final ViewFeed feed;
   public final Joiner joiner;
   public final Acceptor acceptor;
@@ -51,15 +53,9 @@ public final class Parts {
     sluggishness = new Sluggishness(loop);
     heartbeats = new Heartbeats(self, health, liveness, witnesses, sluggishness, this::submit);
     checkIns = new CheckIns(self, health, liveness);
-    wards = new Wards(self, health, liveness, this::submit);
-    feed =
-        new ViewFeed(
-            self,
-            () ->
-                java.util.stream.Stream.concat(
-                        heartbeats.neighbours().stream(), wards.followers().stream())
-                    .toList(),
-            install);
+    briefings = new Briefings(self);
+    wards = new Wards(self, health, liveness, briefings, this::submit);
+    feed = new ViewFeed(self, briefings, heartbeats::neighbours, install);
     joiner = new Joiner(self, health);
     acceptor = new Acceptor(self, feed, joiner);
     roomMaker = new RoomMaker(self);

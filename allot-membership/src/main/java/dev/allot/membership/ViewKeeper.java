@@ -37,6 +37,9 @@ public final class ViewKeeper implements Membership {
   private static final String MOVED_OR_COPIED =
       "This data folder was last used on another machine, at another path or under another node id, so this peer waits to be told why. Stop it. If the folder was moved, run `allot folder moved DIR`. If it is a copy, empty it, or found a new pool on the copies with `allot folder refound DIR`. A folder that moves by design needs --node-id.";
 
+  private static final String FOLDER_OF_A_STABLE_PEER =
+      "This data folder is a stable peer's, and the pool may need it. Start the peer without --worker-only, drain it, and empty the folder first.";
+
   private final Self self;
   private final Parts parts;
   private final ViewInstaller installer;
@@ -90,8 +93,14 @@ public final class ViewKeeper implements Membership {
       return;
     }
     AgreedView stored = self.disk().view();
+    if (self.workerOnly() && stored != null) {
+      heldUpBecause = FOLDER_OF_A_STABLE_PEER;
+      self.log(FOLDER_OF_A_STABLE_PEER);
+      return;
+    }
     if (stored != null) {
       self.hold(stored);
+      parts.briefings.viewChanged(null, List.of());
       parts.removalPolicy.viewChanged();
     }
     if (onceWritable) {

@@ -205,7 +205,7 @@ class JoinAndLeaveTest {
     Machine moved = pool.voter(1);
     PeerId id = pool.host(moved).id();
     FetchView late =
-        new FetchView(pool.latest().pool(), Ancestry.NONE, 0, 0, true, moved.address());
+        new FetchView(pool.latest().pool(), Ancestry.NONE, 0, 0, true, false, moved.address());
 
     moved.run(() -> pool.host(moved).keeper().receive(new PeerId(1), late));
     pool.world.runForMs(1000);

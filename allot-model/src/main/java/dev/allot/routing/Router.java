@@ -35,12 +35,6 @@ public final class Router {
   /** The way around a broken link may have another. */
   private static final int MAX_HOPS_WITH_DETOURS = MAX_HOPS + 3;
 
-  /**
-   * In the largest pool an owner has about this many links for each shard anyway: one to its owner,
-   * and one to a peer that it is home to.
-   */
-  private static final int DIRECT_PEERS_PER_SHARD = 2;
-
   private final Context context;
   private final BiConsumer<PeerId, Message> local;
   private final Set<PeerId> owners = new LinkedHashSet<>();
@@ -166,7 +160,8 @@ public final class Router {
   }
 
   public PeerId nextHop(PeerId to) {
-    if (view.members().size() <= DIRECT_PEERS_PER_SHARD * view.shards().count()) {
+    boolean addressUnknown = view.isExcerpt() && view.member(to) == null;
+    if (!view.large() && !addressUnknown) {
       return to;
     }
     PeerId self = context.self();

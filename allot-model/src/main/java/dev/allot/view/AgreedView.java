@@ -44,6 +44,9 @@ public final class AgreedView implements View {
   private final Ancestry ancestry;
   private final Supplier<Set<PeerId>> removedIds;
 
+  /** Null unless this is an excerpt. */
+  private final Excerpt.@Nullable Keepers keepers;
+
   /** Only a cache. It lets the thousands of peers of a simulation share one object for an epoch. */
   private WeakReference<@Nullable AgreedView> successor = new WeakReference<>(null);
 
@@ -76,7 +79,35 @@ public final class AgreedView implements View {
     this(image, Roster.EMPTY.with(image.members(), List.of()));
   }
 
+  /** A worker's view. It is never stored or sent, and no decree applies to it. */
+  public static AgreedView ofWorker(
+      long pool, long id, long epoch, Excerpt excerpt, Charter charter, Member worker) {
+    Excerpt.Keepers keepers = excerpt.keepers();
+    Roster roster =
+        Roster.EMPTY.with(
+            Stream.concat(keepers.members().stream(), Stream.of(worker)).toList(), List.of());
+    Image image =
+        new Image(
+            pool,
+            id,
+            epoch,
+            roster.all(),
+            keepers.voters(),
+            List.of(),
+            new ShardTable(excerpt.owners(), List.of(), keepers.tightDisks()),
+            charter,
+            List.of(),
+            keepers.stoppedVoters(),
+            keepers.restarts());
+    return new AgreedView(image, roster, keepers);
+  }
+
   private AgreedView(Image image, Roster roster) {
+    this(image, roster, null);
+  }
+
+  private AgreedView(Image image, Roster roster, Excerpt.@Nullable Keepers keepers) {
+    this.keepers = keepers;
     this.roster = roster;
     pool = image.pool();
     id = image.id();
@@ -225,6 +256,16 @@ public final class AgreedView implements View {
   /** This view as the start of another pool, which is founded on copies of this one's disks. */
   public AgreedView inPool(long other) {
     return other == pool ? this : new AgreedView(imageIn(other), roster);
+  }
+
+  @Override
+  public boolean isExcerpt() {
+    return keepers != null;
+  }
+
+  @Override
+  public boolean large() {
+    return keepers == null ? View.super.large() : keepers.large();
   }
 
   /** Tells this view from every other of its pool. */

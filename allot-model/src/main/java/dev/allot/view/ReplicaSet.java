@@ -116,6 +116,12 @@ public record ReplicaSet(
     return changed.equals(this) ? this : changed;
   }
 
+  /** Enough to call the shard, and the same while its copies are only being filled. */
+  ReplicaSet withOwnerOnly() {
+    List<Seat> owner = List.of(seats.getFirst().withWhole(true));
+    return founding(term, owner).waitingFor(waiting).quarantinedBy(quarantine);
+  }
+
   public ReplicaSet madeWhole() {
     List<Seat> wholeSeats = seats.stream().map(seat -> seat.withWhole(true)).toList();
     return new ReplicaSet(term, wholeSeats, List.of(), term, false, null, quarantine);
@@ -125,7 +131,7 @@ public record ReplicaSet(
     return new ReplicaSet(term, seats, earlier, wholeTerm, forced, reason, quarantine);
   }
 
-  public ReplicaSet quarantinedBy(String error) {
+  public ReplicaSet quarantinedBy(@Nullable String error) {
     return new ReplicaSet(term, seats, earlier, wholeTerm, forced, waiting, error);
   }
 }

@@ -8,10 +8,26 @@ import org.jspecify.annotations.Nullable;
 
 /** One agreed state of the pool. Epochs count up by one, except that a forced recovery leaps. */
 public interface View {
+  /**
+   * In the largest pool an owner has about this many links for each shard anyway: one to its owner,
+   * and one to a peer that it is home to.
+   */
+  int DIRECT_PEERS_PER_SHARD = 2;
+
   /** The id of the pool's first view, unless it was founded on copies of another's disks. */
   long pool();
 
   long epoch();
+
+  /** Whether this is only an {@link Excerpt}, so that members and seats are missing from it. */
+  default boolean isExcerpt() {
+    return false;
+  }
+
+  /** Whether the members are too many for each to keep a link to every owner. */
+  default boolean large() {
+    return members().size() > DIRECT_PEERS_PER_SHARD * shards().count();
+  }
 
   /** Null if that incarnation was removed, or is not admitted yet in this view. */
   @Nullable Member member(PeerId id);

@@ -104,15 +104,16 @@ public final class Gateway {
     this.router = router;
     loop = context.loop();
     fresh = new FreshViews(context.loop(), router, membership);
+    WholeViews whole = new WholeViews(context, router, rpc);
     conflicts = new KeyConflicts(rpc, fresh);
     tasks = new TaskCalls(context.loop(), router, rpc);
     feed = new FeedReader(context.loop(), router, rpc, fresh);
-    output = new OutputReader(router, rpc, tasks);
+    output = new OutputReader(whole, rpc, tasks);
     runs = new RunCalls(rpc, tasks);
     lister = new TaskLister(context.loop(), router, rpc, fresh);
     charges = new ChargeReader(context.loop(), router, rpc, fresh);
     jobs = new JobCalls(context.loop(), router, rpc, fresh);
-    forecasts = new Forecasts(context.loop(), router, rpc);
+    forecasts = new Forecasts(context.loop(), router, rpc, whole);
     submitter = new Submitter(context, router, rpc, fresh);
     rerunner =
         new ChainRerunner(
@@ -126,11 +127,11 @@ public final class Gateway {
     usage = new UsageReader(context.loop(), router, rpc);
     waits = new WaitsReader(context.loop(), router, rpc);
     editor = new CharterEditor(context, membership, fresh, router.view());
-    peers = new PeerCalls(context.loop(), router, membership, editor);
-    status = new StatusReader(context, router, rpc, peers);
+    peers = new PeerCalls(context.loop(), router, whole, membership, editor);
+    status = new StatusReader(context, router, rpc, whole, peers);
     reaper = new LaneReaper(context, router, rpc, editor);
     spreader = new LaneSpreader(context, router, ownShards, editor);
-    RevisionWatch watch = new RevisionWatch(context.loop(), router, rpc);
+    RevisionWatch watch = new RevisionWatch(context.loop(), whole, rpc);
     lanes = new LaneCalls(context.random(), router, rpc, fresh, editor, watch);
     tokens = new TokenCalls(context.loop(), router, fresh, editor, watch);
   }
@@ -307,7 +308,7 @@ public final class Gateway {
   }
 
   public void peers(Reply<Peers> reply) {
-    reply.ok(peers.list().peers());
+    peers.list(reply);
   }
 
   public void cordon(

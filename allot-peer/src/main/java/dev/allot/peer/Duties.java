@@ -122,6 +122,7 @@ final class Duties {
           answerForRun(from, call.id(), worker.controls().requeue(call.task(), call.attempt()));
       case CallMessage.FindCall find -> answer(() -> rpcServer.receive(from, find));
       case CallMessage.ReadRevision read -> answer(() -> rpcServer.receive(from, read));
+      case CallMessage.ReadView read -> answer(() -> rpcServer.receive(from, read));
       case CallMessage.ReadLoad read -> answer(() -> rpcServer.receive(from, read));
       case CallMessage.Call call -> {
         if (call.epoch() > router.view().epoch()) {

@@ -158,7 +158,7 @@ public final class Peer implements Network.Listener {
     boolean read = !world.runner().outputAwaited() || world.loop().nowMs() >= readersUntilMs;
     if (duties.worker.idle() && read) {
       life.membership.leave();
-      if (lull != null && life.membership.halting() && lull.hasCome()) {
+      if (lull != null && life.membership.halting() && (config.workerOnly() || lull.hasCome())) {
         exit(Exit.STOPPED);
       }
     }

@@ -38,6 +38,9 @@ public sealed interface CallMessage extends Message {
   /** Asks any member for the revision of its charter. */
   record ReadRevision(long id) implements CallMessage {}
 
+  /** Asks a stable peer for its view, unless that is no later than this epoch. */
+  record ReadView(long id, long knownEpoch) implements CallMessage {}
+
   /** Answers the message with this id. */
   record Answer(long id, Response response) implements CallMessage {}
 }

@@ -25,6 +25,7 @@ import dev.allot.shard.upgrade.OldRows;
 import dev.allot.shard.usage.LaneCount;
 import dev.allot.shard.usage.LaneUsage;
 import dev.allot.shard.usage.LaneWaits;
+import dev.allot.view.AgreedView;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +106,9 @@ public sealed interface Response {
   record Retired(List<Integer> lanes) implements Response {}
 
   record AtRevision(long revision) implements Response {}
+
+  /** Null if the caller's is as new. */
+  record Viewed(@Nullable AgreedView view) implements Response {}
 
   /** The id of the task's lane, or null if the task does not exist. */
   record LaneFound(@Nullable Integer lane) implements Response {}

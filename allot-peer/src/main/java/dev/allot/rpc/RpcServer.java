@@ -17,6 +17,7 @@ import dev.allot.shard.Tasks;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.queue.NewTask;
 import dev.allot.task.TaskRef;
+import dev.allot.view.AgreedView;
 import dev.allot.view.View;
 import java.util.HashMap;
 import java.util.List;
@@ -109,6 +110,12 @@ public final class RpcServer {
   public void receive(PeerId from, CallMessage.ReadRevision read) {
     Response known = new Response.AtRevision(router.view().charter().revision());
     router.send(from, new CallMessage.Answer(read.id(), known));
+  }
+
+  public void receive(PeerId from, CallMessage.ReadView read) {
+    AgreedView later =
+        router.view() instanceof AgreedView own && own.epoch() > read.knownEpoch() ? own : null;
+    router.send(from, new CallMessage.Answer(read.id(), new Response.Viewed(later)));
   }
 
   public void receive(PeerId from, CallMessage.ReadLoad read) {

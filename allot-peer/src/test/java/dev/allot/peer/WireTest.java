@@ -81,6 +81,7 @@ class WireTest {
       case "byte[]" -> new byte[] {1, 2, (byte) random.nextInt()};
       case "long[]" -> new long[] {1, random.nextLong()};
       case "Message" -> any(WorkerMessage.class);
+      case "AgreedView" -> null;
       case "LaneTree" ->
           LaneTree.of(new Lanes(Map.of("a", new Lanes.Node(1, 2, true, null, null))), 4);
       default -> oneOf(requireNonNull(type.getEnumConstants(), type.getName()));

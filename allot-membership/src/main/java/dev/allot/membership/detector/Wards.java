@@ -5,17 +5,22 @@ import dev.allot.env.PeerId;
 import dev.allot.membership.Alarm;
 import dev.allot.membership.MembershipMessage.CheckIn;
 import dev.allot.membership.MembershipMessage.CheckedIn;
+import dev.allot.membership.MembershipMessage.Dismissed;
 import dev.allot.membership.Petition;
 import dev.allot.membership.Petition.Attendance;
 import dev.allot.membership.Self;
+import dev.allot.membership.spread.Briefings;
 import dev.allot.view.Decree;
 import dev.allot.view.Member;
 import dev.allot.view.Watchers;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The workers that this voter watches: those that the view makes it answer for, and those that
@@ -28,11 +33,17 @@ public final class Wards {
   /** Lets the refusals of one mass failure share a report. */
   private static final long GATHER_MS = 20;
 
+  /** A new owner has shards to open, and must not spend its first milliseconds on sending news. */
+  private static final int BRIEFINGS_PER_MS = 32;
+
   private final Self self;
   private final LocalHealth health;
   private final VoterLiveness liveness;
   private final Consumer<Petition> submit;
+  private final Briefings briefings;
   private final Alarm nextReport;
+  private final Alarm nextBriefings;
+  private final SequencedSet<PeerId> untold = new LinkedHashSet<>();
   private final Map<PeerId, Ward> wards = new LinkedHashMap<>();
   private Watchers watchers = new Watchers(List.of());
   private boolean reportStands;
@@ -42,14 +53,23 @@ public final class Wards {
     boolean refused;
     boolean follows;
     long dueAtMs;
+    long toldEpoch;
+    @Nullable Address heardAt;
   }
 
-  public Wards(Self self, LocalHealth health, VoterLiveness liveness, Consumer<Petition> submit) {
+  public Wards(
+      Self self,
+      LocalHealth health,
+      VoterLiveness liveness,
+      Briefings briefings,
+      Consumer<Petition> submit) {
     this.self = self;
     this.health = health;
     this.liveness = liveness;
     this.submit = submit;
+    this.briefings = briefings;
     nextReport = new Alarm(self, this::report);
+    nextBriefings = new Alarm(self, this::briefSome);
   }
 
   /** The steps are those that led to the view, if they are known. */
@@ -66,7 +86,15 @@ public final class Wards {
     }
     for (Decree step : steps) {
       step.members().forEach(this::place);
-      step.removed().forEach(wards::remove);
+      step.removed().forEach(this::dismiss);
+    }
+  }
+
+  /** A worker that has drained exits as soon as it hears this. */
+  private void dismiss(PeerId worker) {
+    Ward ward = wards.remove(worker);
+    if (ward != null && ward.heardAt != null && !missing(ward)) {
+      self.send(ward.heardAt, worker, new Dismissed(self.address(), false));
     }
   }
 
@@ -99,20 +127,41 @@ public final class Wards {
       ward.dueAtMs = self.nowMs() + checkIn.nextInMs();
       ward.refused = false;
       ward.follows = checkIn.follows();
+      ward.toldEpoch = checkIn.epoch();
+      ward.heardAt = checkIn.replyTo();
     }
     long majorityAgeMs = self.nowMs() - liveness.majorityAtMs();
     self.send(
         checkIn.replyTo(),
         from,
-        new CheckedIn(self.epoch(), checkIn.sentAtMs(), majorityAgeMs, self.address()));
+        new CheckedIn(briefings.epochFor(from), checkIn.sentAtMs(), majorityAgeMs, self.address()));
   }
 
-  public List<Member> followers() {
-    return wards.entrySet().stream()
-        .filter(ward -> ward.getValue().follows)
-        .map(ward -> self.view().member(ward.getKey()))
-        .filter(java.util.Objects::nonNull)
-        .toList();
+  /** Tells the workers that follow this watcher what concerns them. */
+  public void viewChanged() {
+    wards.forEach(
+        (id, ward) -> {
+          if (ward.follows && !missing(ward) && briefings.epochFor(id) > ward.toldEpoch) {
+            untold.add(id);
+          }
+        });
+    if (!untold.isEmpty()) {
+      nextBriefings.setWithinMs(0);
+    }
+  }
+
+  private void briefSome() {
+    for (int left = BRIEFINGS_PER_MS; left > 0 && !untold.isEmpty(); left--) {
+      Member worker = self.view().member(untold.removeFirst());
+      Ward ward = worker == null ? null : wards.get(worker.id());
+      if (worker != null && ward != null && ward.toldEpoch < self.epoch()) {
+        self.send(worker.address(), worker.id(), briefings.since(ward.toldEpoch, worker));
+        ward.toldEpoch = self.epoch();
+      }
+    }
+    if (!untold.isEmpty()) {
+      nextBriefings.setInMs(1);
+    }
   }
 
   public void refused(Address address) {

@@ -32,7 +32,7 @@ public final class JoinSponsor {
   private static final int MAX_GUESTS = 8;
 
   /** Workers do not sponsor in their turn, so a few stable peers must let a whole fleet in. */
-  private static final int MAX_WORKER_GUESTS = 64;
+  private static final int MAX_WORKER_GUESTS = 128;
 
   private static final long GUEST_LIFE_MS = 2000;
   private static final long MIN_WAIT_MS = 200;

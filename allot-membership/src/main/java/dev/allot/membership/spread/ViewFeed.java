@@ -6,6 +6,7 @@ import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.membership.Alarm;
 import dev.allot.membership.MembershipMessage;
+import dev.allot.membership.MembershipMessage.Briefing;
 import dev.allot.membership.MembershipMessage.Decided;
 import dev.allot.membership.MembershipMessage.Dismissed;
 import dev.allot.membership.MembershipMessage.FetchView;
@@ -26,7 +27,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads decided views: decrees flood over the standing links, and whoever missed some fetches.
+ * Spreads decided views: decrees flood over the standing links, and whoever missed some fetches. A
+ * worker gets {@link Briefings} instead.
  */
 public final class ViewFeed {
   /** A heavier decree is only announced, so that a peer gets it once and not once a link. */
@@ -40,6 +42,7 @@ public final class ViewFeed {
   private static final long FLOOD_WAIT_MS = 10;
 
   private final Self self;
+  private final Briefings briefings;
   private final Supplier<List<Member>> neighbours;
   private final BiConsumer<AgreedView, List<Decree>> install;
   private final Deque<Decree> history = new ArrayDeque<>();
@@ -51,8 +54,12 @@ public final class ViewFeed {
   private @Nullable NewerView pending;
 
   public ViewFeed(
-      Self self, Supplier<List<Member>> neighbours, BiConsumer<AgreedView, List<Decree>> install) {
+      Self self,
+      Briefings briefings,
+      Supplier<List<Member>> neighbours,
+      BiConsumer<AgreedView, List<Decree>> install) {
     this.self = self;
+    this.briefings = briefings;
     this.neighbours = neighbours;
     this.install = install;
     catchUp = new Alarm(self, this::followRumour);
@@ -88,6 +95,21 @@ public final class ViewFeed {
   public void receive(WholeView whole) {
     if (whole.view().epoch() > self.epoch()) {
       adopt(whole.view(), List.of(), List.of());
+    }
+  }
+
+  public void receive(Briefing news) {
+    if (news.epoch() <= self.epoch()) {
+      return;
+    }
+    if (news.sinceEpoch() > self.epoch()) {
+      heardOf(news.epoch(), news.holder());
+      return;
+    }
+    AgreedView view =
+        news.sinceEpoch() == 0 ? Briefings.viewOf(news) : Briefings.viewOf(news, self.view());
+    if (!self.strangerTo(view.pool(), view.ancestry())) {
+      adopt(view, List.of(), List.of());
     }
   }
 
@@ -150,6 +172,7 @@ public final class ViewFeed {
             self.epoch(),
             self.viewId(),
             self.admitted(),
+            self.workerOnly(),
             self.address()));
   }
 
@@ -157,9 +180,22 @@ public final class ViewFeed {
     if (fetch.epoch() >= self.epoch()) {
       return;
     }
-    if (fetch.admitted() && self.view().member(from) == null) {
+    if (self.workerOnly()) {
+      // Its own view is only an excerpt.
+      Address voter = self.anyOf(self.view().voters()).address();
+      self.send(fetch.replyTo(), from, new NewerView(self.epoch(), voter));
+      return;
+    }
+    Member asker = self.view().member(from);
+    if (fetch.admitted() && asker == null) {
       boolean drained = new LeaveRules(self.view()).drained(from);
       self.send(fetch.replyTo(), from, new Dismissed(self.address(), drained));
+      return;
+    }
+    if (fetch.workerOnly()) {
+      if (asker != null) {
+        self.send(fetch.replyTo(), from, briefings.since(fetch.epoch(), asker));
+      }
       return;
     }
     List<Decree> steps =

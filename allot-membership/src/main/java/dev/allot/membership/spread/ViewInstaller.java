@@ -30,7 +30,9 @@ public final class ViewInstaller {
     if (wasAdmitted) {
       parts.heartbeats.noteArrivals(self.view(), steps);
     }
+    AgreedView before = self.hasView() ? self.view() : null;
     self.hold(next);
+    parts.briefings.viewChanged(before, steps);
     self.observe(new ViewInstalled(next));
     if (wasSeated || self.seated()) {
       self.disk().setView(next, steps);
@@ -60,6 +62,7 @@ public final class ViewInstaller {
       if (!sameMembers) {
         membersChanged(steps);
       }
+      parts.wards.viewChanged();
       parts.standing.viewChanged();
       listener.viewChanged(next);
       parts.refresher.answer();

@@ -33,6 +33,8 @@ final class ScrapeTargets {
             "__meta_allot_host",
             peer.host(),
             "__meta_allot_zone",
-            peer.zone()));
+            peer.zone(),
+            "__meta_allot_worker_only",
+            Boolean.toString(peer.workerOnly())));
   }
 }

@@ -1,13 +1,16 @@
 package dev.allot.gateway.forecast;
 
 import dev.allot.api.Job;
+import dev.allot.api.Reply;
 import dev.allot.env.Loop;
 import dev.allot.gateway.Gather;
+import dev.allot.gateway.WholeViews;
 import dev.allot.routing.Router;
 import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.queue.QueueWork;
+import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,12 +29,14 @@ public final class Forecasts {
   private final Loop loop;
   private final Router router;
   private final RpcClient rpc;
+  private final WholeViews whole;
   private final List<Runnable> askers = new ArrayList<>();
   private @Nullable Forecast latest;
   private long freshUntilMs = Long.MIN_VALUE;
   private boolean reading;
 
-  public Forecasts(Loop loop, Router router, RpcClient rpc) {
+  public Forecasts(Loop loop, Router router, RpcClient rpc, WholeViews whole) {
+    this.whole = whole;
     this.loop = loop;
     this.router = router;
     this.rpc = rpc;
@@ -75,10 +80,16 @@ public final class Forecasts {
               freshUntilMs = loop.nowMs() + FRESH_MS + queues.size();
               if (unreachable.isEmpty()
                   && shards.stream().allMatch(shard -> shard.size() <= MOST_QUEUES_OF_A_SHARD)) {
-                latest = new Forecast(queues, router.view(), loop.wallMs());
+                whole.get(Reply.of(view -> forecast(queues, view), _ -> answerAll()));
+              } else {
+                answerAll();
               }
-              answerAll();
             });
+  }
+
+  private void forecast(List<QueueWork> queues, View view) {
+    latest = new Forecast(queues, view, loop.wallMs());
+    answerAll();
   }
 
   private void answerAll() {

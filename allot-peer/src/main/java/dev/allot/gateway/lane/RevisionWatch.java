@@ -3,14 +3,15 @@ package dev.allot.gateway.lane;
 import dev.allot.api.Reply;
 import dev.allot.env.Countdown;
 import dev.allot.env.Loop;
-import dev.allot.env.PeerId;
-import dev.allot.routing.Router;
+import dev.allot.gateway.WholeViews;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.view.Charter;
 import dev.allot.view.Member;
+import dev.allot.view.View;
 import java.util.Collection;
+import org.jspecify.annotations.Nullable;
 
 /** Waits until the members have a revision, as each judges tokens by its own view. */
 public final class RevisionWatch {
@@ -21,12 +22,12 @@ public final class RevisionWatch {
   private static final long FIRST_PAUSE_MS = 5;
 
   private final Loop loop;
-  private final Router router;
+  private final WholeViews whole;
   private final RpcClient rpc;
 
-  public RevisionWatch(Loop loop, Router router, RpcClient rpc) {
+  public RevisionWatch(Loop loop, WholeViews whole, RpcClient rpc) {
     this.loop = loop;
-    this.router = router;
+    this.whole = whole;
     this.rpc = rpc;
   }
 
@@ -36,19 +37,26 @@ public final class RevisionWatch {
   }
 
   private void await(long revision, Runnable done) {
-    Collection<Member> members = router.view().members();
-    Countdown left = new Countdown(members.size(), done);
-    long deadlineMs = loop.nowMs() + PATIENCE_MS;
-    members.forEach(member -> ask(member.id(), revision, FIRST_PAUSE_MS, deadlineMs, left));
+    whole.get(Reply.of(view -> await(view.members(), revision, done), _ -> done.run()));
   }
 
-  private void ask(PeerId member, long revision, long pauseMs, long deadlineMs, Countdown left) {
-    if (router.view().member(member) == null || loop.nowMs() >= deadlineMs) {
+  private void await(Collection<Member> members, long revision, Runnable done) {
+    Countdown left = new Countdown(members.size(), done);
+    long deadlineMs = loop.nowMs() + PATIENCE_MS;
+    members.forEach(member -> ask(member, revision, FIRST_PAUSE_MS, deadlineMs, left));
+  }
+
+  /** A fleet nearly always has some worker that has just vanished, so those are not waited for. */
+  private void ask(
+      @Nullable Member member, long revision, long pauseMs, long deadlineMs, Countdown left) {
+    if (member == null
+        || (member.workerOnly() && member.state() == Member.State.SUSPECT)
+        || loop.nowMs() >= deadlineMs) {
       left.done();
       return;
     }
     rpc.ask(
-        member,
+        member.id(),
         CallMessage.ReadRevision::new,
         ATTEMPT_MS,
         answer -> {
@@ -56,7 +64,11 @@ public final class RevisionWatch {
             left.done();
           } else {
             long nextPauseMs = Math.min(2 * pauseMs, ATTEMPT_MS);
-            loop.afterMs(pauseMs, () -> ask(member, revision, nextPauseMs, deadlineMs, left));
+            Reply<View> again =
+                Reply.of(
+                    view -> ask(view.member(member.id()), revision, nextPauseMs, deadlineMs, left),
+                    _ -> left.done());
+            loop.afterMs(pauseMs, () -> whole.get(again));
           }
         });
   }

@@ -41,7 +41,10 @@ final class LaneCounter {
 
   /** Brings the figures that were heard up to date, and leaves unknown lanes as they are. */
   void recount(
-      List<PoolStatus.Lane> heard, Set<Integer> serving, Consumer<List<PoolStatus.Lane>> then) {
+      List<PoolStatus.Lane> heard,
+      Set<Integer> serving,
+      int slots,
+      Consumer<List<PoolStatus.Lane>> then) {
     List<Lane> leaves =
         router.view().charter().lanes().leavesWithin("").stream()
             .filter(leaf -> serving.containsAll(leaf.shards()))
@@ -49,7 +52,7 @@ final class LaneCounter {
     Map<Integer, LaneCount> counts = new HashMap<>();
     Set<Integer> answered = new HashSet<>();
     Countdown end =
-        new Countdown(1, () -> then.accept(merge(heard, byPath(leaves, answered, counts))));
+        new Countdown(1, () -> then.accept(merge(heard, byPath(leaves, answered, counts), slots)));
     Loop.Timer late = loop.afterMs(TIMEOUT_MS, end::done);
     new Gather<>(
             rpc,
@@ -83,14 +86,15 @@ final class LaneCounter {
     return byPath;
   }
 
-  private List<PoolStatus.Lane> merge(List<PoolStatus.Lane> heard, Map<String, LaneCount> counts) {
+  private List<PoolStatus.Lane> merge(
+      List<PoolStatus.Lane> heard, Map<String, LaneCount> counts, int slots) {
     double[] given = new double[heard.size()];
     for (int i = 0; i < given.length; i++) {
       PoolStatus.Lane lane = heard.get(i);
       LaneCount count = counts.get(lane.lane());
       given[i] = lane.running() == null ? 0 : count == null ? lane.running() : count.running();
     }
-    long[] running = LoadReader.apportion(given, router.view().slots());
+    long[] running = LoadReader.apportion(given, slots);
     List<PoolStatus.Lane> lanes = new ArrayList<>();
     for (PoolStatus.Lane lane : heard) {
       LaneCount count = counts.get(lane.lane());

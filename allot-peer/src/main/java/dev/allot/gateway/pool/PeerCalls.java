@@ -5,6 +5,7 @@ import dev.allot.api.ApiException;
 import dev.allot.api.Peers;
 import dev.allot.api.Reply;
 import dev.allot.env.Loop;
+import dev.allot.gateway.WholeViews;
 import dev.allot.gateway.lane.CharterEditor;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.membership.Membership;
@@ -24,18 +25,25 @@ import java.util.stream.Stream;
 public final class PeerCalls {
   private final Loop loop;
   private final Router router;
+  private final WholeViews whole;
   private final Membership membership;
   private final CharterEditor editor;
 
-  public PeerCalls(Loop loop, Router router, Membership membership, CharterEditor editor) {
+  public PeerCalls(
+      Loop loop, Router router, WholeViews whole, Membership membership, CharterEditor editor) {
     this.loop = loop;
     this.router = router;
+    this.whole = whole;
     this.membership = membership;
     this.editor = editor;
   }
 
-  public PeerList list() {
-    return new PeerList(router.view(), membership.outlookIfCutOff(), loop.wallMs());
+  public void list(Reply<Peers> reply) {
+    whole.get(reply.mapping(view -> listOf(view).peers()));
+  }
+
+  PeerList listOf(View view) {
+    return new PeerList(view, membership.outlookIfCutOff(), loop.wallMs());
   }
 
   /** A peer that is down can be cordoned too, so that it takes no work when it comes back. */
@@ -44,13 +52,15 @@ public final class PeerCalls {
     List<Member> named = new ArrayList<>();
     editor.change(
         condition.guard(
-            CharterEditor.Edit.of(
-                charter -> {
-                  named.clear();
-                  named.addAll(find(name));
-                  return revision(charter, named, on);
-                })),
-        reply.mapping(_ -> describe(named)));
+            (charter, revision) ->
+                whole.then(
+                    revision,
+                    view -> {
+                      named.clear();
+                      named.addAll(find(view, name));
+                      revision.ok(revision(charter, named, on));
+                    })),
+        Reply.of(_ -> whole.get(reply.mapping(view -> describe(view, named))), reply::fail));
   }
 
   /** Declares a disk lost. Nothing then waits for it, and its peer's cordon and listing end. */
@@ -68,7 +78,8 @@ public final class PeerCalls {
 
   private long lostDisk(String name) {
     View view = router.view();
-    Stream<Long> ofPeers = Stream.concat(known(), view.stoppedVoters().stream()).map(Member::disk);
+    Stream<Long> ofPeers =
+        Stream.concat(known(view), view.stoppedVoters().stream()).map(Member::disk);
     Stream<Long> ofSeats =
         view.shards().sets().stream().flatMap(set -> set.everySeat().stream()).map(Seat::disk);
     long disk =
@@ -91,16 +102,15 @@ public final class PeerCalls {
     return disk;
   }
 
-  private List<Member> find(String name) {
+  private List<Member> find(View view, String name) {
     Set<String> ids =
-        PeerNames.toCordon(name, list().peers()).stream()
+        PeerNames.toCordon(name, listOf(view).peers()).stream()
             .map(Peers.Peer::id)
             .collect(Collectors.toSet());
-    return known().filter(peer -> ids.contains(peer.id().toString())).toList();
+    return known(view).filter(peer -> ids.contains(peer.id().toString())).toList();
   }
 
-  private Stream<Member> known() {
-    View view = router.view();
+  private static Stream<Member> known(View view) {
     return Stream.of(view.members(), view.gone(), view.charter().cordons())
         .flatMap(peers -> peers.stream());
   }
@@ -116,12 +126,14 @@ public final class PeerCalls {
     return Revision.ofCordons(cordons);
   }
 
-  private List<Peers.Peer> describe(List<Member> named) {
+  private List<Peers.Peer> describe(View view, List<Member> named) {
     Set<String> ids =
-        known()
+        known(view)
             .filter(peer -> named.stream().anyMatch(peer::samePeerAs))
             .map(peer -> peer.id().toString())
             .collect(Collectors.toSet());
-    return list().peers().withGone().stream().filter(peer -> ids.contains(peer.id())).toList();
+    return listOf(view).peers().withGone().stream()
+        .filter(peer -> ids.contains(peer.id()))
+        .toList();
   }
 }

@@ -44,11 +44,14 @@ public record PeerReadings(
       long mintedMs,
       List<Lane> leaves,
       List<Gone> gone) {
-    /** For a peer that has no view. */
+    /** For a peer that has no view, or only an excerpt. */
     public static final Pool UNKNOWN = new Pool(0, 0, 0, 0, 0, 0, List.of(), List.of());
 
     public static Pool of(PeerList peers, PeerId self) {
       View view = peers.view();
+      if (view.isExcerpt()) {
+        return UNKNOWN;
+      }
       return new Pool(
           view.epoch(),
           view.members().size(),

@@ -7,6 +7,7 @@ import dev.allot.api.Reply;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
 import dev.allot.env.Room;
+import dev.allot.gateway.WholeViews;
 import dev.allot.lane.Lane;
 import dev.allot.routing.Router;
 import dev.allot.rpc.CallMessage;
@@ -28,10 +29,13 @@ public final class StatusReader {
   private final PeerId self;
   private final Router router;
   private final RpcClient rpc;
+  private final WholeViews whole;
   private final PeerCalls peers;
   private final LaneCounter counter;
 
-  public StatusReader(Context context, Router router, RpcClient rpc, PeerCalls peers) {
+  public StatusReader(
+      Context context, Router router, RpcClient rpc, WholeViews whole, PeerCalls peers) {
+    this.whole = whole;
     this.peers = peers;
     this.self = context.self();
     this.router = router;
@@ -40,6 +44,10 @@ public final class StatusReader {
   }
 
   public void status(boolean ready, List<String> waitingFor, Reply<PoolStatus> reply) {
+    withWidestView(view -> status(view.slots(), ready, waitingFor, reply));
+  }
+
+  private void status(int slots, boolean ready, List<String> waitingFor, Reply<PoolStatus> reply) {
     hear(
         loads -> {
           Set<Integer> serving = Set.copyOf(loads.serving());
@@ -47,29 +55,37 @@ public final class StatusReader {
           counter.recount(
               heard,
               serving,
-              lanes -> {
-                View view = router.view();
-                PeerList list = peers.list();
-                PoolStatus.Lane all = PoolStatus.Lane.sum("", lanes);
-                reply.ok(
-                    new PoolStatus(
-                        self.toString(),
-                        ready,
-                        view.epoch(),
-                        view.members().size(),
-                        view.slots(),
-                        all.running(),
-                        lanes,
-                        shardsOf(view, serving),
-                        waitingFor,
-                        all.suspended(),
-                        // Dues come by gossip, so they are compared with use of the same age.
-                        PoolStatus.Borrower.among(heard),
-                        Stream.concat(loads.troubles().stream(), slowPeers(view)).toList(),
-                        list.slotsOpen(),
-                        list.unavailable()));
-              });
+              slots,
+              lanes ->
+                  withWidestView(
+                      view -> {
+                        PeerList list = peers.listOf(view);
+                        PoolStatus.Lane all = PoolStatus.Lane.sum("", lanes);
+                        reply.ok(
+                            new PoolStatus(
+                                self.toString(),
+                                ready,
+                                view.epoch(),
+                                view.members().size(),
+                                view.slots(),
+                                all.running(),
+                                lanes,
+                                shardsOf(view, serving),
+                                waitingFor,
+                                all.suspended(),
+                                // Dues come by gossip, so they are compared with use of the same
+                                // age.
+                                PoolStatus.Borrower.among(heard),
+                                Stream.concat(loads.troubles().stream(), slowPeers(view)).toList(),
+                                list.slotsOpen(),
+                                list.unavailable()));
+                      }));
         });
+  }
+
+  /** A worker that is cut off must still say so, by the few members that it knows. */
+  private void withWidestView(Consumer<View> then) {
+    whole.get(Reply.of(then, _ -> then.accept(router.view())));
   }
 
   private void hear(Consumer<Response.Loads> then) {

@@ -12,12 +12,13 @@ import dev.allot.api.Task;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
 import dev.allot.env.TaskName;
-import dev.allot.routing.Router;
+import dev.allot.gateway.WholeViews;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.task.Outcome;
 import dev.allot.view.Member;
+import dev.allot.view.View;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.Iterator;
@@ -32,12 +33,12 @@ public final class OutputReader {
   private static final long FIRST_LOOK_MS = 25;
   private static final long LAST_LOOK_MS = 1_000;
 
-  private final Router router;
+  private final WholeViews whole;
   private final RpcClient rpc;
   private final TaskCalls tasks;
 
-  public OutputReader(Router router, RpcClient rpc, TaskCalls tasks) {
-    this.router = router;
+  public OutputReader(WholeViews whole, RpcClient rpc, TaskCalls tasks) {
+    this.whole = whole;
     this.rpc = rpc;
     this.tasks = tasks;
   }
@@ -105,22 +106,23 @@ public final class OutputReader {
         task.peers() != null
             ? task.peers().get(attempt - 1)
             : requireNonNull(requireNonNull(task.result()).peer());
-    Iterator<PeerId> holders = holders(new PeerId(HexFormat.fromHexDigitsToLong(ranOn))).iterator();
+    PeerId worker = new PeerId(HexFormat.fromHexDigitsToLong(ranOn));
     var exact =
         new OutputQuery(attempt, query.stream(), query.offset(), query.waitMs(), query.reader());
-    askNext(holders, task, exact, reply);
+    whole.then(reply, view -> askNext(holders(view, worker).iterator(), task, exact, reply));
   }
 
   private void askNext(
-      Iterator<PeerId> holders, Task task, OutputQuery query, Reply<Output> reply) {
+      Iterator<Member> holders, Task task, OutputQuery query, Reply<Output> reply) {
     int attempt = requireNonNull(query.attempt());
     if (!holders.hasNext()) {
       answerWithoutWorker(task, attempt, query, reply);
       return;
     }
-    PeerId worker = holders.next();
+    Member holder = holders.next();
+    PeerId worker = holder.id();
     // A silent peer is likely dead, and the reader should soon hear of the next attempt.
-    boolean answers = router.answers(worker);
+    boolean answers = holder.state() != Member.State.SUSPECT;
     long holdMs = answers ? Math.min(query.waitMs(), MAX_HOLD_MS) : 0;
     var exact = new OutputQuery(attempt, query.stream(), query.offset(), holdMs, query.reader());
     rpc.ask(
@@ -147,14 +149,13 @@ public final class OutputReader {
    * The members that may have what this worker kept, those that answer first. A restarted peer has
    * a new id, and the output that it kept before.
    */
-  private List<PeerId> holders(PeerId worker) {
-    if (router.answers(worker)) {
-      return List.of(worker);
+  private static List<Member> holders(View view, PeerId worker) {
+    if (view.trusts(worker)) {
+      return List.of(requireNonNull(view.member(worker)));
     }
-    return router.view().members().stream()
-        .map(Member::id)
-        .filter(worker::mayShareDiskWith)
-        .sorted(Comparator.comparing(id -> !router.answers(id)))
+    return view.members().stream()
+        .filter(member -> worker.mayShareDiskWith(member.id()))
+        .sorted(Comparator.comparing(member -> !view.trusts(member.id())))
         .toList();
   }
 

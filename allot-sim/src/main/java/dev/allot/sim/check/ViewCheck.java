@@ -1,5 +1,7 @@
 package dev.allot.sim.check;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.allot.env.PeerId;
@@ -11,6 +13,7 @@ import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Decree;
+import dev.allot.view.Excerpt;
 import dev.allot.view.Member;
 import dev.allot.view.View;
 import java.util.HashMap;
@@ -79,6 +82,18 @@ public final class ViewCheck implements Observer {
         "%s adopted a view for epoch %d that was not chosen",
         machine,
         view.epoch());
+    if (view.isExcerpt()) {
+      AgreedView whole = requireNonNull(views.get(view.epoch()));
+      Promise.AGREEMENT.require(
+          Excerpt.of(whole).equals(Excerpt.of(view))
+              && whole.charter().equals(view.charter())
+              && view.members().stream()
+                  .allMatch(member -> member.equals(whole.member(member.id()))),
+          "%s has a wrong excerpt of epoch %d",
+          machine,
+          view.epoch());
+      return;
+    }
     AgreedView known = views.putIfAbsent(view.epoch(), view);
     if (known == null) {
       onNewView.accept(view);
