@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param borrowers who holds the slots that one of these lanes waits for, most first
  * @param slotsOpen those of the peers that take new tasks; null if this peer cannot tell
  * @param unavailable the members that take no new tasks, and the peers that died in the last day
+ * @param risks the zones whose loss would stop the pool, and what to add, in sentences
  */
 public record PoolStatus(
     String peer,
@@ -31,7 +32,8 @@ public record PoolStatus(
     List<Borrower> borrowers,
     List<Trouble> troubles,
     @Nullable Integer slotsOpen,
-    List<Peers.Peer> unavailable) {
+    List<Peers.Peer> unavailable,
+    List<String> risks) {
 
   /** With no counts for the whole pool, no borrowers and no troubles. */
   public PoolStatus(
@@ -57,6 +59,7 @@ public record PoolStatus(
         List.of(),
         List.of(),
         null,
+        List.of(),
         List.of());
   }
 
@@ -77,7 +80,8 @@ public record PoolStatus(
         named,
         told,
         slotsOpen,
-        unavailable);
+        unavailable,
+        risks);
   }
 
   public List<Integer> unreachableShards() {

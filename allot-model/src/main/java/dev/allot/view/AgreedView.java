@@ -43,6 +43,7 @@ public final class AgreedView implements View {
   private final List<Member> gone;
   private final Ancestry ancestry;
   private final Supplier<Set<PeerId>> removedIds;
+  private final Supplier<Watchers> watchers;
 
   /** Null unless this is an excerpt. */
   private final Excerpt.@Nullable Keepers keepers;
@@ -119,6 +120,9 @@ public final class AgreedView implements View {
                 stoppedVoters.stream())
             .toList();
     checkArgument(voters.size() == image.voters().size(), "a voter is unknown");
+    watchers =
+        Suppliers.memoize(
+            () -> Watchers.of(voters.subList(0, voters.size() - stoppedVoters.size())));
     removals = image.removals();
     shards = image.shards();
     charter = image.charter();
@@ -284,13 +288,14 @@ public final class AgreedView implements View {
   }
 
   /** The peers that decide the next view, in the order in which they offer to propose it. */
+  @Override
   public List<Member> voters() {
     return voters;
   }
 
   @Override
   public Watchers watchers() {
-    return new Watchers(voters.subList(0, voters.size() - stoppedVoters.size()));
+    return watchers.get();
   }
 
   /** They are the last of the voters. */

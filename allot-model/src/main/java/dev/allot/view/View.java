@@ -53,8 +53,13 @@ public interface View {
     return List.of();
   }
 
+  /** The longest-serving first. */
+  default List<Member> voters() {
+    return List.of();
+  }
+
   default Watchers watchers() {
-    return new Watchers(List.of());
+    return Watchers.of(List.of());
   }
 
   /** The peers to which that member keeps standing links: those that watch it. */

@@ -11,9 +11,16 @@ import java.util.SplittableRandom;
  * hands its workers to all the others.
  *
  * @param voters those that are members
+ * @param zones a number for the zone of each
  */
-public record Watchers(List<Member> voters) {
+public record Watchers(List<Member> voters, List<Integer> zones) {
   public static final int PER_WORKER = 2;
+
+  static Watchers of(List<Member> voters) {
+    int level = Zones.partingLevel(voters);
+    List<String> names = voters.stream().map(voter -> Zones.at(voter.zone(), level)).toList();
+    return new Watchers(voters, names.stream().map(names::indexOf).toList());
+  }
 
   /** The voters that the worker checks in with while they answer. */
   public List<Member> usualOf(PeerId worker) {
@@ -55,7 +62,7 @@ public record Watchers(List<Member> voters) {
       }
       chosen.add(voters.get(best));
       for (int i = 0; i < size; i++) {
-        crowding[i] += voters.get(i).sharesZoneWith(voters.get(best)) ? 1 : 0;
+        crowding[i] += zones.get(i).equals(zones.get(best)) ? 1 : 0;
       }
       crowding[best] += size;
     }

@@ -28,6 +28,7 @@ final class ReplicationRig implements Observer {
   private final Views views;
   private final SplittableRandom random;
   private final Bug bug;
+  private final int zones;
   private final List<ShardHistory> histories;
   private final Map<Machine, RigHost> hosts = new LinkedHashMap<>();
   private final Map<Machine, Long> disks = new HashMap<>();
@@ -36,6 +37,11 @@ final class ReplicationRig implements Observer {
   private final List<String> logLines = new ArrayList<>();
 
   ReplicationRig(long seed, int machines, int shards, Bug bug) {
+    this(seed, machines, shards, bug, 0);
+  }
+
+  ReplicationRig(long seed, int machines, int shards, Bug bug, int zones) {
+    this.zones = zones;
     this.world = new World(seed);
     this.views = new Views(world);
     this.random = world.forkRandom();
@@ -53,6 +59,10 @@ final class ReplicationRig implements Observer {
     ReplicationRig rig = new ReplicationRig(1, machines, shards, Bug.NONE);
     rig.awaitHealthy(1000);
     return rig;
+  }
+
+  String zoneOf(Machine machine) {
+    return zones == 0 ? "" : "zone" + machine.index() % zones;
   }
 
   World world() {

@@ -45,7 +45,7 @@ final class RigHost implements Network.Listener, ShardLog.Listener, Membership {
             disk,
             1,
             List.of(),
-            "",
+            rig.zoneOf(machine),
             Member.State.UP,
             0,
             machine.address().host(),

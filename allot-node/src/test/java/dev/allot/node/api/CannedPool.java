@@ -208,7 +208,8 @@ final class CannedPool implements PoolApi {
             BORROWERS,
             TROUBLES,
             0,
-            PEERS.peers()));
+            PEERS.peers(),
+            List.of()));
   }
 
   @Override

@@ -14,6 +14,7 @@ import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.view.View;
+import dev.allot.view.ZoneRisks;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -73,12 +74,12 @@ public final class StatusReader {
                                 shardsOf(view, serving),
                                 waitingFor,
                                 all.suspended(),
-                                // Dues come by gossip, so they are compared with use of the same
-                                // age.
+                                // Dues come by gossip, and so must the use beside them.
                                 PoolStatus.Borrower.among(heard),
                                 Stream.concat(loads.troubles().stream(), slowPeers(view)).toList(),
                                 list.slotsOpen(),
-                                list.unavailable()));
+                                list.unavailable(),
+                                risksOf(view)));
                       }));
         });
   }
@@ -86,6 +87,12 @@ public final class StatusReader {
   /** A worker that is cut off must still say so, by the few members that it knows. */
   private void withWidestView(Consumer<View> then) {
     whole.get(Reply.of(then, _ -> then.accept(router.view())));
+  }
+
+  private static List<String> risksOf(View view) {
+    return view.isExcerpt()
+        ? List.of()
+        : ZoneRisks.of(view.roster().stable(), view.voters(), view.shards());
   }
 
   private void hear(Consumer<Response.Loads> then) {

@@ -11,6 +11,7 @@ import dev.allot.exec.account.TaskUsers;
 import dev.allot.node.MisconfiguredException;
 import dev.allot.node.Node;
 import dev.allot.node.NodeConfig;
+import dev.allot.view.Zones;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -109,7 +110,8 @@ public class PeerCommand extends Subcommand {
   @Option(
       names = "--zone",
       paramLabel = "ZONE",
-      description = "Its rack or zone. Copies spread over zones.")
+      description =
+          "Its zone, or a path such as building/rack. Copies and votes spread over zones, by the outer level first.")
   String zone = "";
 
   @Option(
@@ -229,7 +231,7 @@ public class PeerCommand extends Subcommand {
         slotCount,
         labels,
         DeviceOption.names(devices),
-        zone,
+        Zones.tidy(zone),
         workerOnly,
         grace,
         hide,

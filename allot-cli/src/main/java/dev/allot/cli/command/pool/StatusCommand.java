@@ -50,6 +50,7 @@ public final class StatusCommand extends ReportCommand<PoolStatus> {
         .forEach((state, alike) -> summary.add(state, PeerText.explain(List.copyOf(alike))));
     status.waitingFor().forEach(sentence -> summary.add("stuck", sentence));
     status.troubles().forEach(each -> summary.add("trouble", Text.trouble(each)));
+    status.risks().forEach(sentence -> summary.add("risk", sentence));
     summary.print(out());
 
     List<PoolStatus.Lane> busy =
