@@ -16,7 +16,7 @@ import java.util.SplittableRandom;
 public record Watchers(List<Member> voters, List<Integer> zones) {
   public static final int PER_WORKER = 2;
 
-  static Watchers of(List<Member> voters) {
+  public static Watchers of(List<Member> voters) {
     int level = Zones.partingLevel(voters);
     List<String> names = voters.stream().map(voter -> Zones.at(voter.zone(), level)).toList();
     return new Watchers(voters, names.stream().map(names::indexOf).toList());

@@ -45,7 +45,7 @@ public final class Wards {
   private final Alarm nextBriefings;
   private final SequencedSet<PeerId> untold = new LinkedHashSet<>();
   private final Map<PeerId, Ward> wards = new LinkedHashMap<>();
-  private Watchers watchers = new Watchers(List.of());
+  private Watchers watchers = Watchers.of(List.of());
   private boolean reportStands;
 
   private static final class Ward {
