@@ -3,6 +3,8 @@ package dev.allot.cli.job;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.allot.api.ApiError;
@@ -11,7 +13,9 @@ import dev.allot.api.Job;
 import dev.allot.api.Json;
 import dev.allot.api.OpenPart;
 import dev.allot.api.Submission;
+import dev.allot.api.Task;
 import dev.allot.api.TaskBatch;
+import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.cli.command.ExitGuard;
 import dev.allot.cli.output.ProgressBar;
@@ -22,6 +26,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,6 +40,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a whole job first, and then sends it in batches. */
@@ -53,6 +59,7 @@ public final class JobSender {
   private final JobSource source;
   private final Hasher fingerprint = Hashing.sha256().newHasher();
   private final LongStream.Builder keyHashes = LongStream.builder();
+  private final LongStream.Builder numbers = LongStream.builder();
   private final Map<String, Long> unsentByLane = new TreeMap<>();
   private final Map<Kind, JobSource.Item> firstOfKind = new LinkedHashMap<>();
   private final List<JobSource.Item> batch = new ArrayList<>();
@@ -89,7 +96,10 @@ public final class JobSender {
     if (total == 0) {
       throw ApiException.invalid("the job has no tasks");
     }
-    var keys = new JobKeys(keyHashes.build().toArray());
+    var keys =
+        new JobKeys(
+            keyHashes.build().toArray(),
+            withOwnKeys == 0 ? numbers.build().toArray() : new long[0]);
     checkRepeats(keys, requireNonNullElse(name, UNNAMED));
     if (limited && unsentByLane.size() > 1) {
       throw ApiException.invalid("max_running: a job that has a limit must be in one lane");
@@ -117,7 +127,7 @@ public final class JobSender {
         flush(job, true);
       }
     }
-    if (othersAreOpen) {
+    if (othersAreOpen && !closeCompletedParts(job)) {
       err.println(
           "allot: another submission of the job has not finished. If it has stopped, repeat it, or"
               + " give up its rest with `allot job close`.");
@@ -143,6 +153,38 @@ public final class JobSender {
       part = keys.newPart();
     }
     return others;
+  }
+
+  /** This submission may have brought the rest of others. Returns whether that leaves none open. */
+  private boolean closeCompletedParts(String job) {
+    SetMultimap<String, String> lanesByPart = LinkedHashMultimap.create();
+    client
+        .jobs(null, job)
+        .forEach(one -> one.openParts().forEach(open -> lanesByPart.put(open, one.lane())));
+    boolean all = true;
+    for (String open : lanesByPart.keySet()) {
+      Set<String> lanes = lanesByPart.get(open);
+      if (Collections.disjoint(lanes, unsentByLane.keySet())) {
+        continue;
+      }
+      Stream<Task> tasks =
+          lanes.stream()
+              .flatMap(
+                  lane ->
+                      client
+                          .allTasks(TaskQuery.ALL.inLane(lane).ofJob(job))
+                          .filter(task -> task.lane().equals(lane)));
+      if (JobKeys.complete(tasks, job, open)) {
+        var _ =
+            client.submit(
+                new TaskBatch(
+                    List.of(),
+                    lanes.stream().map(lane -> new OpenPart(lane, job, open, 0L, true)).toList()));
+      } else {
+        all = false;
+      }
+    }
+    return all;
   }
 
   /** The pool would take the first of two different tasks with one key, and all the others. */
@@ -266,6 +308,7 @@ public final class JobSender {
       firstOfKind.putIfAbsent(new Kind(task.lane(), task.timeLimitMs(), task.awaitedJobs()), item);
     }
     keyHashes.add(JobKeys.hash(item, job));
+    numbers.add(item.number());
     unsentByLane.merge(task.lane(), 1L, Long::sum);
     withOwnKeys += task.key() == null ? 0 : 1;
     limited |= task.maxRunning() != null;

@@ -20,6 +20,7 @@ import dev.allot.exec.linux.Kernel;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Proxy;
 import dev.allot.exec.linux.Syscall;
+import dev.allot.exec.output.SpillFile;
 import dev.allot.exec.run.CannotRun;
 import dev.allot.exec.run.Command;
 import dev.allot.exec.run.DeadMansSwitch;
@@ -27,6 +28,8 @@ import dev.allot.exec.run.Spawn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +52,7 @@ public final class Cell {
   private final Confinement confinement;
   private final CellProcesses processes;
   private final @Nullable DeadMansSwitch deadMansSwitch;
+  private final List<SpillFile> spills = new ArrayList<>();
   private boolean filtersGpus;
 
   /** Forks the first process, and throws with the system's own words if that fails. */
@@ -96,6 +100,10 @@ public final class Cell {
     confinement.setUp(list);
     list.end();
     var _ = first.run(list);
+    for (int stream = 1; stream <= 2; stream++) {
+      spills.add(new SpillFile(files.onHost(), stream));
+      spills.getLast().handTo(first);
+    }
   }
 
   boolean canServe(FilePlan currentPlan) {
@@ -134,6 +142,11 @@ public final class Cell {
   boolean vacate() {
     groups.vacate();
     return confinement.vacate(first);
+  }
+
+  /** For descriptor 1 or 2. */
+  public SpillFile spillOf(int stream) {
+    return spills.get(stream - 1);
   }
 
   public CellFiles files() {
@@ -186,6 +199,7 @@ public final class Cell {
       Kernel.signalGroup(handle.pid(), Linux.SIGKILL);
     }
     first.close();
+    spills.forEach(SpillFile::close);
     if (deadMansSwitch != null) {
       deadMansSwitch.close();
     }

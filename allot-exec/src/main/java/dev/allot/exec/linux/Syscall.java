@@ -55,6 +55,7 @@ public enum Syscall {
   SETRESUID(117, 147),
   SETSID(112, 157),
   SOCKETPAIR(53, 199),
+  SPLICE(275, 76),
   STATFS(137, 43),
   STATX(332, 291),
   SYMLINKAT(266, 36),

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -46,9 +47,6 @@ public final class Deciders {
   private long serial;
   private long slotsInTick;
 
-  /** About how many slots all owners hand out between two rounds of gossip. */
-  private double slotsMeanwhile;
-
   public Deciders(Context context, PoolPicture pool, DeciderMail mail, Runnable scheduleRound) {
     self = context.self();
     loop = context.loop();
@@ -59,8 +57,13 @@ public final class Deciders {
   }
 
   /** Call it when the picture has a new view. */
-  public void viewChanged() {
+  public void viewChanged(BiPredicate<PeerId, Integer> serves) {
     keepOnly(decider -> self.equals(pool.deciders().of(decider.lane)));
+    for (Decider decider : lanes.values()) {
+      for (PartState part : decider.order.tally.parts.values()) {
+        part.doubted |= !serves.test(part.owner, part.shard);
+      }
+    }
   }
 
   /** Deciders store nothing, so they can begin anew from their shards' next reports. */
@@ -108,7 +111,7 @@ public final class Deciders {
 
   /** Gives what there is to gossip. */
   public List<LaneReport> tick() {
-    slotsMeanwhile = (slotsMeanwhile + (double) slotsInTick * pool.deciders().peers()) / 2;
+    pool.handedOut(slotsInTick);
     slotsInTick = 0;
     keepOnly(Decider::tick);
     changed.addAll(lanes.values());
@@ -160,7 +163,8 @@ public final class Deciders {
       Offer left = offer;
       Predicate<Bid> fits = suits(left, worker, bid -> !spent.contains(bid.lane()));
       // Others can slow tasks anywhere, so a crowded peer's room travels only to blocked lanes.
-      Bid first = left.free() ? bids.first(fits, slotsMeanwhile, random) : bids.firstBlocked(fits);
+      Bid first =
+          left.free() ? bids.first(fits, pool.slotsMeanwhile(), random) : bids.firstBlocked(fits);
       Bid own = visited == null ? null : visited.bidFor(left, worker, fits);
       if (visited != null && own == null) {
         spent.add(visited.lane);
