@@ -6,14 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.report.FaultWaits;
 import dev.allot.workload.report.Report;
+import dev.allot.workload.report.WaitTable;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FaultWaitsTest {
-  private static FaultWaits run(String fault) {
-    Report report =
-        Simulation.run(
-            WorkloadFile.parse(
-                """
+  private static Report simulate(String fault) {
+    return Simulation.run(
+        WorkloadFile.parse(
+            """
         {"seed": 1, "run_s": 16, "warmup_s": 2, "zone_round_trip_ms": 10, "clients": 6,
          "pool": [{"peers": 3, "slots": 8, "zone": "a"}, {"peers": 3, "slots": 8, "zone": "b"},
                   {"peers": 3, "slots": 8, "zone": "c"}],
@@ -22,7 +23,11 @@ class FaultWaitsTest {
                       "watch_wait": true}],
          "faults": [%s]}
         """
-                    .formatted(fault)));
+                .formatted(fault)));
+  }
+
+  private static FaultWaits run(String fault) {
+    Report report = simulate(fault);
     assertThat(report.violations()).isEmpty();
     FaultWaits waits = report.faultWaits();
     assertThat(
@@ -46,6 +51,12 @@ class FaultWaitsTest {
     assertThat(after.p99Ms()).isGreaterThan(healthy.longestMs());
     assertThat(waits.shardLost().tasks()).isZero();
     assertThat(waits.ownerMoves()).isPositive();
+  }
+
+  @Test
+  void aRowWithNoFaultHasOnlyTheHealthyFigures() {
+    assertThat(WaitTable.row("calm", List.of(simulate(""))))
+        .matches("calm +[0-9]+ +- +- +[0-9]+ +0 +0 +0 +-");
   }
 
   @Test

@@ -63,14 +63,7 @@ public final class OutputReader {
               } else if (toCome) {
                 long nextMs =
                     Math.min(query.waitMs(), Math.clamp(2 * holdMs, FIRST_LOOK_MS, LAST_LOOK_MS));
-                var rest =
-                    new OutputQuery(
-                        wanted,
-                        query.stream(),
-                        query.offset(),
-                        query.waitMs() - nextMs,
-                        query.reader());
-                read(text, rest, nextMs, reply);
+                read(text, query.ofAttempt(wanted, query.waitMs() - nextMs), nextMs, reply);
               } else if (wanted < 1 || wanted > task.attempts()) {
                 reply.fail(
                     new ApiError(
@@ -106,10 +99,9 @@ public final class OutputReader {
         task.peers() != null
             ? task.peers().get(attempt - 1)
             : requireNonNull(requireNonNull(task.result()).peer());
-    PeerId worker = new PeerId(HexFormat.fromHexDigitsToLong(ranOn));
-    var exact =
-        new OutputQuery(attempt, query.stream(), query.offset(), query.waitMs(), query.reader());
-    whole.then(reply, view -> askNext(holders(view, worker).iterator(), task, exact, reply));
+PeerId worker = new PeerId(HexFormat.fromHexDigitsToLong(ranOn));
+OutputQuery exact = query.ofAttempt(attempt, query.waitMs());
+whole.then(reply, view -> askNext(holders(view, worker).iterator(), task, exact, reply));
   }
 
   private void askNext(
@@ -124,7 +116,7 @@ public final class OutputReader {
     // A silent peer is likely dead, and the reader should soon hear of the next attempt.
     boolean answers = holder.state() != Member.State.SUSPECT;
     long holdMs = answers ? Math.min(query.waitMs(), MAX_HOLD_MS) : 0;
-    var exact = new OutputQuery(attempt, query.stream(), query.offset(), holdMs, query.reader());
+    OutputQuery exact = query.ofAttempt(attempt, holdMs);
     rpc.ask(
         worker,
         id ->
