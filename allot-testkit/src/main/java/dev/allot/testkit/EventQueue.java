@@ -17,7 +17,7 @@ final class EventQueue {
   private long currentBucket;
   private long firstBucketBeyond = Long.MAX_VALUE;
   private long nextSequence;
-private int sweepAt = BUCKETS;
+  private int sweepAt = BUCKETS;
 
   void add(long atMicros, Event event) {
     event.atMicros = atMicros;
@@ -32,11 +32,11 @@ private int sweepAt = BUCKETS;
     } else {
       beyondWheel.add(event);
       firstBucketBeyond = Math.min(firstBucketBeyond, bucket);
-// Each change of a long task's speed cancels a timer, and a large pool would hold millions.
-if (beyondWheel.size() > sweepAt) {
-beyondWheel.removeIf(each -> each.cancelled);
-sweepAt = BUCKETS + 2 * beyondWheel.size();
-}
+      // Each change of a long task's speed cancels a timer, and a large pool would hold millions.
+      if (beyondWheel.size() > sweepAt) {
+        beyondWheel.removeIf(each -> each.cancelled);
+        sweepAt = BUCKETS + 2 * beyondWheel.size();
+      }
     }
   }
 

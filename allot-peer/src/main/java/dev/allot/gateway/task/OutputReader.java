@@ -99,9 +99,9 @@ public final class OutputReader {
         task.peers() != null
             ? task.peers().get(attempt - 1)
             : requireNonNull(requireNonNull(task.result()).peer());
-PeerId worker = new PeerId(HexFormat.fromHexDigitsToLong(ranOn));
-OutputQuery exact = query.ofAttempt(attempt, query.waitMs());
-whole.then(reply, view -> askNext(holders(view, worker).iterator(), task, exact, reply));
+    PeerId worker = new PeerId(HexFormat.fromHexDigitsToLong(ranOn));
+    OutputQuery exact = query.ofAttempt(attempt, query.waitMs());
+    whole.then(reply, view -> askNext(holders(view, worker).iterator(), task, exact, reply));
   }
 
   private void askNext(
