@@ -18,6 +18,7 @@
     <module>allot-exec</module>
     <module>allot-node</module>
     <module>allot-client</module>
+    <module>allot-slurm</module>
     <module>allot-cli</module>
     <module>allot-workload</module>
     <module>allot-sim</module>

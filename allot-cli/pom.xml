@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>dev.allot</groupId>
+      <artifactId>allot-slurm</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.allot</groupId>
       <artifactId>allot-node</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -36,6 +36,7 @@ import dev.allot.cli.command.task.QueueCommand;
 import dev.allot.cli.command.task.RequeueCommand;
 import dev.allot.cli.command.task.ResultsCommand;
 import dev.allot.cli.command.task.SignalCommand;
+import dev.allot.cli.command.task.SlurmCommand;
 import dev.allot.cli.command.task.SubmitCommand;
 import dev.allot.cli.command.task.TaskCommand;
 import dev.allot.cli.command.task.WhyCommand;
@@ -77,6 +78,7 @@ public final class Main implements CommandHost, Runnable {
           QueueCommand.class,
           JobCommand.class,
           ResultsCommand.class,
+          SlurmCommand.class,
           StatusCommand.class,
           PeersCommand.class,
           LanesCommand.class,
@@ -169,8 +171,10 @@ public final class Main implements CommandHost, Runnable {
         .registerConverter(Duration.class, DurationOption::parse)
         .setParameterExceptionHandler((mistake, _) -> Errors.reportUsage(mistake))
         .setExecutionExceptionHandler((failure, command, _) -> Errors.report(failure, command));
-    Optional.ofNullable(commandLine.getSubcommands().get("submit"))
-        .ifPresent(submit -> submit.setStopAtPositional(true));
+    for (String name : List.of("submit", "slurm")) {
+      Optional.ofNullable(commandLine.getSubcommands().get(name))
+          .ifPresent(command -> command.setStopAtPositional(true));
+    }
     try {
       for (String argument : arguments) {
         var _ = SystemText.exact("the argument '" + argument + "'", argument);

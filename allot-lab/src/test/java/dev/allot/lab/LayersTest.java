@@ -38,7 +38,7 @@ class LayersTest {
     "shard|dispatch|rpc, membership",
     "gateway|rpc, replication",
     "exec, membership|replication|scheduler|worker|shard",
-    "client|workload, env|view|ledger|scheduler|worker|shard|node",
+    "client|slurm|workload, env|view|ledger|scheduler|worker|shard|node",
   })
   void aPartKnowsNothingOfThoseBesideIt(String part, String others) {
     noClasses()

@@ -18,7 +18,7 @@ public final class WarmUp {
   private static final Set<String> CALL_A_POOL =
       Set.of(
           "submit", "task", "logs", "why", "cancel", "job", "results", "status", "peers", "lanes",
-          "usage", "ledger", "token", "init", "drain");
+          "slurm", "usage", "ledger", "token", "init", "drain");
 
   private WarmUp() {}
 

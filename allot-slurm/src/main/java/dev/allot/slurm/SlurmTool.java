@@ -1,0 +1,82 @@
+package dev.allot.slurm;
+
+import dev.allot.api.ApiException;
+import dev.allot.slurm.common.SlurmCaller;
+import dev.allot.slurm.common.SlurmError;
+import dev.allot.slurm.common.SlurmOptions;
+import dev.allot.slurm.common.SlurmProgram;
+import dev.allot.slurm.control.Scancel;
+import dev.allot.slurm.control.Scontrol;
+import dev.allot.slurm.report.Sacct;
+import dev.allot.slurm.report.Sacctmgr;
+import dev.allot.slurm.report.Sinfo;
+import dev.allot.slurm.report.Squeue;
+import dev.allot.slurm.submit.Sbatch;
+import dev.allot.slurm.submit.Srun;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Slurm's commands. */
+public enum SlurmTool {
+  SBATCH,
+  SRUN,
+  SQUEUE,
+  SACCT,
+  SCANCEL,
+  SCONTROL,
+  SINFO,
+  SACCTMGR;
+
+  /** The release whose formats these follow. Tools read it to choose their options. */
+  private static final String VERSION = "slurm 22.05.8";
+
+  public static Optional<SlurmTool> named(String name) {
+    return Stream.of(values()).filter(tool -> tool.command().equals(name)).findAny();
+  }
+
+  public String command() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns the exit code. */
+  public int run(List<String> words, SlurmCaller caller) throws IOException {
+    SlurmProgram program = program(caller);
+    try {
+      SlurmOptions options = program.syntax().parse(words);
+      if (options.has("version")) {
+        caller.out().println(VERSION);
+        return 0;
+      }
+      if (options.has("help")) {
+        caller.out().println("This is allot's " + command() + ". See docs/from-slurm.md.\n");
+        caller.out().println(program.syntax().help(command()));
+        return 0;
+      }
+      return program.run(options);
+    } catch (SlurmError e) {
+      caller.say(e.lineFor(command()));
+      return e.exitCode();
+    } catch (ApiException e) {
+      caller.say(command() + ": error: " + e.getMessage());
+      return 1;
+    } finally {
+      caller.out().flush();
+    }
+  }
+
+  private SlurmProgram program(SlurmCaller caller) {
+    return switch (this) {
+      case SBATCH -> new Sbatch(caller);
+      case SRUN -> new Srun(caller);
+      case SQUEUE -> new Squeue(caller);
+      case SACCT -> new Sacct(caller);
+      case SCANCEL -> new Scancel(caller);
+      case SCONTROL -> new Scontrol(caller);
+      case SINFO -> new Sinfo(caller);
+      case SACCTMGR -> new Sacctmgr(caller);
+    };
+  }
+}

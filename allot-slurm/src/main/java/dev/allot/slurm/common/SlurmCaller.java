@@ -1,0 +1,55 @@
+package dev.allot.slurm.common;
+
+import dev.allot.client.AllotClient;
+import java.io.InputStream;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+
+/**
+ * The process that runs a command.
+ *
+ * @param inputIsFed whether its input is a file or pipe that is meant for it
+ * @param pool gives one client, and connects only when it is first asked
+ */
+public record SlurmCaller(
+    Map<String, String> environment,
+    Path folder,
+    InputStream in,
+    BooleanSupplier inputIsFed,
+    PrintStream out,
+    PrintStream err,
+    Supplier<AllotClient> pool) {
+
+  /** Names the folder that has the commands. */
+  public static final String SHIMS_VARIABLE = "ALLOT_SLURM_BIN";
+
+  private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
+
+  public AllotClient client() {
+    return pool.get();
+  }
+
+  /** An empty variable counts as unset. */
+  public Optional<String> variable(String name) {
+    return Optional.ofNullable(environment.get(name)).filter(value -> !value.isEmpty());
+  }
+
+  /** Tools look for their jobs by {@code $USER}, so that comes first. It gives no rights. */
+  public String user() {
+    return variable("USER").orElse(System.getProperty("user.name"));
+  }
+
+  public void say(String line) {
+    err.println(printable(line));
+  }
+
+  /** A job's name must not start a line of its own, or steer a terminal. */
+  public static String printable(String text) {
+    return CONTROL.matcher(text).replaceAll("?");
+  }
+}

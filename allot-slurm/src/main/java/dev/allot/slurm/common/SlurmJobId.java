@@ -1,0 +1,62 @@
+package dev.allot.slurm.common;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * A job, or some elements of an array.
+ *
+ * @param indexes empty for the whole job
+ */
+public record SlurmJobId(long job, Set<Long> indexes) {
+  /**
+   * Scripts name files by SLURM_JOB_ID, so each element needs a number of its own. This one is
+   * larger than any job's, and leads back to the element with no table. It suits bash's printf too.
+   */
+  public static final String ELEMENT_FORMAT = "1%09d%06d";
+
+  private static final Pattern ELEMENT = Pattern.compile("1(\\d{9,16})(\\d{6})");
+  private static final Pattern PLAIN = Pattern.compile("(\\d{1,15})(?:_(.+))?");
+
+  /** Reads {@code 12}, {@code 12_3}, {@code 12_[3-5]} or an element's own number. */
+  public static SlurmJobId parse(String typed) {
+    String text = typed.replaceFirst("\\.batch$", "");
+    Matcher element = ELEMENT.matcher(text);
+    Matcher parts = element.matches() ? element : PLAIN.matcher(text);
+    if (parts.matches()) {
+      List<Long> indexes = ArrayIndexes.parse(requireNonNullElse(parts.group(2), ""));
+      if (parts.group(2) == null || !indexes.isEmpty()) {
+        return new SlurmJobId(Long.parseLong(parts.group(1)), Set.copyOf(indexes));
+      }
+    }
+    throw new SlurmError("Invalid job id " + typed);
+  }
+
+  /** Each text may be a list. */
+  public static List<SlurmJobId> parseAll(List<String> texts) {
+    return texts.stream()
+        .flatMap(text -> Stream.of(text.split("\\s+|,(?![\\d,:-]*+])", -1)))
+        .filter(text -> !text.isEmpty())
+        .map(SlurmJobId::parse)
+        .toList();
+  }
+
+  public static List<SlurmJobId> in(SlurmOptions options) {
+    return parseAll(
+        options.settings().stream()
+            .filter(each -> each.name().equals("jobs"))
+            .map(SlurmOptions.Setting::value)
+            .toList());
+  }
+
+  @Override
+  public String toString() {
+    String list = ArrayIndexes.format(indexes.stream().sorted().toList());
+    return job + (indexes.isEmpty() ? "" : indexes.size() == 1 ? "_" + list : "_[" + list + "]");
+  }
+}

@@ -1,0 +1,130 @@
+package dev.allot.slurm.common;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.Job;
+import dev.allot.api.Task;
+import dev.allot.api.TaskQuery;
+import dev.allot.client.AllotClient;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * Finds jobs in the pool. Every answer is whole or an exception, as tools take a job that is
+ * missing for one that has succeeded.
+ */
+public final class SlurmJobs {
+  public static final int CALLS_AT_ONCE = 32;
+
+  /** For more elements than this, listing their job takes fewer calls. */
+  private static final int MOST_SOUGHT_BY_KEY = 8;
+
+  private final AllotClient client;
+  private final Map<Map<String, String>, Map<String, String>> sharedTags =
+      new ConcurrentHashMap<>();
+
+  public SlurmJobs(AllotClient client) {
+    this.client = client;
+  }
+
+  /** Slurm's queue keeps a job for five minutes after its end. */
+  public static long latelyMs() {
+    return System.currentTimeMillis() - Duration.ofMinutes(5).toMillis();
+  }
+
+  /** Empty only if the pool is sure that there is no such job. */
+  public Optional<Job> record(long id) {
+    try {
+      return id == 0 ? Optional.empty() : Optional.of(client.job(id));
+    } catch (ApiException e) {
+      if (e.error().code() == ApiError.Code.NOT_FOUND) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  public List<SlurmJob> withIds(List<SlurmJobId> ids) {
+    return ids.stream().collect(Collectors.groupingBy(SlurmJobId::job)).values().stream()
+        .gather(Gatherers.mapConcurrent(CALLS_AT_ONCE, this::ofOneJob))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private List<SlurmJob> ofOneJob(List<SlurmJobId> ids) {
+    Job job = record(ids.getFirst().job()).orElse(null);
+    if (job == null) {
+      return List.of();
+    }
+    if (job.state() == Job.State.UNKNOWN) {
+      throw new SlurmError(
+          "the pool cannot tell how job " + job.id() + " ended, as it has lost some of its tasks");
+    }
+    boolean whole = ids.stream().anyMatch(id -> id.indexes().isEmpty());
+    Set<Long> indexes =
+        ids.stream().flatMap(id -> id.indexes().stream()).collect(Collectors.toSet());
+    TaskQuery query = TaskQuery.ALL.inLane(job.lane()).ofJob(job.job());
+    if (!whole && indexes.size() <= MOST_SOUGHT_BY_KEY) {
+      Stream<Task> keyed =
+          indexes.stream()
+              .flatMap(index -> client.allTasks(query.withKey(job.job() + ":" + index)));
+      List<SlurmJob> found = latest(keyed.map(task -> shown(task, job.id())), _ -> true);
+      if (found.size() == indexes.size()) {
+        return found;
+      }
+    }
+    return latest(
+        client.allTasks(query).map(task -> shown(task, job.id())),
+        each -> whole || (each.inArray() && indexes.containsAll(each.indexes())));
+  }
+
+  /**
+   * Those that are unfinished, or have ended since that time. A task of no job has no id to show.
+   */
+  public List<SlurmJob> inStates(Set<SlurmState> states, long sinceMs, Predicate<SlurmJob> wanted) {
+    if (states.isEmpty()) {
+      return List.of();
+    }
+    TaskQuery query =
+        TaskQuery.ALL.inStates(states.stream().map(SlurmState::inPool).collect(Collectors.toSet()));
+    Predicate<Task> recent =
+        task -> task.result() == null || task.result().finishedAtMs() >= sinceMs;
+    // The newest results come first, but not strictly, so it reads on until a long run is too old.
+    Stream<Task> tasks =
+        client
+            .allTasks(query)
+            .gather(Gatherers.windowFixed(TaskQuery.MAX_LIMIT))
+            .takeWhile(run -> run.stream().anyMatch(recent))
+            .flatMap(List::stream)
+            .filter(recent.and(task -> task.jobId() != null));
+    return latest(
+        tasks.map(task -> shown(task, requireNonNull(task.jobId()))),
+        wanted.and(each -> states.contains(each.state())));
+  }
+
+  /** A task that ends during a listing comes twice. */
+  private static List<SlurmJob> latest(Stream<SlurmJob> listed, Predicate<SlurmJob> wanted) {
+    Map<String, SlurmJob> byTask = new LinkedHashMap<>();
+    listed.forEach(each -> byTask.compute(each.task(), (_, _) -> wanted.test(each) ? each : null));
+    return List.copyOf(byTask.values());
+  }
+
+  private SlurmJob shown(Task task, long job) {
+    return SlurmJob.of(
+        task,
+        job,
+        sharedTags.computeIfAbsent(requireNonNullElse(task.tags(), Map.of()), tags -> tags));
+  }
+}

@@ -1,0 +1,30 @@
+package dev.allot.slurm.common;
+
+import java.util.Locale;
+
+/** What sbatch notes in the tags of a task, for the other commands to show. */
+public enum SlurmTag {
+  NAME,
+  USER,
+  PARTITION,
+  CPUS,
+  TASKS,
+  MEMORY_MB,
+  MINUTES,
+  GRES,
+  FEATURES,
+  DEPENDENCY,
+  COMMENT,
+  COMMAND,
+  FOLDER,
+  STDOUT,
+  STDERR,
+  /** Only an array's elements have it. It holds the {@code %N}, or is empty. */
+  ARRAY;
+
+  private final String key = "slurm." + name().toLowerCase(Locale.ROOT);
+
+  public String key() {
+    return key;
+  }
+}

@@ -1,0 +1,142 @@
+package dev.allot.slurm.control;
+
+import dev.allot.api.ApiException;
+import dev.allot.api.TaskSignal;
+import dev.allot.slurm.common.SlurmCaller;
+import dev.allot.slurm.common.SlurmCluster;
+import dev.allot.slurm.common.SlurmError;
+import dev.allot.slurm.common.SlurmJob;
+import dev.allot.slurm.common.SlurmJobId;
+import dev.allot.slurm.common.SlurmJobs;
+import dev.allot.slurm.common.SlurmOptions;
+import dev.allot.slurm.common.SlurmProgram;
+import dev.allot.slurm.common.SlurmState;
+import dev.allot.slurm.common.SlurmSyntax;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+
+/** Cancels or signals jobs. */
+public final class Scancel implements SlurmProgram {
+  private static final List<String> FILTERS =
+      List.of("account", "me", "name", "nodelist", "partition", "state", "user");
+
+  private final SlurmCaller caller;
+
+  public Scancel(SlurmCaller caller) {
+    this.caller = caller;
+  }
+
+  @Override
+  public SlurmSyntax syntax() {
+    return SlurmSyntax.of(
+        "[JOB[_INDEX]...]",
+        "account,A= batch,b full,f me name,jobname,n= nodelist,w= partition,p= signal,s= state,t= user,u=",
+        "clusters,M= ctld hurry,H quiet,Q");
+  }
+
+  @Override
+  public int run(SlurmOptions options) {
+    List<SlurmJobId> ids = SlurmJobId.parseAll(options.operands());
+    boolean filtered = FILTERS.stream().anyMatch(options::has);
+    if (ids.isEmpty() && (!filtered || !options.operands().isEmpty())) {
+      throw new SlurmError("No job identification provided");
+    }
+    String signal = TaskSignal.nameOf(options.value("signal").orElse("KILL"));
+    if (!TaskSignal.NAMES.contains(signal)) {
+      throw new SlurmError("Unknown job signal: " + signal);
+    }
+    var pool = new SlurmJobs(caller.client());
+    if (!signal.equals("KILL")) {
+      String to =
+          options.has("full")
+              ? TaskSignal.ALL
+              : options.has("batch") ? TaskSignal.MAIN : SlurmCluster.STEPS;
+      return signal(find(options, ids, pool), ids, new TaskSignal(signal, to));
+    }
+    Set<Long> whole =
+        ids.stream()
+            .filter(id -> id.indexes().isEmpty())
+            .map(SlurmJobId::job)
+            .collect(Collectors.toSet());
+    if (!filtered && whole.size() == ids.size()) {
+      return forEach(
+          ids, id -> pool.record(id.job()).ifPresent(job -> cancelJob(job.lane(), job.job())));
+    }
+    // These two tell an array's elements apart. Otherwise one call cancels them all.
+    boolean byElement = options.has("state") || options.has("nodelist");
+    Predicate<SlurmJob> withItsJob =
+        job -> !byElement && job.isFromSlurm() && (ids.isEmpty() || whole.contains(job.job()));
+    Set<Long> seen = new HashSet<>();
+    List<SlurmJob> targets =
+        find(options, ids, pool).stream()
+            // Or those that wait would start in the room that the others leave.
+            .sorted(Comparator.comparing(SlurmJob::state))
+            .filter(job -> !withItsJob.test(job) || seen.add(job.job()))
+            .toList();
+    return forEach(
+        targets,
+        job -> {
+          if (withItsJob.test(job)) {
+            cancelJob(job.lane(), job.poolName());
+          } else {
+            var _ = caller.client().cancel(job.task());
+          }
+        });
+  }
+
+  private void cancelJob(String lane, String job) {
+    var _ = caller.client().cancelJob(lane, job);
+  }
+
+  private List<SlurmJob> find(SlurmOptions options, List<SlurmJobId> ids, SlurmJobs pool) {
+    Set<SlurmState> states = SlurmState.unfinished();
+    if (options.has("state")) {
+      states.retainAll(SlurmState.parse(options.list("state")));
+    }
+    Predicate<SlurmJob> wanted =
+        SlurmCluster.jobFilter(options, caller).and(job -> states.contains(job.state()));
+    return ids.isEmpty()
+        ? pool.inStates(states, 0, wanted)
+        : pool.withIds(ids).stream().filter(wanted).toList();
+  }
+
+  private int signal(List<SlurmJob> jobs, List<SlurmJobId> ids, TaskSignal signal) {
+    List<SlurmJob> running = jobs.stream().filter(job -> job.state().isOnAPeer()).toList();
+    int exitCode = forEach(running, job -> caller.client().signal(job.task(), signal));
+    for (SlurmJobId id : ids) {
+      if (running.stream().noneMatch(job -> job.job() == id.job())) {
+        boolean waits = jobs.stream().anyMatch(job -> job.job() == id.job());
+        caller.say(
+            "scancel: error: Kill job error on job id "
+                + id
+                + (waits ? ": Job is pending execution" : ": Invalid job id specified"));
+        exitCode = 1;
+      }
+    }
+    return exitCode;
+  }
+
+  /** One that fails must not spare the others. Returns the exit code. */
+  private <T> int forEach(List<T> targets, Consumer<T> action) {
+    Function<T, Integer> attempt =
+        target -> {
+          try {
+            action.accept(target);
+            return 0;
+          } catch (ApiException e) {
+            caller.say("scancel: error: " + e.getMessage());
+            return 1;
+          }
+        };
+    return targets.stream()
+        .gather(Gatherers.mapConcurrent(SlurmJobs.CALLS_AT_ONCE, attempt))
+        .reduce(0, Math::max);
+  }
+}

@@ -1,0 +1,2 @@
+/** scancel and scontrol. */
+package dev.allot.slurm.control;

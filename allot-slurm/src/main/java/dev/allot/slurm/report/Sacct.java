@@ -1,0 +1,219 @@
+package dev.allot.slurm.report;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.slurm.common.SlurmCaller;
+import dev.allot.slurm.common.SlurmCluster;
+import dev.allot.slurm.common.SlurmError;
+import dev.allot.slurm.common.SlurmJob;
+import dev.allot.slurm.common.SlurmJobId;
+import dev.allot.slurm.common.SlurmJobs;
+import dev.allot.slurm.common.SlurmOptions;
+import dev.allot.slurm.common.SlurmProgram;
+import dev.allot.slurm.common.SlurmState;
+import dev.allot.slurm.common.SlurmSyntax;
+import dev.allot.slurm.common.SlurmTag;
+import dev.allot.slurm.common.SlurmTimes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Lists jobs in any state, for as long as the pool keeps their results. */
+public final class Sacct implements SlurmProgram {
+  private static final String USUAL = "JobID,JobName,Partition,Account,AllocCPUS,State,ExitCode";
+  private static final String BRIEF = "JobID,State,ExitCode";
+  private static final String LONG =
+      "JobID,JobIDRaw,JobName,Partition,MaxRSS,NTasks,AllocCPUS,Elapsed,State,ExitCode,ReqMem,ReqTRES,AllocTRES";
+
+  private final SlurmCaller caller;
+
+  /** A job's own line, or that of its script, which Slurm calls the batch step. */
+  private record Line(SlurmJob job, boolean step) {
+    String suffix() {
+      return step ? ".batch" : "";
+    }
+
+    /** Slurm lays a signal that it sent itself to the step, and not to the job. */
+    boolean stopped() {
+      return job.state() == SlurmState.TIMEOUT || job.state() == SlurmState.CANCELLED;
+    }
+
+    SlurmState state() {
+      boolean killed =
+          job.end() != null && job.end().signal() != 0 && job.state() != SlurmState.OUT_OF_MEMORY;
+      return step && killed ? SlurmState.CANCELLED : job.state();
+    }
+  }
+
+  public Sacct(SlurmCaller caller) {
+    this.caller = caller;
+  }
+
+  @Override
+  public SlurmSyntax syntax() {
+    return SlurmSyntax.of(
+        "",
+        """
+        account,accounts,A= allocations,X allusers,a array brief,b delimiter= endtime,E= format,fields,o=
+        helpformat,e jobs,j= long,l name= nodelist,N= noheader,n parsable,p parsable2,P partition,r=
+        starttime,S= state,s= units= user,uid,u=
+        """,
+        "allclusters,L clusters,M= duplicates,D local noconvert");
+  }
+
+  @Override
+  public int run(SlurmOptions options) {
+    if (!options.operands().isEmpty()) {
+      throw new SlurmError("Unknown arguments: " + String.join(" ", options.operands()));
+    }
+    ColumnSet<Line> known = columns(options.value("units").orElse("").toUpperCase(Locale.ROOT));
+    if (options.has("helpformat")) {
+      known.titles().forEach(caller.out()::println);
+      return 0;
+    }
+    String byDefault =
+        options.has("brief")
+            ? BRIEF
+            : options.has("long") ? LONG : caller.variable("SACCT_FORMAT").orElse(USUAL);
+    List<ColumnSet.Column<Line>> columns =
+        known.byTitles(
+            options.has("format") ? options.list("format") : SlurmOptions.split(byDefault));
+    List<SlurmJob> jobs = SlurmJob.inOrder(find(options));
+    boolean withSteps = !options.has("allocations");
+    List<Line> lines = new ArrayList<>();
+    for (SlurmJob job : options.has("array") ? jobs : SlurmJob.foldWaiting(jobs)) {
+      lines.add(new Line(job, false));
+      if (withSteps && job.startedAtMs() != null) {
+        lines.add(new Line(job, true));
+      }
+    }
+    SlurmTables.printRuled(columns, lines, options, caller.out());
+    return 0;
+  }
+
+  private List<SlurmJob> find(SlurmOptions options) {
+    Set<SlurmState> states =
+        SlurmState.parse(options.has("state") ? options.list("state") : List.of("all"));
+    boolean byId = options.has("jobs");
+    boolean anyone = byId || options.has("allusers") || options.has("user");
+    long fromMs =
+        options
+            .value("starttime")
+            .map(Sacct::momentMs)
+            .orElseGet(() -> byId ? 0 : momentMs("today"));
+    long toMs = options.value("endtime").map(Sacct::momentMs).orElse(Long.MAX_VALUE);
+    Predicate<SlurmJob> wanted =
+        SlurmCluster.jobFilter(options, caller)
+            .and(job -> anyone || job.user().equals(caller.user()))
+            .and(job -> states.contains(job.state()))
+            .and(
+                job ->
+                    job.submittedAtMs() <= toMs
+                        && requireNonNullElse(job.endedAtMs(), fromMs) >= fromMs);
+    var pool = new SlurmJobs(caller.client());
+    return byId
+        ? pool.withIds(SlurmJobId.in(options)).stream().filter(wanted).toList()
+        : pool.inStates(states, fromMs, wanted);
+  }
+
+  private static long momentMs(String text) {
+    return SlurmTimes.momentMs(text, SlurmTimes.now(), false);
+  }
+
+  private static ColumnSet<Line> columns(String unit) {
+    if (!unit.matches("[KMGT]?")) {
+      throw new SlurmError("Invalid unit type '" + unit + "'");
+    }
+    return new ColumnSet<Line>()
+        .add("JobID", -12, line -> line.job().id() + line.suffix())
+        .add("JobIDRaw", -12, line -> line.job().rawId() + line.suffix())
+        .add("JobName", 10, line -> line.step() ? "batch" : line.job().name())
+        .add("User", 9, ofJob(SlurmJob::user))
+        .add("Account", 10, ofBoth(SlurmJob::lane))
+        .add("Partition", 10, ofJob(SlurmJob::partition))
+        .add("Cluster", 10, _ -> SlurmCluster.NAME)
+        .add("QOS", 10, ofJob(_ -> "normal"))
+        .add("State", 10, Line::state)
+        .add("Reason", 22, ofJob(SlurmJob::reason))
+        .add("ExitCode", 8, line -> line.stopped() && !line.step() ? "0:0" : line.job().exitCode())
+        .add("DerivedExitCode", 15, ofJob(SlurmJob::exitCode))
+        .add("Submit", 19, ofBoth(job -> SlurmTimes.date(job.submittedAtMs(), "Unknown")))
+        .add(
+            "Start",
+            19,
+            ofBoth(
+                job -> SlurmTimes.date(job.startedAtMs(), job.end() == null ? "Unknown" : "None")))
+        .add("End", 19, ofBoth(job -> SlurmTimes.date(job.endedAtMs(), "Unknown")))
+        .add("Elapsed", 10, ofBoth(job -> SlurmTimes.full(job.elapsedSeconds())))
+        .add("ElapsedRaw", 10, ofBoth(SlurmJob::elapsedSeconds))
+        .add(
+            "Timelimit",
+            10,
+            ofJob(job -> job.limitSeconds().map(SlurmTimes::full).orElse("UNLIMITED")))
+        .add(
+            "TimelimitRaw",
+            12,
+            ofJob(
+                job ->
+                    job.limitSeconds().map(limit -> Long.toString(limit / 60)).orElse("UNLIMITED")))
+        .add("CPUTime", 10, ofBoth(job -> SlurmTimes.full(job.cpus() * job.elapsedSeconds())))
+        .add("CPUTimeRAW", 10, ofBoth(job -> job.cpus() * job.elapsedSeconds()))
+        .add("TotalCPU", 10, ofBoth(job -> cpuTime(job.end() == null ? 0 : job.end().cpuMs())))
+        .add("AllocCPUS", 10, ofBoth(SlurmJob::cpus))
+        .add("NCPUS", 10, ofBoth(SlurmJob::cpus))
+        .add("ReqCPUS", 8, ofBoth(SlurmJob::cpus))
+        .add("NNodes", 8, _ -> 1)
+        .add("AllocNodes", 10, _ -> 1)
+        .add("ReqNodes", 8, _ -> 1)
+        .add("NTasks", 8, line -> line.step() ? "1" : "")
+        .add("NodeList", 15, ofBoth(job -> job.host().isEmpty() ? "None assigned" : job.host()))
+        .add(
+            "ReqMem",
+            10,
+            ofJob(
+                job ->
+                    unit.isEmpty() ? job.memory() : size(job.number(SlurmTag.MEMORY_MB, 0), unit)))
+        .add("MaxRSS", 10, line -> peakMemory(line, unit.isEmpty() ? "K" : unit))
+        .add("ReqTRES", 10, ofJob(SlurmJob::resources))
+        .add("AllocTRES", 10, ofBoth(job -> job.startedAtMs() == null ? "" : job.resources()))
+        .add("Constraints", 19, ofJob(job -> job.tag(SlurmTag.FEATURES, "")))
+        .add("Comment", 14, ofJob(job -> job.tag(SlurmTag.COMMENT, "")))
+        .add("WorkDir", 20, ofJob(job -> job.tag(SlurmTag.FOLDER, "")))
+        // Slurm too leaves these empty where it does not measure them.
+        .add("AveRSS", 10, _ -> "")
+        .add("AveCPU", 10, _ -> "")
+        .add("UserCPU", 10, _ -> "")
+        .add("SystemCPU", 10, _ -> "")
+        .add("MaxVMSize", 10, _ -> "")
+        .add("AveVMSize", 10, _ -> "")
+        .add("MaxDiskRead", 12, _ -> "")
+        .add("MaxDiskWrite", 12, _ -> "");
+  }
+
+  private static Function<Line, Object> ofBoth(Function<SlurmJob, Object> value) {
+    return line -> value.apply(line.job());
+  }
+
+  private static Function<Line, Object> ofJob(Function<SlurmJob, Object> value) {
+    return line -> line.step() ? "" : value.apply(line.job());
+  }
+
+  private static String cpuTime(long ms) {
+    String full = SlurmTimes.full(ms / 1000);
+    return ms == 0 || ms >= 3_600_000 ? full : "%s.%03d".formatted(full.substring(3), ms % 1000);
+  }
+
+  private static String peakMemory(Line line, String unit) {
+    SlurmJob.End end = line.job().end();
+    return line.step() && end != null ? size(end.peakMemoryMb(), unit) : "";
+  }
+
+  private static String size(long mb, String unit) {
+    double amount = Math.scalb((double) mb, 10 * (1 - "KMGT".indexOf(unit)));
+    return String.format(
+        Locale.ROOT, amount == Math.rint(amount) ? "%.0f%s" : "%.2f%s", amount, unit);
+  }
+}

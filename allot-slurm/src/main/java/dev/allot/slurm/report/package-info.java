@@ -1,0 +1,2 @@
+/** squeue, sacct, sinfo and sacctmgr. */
+package dev.allot.slurm.report;

@@ -1,0 +1,113 @@
+package dev.allot.slurm.submit;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.allot.slurm.common.SlurmError;
+import dev.allot.slurm.common.SlurmOptions;
+import dev.allot.slurm.common.SlurmSyntax;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A job's script. Its bytes pass unchanged, but for the marks of a Windows editor. */
+final class BatchScript {
+  /** What can travel with a task. */
+  static final int MAX_BYTES = 256 << 10;
+
+  private static final String DIRECTIVE = "#SBATCH";
+  private static final String BYTE_ORDER_MARK = new String("\uFEFF".getBytes(UTF_8), ISO_8859_1);
+
+  /** In order: blanks, a comment, a quoted text, an escaped character, plain text, a lone quote. */
+  private static final Pattern TOKEN =
+      Pattern.compile("(?s)(\\h+|#.*)|\"([^\"]*)\"|'([^']*)'|\\\\(.?)|([^\\h#\"'\\\\]+)|.");
+
+  /** A character for each byte. */
+  private final String raw;
+
+  BatchScript(byte[] bytes) {
+    String text = new String(bytes, ISO_8859_1).replaceFirst("^" + BYTE_ORDER_MARK, "");
+    if (text.isBlank()) {
+      throw new SlurmError("Batch script is empty!");
+    }
+    if (!text.startsWith("#!")) {
+      throw new SlurmError(
+          "This does not look like a batch script. It must be UTF-8 text, and its first line must start with #! followed by the path to an interpreter, as in #!/bin/sh");
+    }
+    // Further down, a carriage return may be meant, as in a here-document.
+    boolean foreignLines =
+        Stream.of(text.split("\n", 3)).limit(2).anyMatch(line -> line.contains("\r"));
+    raw = foreignLines ? text.replaceAll("\r\n?", "\n") : text;
+  }
+
+  static byte[] read(InputStream in, String what) throws IOException {
+    byte[] bytes = in.readNBytes(MAX_BYTES + 1);
+    if (bytes.length > MAX_BYTES) {
+      throw new SlurmError(
+          "%s is over the %d KiB that can travel with a job".formatted(what, MAX_BYTES >> 10));
+    }
+    return bytes;
+  }
+
+  byte[] bytes() {
+    return raw.getBytes(ISO_8859_1);
+  }
+
+  private Stream<String> lines() {
+    return new String(bytes(), UTF_8).lines();
+  }
+
+  /** Read as by the kernel, which would run no file on a scratch disk that is mounted noexec. */
+  List<String> interpreter() {
+    return List.of(lines().findFirst().orElseThrow().substring(2).strip().split("[ \t]+", 2));
+  }
+
+  /** The options in the {@code #SBATCH} lines before the first command. */
+  List<SlurmOptions.Setting> directives(SlurmSyntax syntax, Consumer<String> warn) {
+    List<String> words = new ArrayList<>();
+    boolean inHeader = true;
+    for (String line : lines().toList()) {
+      inHeader &= line.isBlank() || line.strip().startsWith("#");
+      if (inHeader && line.startsWith(DIRECTIVE)) {
+        words.addAll(wordsOf(line));
+      } else if (inHeader
+          && (line.startsWith("#PBS")
+              || line.startsWith("#BSUB")
+              || line.strip().startsWith(DIRECTIVE))) {
+        warn.accept("this line is not read: " + line);
+      }
+    }
+    SlurmOptions options = syntax.parse(words);
+    if (!options.operands().isEmpty()) {
+      throw new SlurmError(
+          "Invalid directive found in batch script: " + options.operands().getFirst(),
+          SlurmError.BAD_OPTION);
+    }
+    return options.settings();
+  }
+
+  private static List<String> wordsOf(String line) {
+    List<String> words = new ArrayList<>();
+    boolean inWord = false;
+    for (Matcher token = TOKEN.matcher(line.substring(DIRECTIVE.length())); token.find(); ) {
+      if (token.group(1) == null) {
+        String text =
+            IntStream.rangeClosed(2, token.groupCount())
+                .mapToObj(token::group)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseThrow(() -> new SlurmError("Unmatched quote in: " + line));
+        words.add((inWord ? words.removeLast() : "") + text);
+      }
+      inWord = token.group(1) == null;
+    }
+    return words;
+  }
+}

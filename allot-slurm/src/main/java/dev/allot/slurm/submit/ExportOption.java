@@ -1,0 +1,69 @@
+package dev.allot.slurm.submit;
+
+import dev.allot.slurm.common.SlurmCaller;
+import dev.allot.slurm.common.SlurmOptions;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+
+/** Reads {@code --export}: which of the caller's variables a job gets. */
+final class ExportOption {
+  /** These describe the caller's own process, or the job in which it runs. */
+  private static final Pattern NOT_PASSED =
+      Pattern.compile(
+          "_|SHLVL|PWD|OLDPWD|HOSTNAME|ALLOT_(TASK_.*|JOB_ID|ITEM|LANE|ATTEMPT|SLOTS|DEVICES_.*|SLURM_.*)"
+              + "|SLURM_((JOB|ARRAY|STEP|MEM_PER|CPUS|GPUS|NTASKS).*|NPROCS|RESTART_COUNT|OPEN_MODE)");
+
+  private static final String DEFAULT_PATH = "/usr/local/bin:/usr/bin:/bin";
+
+  private ExportOption() {}
+
+  static boolean passesAll(List<String> entries) {
+    return entries.isEmpty() || entries.stream().anyMatch("ALL"::equalsIgnoreCase);
+  }
+
+  /** A value in quotes may hold commas. */
+  static List<String> entries(SlurmOptions options) {
+    return Pattern.compile("([^,=]+=)([\"'])(.*?)\\2(?=,|$)|[^,]+")
+        .matcher(options.value("export").orElse(""))
+        .results()
+        .map(entry -> entry.group(1) == null ? entry.group() : entry.group(1) + entry.group(3))
+        .toList();
+  }
+
+  static Map<String, String> variables(
+      SlurmOptions options, SlurmCaller caller, Consumer<String> warn) {
+    List<String> entries = entries(options);
+    boolean all = passesAll(entries);
+    Map<String, String> passed = new TreeMap<>();
+    caller
+        .environment()
+        .forEach(
+            (name, value) -> {
+              if (!(all || entries.contains(name)) || NOT_PASSED.matcher(name).matches()) {
+                return;
+              }
+              if ((name + value).contains("\uFFFD")) {
+                warn.accept("the variable " + name + " is left out, as it is not UTF-8");
+              } else {
+                passed.put(name, value);
+              }
+            });
+    // The scratch folder of the caller's job goes when that ends.
+    caller.variable("SLURM_TMPDIR").ifPresent(scratch -> passed.values().removeIf(scratch::equals));
+    for (String entry : entries) {
+      String[] parts = entry.split("=", 2);
+      if (parts.length == 2) {
+        passed.put(parts[0], parts[1]);
+      }
+    }
+    String path = passed.getOrDefault("PATH", DEFAULT_PATH);
+    caller
+        .variable(SlurmCaller.SHIMS_VARIABLE)
+        .filter(shims -> !List.of(path.split(":", -1)).contains(shims))
+        .ifPresent(shims -> passed.put("PATH", shims + ":" + path));
+    return passed;
+  }
+}

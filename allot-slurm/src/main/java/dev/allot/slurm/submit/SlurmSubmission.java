@@ -1,0 +1,331 @@
+package dev.allot.slurm.submit;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.Submission;
+import dev.allot.api.TaskRequest;
+import dev.allot.api.TaskSignal;
+import dev.allot.slurm.common.ArrayIndexes;
+import dev.allot.slurm.common.SlurmCaller;
+import dev.allot.slurm.common.SlurmCluster;
+import dev.allot.slurm.common.SlurmError;
+import dev.allot.slurm.common.SlurmJob;
+import dev.allot.slurm.common.SlurmJobs;
+import dev.allot.slurm.common.SlurmOptions;
+import dev.allot.slurm.common.SlurmState;
+import dev.allot.slurm.common.SlurmTag;
+import dev.allot.slurm.common.SlurmTimes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Turns the options of sbatch or srun into a job of the pool. */
+final class SlurmSubmission {
+  /** Slurm's default KillWait. */
+  private static final long GRACE_MS = 30_000;
+
+  private static final int MAX_TAG_CHARS = 400;
+  private static final int MAX_NAME_CHARS = 60;
+  private static final int ACCOUNTS_NAMED = 10;
+  private static final Pattern SIGNAL =
+      Pattern.compile("(?i)(?:([RB]{1,2}):)?(\\w+)(?:@(\\d{1,5}))?");
+
+  private final SlurmOptions options;
+  private final SlurmCaller caller;
+  private final String name;
+  private final JobSize size;
+  private final long minutes;
+  private final Map<String, String> variables;
+  private final Map<String, String> tags = new TreeMap<>();
+
+  /** {@code name} is the job's, unless the options give one. */
+  SlurmSubmission(SlurmOptions options, String name, SlurmCaller caller, Consumer<String> warn) {
+    this.options = options;
+    this.caller = caller;
+    this.name = options.value("job-name").orElse(name);
+    size = JobSize.of(options);
+    minutes = options.value("time").map(SlurmTimes::limitMinutes).orElse(0L);
+    variables = ExportOption.variables(options, caller, warn);
+  }
+
+  static SlurmError failed(String cause) {
+    return new SlurmError("Batch job submission failed: " + cause);
+  }
+
+  void tag(SlurmTag tag, Object value) {
+    String text = value.toString();
+    tags.put(
+        tag.key(),
+        text.substring(
+            0,
+            text.offsetByCodePoints(
+                0, Math.min(MAX_TAG_CHARS, text.codePointCount(0, text.length())))));
+  }
+
+  /** The job's tasks. Each runs {@code code} in bash, with these arguments and this input. */
+  List<TaskRequest> tasks(String code, List<String> arguments, byte[] input) throws IOException {
+    String lane = account();
+    NodeChoice nodes = NodeChoice.of(options, size, caller.client());
+    String folder = caller.folder().resolve(options.value("chdir").orElse("")).toString();
+    boolean requeues =
+        options
+            .lastOf("requeue", "no-requeue")
+            .map(last -> last.name().equals("requeue"))
+            .orElse(true);
+    String prologue = JobShell.prologue(variables.remove("TMPDIR"));
+    setVariables(lane, nodes);
+    setTags(folder, nodes);
+    TaskRequest.Builder task =
+        TaskRequest.builder(lane)
+            .job(poolName())
+            .script(prologue + code)
+            .command(arguments)
+            .stdinBase64(Base64.getEncoder().encodeToString(input))
+            .cwd(folder)
+            .env(variables)
+            .tags(tags)
+            .slots(size.cpus())
+            .memoryMb(size.memoryMb() == 0 ? null : size.memoryMb())
+            .exclusive(size.exclusive())
+            .devices(size.devices())
+            .needs(nodes.labels())
+            .timeLimitMs(minutes == 0 ? null : 60_000 * minutes)
+            .graceMs(GRACE_MS)
+            .killLeftovers(true)
+            .requeueable(requeues)
+            .atMostOnce(!requeues)
+            .hold(options.has("hold"))
+            .priority(options.value("nice").map(SlurmSubmission::priorityOf).orElse(null))
+            .beginAtMs(
+                options
+                    .value("begin")
+                    .map(text -> SlurmTimes.momentMs(text, SlurmTimes.now(), true))
+                    .orElse(null));
+    options.value("signal").ifPresent(text -> addWarning(text, task));
+    new DependencyOption(
+            options.value("dependency").orElse(""), options.has("array"), this::namesakes)
+        .applyTo(task);
+    return options
+        .value("array")
+        .map(text -> elements(text, task))
+        .orElseGet(() -> List.of(task.jobSize(1).build()));
+  }
+
+  /** Slurm's names may repeat, and a name in the pool is one job. */
+  private String poolName() {
+    String plain = name.replaceAll("[^\\w.-]", "_");
+    return plain.substring(0, Math.min(plain.length(), MAX_NAME_CHARS))
+        + "."
+        + Long.toUnsignedString(new SecureRandom().nextLong(), Character.MAX_RADIX);
+  }
+
+  private String account() {
+    List<String> lanes = SlurmCluster.accounts(caller.client());
+    String asked = options.value("account").orElse("");
+    List<String> meant =
+        lanes.stream().filter(lane -> asked.isEmpty() || SlurmCluster.names(asked, lane)).toList();
+    if (meant.contains(asked)) {
+      return asked;
+    }
+    if (meant.size() == 1) {
+      return meant.getFirst();
+    }
+    throw failed(
+        "Invalid account or account/partition combination specified: give --account or SBATCH_ACCOUNT one of the lanes "
+            + lanes.stream().limit(ACCOUNTS_NAMED).collect(joining(", "))
+            + (lanes.size() > ACCOUNTS_NAMED ? ", ..." : ""));
+  }
+
+  private void setVariables(String lane, NodeChoice nodes) throws IOException {
+    variables.put("SLURM_CLUSTER_NAME", SlurmCluster.NAME);
+    variables.put("SLURM_JOB_ACCOUNT", lane);
+    variables.put("SLURM_JOB_NAME", name);
+    variables.put("SLURM_JOB_PARTITION", nodes.partition());
+    variables.put("SLURM_JOB_USER", caller.user());
+    variables.put("SLURM_SUBMIT_DIR", caller.folder().toString());
+    variables.put(
+        "SLURM_SUBMIT_HOST", Files.readString(Path.of("/proc/sys/kernel/hostname")).strip());
+    variables.put("SLURM_TASKS_PER_NODE", Integer.toString(size.tasks()));
+    if (!size.exclusive()) {
+      variables.put("SLURM_CPUS_ON_NODE", Integer.toString(size.cpus()));
+    }
+    if (options.lastOf("ntasks", "ntasks-per-node", "ntasks-per-gpu").isPresent()) {
+      variables.put("SLURM_NTASKS", Integer.toString(size.tasks()));
+      variables.put("SLURM_NPROCS", Integer.toString(size.tasks()));
+    }
+    for (String option :
+        List.of(
+            "cpus-per-task",
+            "cpus-per-gpu",
+            "ntasks-per-node",
+            "gpus",
+            "gpus-per-node",
+            "gpus-per-task")) {
+      options
+          .value(option)
+          .ifPresent(
+              value ->
+                  variables.put(
+                      "SLURM_" + option.toUpperCase(Locale.ROOT).replace('-', '_'), value));
+    }
+    if (size.gpus() > 0) {
+      variables.put("SLURM_GPUS_ON_NODE", Integer.toString(size.gpus()));
+    }
+    options
+        .lastOf("mem", "mem-per-cpu", "mem-per-gpu")
+        .filter(_ -> size.memoryMb() > 0)
+        .ifPresent(
+            memory -> {
+              switch (memory.name()) {
+                case "mem-per-cpu" ->
+                    variables.put(
+                        "SLURM_MEM_PER_CPU", Integer.toString(size.memoryMb() / size.cpus()));
+                case "mem-per-gpu" ->
+                    variables.put(
+                        "SLURM_MEM_PER_GPU", Integer.toString(size.memoryMb() / size.gpus()));
+                default -> variables.put("SLURM_MEM_PER_NODE", Integer.toString(size.memoryMb()));
+              }
+            });
+    options.value("dependency").ifPresent(text -> variables.put("SLURM_JOB_DEPENDENCY", text));
+    if (JobShell.appends(options)) {
+      variables.put("SLURM_OPEN_MODE", "a");
+    }
+  }
+
+  private void setTags(String folder, NodeChoice nodes) {
+    tag(SlurmTag.NAME, name);
+    tag(SlurmTag.USER, caller.user());
+    tag(SlurmTag.FOLDER, folder);
+    tag(SlurmTag.PARTITION, nodes.partition());
+    tag(SlurmTag.CPUS, size.cpus());
+    tag(SlurmTag.TASKS, size.tasks());
+    tag(SlurmTag.MEMORY_MB, size.memoryMb());
+    tag(SlurmTag.MINUTES, minutes);
+    if (!size.devices().isEmpty()) {
+      tag(SlurmTag.GRES, SlurmCluster.gres(size.devices()));
+    }
+    Map.of(
+            "constraint",
+            SlurmTag.FEATURES,
+            "dependency",
+            SlurmTag.DEPENDENCY,
+            "comment",
+            SlurmTag.COMMENT,
+            "output",
+            SlurmTag.STDOUT,
+            "error",
+            SlurmTag.STDERR)
+        .forEach((option, tag) -> options.value(option).ifPresent(value -> tag(tag, value)));
+  }
+
+  private static int priorityOf(String nice) {
+    if (!nice.matches("([+-]?\\d{1,9})?")) {
+      throw SlurmError.invalid("nice", nice);
+    }
+    return -Integer.parseInt(nice.isEmpty() ? "100" : nice);
+  }
+
+  private static void addWarning(String text, TaskRequest.Builder task) {
+    Matcher parts = SIGNAL.matcher(text);
+    if (!parts.matches() || !TaskSignal.NAMES.contains(TaskSignal.nameOf(parts.group(2)))) {
+      throw SlurmError.invalid("signal", text);
+    }
+    boolean toScript = requireNonNullElse(parts.group(1), "").matches("(?i).*B.*");
+    task.warnSignal(TaskSignal.nameOf(parts.group(2)))
+        .warnBeforeMs(1000 * Long.parseLong(requireNonNullElse(parts.group(3), "60")))
+        .warnTo(toScript ? TaskSignal.MAIN : SlurmCluster.STEPS);
+  }
+
+  private List<Long> namesakes() {
+    return new SlurmJobs(caller.client())
+            .inStates(
+                SlurmState.unfinished(),
+                0,
+                job -> job.name().equals(name) && job.user().equals(caller.user()))
+            .stream()
+            .map(SlurmJob::job)
+            .distinct()
+            .toList();
+  }
+
+  /** They share one map of variables, and each has its index as its first argument. */
+  private List<TaskRequest> elements(String text, TaskRequest.Builder task) {
+    String[] parts = text.replaceFirst("^\\[(.*%.*)]$", "$1").split("%", 2);
+    List<Long> indexes = ArrayIndexes.parse(parts[0]);
+    if (indexes.isEmpty() || (parts.length == 2 && !parts[1].matches("\\d{1,9}"))) {
+      throw failed(
+          "Invalid job array specification: '"
+              + text
+              + "' is no list such as 1,5-99:2%4, of indexes under 1,000,000");
+    }
+    int atOnce = parts.length == 2 ? Integer.parseInt(parts[1]) : 0;
+    tag(SlurmTag.ARRAY, atOnce == 0 ? "" : "%" + atOnce);
+    variables.put("SLURM_ARRAY_TASK_COUNT", Integer.toString(indexes.size()));
+    variables.put("SLURM_ARRAY_TASK_MIN", indexes.getFirst().toString());
+    variables.put("SLURM_ARRAY_TASK_MAX", indexes.getLast().toString());
+    variables.put(
+        "SLURM_ARRAY_TASK_STEP",
+        parts[0].matches("[^,]*:\\d+") ? parts[0].replaceFirst(".*:", "") : "1");
+    TaskRequest common =
+        task.maxRunning(atOnce == 0 || atOnce >= indexes.size() ? null : atOnce).build();
+    return indexes.stream()
+        .map(
+            index ->
+                common.toBuilder()
+                    .key(common.job() + ":" + index)
+                    .command(
+                        Stream.concat(
+                                Stream.of(index.toString()),
+                                requireNonNull(common.command()).stream())
+                            .toList())
+                    .build())
+        .toList();
+  }
+
+  /** Answers for the first task, if the pool has stored them all. */
+  Submission send(List<TaskRequest> tasks) {
+    List<Submission> answers;
+    try {
+      answers = caller.client().submit(tasks);
+    } catch (ApiException e) {
+      throw failed(
+          e.error()
+              .message()
+              .replace("tasks[0].", "")
+              .replaceFirst("^after\\w*:", "Job dependency problem:"));
+    }
+    ApiError error =
+        answers.stream().map(Submission::error).filter(Objects::nonNull).findFirst().orElse(null);
+    if (error == null) {
+      return answers.getFirst();
+    }
+    boolean nothingStored =
+        answers.stream().allMatch(answer -> answer.status() == Submission.Status.REFUSED);
+    throw failed(error.message() + (nothingStored ? "" : withdraw(tasks.getFirst())));
+  }
+
+  /** The caller will take the job for unsent, and may send it again. */
+  private String withdraw(TaskRequest task) {
+    try {
+      var _ = caller.client().cancelJob(task.lane(), requireNonNull(task.job()));
+      return "; what was stored of it is cancelled";
+    } catch (ApiException _) {
+      return "; some of it may still run, so use `allot job cancel " + task.job() + "`";
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** sbatch and srun. */
+package dev.allot.slurm.submit;

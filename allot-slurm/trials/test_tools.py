@@ -1,0 +1,115 @@
+"""Real programs that speak Slurm, unchanged. This Python must have submitit, Dask and Parsl."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+import unittest
+from collections.abc import Iterable
+
+from slurm_pool import HERE, SlurmTestCase
+
+TOOLS = ("submitit", "dask", "parsl", "snakemake", "batchtools")
+ANSWERED = dict.fromkeys(TOOLS, "^result: 42$")
+slow = unittest.skipUnless(os.environ.get("ALL_TRIALS"), "it runs with .ci/check-slurm --all")
+
+
+class Tools(SlurmTestCase):
+    up_options = "--peers 5 --slots 4"
+
+    def start(self, case: str, tools: Iterable[str] = TOOLS) -> None:
+        self.drivers: dict[str, subprocess.Popen[bytes]] = {}
+        self.addCleanup(self.stop)
+        for tool in tools:
+            folder = self.work / tool
+            folder.mkdir()
+            with (folder / "said").open("w") as said, (folder / "errors").open("w") as errors:
+                self.drivers[tool] = subprocess.Popen(
+                    [sys.executable, HERE / "tools/drive.py", tool, case],
+                    env=self.env,
+                    cwd=folder,
+                    stdin=subprocess.DEVNULL,
+                    stdout=said,
+                    stderr=errors,
+                    start_new_session=True,
+                )
+
+    def stop(self) -> None:
+        for driver in self.drivers.values():
+            if driver.poll() is None:
+                os.killpg(driver.pid, signal.SIGKILL)
+                driver.wait()
+        self.ok("scancel --me")
+
+    def task_of(self, tool: str) -> str:
+        starts = self.work / tool / "starts"
+        self.until(lambda: starts.exists() and starts.read_text())
+        return starts.read_text().split()[0]
+
+    def expect(self, patterns: dict[str, str]) -> None:
+        deadline = time.monotonic() + 240
+        for tool, pattern in patterns.items():
+            with self.subTest(tool):
+                try:
+                    self.drivers[tool].wait(max(1, deadline - time.monotonic()))
+                finally:
+                    said = (self.work / tool / "said").read_text().strip().split("\n")[-1]
+                    self.assertRegex(said, pattern, (self.work / tool / "errors").read_text())
+        self.until(lambda: self.ok("squeue -h") == "", 60)
+
+    def test_success(self) -> None:
+        self.start("success")
+        self.expect(ANSWERED)
+
+    @slow
+    def test_failure(self) -> None:
+        self.start("failure")
+        failed = dict.fromkeys(TOOLS, "^error: .*exit status 3")
+        self.expect(failed | {"snakemake": "^error: .*status is: 'FAILED'"})
+
+    @slow
+    def test_cancel(self) -> None:
+        self.start("cancel")
+        self.expect(dict.fromkeys(TOOLS, "^cancelled$"))
+
+    @slow
+    def test_time_limit(self) -> None:
+        patterns = {
+            "submitit": "^error: .*timed-out and not checkpointable",
+            "checkpoint": "^result: 42$",
+            "dask": "^error: NoWorkerError",
+            "parsl": "^error: .*(ManagerLost|WorkerLost)",
+            "snakemake": "^error: .*status is: 'TIMEOUT'",
+            "batchtools": "^error: .*expired",
+        }
+        self.start("limit", patterns)
+        self.expect(patterns)
+
+    @slow
+    def test_dead_peer(self) -> None:
+        self.start("death")
+        for task in [self.task_of(tool) for tool in TOOLS]:
+            if self.attempts_of(task) == 1:
+                self.kill_peers(self.peer_running(task))
+                self.await_restart(task)
+                self.allot("up")
+        self.expect(ANSWERED)
+
+    def attempts_of(self, task: str) -> int:
+        return int(json.loads(self.allot(f"task {task} --json"))["attempts"])
+
+    def await_restart(self, task: str) -> None:
+        self.until(lambda: self.attempts_of(task) > 1)
+
+    @slow
+    def test_outage(self) -> None:
+        """It lasts longer than the commands keep trying."""
+        self.start("outage")
+        for tool in TOOLS:
+            self.task_of(tool)
+        self.kill_peers(*range(5))
+        time.sleep(45)
+        self.allot("up")
+        self.expect(ANSWERED)
