@@ -59,7 +59,8 @@ public final class OtherSchedulers {
   private static final Set<String> IDS =
       Set.of("SLURM_JOB_ID", "SLURM_JOBID", "PBS_JOBID", "LSB_JOBID");
 
-  private static final String USE_SBATCH = " (or run it unchanged with the sbatch of `allot slurm install DIR`)";
+  private static final String USE_SBATCH =
+      " (or run it unchanged with the sbatch of `allot slurm install DIR`)";
 
   private OtherSchedulers() {}
 
@@ -81,17 +82,22 @@ public final class OtherSchedulers {
 
   static void nameDirectives(String text, Consumer<String> warn) {
     for (Matcher directive = DIRECTIVE.matcher(text); directive.find(); ) {
-      warn.accept("the " + directive.group(1) + " lines are not read; give them as options" + (directive.group(1).equals("#SBATCH") ? USE_SBATCH : ""));
+      warn.accept(
+          "the "
+              + directive.group(1)
+              + " lines are not read; give them as options"
+              + (directive.group(1).equals("#SBATCH") ? USE_SBATCH : ""));
     }
   }
 
   /** A shell takes an empty index for all the items, and an empty folder for the home folder. */
   private static void nameVariable(String name, String code, Consumer<String> warn) {
     String message = name + " is not set in a task; " + remedyFor(name);
- String otherWay = name.startsWith("SLURM") ? USE_SBATCH : "";
+    String otherWay = name.startsWith("SLURM") ? USE_SBATCH : "";
     boolean picksWork = INDEXES.contains(name) || FOLDERS.contains(name);
     if (picksWork && isReadWithNoDefault(name, code) && !isGuarded(name, code)) {
-      throw ApiException.invalid(message + ". If it may be empty, give --env " + name + "=" + otherWay);
+      throw ApiException.invalid(
+          message + ". If it may be empty, give --env " + name + "=" + otherWay);
     }
     warn.accept(message + otherWay);
   }

@@ -13,21 +13,42 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SpellingsTest {
   @ParameterizedTest
-  @CsvSource({"90, 90", "1:01, 2", "48:00:00, 2880", "1-2, 1560", "0-00:10, 10", "1-0:0:1, 1441", "UNLIMITED, 0"})
+  @CsvSource({
+    "90, 90",
+    "1:01, 2",
+    "48:00:00, 2880",
+    "1-2, 1560",
+    "0-00:10, 10",
+    "1-0:0:1, 1441",
+    "UNLIMITED, 0"
+  })
   void timeLimits(String text, long minutes) {
     assertThat(SlurmTimes.limitMinutes(text)).isEqualTo(minutes);
   }
 
   @ParameterizedTest
-  @CsvSource({"now+90, 01-08T13:01:30", "now-2days, 01-06T13:00:00", "noon, 01-09T12:00:00", "4:30PM, 01-08T16:30:00",
-    "tomorrow, 01-09T00:00:00", "2027-02-03T04:05, 02-03T04:05:00", "02/03/27-04:05:06, 02-03T04:05:06", "0203, 02-03T00:00:00"})
+  @CsvSource({
+    "now+90, 01-08T13:01:30",
+    "now-2days, 01-06T13:00:00",
+    "noon, 01-09T12:00:00",
+    "4:30PM, 01-08T16:30:00",
+    "tomorrow, 01-09T00:00:00",
+    "2027-02-03T04:05, 02-03T04:05:00",
+    "02/03/27-04:05:06, 02-03T04:05:06",
+    "0203, 02-03T00:00:00"
+  })
   void moments(String text, String moment) {
     long atMs = SlurmTimes.momentMs(text, ZonedDateTime.parse("2027-01-08T13:00Z"), true);
     assertThat(Instant.ofEpochMilli(atMs)).isEqualTo("2027-" + moment + "Z");
   }
 
   @ParameterizedTest
-  @CsvSource({"6, 0:06, 00:00:06", "3599, 59:59, 00:59:59", "3600, 1:00:00, 01:00:00", "86460, 1-00:01:00, 1-00:01:00"})
+  @CsvSource({
+    "6, 0:06, 00:00:06",
+    "3599, 59:59, 00:59:59",
+    "3600, 1:00:00, 01:00:00",
+    "86460, 1-00:01:00, 1-00:01:00"
+  })
   void lengthsOfTime(long seconds, String brief, String full) {
     assertThat(SlurmTimes.brief(seconds)).isEqualTo(brief);
     assertThat(SlurmTimes.full(seconds)).isEqualTo(full);

@@ -46,6 +46,7 @@ class DirectivesTest {
 
   private static JobSize sizeOf(String line) {
     var script = new BatchScript(("#!/bin/sh\n#SBATCH " + line + "\ntrue\n").getBytes(UTF_8));
-    return JobSize.of(new SlurmOptions(script.directives(SubmitSyntax.ofSbatch(), _ -> {}), List.of()));
+    return JobSize.of(
+        new SlurmOptions(script.directives(SubmitSyntax.ofSbatch(), _ -> {}), List.of()));
   }
 }
