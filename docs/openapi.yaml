@@ -815,6 +815,7 @@ components:
         slots: {type: integer, default: 1}
         needs: {type: array, items: {type: string}, description: Labels that its peer must have.}
         retries: {type: integer, description: How often a failed command is run again.}
+        preemptible: {type: boolean, description: "It may be evicted, and run again at no charge, while its lane borrows. Not with `at_most_once`. False does not overrule its lane's setting."}
         at_most_once: {type: boolean, description: "End as lost, not run again, if its peer dies."}
         job: {type: string}
         script: {type: string, description: "The text of a file to run by its `#!` line. `command` then holds its arguments."}
@@ -945,6 +946,7 @@ components:
         slowed_ms: {type: integer, description: "The time for which it ran at a speed under 1. That leaves out `suspended_ms`."}
         slowed_for: {type: array, items: {type: string}, description: A few lanes for which it was slowed.}
         mean_speed: {type: number, description: "Its mean speed, from 0 to 1, leaving out the time for which it was suspended. Missing if it was never slowed."}
+        evictions: {type: integer, description: "How many earlier attempts were evicted for a share, or killed for what others used. Missing if none was."}
         output_lost: {type: boolean, description: "It started, and the result lacks what it printed. Its peer may still have that."}
     ResultPage:
       type: object
@@ -978,6 +980,7 @@ components:
         max_waiting: {type: integer, description: The most tasks that may wait in it.}
         time_limit: {type: string, description: "The longest that its tasks may run, such as `1h30m`. Inherited by lanes under it that have none."}
         account: {type: string, description: The Unix account that its tasks run under. Inherited in the same way.}
+        preemptible: {type: boolean, description: "If true, its tasks may be evicted while it borrows. Lanes under it inherit this, unless they have their own."}
         suspend: {type: boolean, description: "If false, its tasks and those of all lanes under it are never slowed or paused. They may still borrow."}
         shards: {type: integer, description: "How many shards the lane has at least. It can only grow, to a multiple."}
         lanes: {type: object, additionalProperties: {$ref: "#/components/schemas/Lanes.Node"}}
@@ -1264,9 +1267,10 @@ components:
         unreachable_shards: {type: array, items: {type: integer}}
     Usage.Lane:
       type: object
-      required: [lane, due_ms, received_ms]
+      required: [lane, due_ms, received_ms, evicted_ms]
       properties:
         lane: {type: string}
         due_ms: {type: array, items: {type: integer}, description: Slot-milliseconds in each step.}
         partial: {type: boolean, description: "One of its shards did not answer, so the true figures may be higher."}
         received_ms: {type: array, items: {type: integer}}
+        evicted_ms: {type: array, items: {type: integer}, description: "The work that evictions in that step threw away, which is not received."}

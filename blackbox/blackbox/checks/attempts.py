@@ -50,17 +50,26 @@ def _attempts_begun(history: History, task: Json) -> int:
     return len(attempts)
 
 
+def _evicted(history: History, task: Json) -> set[int]:
+    """The attempts of a preemptible command that say they were told to end."""
+    if not history.request(task).get("preemptible"):
+        return set()
+    return {e.attempt for e in history.effects if e.id == task["id"] and e.phase == "term"}
+
+
 def second_start_needs_loss(history: History) -> Iterator[str]:
     for task in history.finished.values():
         request = history.request(task)
         lacked_file = history.lacked_file.get(task["key"], set())
         retried = retries_used(request) or min(len(lacked_file), request.get("retries", 0))
-        extra = _attempts_begun(history, task) - 1 - retried
+        evicted = _evicted(history, task)
+        extra = _attempts_begun(history, task) - 1 - retried - len(evicted)
         if extra > 0 and extra > (losses := _losses_in_life(history, task)):
             yield f"{task['attempts']} attempts, with {losses} crashes or removals: {task}"
         if not retries_used(request):
             for start, again in itertools.pairwise(history.starts.get(task["key"], [])):
-                if start.attempt not in lacked_file and not _was_lost(history, start, again):
+                excused = start.attempt in lacked_file | evicted
+                if not excused and not _was_lost(history, start, again):
                     yield (
                         f"task {task['id']} started on {start.host} at {history.when(start.at)}, "
                         f"which neither crashed nor was removed, and on {again.host} "

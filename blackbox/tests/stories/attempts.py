@@ -26,6 +26,28 @@ def rerun_after_removal(s: Sample) -> None:
     s.run(2, "a", 51, 52, attempt=2)
 
 
+def _rerun_after_sigterm(s: Sample, preemptible: bool) -> None:
+    s.effect("start", 2, 1, "peer1", 8)
+    s.effect("term", 2, 1, "peer1", 9)
+    s.run(2, "a", 10, 11, attempt=2, preemptible=preemptible)
+
+
+@allowed
+def rerun_after_eviction(s: Sample) -> None:
+    _rerun_after_sigterm(s, preemptible=True)
+
+
+@breaks("second_start_needs_loss")
+def evicted_without_opting_in(s: Sample) -> None:
+    _rerun_after_sigterm(s, preemptible=False)
+
+
+@breaks("second_start_needs_loss")
+def evicted_without_sigterm(s: Sample) -> None:
+    s.effect("start", 2, 1, "peer1", 8)
+    s.run(2, "a", 10, 11, attempt=2, preemptible=True)
+
+
 def _second_attempt(s: Sample, full: str, filled_at: float = 5) -> None:
     """An at-most-once command is given to p2, and then runs on p1."""
     s.mark("fill", filled_at, host=full)

@@ -42,6 +42,7 @@ class TaskRequest:
     With `after_each`, the task with the key "JOB:7" or `position` 7 waits for that job's item 7.
     `max_running` limits the task's job. `job_size` says how many tasks the job has in this lane,
     which is needed only if several calls of `submit` send it.
+    A `preemptible` task may be evicted, and run again at no charge, while its lane borrows.
     """
 
     lane: str
@@ -79,6 +80,7 @@ class TaskRequest:
     warn_to: str | None = None
     requeueable: bool | None = None
     tags: Mapping[str, str] | None = None
+    preemptible: bool | None = None
     append: bool | None = None
     after_any: Sequence[str] | None = None
     after_failure: Sequence[str] | None = None
@@ -159,6 +161,7 @@ class Result:
     slowed_for: Sequence[str] = ()
     mean_speed: float | None = None
     output_lost: bool = False
+    evictions: int = 0
 
     @property
     def slowing(self) -> str | None:

@@ -39,6 +39,7 @@ public record Lanes(
    * @param timeLimit the longest that tasks under it may run, unless a lane below says otherwise,
    *     as {@link Times} reads it
    * @param suspend false if the tasks under it are never slowed or paused, though they may borrow
+   * @param preemptible the tasks under it may be evicted, unless a lane below says otherwise
    */
   @JsonFormat(
       shape = JsonFormat.Shape.OBJECT) // Jackson cannot read a recursive record as an array.
@@ -51,7 +52,8 @@ public record Lanes(
       @Nullable Long maxWaiting,
       @Nullable String account,
       @Nullable String timeLimit,
-      @Nullable Boolean suspend) {
+      @Nullable Boolean suspend,
+      @Nullable Boolean preemptible) {
     public Node(
         double weight,
         @Nullable Integer cap,
@@ -59,7 +61,7 @@ public record Lanes(
         @Nullable Integer shards,
         @Nullable Map<String, Node> lanes,
         @Nullable Long maxWaiting) {
-      this(weight, cap, paused, shards, lanes, maxWaiting, null, null, null);
+      this(weight, cap, paused, shards, lanes, maxWaiting, null, null, null, null);
     }
 
     public Node(
@@ -92,19 +94,28 @@ public record Lanes(
           maxWaiting,
           account,
           timeLimit,
-          suspend);
+          suspend,
+          preemptible);
     }
 
     public Node withAccount(@Nullable String name) {
-      return new Node(weight, cap, paused, shards, lanes, maxWaiting, name, timeLimit, suspend);
+      return new Node(
+          weight, cap, paused, shards, lanes, maxWaiting, name, timeLimit, suspend, preemptible);
     }
 
     public Node withTimeLimit(@Nullable String time) {
-      return new Node(weight, cap, paused, shards, lanes, maxWaiting, account, time, suspend);
+      return new Node(
+          weight, cap, paused, shards, lanes, maxWaiting, account, time, suspend, preemptible);
     }
 
     public Node withSuspend(@Nullable Boolean allowed) {
-      return new Node(weight, cap, paused, shards, lanes, maxWaiting, account, timeLimit, allowed);
+      return new Node(
+          weight, cap, paused, shards, lanes, maxWaiting, account, timeLimit, allowed, preemptible);
+    }
+
+    public Node withPreemptible(@Nullable Boolean allowed) {
+      return new Node(
+          weight, cap, paused, shards, lanes, maxWaiting, account, timeLimit, suspend, allowed);
     }
 
     /** Empty for a leaf. */

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param slowedFor the paths of a few lanes for which it was slowed; null if it never was
  * @param meanSpeed its speed from start to finish, from 0 to 1; null if it was never slowed
  * @param outputLost true if it started, and the result lacks what it printed
+ * @param evictions how many earlier attempts were evicted, at no charge; null if none was
  */
 public record Result(
     @Nullable Integer exitCode,
@@ -41,7 +42,8 @@ public record Result(
     @Nullable Long slowedMs,
     @Nullable List<String> slowedFor,
     @Nullable Double meanSpeed,
-    @Nullable Boolean outputLost) {
+    @Nullable Boolean outputLost,
+    @Nullable Integer evictions) {
 
   /** A result with no standard error, of a run that nobody measured. */
   public Result(
@@ -62,6 +64,7 @@ public record Result(
         finishedAtMs,
         chargedMs,
         reason,
+        null,
         null,
         null,
         null,

@@ -50,6 +50,8 @@ import org.jspecify.annotations.Nullable;
  *     the processes that {@code warnTo} names
  * @param requeueable its team may stop a running attempt, to have it start again
  * @param tags its sender's own notes, which are shown with the task and its result
+ * @param preemptible it may be evicted, and run again, while its lane borrows. In a lane that is
+ *     preemptible, it is so whatever this says.
  */
 public record TaskRequest(
     String lane,
@@ -93,7 +95,8 @@ public record TaskRequest(
     @Nullable Long warnBeforeMs,
     @Nullable String warnTo,
     @Nullable Boolean requeueable,
-    @Nullable Map<String, String> tags) {
+    @Nullable Map<String, String> tags,
+    @Nullable Boolean preemptible) {
 
   public static final long DEFAULT_GRACE_MS = 10_000;
 
@@ -156,6 +159,7 @@ public record TaskRequest(
         .warnTo(warnTo)
         .requeueable(requeueable)
         .tags(tags)
+        .preemptible(preemptible)
         .followed(followed);
   }
 
@@ -239,6 +243,7 @@ public record TaskRequest(
     private @Nullable String warnTo;
     private @Nullable Boolean requeueable;
     private @Nullable Map<String, String> tags;
+    private @Nullable Boolean preemptible;
 
     private Builder(String lane) {
       this.lane = lane;
@@ -454,6 +459,11 @@ public record TaskRequest(
       return this;
     }
 
+    public Builder preemptible(@Nullable Boolean preemptible) {
+      this.preemptible = preemptible;
+      return this;
+    }
+
     public TaskRequest build() {
       return new TaskRequest(
           lane,
@@ -497,7 +507,8 @@ public record TaskRequest(
           warnBeforeMs,
           warnTo,
           requeueable,
-          tags);
+          tags,
+          preemptible);
     }
   }
 }

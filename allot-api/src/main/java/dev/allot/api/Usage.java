@@ -14,6 +14,12 @@ public record Usage(long fromMs, long stepMs, List<Lane> lanes, List<Integer> un
    * One leaf's slot-milliseconds in each step.
    *
    * @param partial one of its shards did not answer, so the true figures may be higher
+   * @param evictedMs the work that evictions in that step threw away, which is not received
    */
-  public record Lane(String lane, List<Long> dueMs, List<Long> receivedMs, boolean partial) {}
+  public record Lane(
+      String lane,
+      List<Long> dueMs,
+      List<Long> receivedMs,
+      boolean partial,
+      List<Long> evictedMs) {}
 }

@@ -11,7 +11,6 @@ import dev.allot.cli.output.StatusLine;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import dev.allot.workload.format.Workload;
-import dev.allot.workload.load.WorkloadRun;
 import dev.allot.workload.report.Report;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -72,7 +71,7 @@ public final class BenchCommand extends WorkloadCommand {
   @Override
   public Integer call() throws IOException {
     Workload workload = source.read();
-    WorkloadRun.checkRunnable(workload);
+
     if (urls != null || urlFile != null) {
       return loadRunningPool(workload);
     }

@@ -13,7 +13,6 @@ import dev.allot.workload.format.Workload;
 import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.history.Evidence;
 import dev.allot.workload.judge.Judge;
-import dev.allot.workload.load.WorkloadRun;
 import dev.allot.workload.report.Report;
 import dev.allot.workload.report.ReportText;
 import dev.allot.workload.twin.Twin;
@@ -176,8 +175,6 @@ final class ShareSweep {
     LaneTree.validate(adjusted(each).initialLanes());
     if (twin) {
       Twin.checkRunnable(adjusted(each));
-    } else {
-      WorkloadRun.checkRunnable(adjusted(each));
     }
   }
 

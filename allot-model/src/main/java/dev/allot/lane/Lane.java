@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param capMint of its cap's permits; without a cap, it only outdates earlier ones
  * @param heldSince the serial of the first in the unbroken row of leaves and groups that have had
  *     its path
+ * @param preemptible its own setting; see {@link LaneTree#preemptible}
  */
 public record Lane(
     int id,
@@ -49,7 +50,8 @@ public record Lane(
     boolean neverSlowed,
     long identity,
     CapMint capMint,
-    long heldSince) {
+    long heldSince,
+    @Nullable Boolean preemptible) {
 
   public static final int ROOT = 0;
   public static final int DEFAULT_SHARDS = 4;
@@ -90,7 +92,8 @@ public record Lane(
         false,
         -1,
         CapMint.byId(treeVersion),
-        -1);
+        -1,
+        null);
   }
 
   Lane closed(int newParent, String newPath, boolean nowPaused) {
@@ -112,7 +115,8 @@ public record Lane(
         neverSlowed,
         identity,
         capMint,
-        heldSince);
+        heldSince,
+        preemptible);
   }
 
   /** With new permits, minted where the last were. */
@@ -151,7 +155,8 @@ public record Lane(
         neverSlowed,
         newIdentity,
         newMint,
-        newHeldSince);
+        newHeldSince,
+        preemptible);
   }
 
   /** This group, closed, with the settings of the lane that has or last had its path. */
@@ -174,7 +179,8 @@ public record Lane(
         heir.neverSlowed,
         identity,
         heir.cap == NO_CAP ? CapMint.byId(treeVersion) : capMint,
-        heldSince);
+        heldSince,
+        heir.preemptible);
   }
 
   /** This leaf under a group of its own path, from which it inherits every setting. */
@@ -197,7 +203,8 @@ public record Lane(
         false,
         identity,
         cap == NO_CAP ? capMint : CapMint.byId(treeVersion),
-        heldSince);
+        heldSince,
+        null);
   }
 
   /**
@@ -227,7 +234,8 @@ public record Lane(
         neverSlowed,
         identity,
         capMint,
-        heldSince);
+        heldSince,
+        preemptible);
   }
 
   /** Every number of shards that it has had, rising. */

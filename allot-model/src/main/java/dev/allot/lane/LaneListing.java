@@ -103,7 +103,8 @@ final class LaneListing {
             Boolean.FALSE.equals(node.suspend()),
             old == null ? entry.serial() : old.identity(),
             old != null && old.cap() == cap ? old.capMint() : CapMint.byId(before.version() + 1),
-            old == null ? entry.serial() : old.heldSince());
+            old == null ? entry.serial() : old.heldSince(),
+            node.preemptible());
     listed.put(lane.id(), lane);
     shards.forEach(shard -> shardLoad[shard] += entry.share() / shards.size());
     return lane;

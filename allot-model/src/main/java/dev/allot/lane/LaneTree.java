@@ -113,7 +113,8 @@ public final class LaneTree {
             false,
             0,
             CapMint.byId(0),
-            0);
+            0,
+            null);
     return new LaneTree(new Stored(0, List.of(root), 1, 0, List.of()));
   }
 
@@ -351,6 +352,11 @@ public final class LaneTree {
     return id == Lane.ROOT || (!get(id).neverSlowed() && maySlow(get(id).parent()));
   }
 
+  /** Whether all its tasks may be evicted, as the lane or the nearest group above it says. */
+  public boolean preemptible(int id) {
+    return Boolean.TRUE.equals(inherited(id, Lane::preemptible));
+  }
+
   private <T> @Nullable T inherited(int id, Function<Lane, @Nullable T> setting) {
     T own = setting.apply(get(id));
     return own != null || id == Lane.ROOT ? own : inherited(get(id).parent(), setting);
@@ -398,7 +404,8 @@ public final class LaneTree {
         lane.maxWaiting() == Lane.DEFAULT_MAX_WAITING ? null : lane.maxWaiting(),
         lane.account(),
         lane.timeLimitMs() == null ? null : Times.format(lane.timeLimitMs()),
-        lane.neverSlowed() ? false : null);
+        lane.neverSlowed() ? false : null,
+        lane.preemptible());
   }
 
   @Override

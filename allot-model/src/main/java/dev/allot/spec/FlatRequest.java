@@ -60,7 +60,8 @@ public record FlatRequest(
             followed,
             null),
         new Resources(slots, memoryMb, devices, needs, near, suspend, null),
-        new RunPolicy(priority, timeLimitMs, graceMs, retries, atMostOnce, null, null, null, null),
+        new RunPolicy(
+            priority, timeLimitMs, graceMs, retries, atMostOnce, null, null, null, null, null),
         new JobLink(job, position, after, maxRunning, null, null, null, null, null),
         null);
   }

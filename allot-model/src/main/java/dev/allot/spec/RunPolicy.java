@@ -14,7 +14,8 @@ public record RunPolicy(
     @Nullable String warnSignal,
     @Nullable Long warnBeforeMs,
     @Nullable String warnTo,
-    @Nullable Boolean requeueable) {
+    @Nullable Boolean requeueable,
+    @Nullable Boolean preemptible) {
 
   private static final long DEFAULT_WARNING_MS = 60_000;
 
@@ -31,7 +32,8 @@ public record RunPolicy(
         task.warnSignal(),
         task.warnBeforeMs(),
         task.warnTo(),
-        task.requeueable());
+        task.requeueable(),
+        task.preemptible());
   }
 
   void copyTo(TaskRequest.Builder request) {
@@ -44,7 +46,8 @@ public record RunPolicy(
         .warnBeforeMs(warnBeforeMs)
         .warnTo(warnTo)
         .requeueable(requeueable)
-        .atMostOnce(atMostOnce);
+        .atMostOnce(atMostOnce)
+        .preemptible(preemptible);
   }
 
   public int priorityOrDefault() {
@@ -71,6 +74,10 @@ public record RunPolicy(
 
   public boolean mayBeRequeuedAfter(int attempt) {
     return Boolean.TRUE.equals(requeueable) && attempt < MOST_ATTEMPTS;
+  }
+
+  public boolean asksToBePreemptible() {
+    return Boolean.TRUE.equals(preemptible);
   }
 
   public boolean runsAtMostOnce() {

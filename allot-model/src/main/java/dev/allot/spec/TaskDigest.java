@@ -75,6 +75,7 @@ public final class TaskDigest {
     putIfSet("max_running", task.job().maxRunning());
     putUnless("kill_leftovers", process.killsLeftovers(), false);
     putUnless("append", process.appends(), false);
+    putUnless("preemptible", task.policy().asksToBePreemptible(), false);
   }
 
   private void putAll(@Nullable Collection<String> texts) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param offer the serial of the offer that it answers, or {@link Offer#NONE}
  * @param warned the owner knows that this job has been failing on this worker
  * @param jobId not positive unless its job has an id
+ * @param preemptible this attempt may be evicted
  */
 public record Assignment(
     TaskRef task,
@@ -27,7 +28,8 @@ public record Assignment(
     Urgency urgency,
     long offer,
     boolean warned,
-    long jobId) {
+    long jobId,
+    boolean preemptible) {
 
   /**
    * What the lane file says of the task's lane. The worker's own view may be too old to tell.

@@ -37,6 +37,9 @@ public record Outcome(
   /** The reason of a claim that is given back because its job keeps failing on this worker. */
   public static final String FAILS_HERE = "its job fails here";
 
+  /** Starts the reason of a preemptible run that was evicted. */
+  public static final String EVICTED_FOR = "evicted to make way for ";
+
   private static final int CANNOT_RUN = 126;
 
   /**
@@ -62,7 +65,9 @@ public record Outcome(
     /** The worker is sound, but found as it began that it cannot have the task's account. */
     DECLINED,
     /** The worker is sound, but the command was killed for what others use. */
-    EVICTED
+    EVICTED,
+    /** The task is preemptible, and was evicted for the sake of the shares. */
+    PREEMPTED
   }
 
   /** The task's state if this outcome becomes its result. */

@@ -41,7 +41,8 @@ public sealed interface OwnerMessage extends Message {
       boolean spent,
       boolean inTheWay,
       int lender,
-      long startedAtMs) {}
+      long startedAtMs,
+      Preemption preemption) {}
 
   /**
    * A worker's word to its home.
@@ -66,6 +67,7 @@ public sealed interface OwnerMessage extends Message {
    *
    * @param obstacle what no slowing would remove; null if the task could start now
    * @param clearsInMs a guess at when that will be gone; negative if waiting would gain nothing
+   * @param clearance what evictions could free; null if nothing, or if the bid is not blocked yet
    */
   record Price(
       int lane,
@@ -73,7 +75,8 @@ public sealed interface OwnerMessage extends Message {
       @Nullable Obstacle obstacle,
       int freeSlots,
       long clearsInMs,
-      Occupancy occupancy)
+      Occupancy occupancy,
+      @Nullable Clearance clearance)
       implements OwnerMessage {}
 
   /** Offers that another owner passes on. */

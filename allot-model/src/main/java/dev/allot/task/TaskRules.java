@@ -222,6 +222,10 @@ public final class TaskRules {
     if (Boolean.TRUE.equals(task.atMostOnce()) && Boolean.TRUE.equals(task.requeueable())) {
       return "requeueable: a task that runs at most once cannot be requeued";
     }
+
+    if (Boolean.TRUE.equals(task.atMostOnce()) && Boolean.TRUE.equals(task.preemptible())) {
+      return "preemptible: a task that runs at most once cannot be evicted and run again";
+    }
     return rangeProblem("retries", task.retries(), 0, MAX_RETRIES);
   }
 

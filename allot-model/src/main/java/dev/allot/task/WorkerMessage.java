@@ -2,6 +2,7 @@ package dev.allot.task;
 
 import dev.allot.env.Message;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a worker is told. */
 public sealed interface WorkerMessage extends Message {
@@ -49,6 +50,13 @@ public sealed interface WorkerMessage extends Message {
 
   /** Asks it to keep what comes free for such a task, for a second; or to stop that. */
   record Reserve(Bid bid, boolean keep) implements WorkerMessage {}
+
+  /**
+   * Asks it to evict preemptible runs.
+   *
+   * @param bid the one for which it must keep their room; null if their own lane gives them up
+   */
+  record Evict(List<Victim> victims, @Nullable Bid bid) implements WorkerMessage {}
 
   /**
    * The owners that were tried do not want these slots of an offer.

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.errorprone.annotations.FormatMethod;
+import dev.allot.api.Attempt;
 import dev.allot.api.Decimals;
 import dev.allot.api.Explanation;
 import dev.allot.api.Explanation.Cause;
@@ -13,6 +14,7 @@ import dev.allot.lane.Lane;
 import dev.allot.scheduler.LaneReadings;
 import dev.allot.scheduler.Ring;
 import dev.allot.shard.LanePart;
+import dev.allot.shard.claim.Retries;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.task.Obstacle;
 import dev.allot.task.OwnerMessage;
@@ -67,11 +69,21 @@ final class Explainer {
               Cause.RETRY_PAUSE,
               "Attempt %d failed, and it pauses before its retry.",
               task.attempts())
-          : withStall(
-              lane,
-              explainWait(queue, lane, owned.shard.tasks().tasksAhead(ref) * lane.shards().size()));
+          : withEviction(
+              task,
+              withStall(
+                  lane,
+                  explainWait(
+                      queue, lane, owned.shard.tasks().tasksAhead(ref) * lane.shards().size())));
     }
     String peer = requireNonNullElse(task.host(), requireNonNull(task.peers()).getLast());
+    if (queue.lanePart().meter().evictions().underWay(ref)) {
+      return say(
+          Cause.RUNNING,
+          "It is being evicted from %s, as lane %s borrows, and is in its grace period. It will run again, and this attempt is free.",
+          peer,
+          lane.path());
+    }
     if (Boolean.TRUE.equals(task.suspended())) {
       return say(
           Cause.SUSPENDED,
@@ -93,6 +105,18 @@ final class Explainer {
           use(lane));
     }
     return say(Cause.RUNNING, "It is running on %s, on attempt %d.", peer, task.attempts());
+  }
+
+  private static Explanation withEviction(Task task, Explanation plain) {
+    Attempt last = Retries.justPreempted(task.earlierAttempts());
+    return last == null
+        ? plain
+        : say(
+            plain.cause(),
+            "Attempt %d was %s, at no charge. %s",
+            last.attempt(),
+            requireNonNull(last.reason()),
+            plain.message());
   }
 
   /** No scheduler can tell that a task waits for another, so the user is told to consider it. */
@@ -289,7 +313,21 @@ final class Explainer {
             .limit(LANES_NAMED)
             .map(Lane::path)
             .toList();
-    return over.isEmpty() ? "" : " Over their shares: " + String.join(", ", over) + ".";
+    return over.isEmpty()
+        ? ""
+        : " Over their shares: " + String.join(", ", over) + "." + spared(over);
+  }
+
+  private String spared(List<String> borrowers) {
+    List<String> spared =
+        view.charter().lanes().leavesWithin("").stream()
+            .filter(lane -> load.sparedEvictions(lane.id()))
+            .map(Lane::path)
+            .filter(borrowers::contains)
+            .toList();
+    return spared.isEmpty()
+        ? ""
+        : " The eviction budget of " + String.join(", ", spared) + " is spent for now.";
   }
 
   private double excess(Lane lane) {

@@ -109,6 +109,7 @@ final class Duties {
       case WorkerMessage.Notice notice -> worker.receive(from, notice);
       case WorkerMessage.AskPrice ask -> worker.receive(from, ask);
       case WorkerMessage.Reserve reserve -> worker.receive(reserve);
+      case WorkerMessage.Evict evict -> worker.receive(evict);
       case WorkerMessage.Declined declined -> worker.receive(declined);
       case CallMessage.Answer answer -> keeper.receive(from, answer);
       case CallMessage.ReadFeed read -> answer(() -> rpcServer.receive(from, read));

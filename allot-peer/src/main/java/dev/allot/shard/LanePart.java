@@ -159,7 +159,14 @@ public final class LanePart {
   }
 
   ShardRecord.LanePartRow row() {
-    return new ShardRecord.LanePartRow(lane, 0, (long) dueMs, purse.floatMs(), serial);
+    return new ShardRecord.LanePartRow(
+        lane,
+        0,
+        (long) dueMs,
+        purse.floatMs(),
+        serial,
+        meter.evictions().totalMs(),
+        meter.evictions().wastedMs());
   }
 
   private Assignment.Team teamIn(LaneTree lanes) {

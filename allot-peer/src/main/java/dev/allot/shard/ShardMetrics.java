@@ -158,7 +158,9 @@ public final class ShardMetrics {
         (long) lanePart.dueMs,
         lanePart.serviceMs(),
         lanePart.purse().spentMs(),
-        lanePart.waits.total());
+        lanePart.waits.total(),
+        lanePart.meter().evictions().totalMs(),
+        lanePart.meter().evictions().count());
   }
 
   private long undelegatedAndLaneMs() {

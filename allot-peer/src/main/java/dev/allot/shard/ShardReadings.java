@@ -31,7 +31,10 @@ public record ShardReadings(
   public record TaskCounts(
       long inherited, long accepted, long results, long unfinished, long reclaimed) {}
 
-  /** This shard's part of a lane. Slot-time is since the lane began; waits, since the takeover. */
+  /**
+   * This shard's part of a lane. Slot-time is since the lane began; waits and evictions, since the
+   * takeover.
+   */
   public record LanePart(
       String lane,
       double slowedSlots,
@@ -40,5 +43,7 @@ public record ShardReadings(
       long dueMs,
       long receivedMs,
       long spentMs,
-      WaitCounts waits) {}
+      WaitCounts waits,
+      long evictedMs,
+      long evictions) {}
 }

@@ -86,8 +86,17 @@ public record ShardRecord(
    *
    * @param meterMs only in data format 1, where a claim's escrow is reckoned from it
    * @param serial its lane's; absent in data format 1, where that is the lane's id
+   * @param evictedMs all the work that it has lost to evictions
+   * @param wastedMs the part of that which still counts against its budget
    */
-  public record LanePartRow(int lane, long meterMs, long dueMs, long floatMs, long serial) {}
+  public record LanePartRow(
+      int lane,
+      long meterMs,
+      long dueMs,
+      long floatMs,
+      long serial,
+      long evictedMs,
+      long wastedMs) {}
 
   /** Counters of one currency. */
   public record Book(Currency currency, List<Counter> counters) {}

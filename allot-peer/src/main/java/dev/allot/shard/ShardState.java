@@ -415,6 +415,7 @@ public final class ShardState {
         serials.put(row.lane(), row.serial());
         lanePart(row.lane()).purse().restoreFloat(row.floatMs());
         lanePart(row.lane()).dueMs = (double) row.dueMs();
+        lanePart(row.lane()).meter().evictions().restore(row.evictedMs(), row.wastedMs());
       }
       ageMs = entry.ageMs();
       upgradedAtAgeMs = requireNonNullElse(entry.upgradedAtAgeMs(), ageMs);

@@ -44,6 +44,7 @@ public final class Meter {
   private final Multiset<Shape> activeByShape = LinkedHashMultiset.create();
   private final Transit transit = new Transit();
   private final TaskLengths lengths = new TaskLengths();
+  private final EvictionMeter evictions = new EvictionMeter();
 
   /** The slots at full speed at each worker, of all the lane parts that share the count. */
   private Multiset<PeerId> ownersSlots = HashMultiset.create();
@@ -88,6 +89,7 @@ public final class Meter {
 
   public void close(long claim) {
     Run run = requireNonNull(runs.remove(claim));
+    evictions.forget(run);
     slotsByWorker.remove(run.worker, run.slots);
     onClaimed.accept(run.shape, -run.slots);
     count(run, -1);
@@ -124,6 +126,7 @@ public final class Meter {
       run.toldOfGain |= run.pace > run.speed;
       lender = news.lender() < 0 ? lender : news.lender();
       run.inTheWay = news.inTheWay();
+      evictions.note(run, news.preemption());
       enter(
           run, news.suspended() ? Run.State.SUSPENDED : Run.State.RUNNING, (double) news.usedMs());
     }
@@ -137,6 +140,7 @@ public final class Meter {
       count(run, -1);
       run.silentSlots = run.givenSlots() + run.gainedSlots();
       run.told = null;
+      evictions.forget(run);
       enter(run, silent ? Run.State.SILENT : Run.State.RUNNING, ranMs);
     }
   }
@@ -163,7 +167,11 @@ public final class Meter {
     long claimedMs = (loop.nowMs() - run.openedAtMs) * run.slots;
     lastLongAtMs = claimedMs > run.slots * LONG_MS ? loop.nowMs() : lastLongAtMs;
     endedAtWallMs = loop.wallMs();
-    lengths.ended(run.shape, outcome.meteredMs() / run.slots);
+    if (outcome.kind() == Outcome.Kind.PREEMPTED) {
+      evictions.evicted(outcome.meteredMs());
+    } else {
+      lengths.ended(run.shape, outcome.meteredMs() / run.slots);
+    }
     transit.ended(run.slots, (double) Math.max(0, claimedMs - atWorkMs));
     if (slowing != null && !run.toldOfGain) {
       double givenMs = slowing.meanSpeed() * (double) (outcome.meteredMs() + slowing.lostMs());
@@ -174,6 +182,10 @@ public final class Meter {
       }
     }
     servedInTickMs += Math.min(0, outcome.meteredMs() - run.usedMs(loop.nowMs()));
+  }
+
+  public EvictionMeter evictions() {
+    return evictions;
   }
 
   public boolean suspended(long claim) {

@@ -27,6 +27,11 @@ public interface LaneReadings {
 
   long suspended(int lane);
 
+  /** Whether evictions have cost it all that its budget allows for now. */
+  default boolean sparedEvictions(int lane) {
+    return false;
+  }
+
   long waitingTasks(int lane);
 
   /** What keeps the lane under its due, if that is known. */

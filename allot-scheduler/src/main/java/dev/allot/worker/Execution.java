@@ -8,9 +8,11 @@ import dev.allot.task.Assignment;
 import dev.allot.task.Offer;
 import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
+import dev.allot.task.Preemption;
 import dev.allot.task.Shape;
 import dev.allot.task.Standing;
 import dev.allot.task.Urgency;
+import dev.allot.task.Victim;
 import dev.allot.task.WorkerMessage;
 import java.util.List;
 import java.util.Map;
@@ -184,6 +186,26 @@ final class Execution implements Tenant {
     ceilingMb = next;
   }
 
+  @Override
+  public Preemption preemption() {
+    if (run == null || !assignment.preemptible()) {
+      return Preemption.FORBIDDEN;
+    }
+    if (run.preempted()) {
+      return Preemption.UNDER_WAY;
+    }
+    return run.ending() ? Preemption.FORBIDDEN : Preemption.ALLOWED;
+  }
+
+  @Override
+  public @Nullable Victim asVictim() {
+    if (preemption() != Preemption.ALLOWED) {
+      return null;
+    }
+    float serving = paused ? 0 : (float) (slots() * run().pace());
+    return new Victim(shard, assignment.claim(), lane(), slots(), serving, usedMs());
+  }
+
   /** Finds out whether it has grown to its ceiling. */
   void checkCeiling() {
     boolean waits = run != null && ceilingMb < limitMb && run.atCeiling();
@@ -251,6 +273,7 @@ final class Execution implements Tenant {
             - (told == null ? 1 : told.speed()) * (double) sinceMs;
     return mayHaveMissedNews
         || !funded()
+        || preemption() != (told == null ? Preemption.FORBIDDEN : told.preemption())
         || Math.abs(usedMs() - reckonedMs) > MISRECKONED_MS * slots()
         || Math.abs(givenOffMs) > MISRECKONED_MS * slots()
         || paused != (told != null && told.suspended())
@@ -272,7 +295,8 @@ final class Execution implements Tenant {
             (started() || asked) && !funded(),
             inTheWay,
             lender,
-            run == null ? 0 : run.startedAtMs);
+            run == null ? 0 : run.startedAtMs,
+            preemption());
     return told;
   }
 

@@ -44,7 +44,9 @@ final class LaunchHealth {
   /** Launches that fail together count once. */
   void note(ProcessSpec process, Outcome outcome) {
     boolean sound =
-        outcome.kind() == Outcome.Kind.DECLINED || outcome.kind() == Outcome.Kind.EVICTED;
+        outcome.kind() == Outcome.Kind.DECLINED
+            || outcome.kind() == Outcome.Kind.EVICTED
+            || outcome.kind() == Outcome.Kind.PREEMPTED;
     if (outcome.kind() == Outcome.Kind.RAN) {
       setAsideForMs = process.isSleep() ? setAsideForMs : 0;
     } else if (!sound && !setAside()) {

@@ -6,6 +6,7 @@ import com.google.common.base.Functions;
 import com.google.common.collect.Maps;
 import dev.allot.env.Loop;
 import dev.allot.task.Bid;
+import dev.allot.task.Clearance;
 import dev.allot.task.Obstacle;
 import dev.allot.task.Occupancy;
 import dev.allot.task.Offer;
@@ -58,6 +59,7 @@ final class PeerRoom implements SlotKeeper {
   private final Devices devices;
   private final Starvation starvation;
   private final MemoryGrowth growth;
+  private final Clearing clearing;
   private final Set<Tenant> tasks = new LinkedHashSet<>();
 
   /** Those of the tasks that have not been paused. */
@@ -84,6 +86,7 @@ final class PeerRoom implements SlotKeeper {
     this.devices = devices;
     banker = new Banker(memoryMb);
     growth = new MemoryGrowth(loop);
+    clearing = new Clearing(loop);
     starvation = new Starvation(slots);
   }
 
@@ -96,12 +99,38 @@ final class PeerRoom implements SlotKeeper {
         obstacle,
         freeSlots() - promised,
         obstacle == null ? 0 : clearsInMs(task),
-        occupancy(true));
+        occupancy(true),
+        obstacle != null && task.bid().blocked() && !clearedFrom(task.lane())
+            ? clearance(task)
+            : null);
+  }
+
+  private @Nullable Clearance clearance(Prospect task) {
+    var free = new Clearance.Space(freeSlots(), firmRoom(), memoryMb.getAsLong(), freeDevices());
+    return Clearances.of(tasks, free, other -> countedMb(other, task));
+  }
+
+  /** Answers whether runs may be evicted for this bid. Their room is then for no other lane. */
+  boolean clearFor(Bid bid) {
+    Occupancy.Reserved reserved = reserved();
+    boolean held = reserved != null && reserved.isFor(bid);
+    if (held) {
+      clearing.begin(bid.lane());
+    }
+    return held;
+  }
+
+  private boolean clearedFrom(int lane) {
+    Prospect task = awaited();
+    return task != null && task.lane() != lane && clearing.isFor(task.lane(), tasks);
   }
 
   /** The earlier deadline has the room. */
   void reserve(Prospect task) {
     Prospect before = awaited();
+    if (clearedFrom(task.lane())) {
+      return;
+    }
     if (before == null || before.lane() == task.lane() || task.bid().overrules(before.bid())) {
       awaited = task;
       awaitedUntilMs = loop.nowMs() + RESERVED_MS;
@@ -159,6 +188,7 @@ final class PeerRoom implements SlotKeeper {
       firmSlots -= firm.remove(task) ? task.slots() : 0;
       banker.remove(task);
       growth.forget(task);
+      clearing.ended(task);
       devices.remove(task);
     }
   }
@@ -241,6 +271,9 @@ final class PeerRoom implements SlotKeeper {
     if (!devices.admit(task, Map.of())) {
       return Obstacle.DEVICE;
     }
+    if (clearedFrom(task.lane())) {
+      return Obstacle.SLOTS;
+    }
     boolean surelyFits = task.slots() <= freeSlots() && !anySlowed && !banker.squeezes();
     if (!surelyFits && (task.firm() ? task.slots() : 1) > firmRoom()) {
       return Obstacle.SLOTS;
@@ -300,6 +333,9 @@ final class PeerRoom implements SlotKeeper {
     Prospect task = awaited();
     if (task == null) {
       return null;
+    }
+    if (clearing.isFor(task.lane(), tasks)) {
+      return new Occupancy.Reserved(task.bid(), 0, 0);
     }
     long spareMb = memoryMb.getAsLong() - task.limitMb();
     for (Tenant other : tasks) {
@@ -393,6 +429,7 @@ final class PeerRoom implements SlotKeeper {
    * A task that has outlasted its lane's usual length will probably go on for half as long again.
    */
   private static long leftMs(Tenant task) {
+
     long doneMs = task.doneMs();
     long usualMs = task.standing().usualMs();
     long workMs = Math.max((usualMs == 0 ? UNKNOWN_LENGTH_MS : usualMs) - doneMs, doneMs / 2);

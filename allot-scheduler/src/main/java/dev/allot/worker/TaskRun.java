@@ -226,8 +226,15 @@ final class TaskRun {
    * It then starts again however it ends, as a handler of its time limit's SIGTERM may ask this.
    */
   void requeue() {
-    requeued = true;
-    stop(Outcome.REQUEUED, Long.MAX_VALUE);
+    if (!preempted()) {
+      requeued = true;
+      stop(Outcome.REQUEUED, Long.MAX_VALUE);
+    }
+  }
+
+  /** Whatever it then exits with is no result, as it may have cut its work short. */
+  boolean preempted() {
+    return stop != null && stop.reason().startsWith(Outcome.EVICTED_FOR);
   }
 
   /** Sends SIGTERM, and SIGKILL after the task's grace period or {@code withinMs}. */
@@ -281,7 +288,7 @@ final class TaskRun {
   }
 
   private boolean stopsForItself() {
-    return stop != null && !stop.reason().equals(PEER_STOPPED);
+    return stop != null && !stop.reason().equals(PEER_STOPPED) && !preempted();
   }
 
   private double speedOfProcess() {
@@ -481,6 +488,9 @@ final class TaskRun {
   }
 
   private Outcome.Kind kindOf(Runner.Exit exit) {
+    if (preempted()) {
+      return Outcome.Kind.PREEMPTED;
+    }
     if (exit.peerFault() == null) {
       return Outcome.Kind.RAN;
     }

@@ -1,8 +1,11 @@
 package dev.allot.worker;
 
+import dev.allot.task.Preemption;
 import dev.allot.task.Standing;
 import dev.allot.task.Urgency;
+import dev.allot.task.Victim;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A task at its worker, as those see it who divide the peer's slots, memory and devices. */
 interface Tenant {
@@ -50,6 +53,15 @@ interface Tenant {
   long ceilingMb();
 
   void setCeilingMb(long ceilingMb);
+
+  default Preemption preemption() {
+    return Preemption.FORBIDDEN;
+  }
+
+  /** Null unless it may be evicted now. */
+  default @Nullable Victim asVictim() {
+    return null;
+  }
 
   default boolean firm() {
     return !slowable() || standing().firm();

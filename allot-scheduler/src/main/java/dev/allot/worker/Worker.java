@@ -5,14 +5,17 @@ import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
 import dev.allot.env.SchedulerKind;
+import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
 import dev.allot.task.Assignment;
+import dev.allot.task.Bid;
 import dev.allot.task.Obstacle;
 import dev.allot.task.Offer;
 import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.TaskId;
 import dev.allot.task.Urgency;
+import dev.allot.task.Victim;
 import dev.allot.task.WorkerMessage;
 import dev.allot.view.Member;
 import java.util.List;
@@ -30,6 +33,9 @@ public final class Worker {
 
   /** A lender that was turned away is remembered for this long. */
   private static final long REFUSAL_MS = 5_000;
+
+  /** An order to evict is out of date once its victim has run on for this long. */
+  private static final long EVICTION_LAPSES_MS = 3_000;
 
   private final Context context;
   private final Runner runner;
@@ -163,6 +169,28 @@ public final class Worker {
 
   public RunControls controls() {
     return new RunControls(links);
+  }
+
+  public void receive(WorkerMessage.Evict order) {
+    Bid bid = order.bid();
+    if (bid != null) {
+      receive(new WorkerMessage.Reserve(bid, true));
+    }
+    if (!takesWork() || (bid != null && !(queue instanceof PeerRoom room && room.clearFor(bid)))) {
+      return;
+    }
+    LaneTree lanes = router.view().charter().lanes();
+    String lender =
+        bid != null && lanes.has(bid.lane())
+            ? "lane " + lanes.get(bid.lane()).path()
+            : "other lanes";
+    for (Victim named : order.victims()) {
+      Execution execution = links.to(named.shard()).executions.get(named.claim());
+      Victim now = execution == null ? null : execution.asVictim();
+      if (execution != null && now != null && now.ageMs() - named.ageMs() < EVICTION_LAPSES_MS) {
+        stop(execution, Outcome.EVICTED_FOR + lender, Long.MAX_VALUE);
+      }
+    }
   }
 
   /** Takes no more tasks. */
@@ -425,9 +453,14 @@ public final class Worker {
     }
     // A task that runs at most once holds up the next such task until its outcome is recorded.
     links.finishRun(link, outcome, execution.atMostOnce() ? 0 : held.slots());
-    link.freed += execution.slots();
-    if (link.freedBy == null || link.freedBy.slots() <= execution.slots()) {
-      link.freedBy = execution;
+    if (outcome.kind() == Outcome.Kind.PREEMPTED) {
+      // Its own lane must not have the first call on its room.
+      offers.settleSoon();
+    } else {
+      link.freed += execution.slots();
+      if (link.freedBy == null || link.freedBy.slots() <= execution.slots()) {
+        link.freedBy = execution;
+      }
     }
     if (outcome.kind() == Outcome.Kind.DECLINED) {
       accounts.lost(execution.assignment);

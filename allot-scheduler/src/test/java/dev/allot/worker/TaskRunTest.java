@@ -235,7 +235,8 @@ class TaskRunTest {
             Urgency.BORROWS,
             0,
             false,
-            0);
+            0,
+            false);
     var context =
         new Context(
             new PeerId(1),

@@ -46,7 +46,7 @@ public final class Simulation {
 
   public Simulation(Workload workload, SchedulerKind scheduler) {
     this.scheduler = scheduler;
-    WorkloadRun.checkRunnable(workload);
+
     this.workload = workload;
     this.world = new World(workload.seed());
   }

@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Pretends to run commands. {@code sleep SECONDS} takes that long, as does {@code stubborn
- * SECONDS}, which ignores SIGTERM. {@code compute SECONDS} takes longer if it is slowed, and prints
- * the microsecond at which it began, {@code false} exits with 1, and anything else succeeds at
- * once. What is kept of an attempt that has no result is always empty.
+ * SECONDS}, which ignores SIGTERM, and {@code obliging SECONDS}, which exits with 0 at it. {@code
+ * compute SECONDS} takes longer if it is slowed, and prints the microsecond at which it began,
+ * {@code false} exits with 1, and anything else succeeds at once. What is kept of an attempt that
+ * has no result is always empty.
  */
 final class SimulatedRunner implements Runner {
   private static final long SPAWN_MICROS = 3000;
@@ -104,12 +105,14 @@ final class SimulatedRunner implements Runner {
     String program = commands.failing ? "false" : command.getFirst();
     boolean computes = program.equals("compute");
     boolean stubborn = program.equals("stubborn");
+    boolean obliging = program.equals("obliging");
     long micros =
-        computes || stubborn || program.equals("sleep")
+        computes || stubborn || obliging || program.equals("sleep")
             ? (long) (Double.parseDouble(command.get(1)) * 1e6)
             : 0;
     Command run = new Command(micros, program.equals("false") ? 1 : 0, useMb, computes, onExit);
     run.ignoresTerm = stubborn;
+    run.codeAtTerm = obliging ? 0 : TERMINATED_EXIT_CODE;
     return run;
   }
 
@@ -167,6 +170,7 @@ final class SimulatedRunner implements Runner {
     private long ceilingMb = Long.MAX_VALUE;
     private double speed = 1;
     private boolean ignoresTerm;
+    private int codeAtTerm = TERMINATED_EXIT_CODE;
     private boolean evicted;
     private boolean frozen;
     private boolean killed;
@@ -199,7 +203,7 @@ final class SimulatedRunner implements Runner {
     @Override
     public void terminate() {
       if (!ignoresTerm) {
-        signal(TERMINATED_EXIT_CODE);
+        signal(codeAtTerm);
       }
     }
 

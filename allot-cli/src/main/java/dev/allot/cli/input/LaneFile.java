@@ -37,6 +37,7 @@ public final class LaneFile {
           "time_limit",
           "account",
           "suspend",
+          "preemptible",
           "lanes");
 
   private final YamlFile yaml;
@@ -130,7 +131,8 @@ public final class LaneFile {
         yaml.scalar(fields, path, "max_waiting", "a whole number", LaneFile::largeWholeNumber),
         yaml.scalar(fields, path, "account", "a name", text -> text),
         yaml.scalar(fields, path, "time_limit", "a time", text -> text),
-        yaml.scalar(fields, path, "suspend", "true or false", LaneFile::truth));
+        yaml.scalar(fields, path, "suspend", "true or false", LaneFile::truth),
+        yaml.scalar(fields, path, "preemptible", "true or false", LaneFile::truth));
   }
 
   private static double number(String text) {

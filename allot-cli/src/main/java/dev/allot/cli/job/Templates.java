@@ -79,6 +79,7 @@ public final class Templates {
         .needs(either(task.needs(), defaults.needs()))
         .retries(either(task.retries(), defaults.retries()))
         .atMostOnce(either(task.atMostOnce(), defaults.atMostOnce()))
+        .preemptible(either(task.preemptible(), defaults.preemptible()))
         .job(either(task.job(), defaults.job()))
         .devices(either(task.devices(), defaults.devices()))
         .graceMs(either(task.graceMs(), defaults.graceMs()))

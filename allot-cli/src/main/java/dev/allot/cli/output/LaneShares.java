@@ -26,6 +26,8 @@ public final class LaneShares {
           + (node.timeLimit() == null ? "" : ", time_limit " + node.timeLimit())
           + (node.account() == null ? "" : ", account " + node.account())
           + (isNeverSlowed() ? ", never slowed" : "")
+          + (isPreemptible() ? ", preemptible" : "")
+          + (Boolean.FALSE.equals(node.preemptible()) ? ", not preemptible" : "")
           + (isPaused() ? ", paused" : "");
     }
 
@@ -35,6 +37,18 @@ public final class LaneShares {
 
     public boolean isNeverSlowed() {
       return Boolean.FALSE.equals(node.suspend());
+    }
+
+    public boolean isPreemptible() {
+      return Boolean.TRUE.equals(node.preemptible());
+    }
+
+    /** How its tasks give way to others, if not as usual. */
+    public String yielding() {
+      if (isNeverSlowed()) {
+        return isPreemptible() ? "never slowed, preemptible" : "never slowed";
+      }
+      return isPreemptible() ? "preemptible" : "";
     }
 
     public boolean isPaused() {

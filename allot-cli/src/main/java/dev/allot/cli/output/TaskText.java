@@ -40,6 +40,7 @@ public final class TaskText {
     if (result != null) {
       table.add("finished", Text.time(result.finishedAtMs()));
       table.addUnlessNull("peer", result.peer());
+      table.addUnlessNull("evictions", result.evictions());
       table.addUnlessNull("slowed", seconds(result.slowedMs()));
       table.addUnlessNull(
           "mean speed", result.meanSpeed() == null ? null : Text.percent(result.meanSpeed()));

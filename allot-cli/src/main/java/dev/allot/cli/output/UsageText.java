@@ -10,16 +10,37 @@ import java.util.List;
 /** Due against received slot-time, a row for each lane and step. */
 public final class UsageText {
   private record Row(
-      String lane, Instant from, Instant to, long dueMs, long receivedMs, boolean partial) {}
+      String lane,
+      Instant from,
+      Instant to,
+      long dueMs,
+      long receivedMs,
+      boolean partial,
+      long evictedMs) {}
 
   private UsageText() {}
 
   public static void printTable(Usage usage, PrintWriter out) {
-    var table = new Table("LANE", "FROM", ">DUE (SLOT-S)", ">RECEIVED (SLOT-S)", ">OF DUE");
-    for (Row row : rows(usage)) {
+    List<Row> rows = rows(usage);
+    boolean evicted = rows.stream().anyMatch(row -> row.evictedMs() > 0);
+    var table =
+        new Table(
+            "LANE",
+            "FROM",
+            ">DUE (SLOT-S)",
+            ">RECEIVED (SLOT-S)",
+            ">OF DUE",
+            evicted ? ">EVICTED (SLOT-S)" : "");
+    for (Row row : rows) {
       Instant from = row.from().truncatedTo(ChronoUnit.SECONDS);
       if (row.partial()) {
-        table.add(row.lane(), from, Text.UNKNOWN, Text.UNKNOWN, Text.UNKNOWN);
+        table.add(
+            row.lane(),
+            from,
+            Text.UNKNOWN,
+            Text.UNKNOWN,
+            Text.UNKNOWN,
+            evicted ? Text.UNKNOWN : "");
         continue;
       }
       table.add(
@@ -27,7 +48,8 @@ public final class UsageText {
           from,
           Text.decimal(row.dueMs() / 1000.0),
           Text.decimal(row.receivedMs() / 1000.0),
-          row.dueMs() == 0 ? "-" : Text.percent((double) row.receivedMs() / row.dueMs()));
+          row.dueMs() == 0 ? "-" : Text.percent((double) row.receivedMs() / row.dueMs()),
+          evicted ? Text.decimal(row.evictedMs() / 1000.0) : "");
     }
     table.print(out);
   }
@@ -62,7 +84,8 @@ public final class UsageText {
                 from.plusMillis(usage.stepMs()),
                 lane.dueMs().get(step),
                 lane.receivedMs().get(step),
-                lane.partial()));
+                lane.partial(),
+                lane.evictedMs().get(step)));
       }
     }
     return rows;

@@ -172,6 +172,12 @@ final class PoolMetrics {
         lanes,
         l -> seconds(l.receivedMs()));
     gauge("allot_lane_spent_slot_seconds", "Charged so far.", lanes, l -> seconds(l.spentMs()));
+    gauge(
+        "allot_lane_evicted_slot_seconds",
+        "Work lost to evictions so far.",
+        lanes,
+        l -> seconds(l.evictedMs()));
+    counter("allot_lane_evictions", "Preemptible runs evicted.", lanes, l -> l.evictions());
   }
 
   private void addUse(Hearsay heard) {

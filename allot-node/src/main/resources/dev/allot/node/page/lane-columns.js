@@ -81,6 +81,7 @@ export function laneBadges({ node, paused, gone, earlier, slowed, suspended, sta
     paused && badge("paused"),
     node?.cap !== undefined && badge(`cap ${amount(node.cap)}`, "plain"),
     node?.suspend === false && badge("never slowed", "plain"),
+    node?.preemptible === true && badge("preemptible", "plain"),
     gone && badge(earlier ? "sent before it had lanes" : "removed", "plain"),
     slowed > 0 && badge(`slowed by ${counted(slowed, "slot")}`, "slowed"),
     suspended > 0 && badge(`${counted(suspended, "slot")} suspended`, "suspended"),

@@ -19,6 +19,7 @@ export interface LaneNode {
   cap?: number;
   paused?: boolean;
   suspend?: boolean;
+  preemptible?: boolean;
   lanes?: Record<string, LaneNode>;
 }
 

@@ -308,7 +308,11 @@ final class CannedPool implements PoolApi {
   public void usage(long sinceMs, int steps, Reply<Usage> reply) {
     asked.add(sinceMs + " " + steps);
     reply.ok(
-        new Usage(0, 1, List.of(new Usage.Lane("a", List.of(2L), List.of(3L), false)), List.of()));
+        new Usage(
+            0,
+            1,
+            List.of(new Usage.Lane("a", List.of(2L), List.of(3L), false, List.of(0L))),
+            List.of()));
   }
 
   @Override
@@ -321,7 +325,7 @@ final class CannedPool implements PoolApi {
     var leaves = LaneTree.of(new Lanes(Map.of("a", Lanes.Node.of(3))), 1).leavesWithin("");
     var waits =
         new WaitCounts(LongStream.generate(() -> 1).limit(WaitCounts.BUCKETS).toArray(), 1_500);
-    var lane = new ShardReadings.LanePart("a/b", 1.5, 1, 5, 2_500, 2_000, 1_000, waits);
+    var lane = new ShardReadings.LanePart("a/b", 1.5, 1, 5, 2_500, 2_000, 1_000, waits, 0, 0);
     var tasks = new ShardReadings.TaskCounts(1, 9, 1, 9, 0);
     var shard = new ShardReadings(0, true, true, 7, 6_000, 0, tasks, List.of(lane));
     reply.ok(

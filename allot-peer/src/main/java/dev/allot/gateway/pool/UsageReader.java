@@ -119,7 +119,11 @@ public final class UsageReader {
       LaneUsage sum = sumOf(lane.serial());
       sum.settle();
       return new Usage.Lane(
-          lane.path(), Longs.asList(sum.dueMs()), Longs.asList(sum.serviceMs()), partial);
+          lane.path(),
+          Longs.asList(sum.dueMs()),
+          Longs.asList(sum.serviceMs()),
+          partial,
+          Longs.asList(sum.evictedMs()));
     }
 
     private LaneUsage sumOf(long lane) {

@@ -137,7 +137,9 @@ public final class Claims {
             urgency,
             offer,
             queue.failing != null && queue.failing.tries(worker, loop.nowMs()),
-            queue.key().jobId()));
+            queue.key().jobId(),
+            Retries.preemptible(
+                claim, task.spec().policy(), state.lanes.preemptible(queue.lanePart.lane()))));
   }
 
   /** Its worker hears of a top-up once that is committed, so it never spends what was not given. */
@@ -342,6 +344,10 @@ public final class Claims {
         claim,
         chargeMs,
         again == null ? null : again.waitingSince(loop.wallMs(), endOf(claim, outcome)));
+    if (outcome.kind() == Outcome.Kind.PREEMPTED) {
+      // With the refund as its lag, the lane would at once take back what it had to give up.
+      queue.lanePart.purse().delegate(-outcome.meteredMs());
+    }
     if (again != null) {
       pause(queue, claim.task(), Retries.pauseMs(again, outcome));
     }
@@ -422,7 +428,8 @@ public final class Claims {
         slowing == null ? 0 : slowing.forMs(),
         slowing == null ? null : pathsOf(slowing.lanes()),
         slowing == null ? null : slowing.meanSpeed(),
-        null);
+        null,
+        evictionsOf(claim));
   }
 
   private List<String> pathsOf(List<Integer> lanes) {
@@ -513,7 +520,12 @@ public final class Claims {
         null,
         null,
         null,
-        /* outputLost= */ claim.attempts().isEmpty() ? null : Boolean.TRUE);
+        /* outputLost= */ claim.attempts().isEmpty() ? null : Boolean.TRUE,
+        evictionsOf(claim));
+  }
+
+  private static @Nullable Integer evictionsOf(Claim claim) {
+    return claim.evictions() == 0 ? null : claim.evictions();
   }
 
   private Claim claimOf(TaskRef task) {

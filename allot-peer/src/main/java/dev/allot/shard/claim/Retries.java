@@ -30,6 +30,9 @@ public final class Retries {
   /** The task may itself be what no peer has room for. */
   private static final int MAX_EVICTIONS = 20;
 
+  /** An evicted task is the youngest when it runs again, so it could be the victim for ever. */
+  private static final int SPARED_AFTER_EVICTIONS = 10;
+
   private static final long FIRST_PAUSE_MS = 250;
   private static final long MAX_PAUSE_MS = 30_000;
 
@@ -58,7 +61,26 @@ public final class Retries {
           policy.runsAtMostOnce() || claim.evictions() + 1 >= MAX_EVICTIONS
               ? null
               : claim.evicted();
+      case PREEMPTED -> claim.evicted();
     };
+  }
+
+  /** Whether this attempt may be evicted for the sake of the shares. */
+  static boolean preemptible(Claim claim, RunPolicy policy, boolean laneOptsIn) {
+    return (laneOptsIn || policy.asksToBePreemptible())
+        && !policy.runsAtMostOnce()
+        && claim.evictions() < SPARED_AFTER_EVICTIONS;
+  }
+
+  /** The last of these attempts, if it was evicted for the sake of the shares. */
+  public static @Nullable Attempt justPreempted(@Nullable List<Attempt> ends) {
+    Attempt last = ends == null || ends.isEmpty() ? null : ends.getLast();
+    return last != null
+            && last.exitCode() == null
+            && last.reason() != null
+            && last.reason().startsWith(Outcome.EVICTED_FOR)
+        ? last
+        : null;
   }
 
   /** How long a task waits after this outcome before it may start again. */
@@ -100,6 +122,7 @@ public final class Retries {
     List<PeerId> tried = waiting.attempts();
     List<PeerId> latest = tried.subList(Math.max(0, tried.size() - fittingPeers + 1), tried.size());
     return latest.contains(worker)
+        && justPreempted(waiting.ends()) == null
         && Math.abs(nowMs - waiting.grantedAtMs()) < pauseMs(waiting.failures()) + ELSEWHERE_MS;
   }
 

@@ -94,6 +94,7 @@ public final class LaneBacklog implements Backlog {
   @Override
   public void accrueDue(double ms) {
     lanePart.dueMs += ms;
+
     state.changed(lanePart);
   }
 

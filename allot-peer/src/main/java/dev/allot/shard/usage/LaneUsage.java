@@ -6,13 +6,13 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * The slot-time that a lane was due and that it received, in each of some steps of time. The lane
- * goes by its serial.
+ * The slot-time that a lane was due, received and lost to evictions, in each of some steps of time.
+ * The lane goes by its serial.
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-public record LaneUsage(long lane, long[] dueMs, long[] serviceMs) {
+public record LaneUsage(long lane, long[] dueMs, long[] serviceMs, long[] evictedMs) {
   public static LaneUsage none(long lane, int steps) {
-    return new LaneUsage(lane, new long[steps], new long[steps]);
+    return new LaneUsage(lane, new long[steps], new long[steps], new long[steps]);
   }
 
   /** The rises from each sample to the next, of the lanes that have any. */
@@ -25,10 +25,10 @@ public record LaneUsage(long lane, long[] dueMs, long[] serviceMs) {
       for (UsageSample.Total total : samples.get(time).lanes()) {
         LaneUsage usage = byLane.get(total.lane());
         if (usage != null && time > 0) {
-          usage.add(time - 1, total.dueMs(), total.serviceMs());
+          usage.add(time - 1, total.dueMs(), total.serviceMs(), total.evictedMs());
         }
         if (usage != null && time < steps) {
-          usage.add(time, -total.dueMs(), -total.serviceMs());
+          usage.add(time, -total.dueMs(), -total.serviceMs(), -total.evictedMs());
         }
       }
     }
@@ -37,7 +37,7 @@ public record LaneUsage(long lane, long[] dueMs, long[] serviceMs) {
 
   public void add(int firstStep, LaneUsage part) {
     for (int step = 0; step < part.dueMs.length; step++) {
-      add(firstStep + step, part.dueMs[step], part.serviceMs[step]);
+      add(firstStep + step, part.dueMs[step], part.serviceMs[step], part.evictedMs[step]);
     }
   }
 
@@ -46,7 +46,7 @@ public record LaneUsage(long lane, long[] dueMs, long[] serviceMs) {
    * corrected. The steps before it had the excess, and give it back.
    */
   public void settle() {
-    for (long[] steps : List.of(dueMs, serviceMs)) {
+    for (long[] steps : List.of(dueMs, serviceMs, evictedMs)) {
       long excessMs = 0;
       for (int step = steps.length - 1; step >= 0; step--) {
         long netMs = steps[step] - excessMs;
@@ -56,13 +56,14 @@ public record LaneUsage(long lane, long[] dueMs, long[] serviceMs) {
     }
   }
 
-  private void add(int step, long moreDueMs, long moreServiceMs) {
+  private void add(int step, long moreDueMs, long moreServiceMs, long moreEvictedMs) {
     dueMs[step] += moreDueMs;
     serviceMs[step] += moreServiceMs;
+    evictedMs[step] += moreEvictedMs;
   }
 
   private boolean any() {
     return IntStream.range(0, dueMs.length)
-        .anyMatch(step -> dueMs[step] != 0 || serviceMs[step] != 0);
+        .anyMatch(step -> dueMs[step] != 0 || serviceMs[step] != 0 || evictedMs[step] != 0);
   }
 }

@@ -211,7 +211,10 @@ public final class UsageHistory {
             .map(
                 lanePart ->
                     new UsageSample.Total(
-                        lanePart.serial, (long) lanePart.dueMs, lanePart.serviceMs()))
+                        lanePart.serial,
+                        (long) lanePart.dueMs,
+                        lanePart.serviceMs(),
+                        lanePart.meter().evictions().totalMs()))
             .toList());
   }
 }

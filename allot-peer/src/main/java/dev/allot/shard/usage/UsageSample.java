@@ -17,13 +17,13 @@ public record UsageSample(List<Total> lanes, @Nullable Long storedAtAgeMs, @Null
   }
 
   /** Slot-milliseconds since the lane first used the shard. It goes by its serial, not its id. */
-  public record Total(long lane, long dueMs, long serviceMs) {}
+  public record Total(long lane, long dueMs, long serviceMs, long evictedMs) {}
 
   Total totalOf(long lane) {
     return lanes.stream()
         .filter(total -> total.lane == lane)
         .findFirst()
-        .orElse(new Total(lane, 0, 0));
+        .orElse(new Total(lane, 0, 0, 0));
   }
 
   /** With this much less service, by lane. */
@@ -35,7 +35,8 @@ public record UsageSample(List<Total> lanes, @Nullable Long storedAtAgeMs, @Null
                     new Total(
                         each.lane,
                         each.dueMs,
-                        each.serviceMs - serviceMs.getOrDefault(each.lane, 0L)))
+                        each.serviceMs - serviceMs.getOrDefault(each.lane, 0L),
+                        each.evictedMs))
             .toList());
   }
 
@@ -50,11 +51,12 @@ public record UsageSample(List<Total> lanes, @Nullable Long storedAtAgeMs, @Null
         later.lanes.stream()
             .map(
                 to -> {
-                  Total from = earlier.getOrDefault(to.lane, new Total(to.lane, 0, 0));
+                  Total from = earlier.getOrDefault(to.lane, new Total(to.lane, 0, 0, 0));
                   return new Total(
                       to.lane,
                       from.dueMs + Math.round(part * (double) (to.dueMs - from.dueMs)),
-                      from.serviceMs + Math.round(part * (double) (to.serviceMs - from.serviceMs)));
+                      from.serviceMs + Math.round(part * (double) (to.serviceMs - from.serviceMs)),
+                      from.evictedMs + Math.round(part * (double) (to.evictedMs - from.evictedMs)));
                 })
             .toList());
   }

@@ -251,11 +251,15 @@ public final class BudgetedPart {
   boolean tick(boolean topUps) {
     long nowMs = loop.nowMs();
     meter.tick(nowMs - tickedAtMs);
+    boolean repays =
+        meter
+            .evictions()
+            .repay(pool.due(lane) * (double) (nowMs - tickedAtMs), pool.wastedMs(lane));
     tickedAtMs = nowMs;
     purse.holdFloat(0);
     boolean active = meter.claimedSlots() > 0 || backlog.waitingTasks() > 0 || !pending.isEmpty();
     boolean toldActive = told != null && (!told.shapes().isEmpty() || told.waitingTasks() > 0);
-    if (!active && !toldActive && Math.abs(lagMs()) < NO_LAG_MS) {
+    if (!active && !toldActive && !repays && Math.abs(lagMs()) < NO_LAG_MS) {
       return false;
     }
     followDecider();
@@ -317,7 +321,14 @@ public final class BudgetedPart {
             backlog.waitingTasks(),
             lagMs(),
             meter.endedAtWallMs(),
-            List.copyOf(avoid));
+            List.copyOf(avoid),
+            meter
+                .evictions()
+                .read(
+                    shard,
+                    lane,
+                    meter.gainedSlots() > 0 || pool.settings(lane).capped(),
+                    loop.nowMs()));
     avoid.clear();
     toldAtMs = loop.nowMs();
     owner.mail.report(decider, told);

@@ -46,6 +46,7 @@ final class Decider {
   private final Loop loop;
   private final LaneTally tally;
   private final LaneAccount account;
+  private final Evictor evictor;
   private final LaneGauges gauges = new LaneGauges();
   private final StartShare starts = new StartShare();
   private long askAgainAtMs;
@@ -64,6 +65,7 @@ final class Decider {
             lane, pool, loop, peer::familyOf, () -> peer.decideAgain(this, Budgets.WAKING_MS));
     tally = order.tally;
     account = order.account;
+    evictor = new Evictor(order, pool, peer.mail, loop);
     tickedAtMs = loop.nowMs();
   }
 
@@ -88,9 +90,11 @@ final class Decider {
     tally.queues.forEach(
         queue ->
             queue.search.tick(
-                queue.wide() && queue.search.reserved.size() < order.peersWanted(queue)));
+                (queue.wide() && queue.search.reserved.size() < order.peersWanted(queue))
+                    || evictor.looks(queue)));
     order.count();
     order.tick();
+    evictor.tick();
     return !tally.parts.isEmpty();
   }
 
@@ -198,8 +202,11 @@ final class Decider {
       if (best == null && least == Double.NEGATIVE_INFINITY) {
         boolean lastRound = queue.search.exhausted(queue.fit);
         queue.search.failed(quotes, commonObstacle(queue, quotes), loop.nowMs());
-        if (lastRound && queue.wide()) {
-          reserve(queue, prices.toReserve(queue.search.inVain(), order.peersWanted(queue)));
+        if (lastRound) {
+          List<RoomSearch.Quote> inVain = queue.search.inVain();
+          List<PeerId> gathering =
+              queue.wide() ? prices.toReserve(inVain, order.peersWanted(queue)) : List.of();
+          reserve(queue, evictor.makeRoom(queue, prices, inVain, gathering));
         }
       }
       // The next round may find more of the better kind.

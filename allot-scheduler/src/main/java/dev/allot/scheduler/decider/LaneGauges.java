@@ -20,6 +20,7 @@ final class LaneGauges {
   /** Any lane is short for a moment, while its tasks start. */
   private static final long HELD_UP_AFTER_MS = 400;
 
+  private final EvictionBudget evictions = new EvictionBudget();
   private double serving;
   private long slowedSinceMs;
   private long heldUpSinceMs = Long.MAX_VALUE;
@@ -74,6 +75,7 @@ final class LaneGauges {
         tally.congested(),
         (float) order.debt.owedMs(),
         tally.queues.stream().anyMatch(queue -> queue.tasks > 0 && order.barred(queue)),
-        heldUpSinceMs <= wallMs - HELD_UP_AFTER_MS ? obstacle : null);
+        heldUpSinceMs <= wallMs - HELD_UP_AFTER_MS ? obstacle : null,
+        evictions.report(tally, account.due, loop.nowMs()));
   }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param debtMs what it has had on loans that could not be called, for its next decider
  * @param barred that debt keeps a task from starting
  * @param obstacle null unless it is under its due, and cannot start its next task
+ * @param evictable null unless it has preemptible runs, or has lately lost some
  */
 public record LaneReport(
     int lane,
@@ -41,12 +42,13 @@ public record LaneReport(
     boolean congested,
     float debtMs,
     boolean barred,
-    @Nullable Obstacle obstacle) {
+    @Nullable Obstacle obstacle,
+    @Nullable Evictable evictable) {
 
   static final LaneReport NONE =
       new LaneReport(
           0, 0, 0, List.of(), List.of(), 1, 0, false, 0, 0, 0, List.of(), 0, 0, 0, false, 0, false,
-          null);
+          null, null);
 
   /** Whether other tasks are what keeps it under its due. */
   boolean lacksRoom() {

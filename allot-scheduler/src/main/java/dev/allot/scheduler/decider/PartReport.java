@@ -1,8 +1,10 @@
 package dev.allot.scheduler.decider;
 
 import dev.allot.env.PeerId;
+import dev.allot.meter.EvictionMeter;
 import dev.allot.task.Shape;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a shard tells a lane's decider. Counts are of slots, unless named otherwise.
@@ -35,7 +37,8 @@ public record PartReport(
     long waitingTasks,
     long lagMs,
     long endedAtWallMs,
-    List<PeerId> avoid) {
+    List<PeerId> avoid,
+    EvictionMeter.@Nullable Reading evictions) {
 
   /**
    * Its tasks of one shape.

@@ -54,6 +54,7 @@ public final class PoolPicture implements LaneReadings {
   private double driftMs;
   private double commonLagMs;
   private boolean anyFarAhead;
+  private boolean anyEvictable;
   private @Nullable Vacancies vacancies;
 
   /** It knows no peer until it is told of a view. */
@@ -106,6 +107,7 @@ public final class PoolPicture implements LaneReadings {
     entitlements = new double[lanes.length];
     Arrays.fill(entitlements, Double.NaN);
     heldUpLanes = heard.stream().filter(LaneReport::lacksRoom).count();
+    anyEvictable = heard.stream().anyMatch(report -> report.evictable() != null);
     measureDrift();
     awaited.clear();
     for (LaneReport report : heard) {
@@ -265,6 +267,22 @@ public final class PoolPicture implements LaneReadings {
   /** Whether some lane's tasks have too little beside them to be slowed to its due. */
   boolean anyFarAhead() {
     return anyFarAhead;
+  }
+
+  /** The work that the lane has lost to evictions, and that still counts against its budget. */
+  public double wastedMs(int lane) {
+    Evictable evictable = of(lane).evictable();
+    return evictable == null ? 0 : evictable.wastedMs();
+  }
+
+  boolean anyEvictable() {
+    return anyEvictable;
+  }
+
+  @Override
+  public boolean sparedEvictions(int lane) {
+    Evictable evictable = of(lane).evictable();
+    return evictable != null && !evictable.mayOverdraw();
   }
 
   /** Whether the peer is due wholly to other tasks, which wait for room there. */

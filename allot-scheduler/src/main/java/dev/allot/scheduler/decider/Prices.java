@@ -156,8 +156,9 @@ final class Prices {
     return worth - (needed(quote.peer()) ? NEEDED : 0) - (admitted ? 0 : 2 * FREE);
   }
 
-  private boolean mayOverrule(RoomSearch.Quote quote) {
+  boolean mayOverrule(RoomSearch.Quote quote) {
     Occupancy.Reserved reserved = quote.price().occupancy().reserved();
+
     return reserved == null || reserved.isFor(bid) || bid.overrules(reserved.bid());
   }
 

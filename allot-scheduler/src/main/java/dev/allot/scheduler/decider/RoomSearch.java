@@ -55,7 +55,7 @@ final class RoomSearch {
           : new Quote(
               peer,
               new OwnerMessage.Price(
-                  price.lane(), price.round(), null, free, 0, price.occupancy()));
+                  price.lane(), price.round(), null, free, 0, price.occupancy(), null));
     }
   }
 

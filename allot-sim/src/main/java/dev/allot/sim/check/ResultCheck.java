@@ -16,6 +16,7 @@ import java.util.Objects;
 /** Holds a task's result and its charge to the runs that the workers recorded. */
 final class ResultCheck {
   private static final int TIME_LIMIT_EXIT_CODE = 124;
+  private static final int MOST_EVICTIONS = 10;
 
   private ResultCheck() {}
 
@@ -43,6 +44,29 @@ final class ResultCheck {
           .forEach(run -> checkTime(story, run, result));
     }
     checkCharge(story, state, result);
+    checkEvictions(story, state, result);
+  }
+
+  /** An evicted run gives no result, and no task is evicted for ever or against its wish. */
+  private static void checkEvictions(TaskStory story, Task.State state, Result result) {
+    List<TaskStory.Run> stopped = story.runs.stream().filter(run -> run.stopped).toList();
+    int most =
+        Boolean.TRUE.equals(story.request().preemptible())
+            ? Math.min(stopped.size(), MOST_EVICTIONS)
+            : 0;
+    ONE_RESULT.require(
+        result.evictions() == null || result.evictions() <= most,
+        "%s was evicted %s times",
+        story,
+        result.evictions());
+    boolean byItself =
+        (state == Task.State.SUCCEEDED || state == Task.State.FAILED)
+            && !Objects.equals(result.exitCode(), TIME_LIMIT_EXIT_CODE);
+    ONE_RESULT.require(
+        !byItself || stopped.stream().noneMatch(run -> gave(run, result)),
+        "%s took its result from attempt %d, which was cut short",
+        story,
+        result.attempt());
   }
 
   private static void checkTime(TaskStory story, TaskStory.Run run, Result result) {

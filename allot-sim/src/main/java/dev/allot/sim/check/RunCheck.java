@@ -174,6 +174,9 @@ public final class RunCheck implements Observer {
   }
 
   private boolean mayBeRepeated(TaskRequest request, TaskStory.Run earlier) {
+    if (Boolean.TRUE.equals(request.preemptible()) && earlier.stopped) {
+      return true;
+    }
     if (request.retries() != null && earlier.endMicros >= 0) {
       return true;
     }
@@ -185,6 +188,7 @@ public final class RunCheck implements Observer {
     TaskStory.Run run = open(taskId, attempt);
     running.remove(new Attempt(taskId, attempt));
     run.endMicros = pool.world().nowMicros();
+    run.stopped = killed;
     suspensionsCutShort += suspended.remove(run) != null && killed ? 1 : 0;
     vacate(run);
   }

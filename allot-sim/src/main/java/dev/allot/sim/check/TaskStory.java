@@ -98,6 +98,9 @@ public final class TaskStory {
 
     long endMicros = -1;
 
+    /** It was told to end before it had ended by itself. */
+    boolean stopped;
+
     Run(TaskStory story, PeerId peer, int attempt, TaskRequest request, long startMicros) {
       this.story = story;
       this.peer = peer;

@@ -66,6 +66,11 @@ record Scenario(
         dice.chance(0.05));
   }
 
+  /** Whether most tasks are preemptible, and hard to slow. It holds for half the crowded ones. */
+  boolean evicts() {
+    return crowded && batchGapMs % 2 == 0;
+  }
+
   @Override
   public String toString() {
     return String.format(
@@ -74,7 +79,7 @@ record Scenario(
         peers.size(),
         shards,
         lanes.nodes().size(),
-        crowded ? "crowded, " : "",
+        evicts() ? "crowded with preemptible tasks, " : crowded ? "crowded, " : "",
         storms,
         faults);
   }

@@ -102,10 +102,26 @@ final class TaskMaker {
     return Stream.generate(() -> check.create(task, limitMs)).limit(count).toList();
   }
 
-  private TaskStory create(TaskRequest task, long durationMs) {
+  private TaskStory create(TaskRequest drawn, long durationMs) {
+    TaskRequest task = scenario.evicts() ? toEvict(drawn, durationMs) : drawn;
     TaskStory story = check.create(task, scenario.lanes().timeLimitMs(task.lane()));
     memoryByKey.put(story.key(), drawUse(story.request(), durationMs));
     return story;
+  }
+
+  /** Commands meet SIGTERM in every way, and some tasks do not opt in. */
+  private TaskRequest toEvict(TaskRequest task, long durationMs) {
+    TaskRequest.Builder changed = task.toBuilder();
+    if (task.command() == null && dice.chance(0.5)) {
+      String program = dice.oneOf(List.of("sleep", "stubborn", "obliging"));
+      changed
+          .sleepMs(null)
+          .command(List.of(program, "" + durationMs / 1e3))
+          .graceMs((long) dice.logBetween(1, 10_000));
+    }
+    return changed
+        .preemptible((task.atMostOnce() == null && dice.chance(0.85)) ? true : null)
+        .build();
   }
 
   private static boolean over(TaskStory story) {
@@ -121,7 +137,8 @@ final class TaskMaker {
   private MemoryUse.Profile drawUse(TaskRequest task, long durationMs) {
     int eachMb = 3 * scenario.slotMemoryMb() / 4;
     int limitMb = requireNonNullElse(task.memoryMb(), eachMb * task.slotsOrDefault());
-    int firstMb = dice.chance(0.1) ? limitMb : dice.logBetween(1, limitMb);
+    int firstMb =
+        dice.chance(scenario.evicts() ? 0.7 : 0.1) ? limitMb : dice.logBetween(1, limitMb);
     return new MemoryUse.Profile(firstMb, dice.chance(0.2) ? limitMb : firstMb, durationMs);
   }
 

@@ -231,7 +231,7 @@ class CapsInASplitStoriesTest {
   }
 
   private static Map<String, Lanes.Node> capped(int cap) {
-    return Map.of("a", new Lanes.Node(1, cap, null, null, null, null, null, null, false));
+    return Map.of("a", new Lanes.Node(1, cap, null, null, null).withSuspend(false));
   }
 
   private List<TaskRequest> tasksOn(int shard, int count, long sleepMs) {

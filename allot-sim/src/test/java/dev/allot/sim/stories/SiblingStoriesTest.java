@@ -137,7 +137,7 @@ class SiblingStoriesTest {
 
   @Test
   void noLaneTakesItsTasksWhileAnothersRecordIsOutOfReach() {
-    Lanes.Node narrow = new Lanes.Node(1, null, null, 1, null, null, null, null, null);
+    Lanes.Node narrow = new Lanes.Node(1, null, null, 1, null);
     Stage wide = new Stage(4, Map.of("a", narrow, "far", narrow), peers(20, 1));
     int away = wide.view().charter().lanes().leavesWithin("far").getFirst().shards().getFirst();
     List<SimulatedHost> cutOff = wide.replicas(away);

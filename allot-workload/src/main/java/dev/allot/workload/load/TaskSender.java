@@ -228,6 +228,7 @@ final class TaskSender {
         .command(stream.computes() ? client.driver().computeCommand(durationMs) : null)
         .memoryMb(client.workload().memoryLimitMb(stream))
         .suspend(stream.suspend())
+        .preemptible(stream.preemptible() ? true : null)
         .near(stream.near())
         .slots(stream.slots())
         .needs(needs)

@@ -2,10 +2,8 @@ package dev.allot.workload.load;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.allot.api.ApiException;
 import dev.allot.api.LedgerReport;
 import dev.allot.workload.driver.Driver;
-import dev.allot.workload.format.TaskStream;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.history.History;
 import java.util.ArrayList;
@@ -78,13 +76,6 @@ public final class WorkloadRun {
     faults = new FaultRunner(client, random.split());
     settling =
         new Settling(client, () -> feeds.stream().allMatch(Feed::caughtUp), this::load, this::fail);
-  }
-
-  /** Refuses what peers would silently ignore. Call it before the pool is made. */
-  public static void checkRunnable(Workload workload) {
-    if (workload.streams().stream().anyMatch(TaskStream::preemptible)) {
-      throw ApiException.invalid("preemptible: peers evict nothing, so only the twin can run this");
-    }
   }
 
   public void start() {

@@ -42,7 +42,7 @@ public final class LanesCommand extends ReportCommand<Lanes> {
           Text.orUnknown(sum.due(), Text::decimal),
           Text.orUnknown(sum.running(), Text::count),
           Text.orUnknown(sum.waiting(), Text::count),
-          share.isPaused() ? "paused" : share.isNeverSlowed() ? "never slowed" : "");
+          share.isPaused() ? "paused" : share.yielding());
     }
     table.print(out());
     out().println("Results are kept for " + LaneShares.retention(lanes) + ".");

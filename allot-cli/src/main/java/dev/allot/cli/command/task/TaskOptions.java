@@ -242,6 +242,11 @@ final class TaskOptions {
       description = "If its peer dies, end as lost rather than run again.")
   @Nullable Boolean atMostOnce;
 
+  @Option(
+      names = "--preemptible",
+      description = "It may be evicted, and run again at no charge, while its lane borrows.")
+  @Nullable Boolean preemptible;
+
   @Parameters(
       paramLabel = "COMMAND",
       description = "The program and its arguments, run with no shell.")
@@ -288,6 +293,7 @@ final class TaskOptions {
         .needs(needs == null ? null : needs.stream().map(String::strip).toList())
         .retries(retries)
         .atMostOnce(atMostOnce)
+        .preemptible(preemptible)
         .job(job)
         .after(after)
         .afterAny(afterAny)

@@ -1,0 +1,93 @@
+package dev.allot.scheduler.decider;
+
+import dev.allot.lane.Lane;
+import dev.allot.meter.EvictionMeter;
+import dev.allot.task.Obstacle;
+import dev.allot.task.Victim;
+import dev.allot.task.WorkerMessage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Evicts a lane's own preemptible runs down to its due, where slowing cannot bring it there: its
+ * commands wait, and so lose nothing by being slowed, or it fills a cap that another lane needs.
+ */
+final class Shedding {
+  /** Tasks often end by themselves in this time, and the last evictions show in the reports. */
+  private static final long PATIENCE_MS = 1_500;
+
+  private static final double TOLERATED = 1.03;
+
+  private final FairOrder order;
+  private final PoolPicture pool;
+  private final DeciderMail mail;
+  private final Victims victims;
+  private long overSinceMs = Long.MAX_VALUE;
+
+  Shedding(FairOrder order, PoolPicture pool, DeciderMail mail, Victims victims) {
+    this.order = order;
+    this.pool = pool;
+    this.mail = mail;
+    this.victims = victims;
+  }
+
+  void tick(long nowMs) {
+    Evictable lane = victims.standingOf(order.lane);
+    double due = pool.due(order.lane);
+    if (lane == null
+        || lane.serving() <= TOLERATED * due
+        || !(outrunsSlowing(due) || fillsWantedCap())) {
+      overSinceMs = Long.MAX_VALUE;
+      return;
+    }
+    overSinceMs = Math.min(overSinceMs, nowMs);
+    if (nowMs - overSinceMs >= PATIENCE_MS) {
+      overSinceMs = nowMs;
+      shed(Math.min(lane.serving(), order.tally.served) - due, nowMs);
+    }
+  }
+
+  private boolean outrunsSlowing(double due) {
+    return order.tally.sum(PartReport::gained) > (TOLERATED - 1) * due
+        && pool.reports().stream()
+            .anyMatch(other -> other.lane() != order.lane && pool.backlogged(other.lane()));
+  }
+
+  private boolean fillsWantedCap() {
+    for (Lane cap : pool.tree().capsOn(order.lane)) {
+      for (LaneReport other : pool.reports()) {
+        if (other.obstacle() == Obstacle.CAP
+            && other.lane() != order.lane
+            && pool.tree().has(other.lane())
+            && pool.tree().capsOn(other.lane()).contains(cap)
+            && cap.cap() - pool.claimedSlots(cap)
+                < pool.due(other.lane()) - (double) other.claimed()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void shed(double excess, long nowMs) {
+    List<EvictionMeter.Placed> runs = new ArrayList<>();
+    for (PartState part : order.tally.parts.values()) {
+      if (part.report.evictions() != null) {
+        runs.addAll(part.report.evictions().youngest());
+      }
+    }
+    runs.sort(Comparator.comparingLong(run -> run.victim().ageMs()));
+    double left = excess;
+    for (EvictionMeter.Placed run : runs) {
+      Victim victim = run.victim();
+      // A lane that fell under its due would only start the task again.
+      if (victim.slots() <= TOLERATED * left
+          && victims.mayGo(victim, List.of(), EvictionBudget.Need.LAST_RESORT)) {
+        left -= victim.slots();
+        victims.evicted(victim, nowMs);
+        mail.tell(run.worker(), new WorkerMessage.Evict(List.of(victim), null));
+      }
+    }
+  }
+}
