@@ -23,7 +23,9 @@ A lane that has succeeded may expire before the next round. Its last verdict the
 
 ## Closing a job just after a death
 
-`job close` dropped a gap whose tasks were stored but not counted. The gateway now brings the shards' tallies with the close. A census by the home would do too, but the close would then answer `incomplete`. The price is that closing a job which lacks tasks needs all its lane's shards. A request that is alive, and stores its tasks after the close, extends the job as a later one would.
+`job close` dropped a gap whose tasks were stored but not counted. Our first mend (306fc3de) had the gateway bring the shards' tallies with the close.
+
+Reading `Registry.strikeOff` then showed the same fault with no close. A keyless request's peer stores its tasks and dies, and the resend under new keys empties its gap. The follower started while the first copies still waited. So the home now recounts whenever tasks leave a gap unfound, and the gateway's part is gone. A request that is alive, and stores its tasks after the close, extends the job as a later one would.
 
 ## A slow generator and a dead one
 

@@ -70,7 +70,7 @@ final class JobServer {
   }
 
   static Response close(ShardJobs jobs, Request.CloseJob close) {
-    jobs.home.registry.close(close.name(), close.part(), close.abandon(), close.waiver());
+    jobs.home.registry.close(close.name(), close.part(), close.abandon());
     return new Response.Noted();
   }
 

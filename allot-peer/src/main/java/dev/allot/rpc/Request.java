@@ -9,7 +9,7 @@ import dev.allot.shard.job.PermitReport;
 import dev.allot.shard.queue.NewTask;
 import dev.allot.shard.record.Opening;
 import dev.allot.shard.record.Settlement;
-import dev.allot.shard.record.Waiver;
+
 import dev.allot.shard.result.Bookmark;
 import dev.allot.shard.store.LaneKey;
 import dev.allot.shard.usage.ChargeHistory;
@@ -103,8 +103,7 @@ public sealed interface Request {
       long laneVersion,
       JobRef name,
       @Nullable String part,
-      boolean abandon,
-      @Nullable Waiver waiver)
+      boolean abandon)
       implements Request {}
 
   /** To the job's home. Answered with {@link Response.Controlled}. */

@@ -1,5 +1,6 @@
 package dev.allot.gateway.job;
 
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -24,23 +25,20 @@ import dev.allot.rpc.RpcClient;
 import dev.allot.shard.job.JobCounts;
 import dev.allot.shard.job.JobRange;
 import dev.allot.shard.job.JobRef;
-import dev.allot.shard.job.JobTally;
 import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.RecordRow;
 import dev.allot.shard.record.RecordStore;
-import dev.allot.shard.record.Waiver;
 import dev.allot.task.TaskRules;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads, closes and cancels jobs. */
 public final class JobCalls {
   private static final long CANCEL_HOLD_MS = 20_000;
-  private static final int BYTES_PER_JOB = 300;
+  private static final long RECOUNT_PATIENCE_MS = 3_000; private static final long LOOK_AGAIN_MS = 20;
+private static final int BYTES_PER_JOB = 300;
 
   private final Loop loop;
   private final Router router;
@@ -167,69 +165,24 @@ public final class JobCalls {
   public void close(JobClose close, Reply<List<Job>> reply) {
     TaskRules.checkName("part", close.part());
     JobRef name = nameOf(close.lane(), close.job());
-    if (close.part() != null || Boolean.TRUE.equals(close.abandon())) {
-      closeAtHome(close, name, null, reply);
-    } else {
-      homes.find(
-          lanes(),
-          List.of(name),
-          Reply.of(found -> waive(close, name, found.get(name), reply), reply::fail));
-    }
-  }
-
-  private void waive(
-      JobClose close, JobRef name, @Nullable JobRecord record, Reply<List<Job>> reply) {
-    if (record == null || record.missing() == 0) {
-      closeAtHome(close, name, null, reply);
-      return;
-    }
-    Map<Integer, JobTally> tallies = new TreeMap<>();
-    askShardsOf(
-        name,
-        new Request.CountJobs(List.of(name.lane()), name.job(), ""),
-        0,
-        answer ->
-            answer.counted().counts().stream()
-                .filter(count -> count.job().equals(record.ref))
-                .forEach(count -> tallies.put(answer.counted().shard(), count.tally())),
-        away -> {
-          if (away.isEmpty()) {
-            closeAtHome(close, name, new Waiver(record.ref, record.gapRequests(), tallies), reply);
-          } else {
-            reply.fail(new ApiError(ApiError.Code.UNAVAILABLE, Outage.ofShards(away)));
-          }
-        });
-  }
-
-  private void askShardsOf(
-      JobRef job,
-      Request request,
-      long holdMs,
-      Consumer<Response.Jobs> onAnswer,
-      Consumer<List<Integer>> onEnd) {
-    new Gather<>(rpc, Response.Jobs.class, onAnswer)
-        .atOnce(
-            lanes().get(job.lane()).shards().stream()
-                .map(shard -> new Gather.Question(shard, request))
-                .toList(),
-            holdMs,
-            onEnd);
-  }
-
-  private void closeAtHome(
-      JobClose close, JobRef name, @Nullable Waiver waiver, Reply<List<Job>> reply) {
-    if (!name.livesIn(lanes())) {
-      reply.ok(List.of());
-      return;
-    }
     rpc.call(
         name.homeIn(lanes()),
         new Request.CloseJob(
-            lanes().version(), name, close.part(), Boolean.TRUE.equals(close.abandon()), waiver),
+            lanes().version(), name, close.part(), Boolean.TRUE.equals(close.abandon())),
         0,
         Response.Noted.class,
-        _ -> countOne(name, reply),
-        failure -> reply.fail(failure.toError()));
+        _ -> awaitRecount(name, loop.nowMs() + RECOUNT_PATIENCE_MS, reply), failure -> reply.fail(failure.toError())); }
+
+  /** So that a closed job reads as whole, unless a shard is away. */
+  private void awaitRecount(JobRef name, long untilMs, Reply<List<Job>> reply) {
+    Consumer<Map<JobRef, JobRecord>> onFound = found -> {
+      if (loop.nowMs() < untilMs && found.values().stream().anyMatch(JobRecord::recounting)) {
+        loop.afterMs(LOOK_AGAIN_MS, () -> awaitRecount(name, untilMs, reply));
+      } else {
+        countOne(name, reply);
+      }
+    };
+    homes.find(lanes(), List.of(name), Reply.of(onFound, reply::fail));
   }
 
   /** The caller must have seen the latest view. */
@@ -250,18 +203,19 @@ public final class JobCalls {
               .filter(mend -> mend != null && !mend.state().ended())
               .forEach(mend -> reruns.add(requireNonNull(mend).rerun()));
         };
-    askShardsOf(
-        name,
-        request,
-        CANCEL_HOLD_MS,
-        onAnswer,
-        away -> {
-          if (reruns.isEmpty() || !away.isEmpty()) {
-            answer(sums, away, reply.mapping(JobPage::jobs));
-          } else {
-            cancel(reruns.getFirst(), Reply.of(_ -> countOne(name, reply), reply::fail));
-          }
-        });
+    new Gather<>(rpc, Response.Jobs.class, onAnswer)
+        .atOnce(
+            lanes().get(name.lane()).shards().stream()
+                .map(shard -> new Gather.Question(shard, request))
+                .toList(),
+            CANCEL_HOLD_MS,
+            away -> {
+              if (reruns.isEmpty() || !away.isEmpty()) {
+                answer(sums, away, reply.mapping(JobPage::jobs));
+              } else {
+                cancel(reruns.getFirst(), Reply.of(_ -> countOne(name, reply), reply::fail));
+              }
+            });
   }
 
   /** Adds what holds up these jobs, which a task waits for, to its explanation. */

@@ -68,18 +68,17 @@ final class JobEntry {
 
   /** A sender that gives a smaller size keeps the right to drop what is refused. */
   Settlement settlement(List<Submission> answers, boolean counts, boolean resent) {
-    boolean mayDrop = size > 0 && size < declared().size() && parts.isEmpty();
-    return new Settlement(
+    boolean mayDrop = size > 0 && size < declared().size() && parts.isEmpty(); boolean unsure = !with(answers, Submission.Status.UNKNOWN).isEmpty(); return new Settlement(
         job(),
         tallies,
         with(answers, Submission.Status.ACCEPTED),
         with(answers, Submission.Status.DUPLICATE),
         with(answers, Submission.Status.CONFLICT),
-        counts && (!mayDrop || !with(answers, Submission.Status.UNKNOWN).isEmpty()),
+        counts && (!mayDrop || unsure),
         List.copyOf(awaited),
         List.of(),
         counts || resent ? List.of() : siblings,
-        openPart());
+        openPart(), unsure);
   }
 
   /** Takes the request back, but for its tasks in a part that earlier ones have begun. */
@@ -97,7 +96,7 @@ final class JobEntry {
         List.copyOf(awaited),
         unused,
         begun ? List.of() : siblings,
-        openPart());
+        openPart(), false);
   }
 
   private @Nullable String openPart() {

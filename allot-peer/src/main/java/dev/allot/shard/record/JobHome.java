@@ -84,14 +84,13 @@ public final class JobHome {
 
   public void receive(int shard, Letter.CensusReturn answer) {
     JobRecord record = records.find(answer.of().job());
-    RecordRow.Census census = record == null ? null : record.census;
-    if (record != null && census != null && census.endings() == answer.of().endings()) {
+    if (record != null) {
       record.count(shard, answer.tally());
-      if (answer.tally().unfinished() == 0) {
-        record.census =
-            new RecordRow.Census(
-                census.endings(),
-                census.awaited().stream().filter(other -> other != shard).toList());
+      if (record.census != null && answer.tally().unfinished() == 0) {
+        record.census = record.census.answeredBy(shard, answer.of().endings());
+      }
+      if (record.recount != null) {
+        record.recount = record.recount.answeredBy(shard, answer.of().endings());
       }
       records.save(record);
     }
@@ -169,7 +168,8 @@ public final class JobHome {
         from,
         record -> {
           if (record.ref.livesIn(state.lanes)) {
-            spreadControl(record);
+            if (record.recounting()) { records.recount(record); records.save(record); }
+spreadControl(record);
             for (int shard : shardsOf(record.ref)) {
               mail.post(shard, new Letter.FindTasks(record.ref, record.tasksOn(shard), List.of()));
             }

@@ -92,7 +92,10 @@ public final class JobRecord {
   /** Null until it has ended with tallies that cannot be relied on. */
   RecordRow.@Nullable Census census;
 
-  JobControl control = JobControl.NONE;
+  /** Null until a request may have stored tasks that no tally or gap will show. */
+RecordRow.@Nullable Census recount;
+
+JobControl control = JobControl.NONE;
 
   /** Whether a queue has waited for it to be whole, in order to ask for its items. */
   boolean followedByItem;
@@ -129,7 +132,7 @@ public final class JobRecord {
     followers = row.followers();
     endings = row.endings();
     sentAtAgeMs = row.sentAtAgeMs();
-    census = row.census();
+    census = row.census(); recount = row.recount();
     followedByItem = row.followedByItem();
     control = requireNonNullElse(row.control(), JobControl.NONE);
   }
@@ -162,7 +165,7 @@ public final class JobRecord {
             .filter(_ -> !whole())
             .map(one -> new RecordRow.NewSibling(one.getKey(), one.getValue()))
             .toList(),
-        new LinkedHashMap<>(Maps.filterKeys(owedDigests, openParts::containsKey)));
+        new LinkedHashMap<>(Maps.filterKeys(owedDigests, openParts::containsKey)), recount);
   }
 
   public List<JobRef> siblings() {
@@ -195,9 +198,7 @@ public final class JobRecord {
     }
   }
 
-  public List<Long> gapRequests() {
-    return List.copyOf(gaps.keySet());
-  }
+  public boolean recounting() { return recount != null && !recount.awaited().isEmpty(); }
 
   public List<String> openParts() {
     return List.copyOf(openParts.keySet());
@@ -299,7 +300,7 @@ public final class JobRecord {
 
   /** Whether it has every task that any sender has declared. */
   public boolean whole() {
-    return gaps.isEmpty() && openParts.isEmpty() && unlisted == 0 && tasksCounted() >= size;
+    boolean counted = gaps.isEmpty() && !recounting(); return counted && openParts.isEmpty() && unlisted == 0 && tasksCounted() >= size;
   }
 
   /** How many tasks it is known to lack. */

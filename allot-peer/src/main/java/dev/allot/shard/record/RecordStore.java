@@ -154,8 +154,7 @@ public final class RecordStore {
     }
   }
 
-  void dropGaps(JobRecord record, List<Long> requests) {
-    for (long request : requests) {
+  void dropGaps(JobRecord record) { for (long request : List.copyOf(record.gaps.keySet())) {
       setGap(record, request, RecordRow.Stage.SETTLED, 0, List.of());
     }
   }
@@ -164,7 +163,17 @@ public final class RecordStore {
     return RowKeys.gap(gap.stage() == RecordRow.Stage.AT_REST, record.id, request);
   }
 
+  /** A change passes up the line of reruns, which may be too long for the stack. */
   void save(JobRecord record) {
+    JobRecord changed = record;
+    while (changed != null && saveOne(changed)) {
+      JobRecord rerun = changed;
+      changed = toldOrigin(rerun, tasks -> RecordRow.Mend.by(rerun, tasks));
+    }
+  }
+
+  /** Answers whether its state has moved. */
+  private boolean saveOne(JobRecord record) {
     record.cancelled &= !record.whole();
     JobRecord before = record.stored == null ? null : new JobRecord(record.stored);
     boolean moved =
@@ -186,9 +195,7 @@ public final class RecordStore {
         && (itemsKnown || (moved && (record.state().ended() || record.failure() != null)))) {
       mail.post(state.shard, new Letter.Notify(record.ref, 0, 0));
     }
-    if (moved) {
-      tellOrigin(record, tasks -> RecordRow.Mend.by(record, tasks));
-    }
+    return moved;
   }
 
   private void beginCensus(JobRecord record) {
@@ -196,10 +203,21 @@ public final class RecordStore {
         && record.state().ended()
         && record.ref.livesIn(state.lanes)
         && (record.census == null || record.census.endings() != record.endings)) {
-      List<Integer> shards = state.lanes.get(record.ref.lane()).shards();
-      record.census = new RecordRow.Census(record.endings, shards);
-      shards.forEach(shard -> mail.post(shard, new Letter.Census(record.ref, record.endings)));
+      record.census = askShards(record, record.endings);
     }
+  }
+
+  /** The job is not whole until every shard has given a new tally. The caller saves it. */
+  void recount(JobRecord record) {
+    if (record.ref.livesIn(state.lanes)) {
+      record.recount = askShards(record, record.recount == null ? -1 : record.recount.endings() - 1);
+    }
+  }
+
+  private RecordRow.Census askShards(JobRecord record, long number) {
+    List<Integer> shards = state.lanes.get(record.ref.lane()).shards();
+    shards.forEach(shard -> mail.post(shard, new Letter.Census(record.ref, number)));
+    return new RecordRow.Census(number, shards);
   }
 
   /** Has the job stand for its origin, of which it repeats all the tasks that did not succeed. */
@@ -211,14 +229,13 @@ public final class RecordStore {
     }
   }
 
-  private void tellOrigin(JobRecord rerun, LongFunction<RecordRow.Mend> mendOfTasks) {
+  /** The job that this one mends, which the caller saves. */
+private @Nullable JobRecord toldOrigin(JobRecord rerun, LongFunction<RecordRow.Mend> mendOfTasks) {
     JobRecord origin = rerun.origin == null ? null : find(rerun.origin);
     if (origin != null && origin.mend != null && origin.mend.rerun().equals(rerun.ref)) {
       // A request may have been withdrawn, or the rerun closed by hand.
       boolean fallsShort = rerun.whole() && rerun.total().tasks() < origin.mend.tasks();
-      origin.mend = fallsShort ? null : mendOfTasks.apply(origin.mend.tasks());
-      save(origin);
-    }
+      origin.mend = fallsShort ? null : mendOfTasks.apply(origin.mend.tasks()); return origin; } return null;
   }
 
   /** Frees the job's name. Its counts go from the shards after it. */
@@ -227,10 +244,9 @@ public final class RecordStore {
       boolean ended = record.state().ended();
       Job.State last = ended ? record.state() : Job.State.FAILED;
       String failure = ended ? record.failure() : "whose rerun was never sent whole";
-      tellOrigin(
-          record, tasks -> new RecordRow.Mend(record.ref, tasks, last, failure, true, false));
+      JobRecord origin = toldOrigin(record, tasks -> new RecordRow.Mend(record.ref, tasks, last, failure, true, false)); if (origin != null) { save(origin); }
     }
-    dropGaps(record, record.gapRequests());
+    dropGaps(record);
     batch.delete(RowKeys.jobRecord(record.ref.lane(), record.ref.job()));
     batch.delete(RowKeys.jobId(record.id));
     // A control is also on shards that have no task of the job.

@@ -194,7 +194,7 @@ public final class Registry {
     outcome.tallies().forEach(record::count);
     record.doubt(outcome.accepted().size());
     record.cancelled &= outcome.accepted().isEmpty() || isOverdue(gap);
-    checks.forget(record, request);
+    checks.forget(record, request); if (outcome.unsure()) { records.recount(record); }
     outcome.unusedParts().forEach(record.openParts::remove);
     record.settleSiblings(request, outcome);
     Set<String> arrived = keysOf(outcome.accepted());
@@ -304,6 +304,8 @@ public final class Registry {
               // A request that was never settled has not struck off its own earlier tries.
               if (!gap.stage().settled()) {
                 later.addAll(arrived);
+ // What has come again under other keys may be stored twice.
+ if (rest.size() + arrived.size() < tasks.size()) { records.recount(record); }
               }
               if (rest.size() < tasks.size()) {
                 records.setGap(record, request, gap.stage(), gap.size(), rest);
@@ -332,7 +334,7 @@ public final class Registry {
   }
 
   /** With no part and no {@code abandon}, the job is declared whole as it is. */
-  public void close(JobRef name, @Nullable String part, boolean abandon, @Nullable Waiver waiver) {
+  public void close(JobRef name, @Nullable String part, boolean abandon) {
     JobRecord record = records.named(name);
     if (record == null && abandon && state.lanes.get(name.lane()).open()) {
       record = records.create(name, true);
@@ -347,10 +349,7 @@ public final class Registry {
       record.closePart(part);
     } else if (!abandon) {
       record.openParts().forEach(record::closePart);
-      if (waiver != null && waiver.job().equals(record.ref)) {
-        waiver.tallies().forEach(record::count);
-        records.dropGaps(record, waiver.requests());
-      }
+      if (mayGrow) { records.recount(record); } records.dropGaps(record);
       record.unlisted = 0;
       record.size = 0;
     }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param unusedParts those that it opened, though it turned out to be invalid
  * @param unusedSiblings those that it named, if it is to be as if it had not
  * @param part one that it names and leaves open
+ * @param unsure whether a shard gave no answer, and may have stored tasks
  */
 public record Settlement(
     JobRef job,
@@ -28,4 +29,4 @@ public record Settlement(
     List<JobRef> awaited,
     List<String> unusedParts,
     List<JobRef> unusedSiblings,
-    @Nullable String part) {}
+    @Nullable String part, boolean unsure) {}

@@ -1,5 +1,7 @@
 package dev.allot.sim.stories;
 
+import dev.allot.lane.Lane;
+import dev.allot.api.JobChange;
 import static dev.allot.sim.stories.Stage.inJob;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
@@ -181,6 +183,24 @@ class BrokenRequestStoriesTest {
     stage.world.runForMs(10_000);
     assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
     stage.world.runForMs(30_000);
+    assertSucceeds(id);
+  }
+
+  @Test
+  void aKeylessResendDoesNotHideTheCopiesThatADeadPeerStored() {
+    stage.send(List.of(), new OpenPart("a", "frames", "p", null, null));
+    String id = follow("a");
+    TaskRequest task = inJob("a", "frames");
+    Lane lane = requireNonNull(stage.view().charter().lanes().leaf("a"));
+    String elsewhere = IntStream.range(1, 100).mapToObj(i -> "auto-" + i)
+        .filter(key -> lane.shardOf(key) != lane.shardOf("auto-0")).findFirst().orElseThrow();
+    // A hold is no part of a task's content, so this is a copy that takes longer.
+    sendAndDie(List.of(List.of(task.toBuilder().key("auto-0").hold(true).build())), Response.Admissions.class);
+    stage.send(List.of(task.withKey(elsewhere)), new OpenPart("a", "frames", "p", null, true));
+
+    stage.world.runForMs(10_000);
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
+    stage.<List<Job>>call((api, reply) -> api.changeJob(new JobChange("a", "frames", false, null), reply));
     assertSucceeds(id);
   }
 
