@@ -117,12 +117,10 @@ public final class Gateway {
     submitter = new Submitter(context, router, rpc, fresh);
     rerunner =
         new ChainRerunner(
-            context.loop(),
-            router,
-            rpc,
+            context.loop(), router,
             jobs,
-            new Rerunner(context.loop(), router, rpc, jobs, lister, submitter, conflicts));
-    changer = new JobChanger(router, rpc, jobs);
+            new Rerunner(context.loop(), jobs, lister, submitter, conflicts));
+    changer = new JobChanger(rpc, jobs);
     auditor = new Auditor(context.loop(), router, rpc, fresh);
     usage = new UsageReader(context.loop(), router, rpc);
     waits = new WaitsReader(context.loop(), router, rpc);

@@ -171,8 +171,8 @@ public final class ShardJobs {
   public void receive(int from, Letter letter) {
     switch (letter) {
       case Letter.Report report -> home.receive(from, report);
-      case Letter.Follow follow -> home.receive(from, follow);
-      case Letter.Unfollow unfollow -> home.receive(from, unfollow);
+      case Letter.Follow follow -> home.followers.receive(from, follow);
+      case Letter.Unfollow unfollow -> home.followers.receive(from, unfollow);
       case Letter.Notify notify -> home.receive(notify);
       case Letter.MayExpire question -> home.receive(from, question);
       case Letter.SiblingExpired answer -> home.receive(answer);

@@ -116,11 +116,10 @@ final class AfterResolver {
         Reply.of(
             found -> {
               found.forEach(
-                  (id, record) -> {
+                  (name, record) -> {
                     if (record.ref.livesIn(lanes)
                         && Lane.within(lanes.get(record.ref.lane()).path(), visible)) {
-                      byId.put(id, record.ref.name());
-                      records.put(record.ref.name(), record);
+                      byId.put(record.id, name); records.put(name, record);
                     }
                   });
               List<JobRef> reruns =

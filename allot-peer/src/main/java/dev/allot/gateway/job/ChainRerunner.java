@@ -35,7 +35,6 @@ public final class ChainRerunner {
 
   private final Loop loop;
   private final Router router;
-  private final Homes homes;
   private final JobCalls jobs;
   private final Rerunner rerunner;
 
@@ -46,12 +45,11 @@ public final class ChainRerunner {
    */
   record Cursor(@Nullable Long tasks, @Nullable JobRef follower, @Nullable String rerun) {}
 
-  public ChainRerunner(Loop loop, Router router, RpcClient rpc, JobCalls jobs, Rerunner rerunner) {
+  public ChainRerunner(Loop loop, Router router,  JobCalls jobs, Rerunner rerunner) {
     this.loop = loop;
     this.router = router;
     this.jobs = jobs;
     this.rerunner = rerunner;
-    homes = new Homes(rpc);
   }
 
   /** The caller must have seen the latest view. */
@@ -93,9 +91,6 @@ public final class ChainRerunner {
             reply::fail));
   }
 
-  private LaneTree lanes() {
-    return router.view().charter().lanes();
-  }
 
   private static boolean isStranded(Task task) {
     String reason = task.result() == null ? null : task.result().reason();
@@ -138,7 +133,7 @@ public final class ChainRerunner {
 
     void plan(long tasksOfFirst) {
       tasks = tasksOfFirst;
-      Downstream downstream = new Downstream(homes, lanes(), visible);
+      Downstream downstream = new Downstream(jobs.homes, jobs.lanes(), visible);
       downstream.read(
           List.of(first),
           () -> {

@@ -1,5 +1,7 @@
 package dev.allot.gateway.job;
 
+import java.util.function.Consumer;
+import java.util.Map;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimaps;
@@ -58,24 +60,11 @@ final class Cycles {
       reply.ok(waits);
       return;
     }
-    List<ApiError> errors = new ArrayList<>();
-    homes.call(
-        lanes,
-        unread,
-        job -> job,
-        new Homes.Errand<>(
-            some -> new Request.ReadWaits(lanes.version(), some),
-            Response.WaitsRead.class,
-            (some, answer) ->
-                Streams.forEachPair(some.stream(), answer.awaited().stream(), waits::putAll),
-            (_, failure) -> errors.add(failure.toError())),
-        () -> {
-          if (errors.isEmpty()) {
-            List<JobRef> found = unread.stream().flatMap(job -> waits.get(job).stream()).toList();
-            follow(homes, lanes, found, seen, waits, reply);
-          } else {
-            reply.fail(errors.getFirst());
-          }
-        });
+    Consumer<Map<List<JobRef>, Response.WaitsRead>> onAnswers = answers -> {
+      answers.forEach((some, answer) -> Streams.forEachPair(some.stream(), answer.awaited().stream(), waits::putAll));
+      List<JobRef> found = unread.stream().flatMap(job -> waits.get(job).stream()).toList();
+      follow(homes, lanes, found, seen, waits, reply);
+    };
+    homes.read(lanes, unread, some -> new Request.ReadWaits(lanes.version(), some), Response.WaitsRead.class, Reply.of(onAnswers, reply::fail));
   }
 }

@@ -1,5 +1,6 @@
 package dev.allot.gateway.job;
 
+import dev.allot.api.Reply;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
@@ -78,23 +79,10 @@ final class Downstream {
       return;
     }
     List<JobRef> next = new ArrayList<>();
-    List<ApiError> errors = new ArrayList<>();
-    homes.call(
-        lanes,
-        unread,
-        name -> name,
-        new Homes.Errand<>(
-            some -> new Request.ReadSuccessors(lanes.version(), some),
-            Response.SuccessorsRead.class,
-            (_, answer) -> answer.jobs().forEach(node -> add(node, next)),
-            (_, failure) -> errors.add(failure.toError())),
-        () -> {
-          if (errors.isEmpty()) {
-            read(next, then, onError);
-          } else {
-            onError.accept(errors.getFirst());
-          }
-        });
+    homes.read(lanes, unread, some -> new Request.ReadSuccessors(lanes.version(), some), Response.SuccessorsRead.class, Reply.of(answers -> {
+      answers.values().forEach(answer -> answer.jobs().forEach(node -> add(node, next)));
+      read(next, then, onError);
+    }, onError));
   }
 
   private void add(Successors.Node node, List<JobRef> next) {

@@ -1,5 +1,8 @@
 package dev.allot.gateway.job;
 
+import java.util.LinkedHashMap;
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.groupingBy;
 import com.google.common.collect.Multimaps;
 import dev.allot.api.ApiError;
 import dev.allot.api.Reply;
@@ -50,12 +53,24 @@ public final class Homes {
       Function<T, JobRef> jobOf,
       Errand<T, R> errand,
       Runnable then) {
-    Map<Integer, List<T>> byHome = new TreeMap<>();
-    for (T item : items) {
-      int home = jobOf.apply(item).homeIn(lanes);
-      byHome.computeIfAbsent(home, _ -> new ArrayList<>()).add(item);
-    }
-    callEach(byHome, errand, then);
+    callEach(byHome(items, item -> jobOf.apply(item).homeIn(lanes)), errand, then);
+  }
+
+  private static <T> Map<Integer, List<T>> byHome(Collection<T> items, Function<T, Integer> homeOf) {
+    return items.stream().collect(groupingBy(homeOf, TreeMap::new, toList()));
+  }
+
+  /** Asks about those jobs whose lanes live, and fails unless every home answers. */
+  <R extends Response> void read(LaneTree lanes, Collection<JobRef> names, Function<List<JobRef>, Request> request, Class<R> type, Reply<Map<List<JobRef>, R>> reply) {
+    List<JobRef> living = names.stream().filter(name -> name.livesIn(lanes)).toList();
+    read(byHome(living, name -> name.homeIn(lanes)), request, type, reply);
+  }
+
+  private <T, R extends Response> void read(Map<Integer, List<T>> byHome, Function<List<T>, Request> request, Class<R> type, Reply<Map<List<T>, R>> reply) {
+    Map<List<T>, R> answers = new LinkedHashMap<>();
+    List<ApiError> errors = new ArrayList<>();
+    callEach(byHome, new Errand<>(request, type, answers::put, (_, failure) -> errors.add(failure.toError())),
+        () -> errors.stream().findFirst().ifPresentOrElse(reply::fail, () -> reply.ok(answers)));
   }
 
   private <T, R extends Response> void callEach(
@@ -86,46 +101,21 @@ public final class Homes {
         });
   }
 
-  /** Answers with the records of those jobs that exist, under their ids. */
-  void findIds(int shardCount, Collection<Long> ids, Reply<Map<Long, JobRecord>> reply) {
-    Map<Long, JobRecord> found = new HashMap<>();
-    List<ApiError> errors = new ArrayList<>();
-    callEach(
-        Multimaps.asMap(Multimaps.index(ids, id -> RecordStore.homeOf(id, shardCount))),
-        new Errand<>(
-            some -> new Request.FindJobs(0, List.of(), some),
-            Response.Records.class,
-            (_, answer) -> answer.rows().forEach(row -> found.put(row.id(), new JobRecord(row))),
-            (_, failure) -> errors.add(failure.toError())),
-        () -> {
-          if (errors.isEmpty()) {
-            reply.ok(found);
-          } else {
-            reply.fail(errors.getFirst());
-          }
-        });
+  /** Answers with the records that have these ids, under their names. */
+  void findIds(int shardCount, Collection<Long> ids, Reply<Map<JobRef, JobRecord>> reply) {
+    read(byHome(ids, id -> RecordStore.homeOf(id, shardCount)), some -> new Request.FindJobs(0, List.of(), some), Response.Records.class, reply.mapping(Homes::recordsIn));
   }
 
   /** Answers with the records that have these names, under those names. */
   public void find(LaneTree lanes, Collection<JobRef> names, Reply<Map<JobRef, JobRecord>> reply) {
-    Map<JobRef, JobRecord> found = new HashMap<>();
-    List<ApiError> errors = new ArrayList<>();
-    call(
-        lanes,
-        names.stream().filter(name -> name.livesIn(lanes)).toList(),
-        name -> name,
-        new Errand<>(
-            some -> new Request.FindJobs(lanes.version(), some, List.of()),
-            Response.Records.class,
-            (_, answer) ->
-                answer.rows().forEach(row -> found.put(row.ref().name(), new JobRecord(row))),
-            (_, failure) -> errors.add(failure.toError())),
-        () -> {
-          if (errors.isEmpty()) {
-            reply.ok(found);
-          } else {
-            reply.fail(errors.getFirst());
-          }
-        });
+    read(lanes, names, some -> new Request.FindJobs(lanes.version(), some, List.of()), Response.Records.class, reply.mapping(Homes::recordsIn));
+  }
+
+  private static Map<JobRef, JobRecord> recordsIn(Map<?, Response.Records> answers) {
+    Map<JobRef, JobRecord> found = new LinkedHashMap<>();
+    for (Response.Records answer : answers.values()) {
+      answer.rows().forEach(row -> found.put(row.ref().name(), new JobRecord(row)));
+    }
+    return found;
   }
 }

@@ -44,7 +44,7 @@ private static final int BYTES_PER_JOB = 300;
   private final Router router;
   private final RpcClient rpc;
   private final FreshViews fresh;
-  private final Homes homes;
+  final Homes homes;
   private final FairGate gate = new FairGate(256 << 20);
 
   public JobCalls(Loop loop, Router router, RpcClient rpc, FreshViews fresh) {
@@ -80,19 +80,8 @@ private static final int BYTES_PER_JOB = 300;
                     .findAny()
                     .ifPresentOrElse(reply::ok, () -> reply.fail(absent)),
             reply::fail);
-    rpc.call(
-        RecordStore.homeOf(id, router.view().shards().count()),
-        new Request.FindJobs(0, List.of(), List.of(id)),
-        0,
-        Response.Records.class,
-        found -> {
-          if (found.rows().isEmpty()) {
-            reply.fail(absent);
-          } else {
-            fresh.then(reply, _ -> countOne(found.rows().getFirst().ref(), counted));
-          }
-        },
-        failure -> reply.fail(failure.toError()));
+    Consumer<Map<JobRef, JobRecord>> onFound = found -> found.keySet().stream().findAny().ifPresentOrElse(job -> fresh.then(reply, _ -> countOne(job, counted)), () -> reply.fail(absent));
+    homes.findIds(router.view().shards().count(), List.of(id), Reply.of(onFound, reply::fail));
   }
 
   /** The caller must have seen the latest view, in which the lane may have spread. */
@@ -105,7 +94,7 @@ private static final int BYTES_PER_JOB = 300;
     }
   }
 
-  private LaneTree lanes() {
+  LaneTree lanes() {
     return router.view().charter().lanes();
   }
 

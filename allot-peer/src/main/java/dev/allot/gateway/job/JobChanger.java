@@ -29,16 +29,12 @@ public final class JobChanger {
 
   private static final int MOST_TRIES = 10;
 
-  private final Router router;
   private final RpcClient rpc;
-  private final Homes homes;
   private final JobCalls jobs;
 
-  public JobChanger(Router router, RpcClient rpc, JobCalls jobs) {
-    this.router = router;
+  public JobChanger( RpcClient rpc, JobCalls jobs) {
     this.rpc = rpc;
     this.jobs = jobs;
-    homes = new Homes(rpc);
   }
 
   /** The caller must have seen the latest view. */
@@ -50,9 +46,6 @@ public final class JobChanger {
     new Call(change, name, () -> jobs.countOne(name, reply), reply::fail).read();
   }
 
-  private LaneTree lanes() {
-    return router.view().charter().lanes();
-  }
 
   private final class Call {
     private final JobChange change;
@@ -77,11 +70,11 @@ public final class JobChanger {
             new ApiError(ApiError.Code.UNAVAILABLE, "others are changing the job; try again"));
         return;
       }
-      homes.find(lanes(), List.of(name), Reply.of(found -> set(found.get(name)), onError));
+      jobs.homes.find(jobs.lanes(), List.of(name), Reply.of(found -> set(found.get(name)), onError));
     }
 
     private void set(@Nullable JobRecord record) {
-      if (record == null || !name.livesIn(lanes())) {
+      if (record == null || !name.livesIn(jobs.lanes())) {
         onError.accept(
             new ApiError(
                 ApiError.Code.NOT_FOUND,
@@ -90,8 +83,8 @@ public final class JobChanger {
       }
       JobControl next = record.control().with(change, floor);
       rpc.call(
-          name.homeIn(lanes()),
-          new Request.SetControl(lanes().version(), record.ref, record.control().version(), next),
+          name.homeIn(jobs.lanes()),
+          new Request.SetControl(jobs.lanes().version(), record.ref, record.control().version(), next),
           0,
           Response.Controlled.class,
           answer -> {

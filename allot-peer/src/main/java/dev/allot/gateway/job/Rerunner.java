@@ -56,8 +56,7 @@ public final class Rerunner {
       Set.of(Task.State.FAILED, Task.State.CANCELLED, Task.State.LOST);
 
   private final Loop loop;
-  private final Router router;
-  private final Homes homes;
+  
   private final JobCalls jobs;
   private final TaskLister lister;
   private final Submitter submitter;
@@ -75,19 +74,16 @@ public final class Rerunner {
 
   public Rerunner(
       Loop loop,
-      Router router,
-      RpcClient rpc,
+      
       JobCalls jobs,
       TaskLister lister,
       Submitter submitter,
       KeyConflicts conflicts) {
     this.conflicts = conflicts;
     this.loop = loop;
-    this.router = router;
     this.jobs = jobs;
     this.lister = lister;
     this.submitter = submitter;
-    homes = new Homes(rpc);
   }
 
   /** The caller must have seen the latest view. */
@@ -131,8 +127,8 @@ public final class Rerunner {
         origin,
         Reply.of(
             counted ->
-                homes.find(
-                    router.view().charter().lanes(),
+                jobs.homes.find(
+                    jobs.lanes(),
                     List.of(origin, rerun),
                     Reply.of(
                         found -> {
@@ -261,7 +257,7 @@ public final class Rerunner {
       }
       // A lane that was once a group also lists its former children's tasks.
       String sentTo =
-          router.view().charter().lanes().get(requireNonNull(link).origin().lane()).sentTo();
+          jobs.lanes().get(requireNonNull(link).origin().lane()).sentTo();
       List<Task> tasks =
           page.tasks().stream()
               .filter(task -> task.lane().equals(sentTo) && !task.wasSkipped())

@@ -83,11 +83,10 @@ public final class Submitter {
     } else if (tasks.isEmpty() || windows.hasRoom(tasks.getFirst().lane())) {
       new Sending(batch, caller, rerun, condition, reply).check(0, true);
     } else {
-      ApiError error = RpcClient.Failure.OVERLOADED.toError();
-      reply.ok(
-          Lists.transform(
-              tasks, task -> new Submission(null, task.key(), Submission.Status.REFUSED, error)));
-    }
+      reply.ok(refusals(tasks, RpcClient.Failure.OVERLOADED.toError())); } }
+
+  private static List<Submission> refusals(List<TaskRequest> tasks, ApiError error) {
+    return Lists.transform(tasks, task -> new Submission(null, task.key(), Submission.Status.REFUSED, error));
   }
 
   /** One request, from its check to its last answer. */
@@ -227,9 +226,7 @@ public final class Submitter {
         reply.fail(error);
       } else {
         windows.answered(window, tasks.size(), false);
-        reply.ok(
-            Lists.transform(
-                tasks, task -> new Submission(null, task.key(), Submission.Status.REFUSED, error)));
+        reply.ok(refusals(tasks, error));
       }
     }
 

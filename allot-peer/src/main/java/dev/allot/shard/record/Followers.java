@@ -16,7 +16,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The queues, on any shard, that wait for this shard's jobs. Each wait gets one verdict. */
-final class Followers {
+public final class Followers {
   private static final int PER_PAGE = 200;
 
   private record Follower(int shard, Letter.Follow asked) {}
@@ -40,7 +40,7 @@ final class Followers {
     this.successors = successors;
   }
 
-  void receive(int shard, Letter.Follow follow) {
+  public void receive(int shard, Letter.Follow follow) {
     JobRecord record = records.find(follow.on().ref());
     Letter.Verdict verdict = verdictOn(record, follow);
     if (record == null || verdict != null) {
@@ -57,7 +57,7 @@ final class Followers {
     }
   }
 
-  void receive(int shard, Letter.Unfollow unfollow) {
+  public void receive(int shard, Letter.Unfollow unfollow) {
     JobRecord record = records.find(unfollow.job());
     for (WaitKind kind : WaitKind.ALL) {
       byte[] key = RowKeys.follower(unfollow.job(), shard, unfollow.queue(), kind);

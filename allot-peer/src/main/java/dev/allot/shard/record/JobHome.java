@@ -26,12 +26,12 @@ public final class JobHome {
   public final RecordStore records;
   public final Registry registry;
   public final WaitGraph waits;
-  public final Successors successors;
+  public final Successors successors; public final Followers followers;
 
   private final ShardState state;
   private final JobMail mail;
   private final GapChecks checks;
-  private final Followers followers;
+  
   private long retentionMs = Long.MAX_VALUE;
   private long sweptAtAgeMs;
   private byte @Nullable [] sweepFrom;
@@ -96,13 +96,7 @@ public final class JobHome {
     }
   }
 
-  public void receive(int shard, Letter.Follow follow) {
-    followers.receive(shard, follow);
-  }
-
-  public void receive(int shard, Letter.Unfollow unfollow) {
-    followers.receive(shard, unfollow);
-  }
+  
 
   public void receive(Letter.Notify notify) {
     followers.receive(notify);

@@ -49,5 +49,9 @@ public record Opening(
       boolean mayCloseCycle,
       List<String> partsBefore,
       @Nullable ApiError refusal,
-      JobControl control) {}
+      JobControl control) {
+    Answer(JobRecord job, boolean mayCloseCycle, List<String> parts, @Nullable ApiError refusal) {
+      this(job.ref, job.id, job.tallies, mayCloseCycle, parts, refusal, job.control);
+    }
+  }
 }

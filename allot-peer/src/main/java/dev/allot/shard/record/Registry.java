@@ -73,17 +73,7 @@ public final class Registry {
     JobRecord known = records.named(opening.name());
     ApiError refusal = refusalOf(request, opening, known);
     if (refusal != null || (known == null && onlyCloses(opening))) {
-      return known == null
-          ? new Opening.Answer(
-              opening.name().withId(JobRef.UNRECORDED),
-              0,
-              Map.of(),
-              false,
-              List.of(),
-              refusal,
-              JobControl.NONE)
-          : new Opening.Answer(
-              known.ref, known.id, known.tallies, false, List.of(), refusal, known.control);
+      return new Opening.Answer(known != null ? known : new JobRecord(opening.name().withId(JobRef.UNRECORDED), 0), false, List.of(), refusal);
     }
     JobRecord record = known != null ? known : records.create(opening.name(), true);
     boolean older =
@@ -122,13 +112,7 @@ public final class Registry {
       older = true;
     }
     return new Opening.Answer(
-        record.ref,
-        record.id,
-        record.tallies,
-        older && newWaits,
-        partsBefore,
-        null,
-        record.control);
+        record, older && newWaits, partsBefore, null);
   }
 
   private static boolean onlyCloses(Opening opening) {
