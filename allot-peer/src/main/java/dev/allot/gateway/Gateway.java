@@ -117,7 +117,8 @@ public final class Gateway {
     submitter = new Submitter(context, router, rpc, fresh);
     rerunner =
         new ChainRerunner(
-            context.loop(), router,
+            context.loop(),
+            router,
             jobs,
             new Rerunner(context.loop(), jobs, lister, submitter, conflicts));
     changer = new JobChanger(rpc, jobs);

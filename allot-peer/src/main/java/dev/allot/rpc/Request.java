@@ -9,7 +9,6 @@ import dev.allot.shard.job.PermitReport;
 import dev.allot.shard.queue.NewTask;
 import dev.allot.shard.record.Opening;
 import dev.allot.shard.record.Settlement;
-
 import dev.allot.shard.result.Bookmark;
 import dev.allot.shard.store.LaneKey;
 import dev.allot.shard.usage.ChargeHistory;
@@ -99,11 +98,7 @@ public sealed interface Request {
   record SettleJobs(long request, List<Settlement> jobs) implements Request {}
 
   /** Answered with {@link Response.Noted}. */
-  record CloseJob(
-      long laneVersion,
-      JobRef name,
-      @Nullable String part,
-      boolean abandon)
+  record CloseJob(long laneVersion, JobRef name, @Nullable String part, boolean abandon)
       implements Request {}
 
   /** To the job's home. Answered with {@link Response.Controlled}. */

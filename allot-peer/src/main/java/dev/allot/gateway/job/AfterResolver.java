@@ -119,7 +119,8 @@ final class AfterResolver {
                   (name, record) -> {
                     if (record.ref.livesIn(lanes)
                         && Lane.within(lanes.get(record.ref.lane()).path(), visible)) {
-                      byId.put(record.id, name); records.put(name, record);
+                      byId.put(record.id, name);
+                      records.put(name, record);
                     }
                   });
               List<JobRef> reruns =

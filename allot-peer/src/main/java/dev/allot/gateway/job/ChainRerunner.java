@@ -11,9 +11,7 @@ import dev.allot.api.Task;
 import dev.allot.env.Loop;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.submit.Senders;
-import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
-import dev.allot.rpc.RpcClient;
 import dev.allot.shard.job.Gates;
 import dev.allot.shard.job.JobRef;
 import dev.allot.task.Reruns;
@@ -45,7 +43,7 @@ public final class ChainRerunner {
    */
   record Cursor(@Nullable Long tasks, @Nullable JobRef follower, @Nullable String rerun) {}
 
-  public ChainRerunner(Loop loop, Router router,  JobCalls jobs, Rerunner rerunner) {
+  public ChainRerunner(Loop loop, Router router, JobCalls jobs, Rerunner rerunner) {
     this.loop = loop;
     this.router = router;
     this.jobs = jobs;
@@ -90,7 +88,6 @@ public final class ChainRerunner {
             },
             reply::fail));
   }
-
 
   private static boolean isStranded(Task task) {
     String reason = task.result() == null ? null : task.result().reason();

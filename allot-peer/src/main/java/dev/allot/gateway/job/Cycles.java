@@ -1,26 +1,24 @@
 package dev.allot.gateway.job;
 
-import java.util.function.Consumer;
-import java.util.Map;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
-import dev.allot.api.ApiError;
 import dev.allot.api.Reply;
 import dev.allot.lane.LaneTree;
 import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
 import dev.allot.shard.job.JobRef;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Finds jobs that wait for each other. */
 final class Cycles {
@@ -60,11 +58,19 @@ final class Cycles {
       reply.ok(waits);
       return;
     }
-    Consumer<Map<List<JobRef>, Response.WaitsRead>> onAnswers = answers -> {
-      answers.forEach((some, answer) -> Streams.forEachPair(some.stream(), answer.awaited().stream(), waits::putAll));
-      List<JobRef> found = unread.stream().flatMap(job -> waits.get(job).stream()).toList();
-      follow(homes, lanes, found, seen, waits, reply);
-    };
-    homes.read(lanes, unread, some -> new Request.ReadWaits(lanes.version(), some), Response.WaitsRead.class, Reply.of(onAnswers, reply::fail));
+    Consumer<Map<List<JobRef>, Response.WaitsRead>> onAnswers =
+        answers -> {
+          answers.forEach(
+              (some, answer) ->
+                  Streams.forEachPair(some.stream(), answer.awaited().stream(), waits::putAll));
+          List<JobRef> found = unread.stream().flatMap(job -> waits.get(job).stream()).toList();
+          follow(homes, lanes, found, seen, waits, reply);
+        };
+    homes.read(
+        lanes,
+        unread,
+        some -> new Request.ReadWaits(lanes.version(), some),
+        Response.WaitsRead.class,
+        Reply.of(onAnswers, reply::fail));
   }
 }

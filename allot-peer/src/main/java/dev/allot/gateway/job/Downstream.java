@@ -1,6 +1,5 @@
 package dev.allot.gateway.job;
 
-import dev.allot.api.Reply;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
@@ -11,6 +10,7 @@ import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import dev.allot.api.ApiError;
 import dev.allot.api.Job;
+import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -79,10 +79,17 @@ final class Downstream {
       return;
     }
     List<JobRef> next = new ArrayList<>();
-    homes.read(lanes, unread, some -> new Request.ReadSuccessors(lanes.version(), some), Response.SuccessorsRead.class, Reply.of(answers -> {
-      answers.values().forEach(answer -> answer.jobs().forEach(node -> add(node, next)));
-      read(next, then, onError);
-    }, onError));
+    homes.read(
+        lanes,
+        unread,
+        some -> new Request.ReadSuccessors(lanes.version(), some),
+        Response.SuccessorsRead.class,
+        Reply.of(
+            answers -> {
+              answers.values().forEach(answer -> answer.jobs().forEach(node -> add(node, next)));
+              read(next, then, onError);
+            },
+            onError));
   }
 
   private void add(Successors.Node node, List<JobRef> next) {

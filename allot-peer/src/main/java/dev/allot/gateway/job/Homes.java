@@ -1,9 +1,8 @@
 package dev.allot.gateway.job;
 
-import java.util.LinkedHashMap;
-import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.groupingBy;
-import com.google.common.collect.Multimaps;
+import static java.util.stream.Collectors.toList;
+
 import dev.allot.api.ApiError;
 import dev.allot.api.Reply;
 import dev.allot.env.Countdown;
@@ -16,7 +15,7 @@ import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.RecordStore;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -56,20 +55,32 @@ public final class Homes {
     callEach(byHome(items, item -> jobOf.apply(item).homeIn(lanes)), errand, then);
   }
 
-  private static <T> Map<Integer, List<T>> byHome(Collection<T> items, Function<T, Integer> homeOf) {
+  private static <T> Map<Integer, List<T>> byHome(
+      Collection<T> items, Function<T, Integer> homeOf) {
     return items.stream().collect(groupingBy(homeOf, TreeMap::new, toList()));
   }
 
   /** Asks about those jobs whose lanes live, and fails unless every home answers. */
-  <R extends Response> void read(LaneTree lanes, Collection<JobRef> names, Function<List<JobRef>, Request> request, Class<R> type, Reply<Map<List<JobRef>, R>> reply) {
+  <R extends Response> void read(
+      LaneTree lanes,
+      Collection<JobRef> names,
+      Function<List<JobRef>, Request> request,
+      Class<R> type,
+      Reply<Map<List<JobRef>, R>> reply) {
     List<JobRef> living = names.stream().filter(name -> name.livesIn(lanes)).toList();
     read(byHome(living, name -> name.homeIn(lanes)), request, type, reply);
   }
 
-  private <T, R extends Response> void read(Map<Integer, List<T>> byHome, Function<List<T>, Request> request, Class<R> type, Reply<Map<List<T>, R>> reply) {
+  private <T, R extends Response> void read(
+      Map<Integer, List<T>> byHome,
+      Function<List<T>, Request> request,
+      Class<R> type,
+      Reply<Map<List<T>, R>> reply) {
     Map<List<T>, R> answers = new LinkedHashMap<>();
     List<ApiError> errors = new ArrayList<>();
-    callEach(byHome, new Errand<>(request, type, answers::put, (_, failure) -> errors.add(failure.toError())),
+    callEach(
+        byHome,
+        new Errand<>(request, type, answers::put, (_, failure) -> errors.add(failure.toError())),
         () -> errors.stream().findFirst().ifPresentOrElse(reply::fail, () -> reply.ok(answers)));
   }
 
@@ -103,12 +114,21 @@ public final class Homes {
 
   /** Answers with the records that have these ids, under their names. */
   void findIds(int shardCount, Collection<Long> ids, Reply<Map<JobRef, JobRecord>> reply) {
-    read(byHome(ids, id -> RecordStore.homeOf(id, shardCount)), some -> new Request.FindJobs(0, List.of(), some), Response.Records.class, reply.mapping(Homes::recordsIn));
+    read(
+        byHome(ids, id -> RecordStore.homeOf(id, shardCount)),
+        some -> new Request.FindJobs(0, List.of(), some),
+        Response.Records.class,
+        reply.mapping(Homes::recordsIn));
   }
 
   /** Answers with the records that have these names, under those names. */
   public void find(LaneTree lanes, Collection<JobRef> names, Reply<Map<JobRef, JobRecord>> reply) {
-    read(lanes, names, some -> new Request.FindJobs(lanes.version(), some, List.of()), Response.Records.class, reply.mapping(Homes::recordsIn));
+    read(
+        lanes,
+        names,
+        some -> new Request.FindJobs(lanes.version(), some, List.of()),
+        Response.Records.class,
+        reply.mapping(Homes::recordsIn));
   }
 
   private static Map<JobRef, JobRecord> recordsIn(Map<?, Response.Records> answers) {

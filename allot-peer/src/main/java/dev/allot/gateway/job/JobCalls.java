@@ -1,6 +1,5 @@
 package dev.allot.gateway.job;
 
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -27,18 +26,19 @@ import dev.allot.shard.job.JobRange;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.RecordRow;
-import dev.allot.shard.record.RecordStore;
 import dev.allot.task.TaskRules;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads, closes and cancels jobs. */
 public final class JobCalls {
   private static final long CANCEL_HOLD_MS = 20_000;
-  private static final long RECOUNT_PATIENCE_MS = 3_000; private static final long LOOK_AGAIN_MS = 20;
-private static final int BYTES_PER_JOB = 300;
+  private static final long RECOUNT_PATIENCE_MS = 3_000;
+  private static final long LOOK_AGAIN_MS = 20;
+  private static final int BYTES_PER_JOB = 300;
 
   private final Loop loop;
   private final Router router;
@@ -80,7 +80,13 @@ private static final int BYTES_PER_JOB = 300;
                     .findAny()
                     .ifPresentOrElse(reply::ok, () -> reply.fail(absent)),
             reply::fail);
-    Consumer<Map<JobRef, JobRecord>> onFound = found -> found.keySet().stream().findAny().ifPresentOrElse(job -> fresh.then(reply, _ -> countOne(job, counted)), () -> reply.fail(absent));
+    Consumer<Map<JobRef, JobRecord>> onFound =
+        found ->
+            found.keySet().stream()
+                .findAny()
+                .ifPresentOrElse(
+                    job -> fresh.then(reply, _ -> countOne(job, counted)),
+                    () -> reply.fail(absent));
     homes.findIds(router.view().shards().count(), List.of(id), Reply.of(onFound, reply::fail));
   }
 
@@ -160,17 +166,20 @@ private static final int BYTES_PER_JOB = 300;
             lanes().version(), name, close.part(), Boolean.TRUE.equals(close.abandon())),
         0,
         Response.Noted.class,
-        _ -> awaitRecount(name, loop.nowMs() + RECOUNT_PATIENCE_MS, reply), failure -> reply.fail(failure.toError())); }
+        _ -> awaitRecount(name, loop.nowMs() + RECOUNT_PATIENCE_MS, reply),
+        failure -> reply.fail(failure.toError()));
+  }
 
   /** So that a closed job reads as whole, unless a shard is away. */
   private void awaitRecount(JobRef name, long untilMs, Reply<List<Job>> reply) {
-    Consumer<Map<JobRef, JobRecord>> onFound = found -> {
-      if (loop.nowMs() < untilMs && found.values().stream().anyMatch(JobRecord::recounting)) {
-        loop.afterMs(LOOK_AGAIN_MS, () -> awaitRecount(name, untilMs, reply));
-      } else {
-        countOne(name, reply);
-      }
-    };
+    Consumer<Map<JobRef, JobRecord>> onFound =
+        found -> {
+          if (loop.nowMs() < untilMs && found.values().stream().anyMatch(JobRecord::recounting)) {
+            loop.afterMs(LOOK_AGAIN_MS, () -> awaitRecount(name, untilMs, reply));
+          } else {
+            countOne(name, reply);
+          }
+        };
     homes.find(lanes(), List.of(name), Reply.of(onFound, reply::fail));
   }
 

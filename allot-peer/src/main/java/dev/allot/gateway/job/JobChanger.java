@@ -7,8 +7,6 @@ import dev.allot.api.JobChange;
 import dev.allot.api.Outage;
 import dev.allot.api.Reply;
 import dev.allot.gateway.Gather;
-import dev.allot.lane.LaneTree;
-import dev.allot.routing.Router;
 import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
@@ -32,7 +30,7 @@ public final class JobChanger {
   private final RpcClient rpc;
   private final JobCalls jobs;
 
-  public JobChanger( RpcClient rpc, JobCalls jobs) {
+  public JobChanger(RpcClient rpc, JobCalls jobs) {
     this.rpc = rpc;
     this.jobs = jobs;
   }
@@ -45,7 +43,6 @@ public final class JobChanger {
     JobRef name = jobs.nameOf(change.lane(), change.job());
     new Call(change, name, () -> jobs.countOne(name, reply), reply::fail).read();
   }
-
 
   private final class Call {
     private final JobChange change;
@@ -70,7 +67,8 @@ public final class JobChanger {
             new ApiError(ApiError.Code.UNAVAILABLE, "others are changing the job; try again"));
         return;
       }
-      jobs.homes.find(jobs.lanes(), List.of(name), Reply.of(found -> set(found.get(name)), onError));
+      jobs.homes.find(
+          jobs.lanes(), List.of(name), Reply.of(found -> set(found.get(name)), onError));
     }
 
     private void set(@Nullable JobRecord record) {
@@ -84,7 +82,8 @@ public final class JobChanger {
       JobControl next = record.control().with(change, floor);
       rpc.call(
           name.homeIn(jobs.lanes()),
-          new Request.SetControl(jobs.lanes().version(), record.ref, record.control().version(), next),
+          new Request.SetControl(
+              jobs.lanes().version(), record.ref, record.control().version(), next),
           0,
           Response.Controlled.class,
           answer -> {

@@ -68,7 +68,9 @@ final class JobEntry {
 
   /** A sender that gives a smaller size keeps the right to drop what is refused. */
   Settlement settlement(List<Submission> answers, boolean counts, boolean resent) {
-    boolean mayDrop = size > 0 && size < declared().size() && parts.isEmpty(); boolean unsure = !with(answers, Submission.Status.UNKNOWN).isEmpty(); return new Settlement(
+    boolean mayDrop = size > 0 && size < declared().size() && parts.isEmpty();
+    boolean unsure = !with(answers, Submission.Status.UNKNOWN).isEmpty();
+    return new Settlement(
         job(),
         tallies,
         with(answers, Submission.Status.ACCEPTED),
@@ -78,7 +80,8 @@ final class JobEntry {
         List.copyOf(awaited),
         List.of(),
         counts || resent ? List.of() : siblings,
-        openPart(), unsure);
+        openPart(),
+        unsure);
   }
 
   /** Takes the request back, but for its tasks in a part that earlier ones have begun. */
@@ -96,7 +99,8 @@ final class JobEntry {
         List.copyOf(awaited),
         unused,
         begun ? List.of() : siblings,
-        openPart(), false);
+        openPart(),
+        false);
   }
 
   private @Nullable String openPart() {

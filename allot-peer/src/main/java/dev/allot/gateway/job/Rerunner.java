@@ -28,8 +28,6 @@ import dev.allot.gateway.submit.KeyConflicts;
 import dev.allot.gateway.submit.Submitter;
 import dev.allot.gateway.task.TaskLister;
 import dev.allot.lane.Lane;
-import dev.allot.routing.Router;
-import dev.allot.rpc.RpcClient;
 import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.record.JobRecord;
@@ -56,7 +54,7 @@ public final class Rerunner {
       Set.of(Task.State.FAILED, Task.State.CANCELLED, Task.State.LOST);
 
   private final Loop loop;
-  
+
   private final JobCalls jobs;
   private final TaskLister lister;
   private final Submitter submitter;
@@ -73,12 +71,8 @@ public final class Rerunner {
   record Cursor(boolean sending, @Nullable String listing, long seen, long wanted, long chosen) {}
 
   public Rerunner(
-      Loop loop,
-      
-      JobCalls jobs,
-      TaskLister lister,
-      Submitter submitter,
-      KeyConflicts conflicts) {
+      Loop loop, JobCalls jobs, TaskLister lister, Submitter submitter, KeyConflicts conflicts) {
+
     this.conflicts = conflicts;
     this.loop = loop;
     this.jobs = jobs;
@@ -256,8 +250,7 @@ public final class Rerunner {
         return;
       }
       // A lane that was once a group also lists its former children's tasks.
-      String sentTo =
-          jobs.lanes().get(requireNonNull(link).origin().lane()).sentTo();
+      String sentTo = jobs.lanes().get(requireNonNull(link).origin().lane()).sentTo();
       List<Task> tasks =
           page.tasks().stream()
               .filter(task -> task.lane().equals(sentTo) && !task.wasSkipped())

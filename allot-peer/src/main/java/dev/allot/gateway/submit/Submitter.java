@@ -83,10 +83,13 @@ public final class Submitter {
     } else if (tasks.isEmpty() || windows.hasRoom(tasks.getFirst().lane())) {
       new Sending(batch, caller, rerun, condition, reply).check(0, true);
     } else {
-      reply.ok(refusals(tasks, RpcClient.Failure.OVERLOADED.toError())); } }
+      reply.ok(refusals(tasks, RpcClient.Failure.OVERLOADED.toError()));
+    }
+  }
 
   private static List<Submission> refusals(List<TaskRequest> tasks, ApiError error) {
-    return Lists.transform(tasks, task -> new Submission(null, task.key(), Submission.Status.REFUSED, error));
+    return Lists.transform(
+        tasks, task -> new Submission(null, task.key(), Submission.Status.REFUSED, error));
   }
 
   /** One request, from its check to its last answer. */

@@ -26,12 +26,13 @@ public final class JobHome {
   public final RecordStore records;
   public final Registry registry;
   public final WaitGraph waits;
-  public final Successors successors; public final Followers followers;
+  public final Successors successors;
+  public final Followers followers;
 
   private final ShardState state;
   private final JobMail mail;
   private final GapChecks checks;
-  
+
   private long retentionMs = Long.MAX_VALUE;
   private long sweptAtAgeMs;
   private byte @Nullable [] sweepFrom;
@@ -95,8 +96,6 @@ public final class JobHome {
       records.save(record);
     }
   }
-
-  
 
   public void receive(Letter.Notify notify) {
     followers.receive(notify);
@@ -162,8 +161,11 @@ public final class JobHome {
         from,
         record -> {
           if (record.ref.livesIn(state.lanes)) {
-            if (record.recounting()) { records.recount(record); records.save(record); }
-spreadControl(record);
+            if (record.recounting()) {
+              records.recount(record);
+              records.save(record);
+            }
+            spreadControl(record);
             for (int shard : shardsOf(record.ref)) {
               mail.post(shard, new Letter.FindTasks(record.ref, record.tasksOn(shard), List.of()));
             }

@@ -93,9 +93,9 @@ public final class JobRecord {
   RecordRow.@Nullable Census census;
 
   /** Null until a request may have stored tasks that no tally or gap will show. */
-RecordRow.@Nullable Census recount;
+  RecordRow.@Nullable Census recount;
 
-JobControl control = JobControl.NONE;
+  JobControl control = JobControl.NONE;
 
   /** Whether a queue has waited for it to be whole, in order to ask for its items. */
   boolean followedByItem;
@@ -132,7 +132,8 @@ JobControl control = JobControl.NONE;
     followers = row.followers();
     endings = row.endings();
     sentAtAgeMs = row.sentAtAgeMs();
-    census = row.census(); recount = row.recount();
+    census = row.census();
+    recount = row.recount();
     followedByItem = row.followedByItem();
     control = requireNonNullElse(row.control(), JobControl.NONE);
   }
@@ -165,7 +166,8 @@ JobControl control = JobControl.NONE;
             .filter(_ -> !whole())
             .map(one -> new RecordRow.NewSibling(one.getKey(), one.getValue()))
             .toList(),
-        new LinkedHashMap<>(Maps.filterKeys(owedDigests, openParts::containsKey)), recount);
+        new LinkedHashMap<>(Maps.filterKeys(owedDigests, openParts::containsKey)),
+        recount);
   }
 
   public List<JobRef> siblings() {
@@ -198,7 +200,9 @@ JobControl control = JobControl.NONE;
     }
   }
 
-  public boolean recounting() { return recount != null && !recount.awaited().isEmpty(); }
+  public boolean recounting() {
+    return recount != null && !recount.awaited().isEmpty();
+  }
 
   public List<String> openParts() {
     return List.copyOf(openParts.keySet());
@@ -300,7 +304,8 @@ JobControl control = JobControl.NONE;
 
   /** Whether it has every task that any sender has declared. */
   public boolean whole() {
-    boolean counted = gaps.isEmpty() && !recounting(); return counted && openParts.isEmpty() && unlisted == 0 && tasksCounted() >= size;
+    boolean counted = gaps.isEmpty() && !recounting();
+    return counted && openParts.isEmpty() && unlisted == 0 && tasksCounted() >= size;
   }
 
   /** How many tasks it is known to lack. */

@@ -33,7 +33,8 @@ public record RecordRow(
     @Nullable JobControl control,
     boolean followedByItem,
     List<NewSibling> newSiblings,
-    Map<String, Long> owedDigests, @Nullable Census recount) {
+    Map<String, Long> owedDigests,
+    @Nullable Census recount) {
 
   /**
    * A sibling whose own record may not have been opened.
@@ -86,10 +87,14 @@ public record RecordRow(
   }
 
   /**
-   * The shards that have yet to say, since this ending of the job, that none of its tasks is left. A recount takes any answer, and has a negative number in place of the endings. */
+   * The shards that have yet to say, since this ending of the job, that none of its tasks is left.
+   * A recount takes any answer, and has a negative number in place of the endings.
+   */
   public record Census(long endings, List<Integer> awaited) {
     Census answeredBy(int shard, long asked) {
-      return asked != endings ? this : new Census(endings, awaited.stream().filter(other -> other != shard).toList());
+      return asked != endings
+          ? this
+          : new Census(endings, awaited.stream().filter(other -> other != shard).toList());
     }
   }
 }

@@ -154,7 +154,8 @@ public final class RecordStore {
     }
   }
 
-  void dropGaps(JobRecord record) { for (long request : List.copyOf(record.gaps.keySet())) {
+  void dropGaps(JobRecord record) {
+    for (long request : List.copyOf(record.gaps.keySet())) {
       setGap(record, request, RecordRow.Stage.SETTLED, 0, List.of());
     }
   }
@@ -210,7 +211,8 @@ public final class RecordStore {
   /** The job is not whole until every shard has given a new tally. The caller saves it. */
   void recount(JobRecord record) {
     if (record.ref.livesIn(state.lanes)) {
-      record.recount = askShards(record, record.recount == null ? -1 : record.recount.endings() - 1);
+      record.recount =
+          askShards(record, record.recount == null ? -1 : record.recount.endings() - 1);
     }
   }
 
@@ -230,12 +232,16 @@ public final class RecordStore {
   }
 
   /** The job that this one mends, which the caller saves. */
-private @Nullable JobRecord toldOrigin(JobRecord rerun, LongFunction<RecordRow.Mend> mendOfTasks) {
+  private @Nullable JobRecord toldOrigin(
+      JobRecord rerun, LongFunction<RecordRow.Mend> mendOfTasks) {
     JobRecord origin = rerun.origin == null ? null : find(rerun.origin);
     if (origin != null && origin.mend != null && origin.mend.rerun().equals(rerun.ref)) {
       // A request may have been withdrawn, or the rerun closed by hand.
       boolean fallsShort = rerun.whole() && rerun.total().tasks() < origin.mend.tasks();
-      origin.mend = fallsShort ? null : mendOfTasks.apply(origin.mend.tasks()); return origin; } return null;
+      origin.mend = fallsShort ? null : mendOfTasks.apply(origin.mend.tasks());
+      return origin;
+    }
+    return null;
   }
 
   /** Frees the job's name. Its counts go from the shards after it. */
@@ -244,7 +250,12 @@ private @Nullable JobRecord toldOrigin(JobRecord rerun, LongFunction<RecordRow.M
       boolean ended = record.state().ended();
       Job.State last = ended ? record.state() : Job.State.FAILED;
       String failure = ended ? record.failure() : "whose rerun was never sent whole";
-      JobRecord origin = toldOrigin(record, tasks -> new RecordRow.Mend(record.ref, tasks, last, failure, true, false)); if (origin != null) { save(origin); }
+      JobRecord origin =
+          toldOrigin(
+              record, tasks -> new RecordRow.Mend(record.ref, tasks, last, failure, true, false));
+      if (origin != null) {
+        save(origin);
+      }
     }
     dropGaps(record);
     batch.delete(RowKeys.jobRecord(record.ref.lane(), record.ref.job()));

@@ -12,7 +12,6 @@ import dev.allot.api.ApiError;
 import dev.allot.api.OpenPart;
 import dev.allot.shard.ShardState;
 import dev.allot.shard.job.DeclaredTask;
-import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.Letter;
 import dev.allot.shard.store.ShardBatch;
@@ -23,7 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
@@ -73,7 +71,11 @@ public final class Registry {
     JobRecord known = records.named(opening.name());
     ApiError refusal = refusalOf(request, opening, known);
     if (refusal != null || (known == null && onlyCloses(opening))) {
-      return new Opening.Answer(known != null ? known : new JobRecord(opening.name().withId(JobRef.UNRECORDED), 0), false, List.of(), refusal);
+      return new Opening.Answer(
+          known != null ? known : new JobRecord(opening.name().withId(JobRef.UNRECORDED), 0),
+          false,
+          List.of(),
+          refusal);
     }
     JobRecord record = known != null ? known : records.create(opening.name(), true);
     boolean older =
@@ -111,8 +113,7 @@ public final class Registry {
       // What waits for its origin now waits for it.
       older = true;
     }
-    return new Opening.Answer(
-        record, older && newWaits, partsBefore, null);
+    return new Opening.Answer(record, older && newWaits, partsBefore, null);
   }
 
   private static boolean onlyCloses(Opening opening) {
@@ -178,7 +179,10 @@ public final class Registry {
     outcome.tallies().forEach(record::count);
     record.doubt(outcome.accepted().size());
     record.cancelled &= outcome.accepted().isEmpty() || isOverdue(gap);
-    checks.forget(record, request); if (outcome.unsure()) { records.recount(record); }
+    checks.forget(record, request);
+    if (outcome.unsure()) {
+      records.recount(record);
+    }
     outcome.unusedParts().forEach(record.openParts::remove);
     record.settleSiblings(request, outcome);
     Set<String> arrived = keysOf(outcome.accepted());
@@ -288,8 +292,10 @@ public final class Registry {
               // A request that was never settled has not struck off its own earlier tries.
               if (!gap.stage().settled()) {
                 later.addAll(arrived);
- // What has come again under other keys may be stored twice.
- if (rest.size() + arrived.size() < tasks.size()) { records.recount(record); }
+                // What has come again under other keys may be stored twice.
+                if (rest.size() + arrived.size() < tasks.size()) {
+                  records.recount(record);
+                }
               }
               if (rest.size() < tasks.size()) {
                 records.setGap(record, request, gap.stage(), gap.size(), rest);
@@ -333,7 +339,10 @@ public final class Registry {
       record.closePart(part);
     } else if (!abandon) {
       record.openParts().forEach(record::closePart);
-      if (mayGrow) { records.recount(record); } records.dropGaps(record);
+      if (mayGrow) {
+        records.recount(record);
+      }
+      records.dropGaps(record);
       record.unlisted = 0;
       record.size = 0;
     }

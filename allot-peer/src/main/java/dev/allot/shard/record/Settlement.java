@@ -29,4 +29,5 @@ public record Settlement(
     List<JobRef> awaited,
     List<String> unusedParts,
     List<JobRef> unusedSiblings,
-    @Nullable String part, boolean unsure) {}
+    @Nullable String part,
+    boolean unsure) {}

@@ -1,7 +1,5 @@
 package dev.allot.sim.stories;
 
-import dev.allot.lane.Lane;
-import dev.allot.api.JobChange;
 import static dev.allot.sim.stories.Stage.inJob;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
@@ -10,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.Job;
+import dev.allot.api.JobChange;
 import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.OpenPart;
@@ -20,6 +19,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.Message;
+import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.RoutingMessage;
 import dev.allot.rpc.CallMessage;
@@ -192,15 +192,22 @@ class BrokenRequestStoriesTest {
     String id = follow("a");
     TaskRequest task = inJob("a", "frames");
     Lane lane = requireNonNull(stage.view().charter().lanes().leaf("a"));
-    String elsewhere = IntStream.range(1, 100).mapToObj(i -> "auto-" + i)
-        .filter(key -> lane.shardOf(key) != lane.shardOf("auto-0")).findFirst().orElseThrow();
+    String elsewhere =
+        IntStream.range(1, 100)
+            .mapToObj(i -> "auto-" + i)
+            .filter(key -> lane.shardOf(key) != lane.shardOf("auto-0"))
+            .findFirst()
+            .orElseThrow();
     // A hold is no part of a task's content, so this is a copy that takes longer.
-    sendAndDie(List.of(List.of(task.toBuilder().key("auto-0").hold(true).build())), Response.Admissions.class);
+    sendAndDie(
+        List.of(List.of(task.toBuilder().key("auto-0").hold(true).build())),
+        Response.Admissions.class);
     stage.send(List.of(task.withKey(elsewhere)), new OpenPart("a", "frames", "p", null, true));
 
     stage.world.runForMs(10_000);
     assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
-    stage.<List<Job>>call((api, reply) -> api.changeJob(new JobChange("a", "frames", false, null), reply));
+    stage.<List<Job>>call(
+        (api, reply) -> api.changeJob(new JobChange("a", "frames", false, null), reply));
     assertSucceeds(id);
   }
 
