@@ -4,7 +4,6 @@ package dev.allot.task;
  * A lane's wish to start tasks of one shape.
  *
  * @param deadlineMs the virtual deadline of the next task. The earliest goes first.
- * @param starvedMs the lag of its lane, as time at its due, if that runs nothing; or else 0
  * @param gatheringMs for how long it has had reservations without a break
  * @param width the fewest slots that each task takes
  * @param slots those that it would take at about this deadline
@@ -16,7 +15,6 @@ public record Bid(
     int lane,
     Shape shape,
     float deadlineMs,
-    float starvedMs,
     float gatheringMs,
     int width,
     int slots,
@@ -31,11 +29,13 @@ public record Bid(
   private static final long BRIEF_MS = 10_000;
 
   private static final float PATIENT_MS = 60_000;
-  private static final float CLEARLY_MS = 2_000;
+
+  /** A lane whose deadline is earlier by this much lacks a quarter more of its due. */
+  public static final float CLEARLY_MS = 2_500;
 
   /** For a task that a shard starts within its budget. */
   public static Bid unasked(int lane, Shape shape, boolean firm, long usualMs) {
-    return new Bid(lane, shape, 0, 0, 0, 1, 1, firm, false, usualMs);
+    return new Bid(lane, shape, 0, 0, 1, 1, firm, false, usualMs);
   }
 
   /**
@@ -46,12 +46,22 @@ public record Bid(
     return lane != other.lane
         && deadlineMs < other.deadlineMs
         && (width > other.width
-            || starvedMs > Math.max(other.starvedMs, other.gatheringMs) + CLEARLY_MS
-            || (modest() && other.gatheringMs <= PATIENT_MS));
+            || (modest()
+                ? other.gatheringMs <= PATIENT_MS
+                : deadlineMs < other.deadlineMs - CLEARLY_MS));
+  }
+
+  /** The same, once a peer has had no room for it. */
+  public Bid turnedAway() {
+    return new Bid(lane, shape, deadlineMs, gatheringMs, width, slots, firm, true, usualMs);
   }
 
   /** Whether its tasks will surely be out of the way soon. */
   public boolean brief() {
+    return brief(usualMs);
+  }
+
+  public static boolean brief(long usualMs) {
     return usualMs > 0 && usualMs < BRIEF_MS;
   }
 

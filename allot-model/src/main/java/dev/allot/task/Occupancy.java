@@ -18,9 +18,9 @@ public record Occupancy(float idleSlots, List<Tenancy> slowable, @Nullable Reser
    * @param givenSlots those that they are given now
    * @param slots those that they would take at full speed
    * @param widest the slots of the widest
-   * @param mostLimitMb the largest of their memory limits
+   * @param spareMb the memory that other tasks may take, if the widest are to have successors here
    */
-  public record Tenancy(int lane, float givenSlots, int slots, int widest, long mostLimitMb) {}
+  public record Tenancy(int lane, float givenSlots, int slots, int widest, long spareMb) {}
 
   /**
    * Room that is being gathered for a bid.
@@ -32,13 +32,21 @@ public record Occupancy(float idleSlots, List<Tenancy> slowable, @Nullable Reser
     /** Other tasks may backfill the room if they will make way, or should end in time. */
     public boolean admits(Bid other, long limitMb) {
       return isFor(other)
-          || (!other.firm() && limitMb <= spareMb)
+          || (!other.firm() && other.owed() && clearsInMs != 0 && limitMb <= spareMb)
           || (other.brief() && 2 * other.usualMs() < clearsInMs);
     }
 
     public boolean isFor(Bid other) {
       return other.lane() == bid.lane() && other.shape().equals(bid.shape());
     }
+  }
+
+  /** The same, without the idle slots and the spare memory that are spoken for. */
+  public Occupancy less(int slots, long memoryMb) {
+    return new Occupancy(
+        Math.max(0, idleSlots - slots),
+        slowable,
+        reserved == null ? null : new Reserved(reserved.bid, reserved.clearsInMs, reserved.spareMb - memoryMb));
   }
 
   /** Whether no reservation keeps such a task out. */

@@ -34,8 +34,14 @@ public record Offer(
    *
    * @param freedBy the lane whose task has just ended there, or a negative number
    * @param keptSlots the width of that task, if its lane has the first right to its room; or 0
+   * @param idleMs for how long its slots have been free
+   * @param waiter the earliest bid that the worker has just turned away, which gossip may lack
    */
-  public record Terms(int freedBy, int keptSlots, Occupancy occupancy) {}
+  public record Terms(int freedBy, int keptSlots, long idleMs, @Nullable Bid waiter, Occupancy occupancy) {
+    Terms less(int slots, long memoryMb) {
+      return new Terms(freedBy, keptSlots, idleMs, waiter, occupancy.less(slots, memoryMb));
+    }
+  }
 
   /** The serial in a claim that answers no offer. */
   public static final long NONE = 0;
@@ -51,6 +57,7 @@ public record Offer(
   /** What is left of it once such a task has been sent. */
   public Offer less(Shape shape, Member peer) {
     int taken = shape.slotsOn(peer);
+    long limitMb = shape.limitMb(peer.memoryMb(), peer.slots());
     Map<String, Integer> left = devices;
     if (!shape.devices().isEmpty()) {
       left = new TreeMap<>(devices);
@@ -63,11 +70,11 @@ public record Offer(
         serial,
         slots - taken,
         free,
-        memoryMb - shape.limitMb(peer.memoryMb(), peer.slots()),
+        memoryMb - limitMb,
         firmSlots - (shape.slowable() ? 0 : taken),
         left,
         hops,
-        terms);
+        terms == null ? null : terms.less(taken, limitMb));
   }
 
   public Offer withSlots(int count) {

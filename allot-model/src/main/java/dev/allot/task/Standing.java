@@ -18,7 +18,7 @@ public record Standing(
   public static final float MOST_WEIGHT = 4;
 
   /** That of a task whose lane is given all that it asks for, which no credit may outweigh. */
-  public static final float OWED_IN_FULL = 10 * MOST_WEIGHT;
+  public static final float OWED_IN_FULL = 1_000;
 
   /** A borrower keeps this much of its slots, if its lane pays for that much. */
   public static final float FLOOR = 0.1f;

@@ -84,9 +84,13 @@ final class Banker {
 
   /** What a task that can pay could have for its limit. It is at least {@code wantedMb} if so. */
   long roomForPayerMb(long wantedMb) {
+    return roomForMb(wantedMb, Tenant::borrows);
+  }
+
+  long roomForMb(long wantedMb, Predicate<Tenant> squeezable) {
     return limitsMb + wantedMb <= memoryMb.getAsLong()
         ? memoryMb.getAsLong() - limitsMb
-        : roomMb(Tenant::borrows);
+        : roomMb(squeezable);
   }
 
   /** Call {@link #setCeilings} before it starts. */

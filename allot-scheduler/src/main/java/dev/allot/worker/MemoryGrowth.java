@@ -8,6 +8,9 @@ import java.util.Map;
 final class MemoryGrowth {
   private static final long STEADY_AFTER_MS = 200;
 
+  /** A borrower that would reach its limit sooner than this would only be paused. */
+  private static final long SLOW_GROWTH_MS = 120_000;
+
   private final Loop loop;
   private final Map<Tenant, Peak> peaks = new HashMap<>();
 
@@ -15,6 +18,16 @@ final class MemoryGrowth {
 
   MemoryGrowth(Loop loop) {
     this.loop = loop;
+  }
+
+  /** Whether it should be able to do without the rest of its limit for a while. */
+  boolean lendable(Tenant task) {
+    if (task.firm()) {
+      return false;
+    }
+    long heldMb = task.heldMb();
+    boolean slow = heldMb * SLOW_GROWTH_MS < (task.limitMb() - heldMb) * task.doneMs();
+    return (task.borrows() && slow) || steady(task);
   }
 
   boolean steady(Tenant task) {

@@ -25,6 +25,9 @@ final class Offers {
   /** While nothing changes, slots are offered again this often. */
   private static final long REMIND_MS = 1_000;
 
+  /** Longer tasks that end together do not foretell more ends, so no slot is offered ahead. */
+  private static final long BRIEF_MS = 2_000;
+
   private final Context context;
   private final Router router;
   private final SlotKeeper queue;
@@ -101,9 +104,15 @@ final class Offers {
     }
   }
 
-  void runEnded() {
-    open.runEnded();
+  void runEnded(long lengthMs) {
+    if (lengthMs < BRIEF_MS || queue instanceof RunQueue) {
+      open.runEnded();
+    }
     retryMs = SETTLE_MS;
+  }
+
+  int openSlots() {
+    return open.slots();
   }
 
   int ahead() {

@@ -48,7 +48,8 @@ final class PeerRoom implements SlotKeeper {
   /** A task this short may take the borrowers' floor, as a search would cost more than it does. */
   private static final long FLEETING_MS = 1_000;
 
-  private static final long UNKNOWN_LENGTH_MS = 1_000;
+  /** A decider that is turned away asks again within this time. */
+  private static final long ASKS_AGAIN_MS = 300;
 
   private static final double ROUNDING = 1e-6;
 
@@ -65,8 +66,8 @@ final class PeerRoom implements SlotKeeper {
   /** Those of the tasks that have not been paused. */
   private int busySlots;
 
-  /** Those of the tasks that were firm when they came, or were last regraded. */
-  private final Set<Tenant> firm = new HashSet<>();
+  /** In the order in which they became firm, which is that of their rights if not all fit. */
+  private final Set<Tenant> firm = new LinkedHashSet<>();
 
   private int firmSlots;
 
@@ -79,6 +80,13 @@ final class PeerRoom implements SlotKeeper {
   private int keptFor = NO_LENDER;
   private long keptUntilMs;
 
+  /** When it was last full, or a long task last ended. */
+  private long fullAtMs;
+
+  private @Nullable Bid waiter;
+  private long waiterUntilMs;
+
+
   PeerRoom(Loop loop, int slots, LongSupplier memoryMb, Devices devices) {
     this.loop = loop;
     this.slots = slots;
@@ -90,16 +98,22 @@ final class PeerRoom implements SlotKeeper {
     starvation = new Starvation(slots);
   }
 
-  /** {@code promised} counts the slots of claims that wait here. */
+  /** {@code promised} counts the slots of claims that wait here, and of open offers. */
   OwnerMessage.Price price(long round, Prospect task, int promised) {
     Obstacle obstacle = keptFrom(task) ? Obstacle.SLOTS : obstacleTo(task);
+    Bid before = waiter();
+    if (obstacle != null
+        && (before == null || before.lane() == task.lane() || task.bid().deadlineMs() < before.deadlineMs())) {
+      waiter = task.bid().turnedAway();
+      waiterUntilMs = loop.nowMs() + ASKS_AGAIN_MS;
+    }
     return new OwnerMessage.Price(
         task.lane(),
         round,
         obstacle,
         freeSlots() - promised,
-        obstacle == null ? 0 : clearsInMs(task),
-        occupancy(true),
+        obstacle == null ? 0 : forecast(task).riskedMs(),
+        occupancy(true).less(promised, 0),
         obstacle != null && task.bid().blocked() && !clearedFrom(task.lane())
             ? clearance(task)
             : null);
@@ -161,14 +175,14 @@ final class PeerRoom implements SlotKeeper {
     if (!decided && task.slots() > freeSlots() && !fitsBeside(task)) {
       return Obstacle.SLOTS;
     }
-    if (awaited != null && alike(awaited, task)) {
-      awaited = null;
-    }
     keptFor = task.invited() ? NO_LENDER : keptFor;
     tasks.add(task);
     busySlots += task.slots();
     devices.add(task);
     banker.add(task);
+    if (awaited != null && awaited.alike(task) && (awaited.bid().slots() <= task.slots() || forecast(awaited).clearsInMs() < 0)) {
+      awaited = null;
+    }
     banker.setCeilings();
     regraded(task);
     // A task that takes the place of one that has ended changes no other's speed.
@@ -183,6 +197,7 @@ final class PeerRoom implements SlotKeeper {
   @Override
   public void remove(Tenant task) {
     if (tasks.remove(task)) {
+      fullAtMs = busySlots >= slots || !Bid.brief(1 + task.doneMs()) ? loop.nowMs() : fullAtMs;
       busySlots -= task.paused() ? 0 : task.slots();
       givenSlots -= task.paused() ? 0 : task.slots() * task.speed();
       firmSlots -= firm.remove(task) ? task.slots() : 0;
@@ -215,6 +230,7 @@ final class PeerRoom implements SlotKeeper {
 
   @Override
   public void setCeilings() {
+    tasks.forEach(growth::steady);
     banker.setCeilings();
   }
 
@@ -240,12 +256,12 @@ final class PeerRoom implements SlotKeeper {
 
   @Override
   public long memoryForPayerMb(long wantedMb) {
-    return banker.roomForPayerMb(wantedMb);
+    return banker.roomForMb(wantedMb, growth::lendable);
   }
 
   @Override
   public int firmRoom() {
-    return slots - firmSlots - (starvation.due(loop.nowMs()) ? 1 : 0);
+    return unfirmSlots() - (starvation.due(loop.nowMs()) ? 1 : 0);
   }
 
   @Override
@@ -255,16 +271,15 @@ final class PeerRoom implements SlotKeeper {
 
   @Override
   public Offer.Terms terms(@Nullable Tenant ended) {
-    Prospect before = awaited();
     if (ended == null) {
-      return new Offer.Terms(NO_LENDER, 0, occupancy(false));
+      return new Offer.Terms(NO_LENDER, 0, loop.nowMs() - fullAtMs, waiter(), occupancy(false));
     }
-    boolean keeps = ended.slots() > 1 && (before == null || before.slots() <= ended.slots());
+    boolean keeps = ended.slots() > 1;
     if (keeps) {
       keptFor = ended.lane();
       keptUntilMs = loop.nowMs() + KEPT_MS;
     }
-    return new Offer.Terms(ended.lane(), keeps ? ended.slots() : 0, occupancy(anySlowed));
+    return new Offer.Terms(ended.lane(), keeps ? ended.slots() : 0, 0, waiter(), occupancy(anySlowed));
   }
 
   private @Nullable Obstacle obstacleTo(Tenant task) {
@@ -275,10 +290,20 @@ final class PeerRoom implements SlotKeeper {
       return Obstacle.SLOTS;
     }
     boolean surelyFits = task.slots() <= freeSlots() && !anySlowed && !banker.squeezes();
-    if (!surelyFits && (task.firm() ? task.slots() : 1) > firmRoom()) {
+    // What stranded tasks have earned is not taken from a trickle.
+    boolean trickles = task.standing().modest() && Bid.brief(task.standing().usualMs());
+    if (!surelyFits && (task.firm() ? task.slots() : 1) > (trickles ? unfirmSlots() : firmRoom())) {
       return Obstacle.SLOTS;
     }
     return banker.fits(task, other -> yieldsMemory(other, task)) ? null : Obstacle.MEMORY;
+  }
+
+  private int unfirmSlots() {
+    return slots - firmSlots;
+  }
+
+  private @Nullable Bid waiter() {
+    return loop.nowMs() < waiterUntilMs ? waiter : null;
   }
 
   private boolean keptFrom(Tenant task) {
@@ -321,7 +346,7 @@ final class PeerRoom implements SlotKeeper {
                   * Math.max(0, other.speed() - (fleeting ? 0 : other.standing().floor()))
               : 0;
     }
-    return yielded >= task.slots() * (1 - Standing.FLOOR) - ROUNDING;
+    return yielded >= task.slots() * (task.firm() ? 1 : 1 - Standing.FLOOR) - ROUNDING;
   }
 
   private @Nullable Prospect awaited() {
@@ -339,9 +364,9 @@ final class PeerRoom implements SlotKeeper {
     }
     long spareMb = memoryMb.getAsLong() - task.limitMb();
     for (Tenant other : tasks) {
-      spareMb -= other.firm() ? 0 : countedMb(other, task);
+      spareMb -= other.firm() && !other.alike(task) ? 0 : countedMb(other, task);
     }
-    return new Occupancy.Reserved(task.bid(), clearsInMs(task), spareMb);
+    return new Occupancy.Reserved(task.bid(), forecast(task).clearsInMs(), spareMb);
   }
 
   private Occupancy occupancy(boolean withTenants) {
@@ -349,65 +374,42 @@ final class PeerRoom implements SlotKeeper {
       return new Occupancy(Math.max(0, freeSlots()), List.of(), reserved());
     }
     double idle = slots;
-    Map<Integer, Occupancy.Tenancy> byLane = new LinkedHashMap<>();
+    long spareMb = memoryMb.getAsLong();
+    Map<Integer, List<Tenant>> byLane = new LinkedHashMap<>();
     for (Tenant task : tasks) {
-      float given = task.paused() ? 0 : (float) (task.slots() * task.speed());
-      idle -= given;
+      idle -= task.givenSlots();
+      spareMb -= leastMb(task);
       if (!task.firm()) {
-        byLane.merge(
-            task.lane(),
-            new Occupancy.Tenancy(task.lane(), given, task.slots(), task.slots(), task.limitMb()),
-            (one, other) ->
-                new Occupancy.Tenancy(
-                    one.lane(),
-                    one.givenSlots() + other.givenSlots(),
-                    one.slots() + other.slots(),
-                    Math.max(one.widest(), other.widest()),
-                    Math.max(one.mostLimitMb(), other.mostLimitMb())));
+        byLane.computeIfAbsent(task.lane(), _ -> new ArrayList<>()).add(task);
       }
     }
-    return new Occupancy((float) Math.max(0, idle), List.copyOf(byLane.values()), reserved());
-  }
-
-  /** Takes the tasks away in the order in which they should end. Its lane's like are no gain. */
-  private long clearsInMs(Tenant awaited) {
-    long lackingMb = awaited.limitMb() - memoryMb.getAsLong();
-    int lackingSlots = (awaited.firm() ? awaited.slots() : 1) - slots;
-    Map<String, Integer> free = new TreeMap<>(freeDevices());
-    List<Tenant> leaving = new ArrayList<>();
-    for (Tenant task : tasks) {
-      lackingMb += countedMb(task, awaited);
-      lackingSlots += task.firm() ? task.slots() : 0;
-      if (!alike(task, awaited)) {
-        leaving.add(task);
-      }
+    List<Occupancy.Tenancy> slowable = new ArrayList<>();
+    for (List<Tenant> ofLane : byLane.values()) {
+      slowable.add(tenancy(ofLane, spareMb));
     }
-    Map<Tenant, Long> leftMs = Maps.toMap(leaving, PeerRoom::leftMs);
-    leaving.sort(Comparator.comparing(Functions.forMap(leftMs)));
-    long waitMs = 0;
-    for (Iterator<Tenant> next = leaving.iterator();
-        lackingMb > 0 || lackingSlots > 0 || !hasDevices(free, awaited); ) {
-      if (!next.hasNext()) {
-        return -1;
-      }
-      Tenant task = next.next();
-      lackingMb -= countedMb(task, awaited);
-      lackingSlots -= task.firm() ? task.slots() : 0;
-      task.devices().forEach((kind, count) -> free.merge(kind, count, Integer::sum));
-      waitMs = requireNonNull(leftMs.get(task));
+    return new Occupancy((float) Math.max(0, idle), slowable, reserved());
+  }
+
+  /** The successor of each of the widest will need its whole limit. */
+  private static Occupancy.Tenancy tenancy(List<Tenant> ofLane, long peersSpareMb) {
+    int widest = ofLane.stream().mapToInt(Tenant::slots).max().orElseThrow();
+    double given = 0;
+    int held = 0;
+    long spareMb = peersSpareMb;
+    for (Tenant task : ofLane) {
+      given += task.givenSlots();
+      held += task.slots();
+      spareMb -= task.slots() == widest ? task.limitMb() - leastMb(task) : 0;
     }
-    return waitMs;
+    return new Occupancy.Tenancy(ofLane.getFirst().lane(), (float) given, held, widest, spareMb);
   }
 
-  private static boolean alike(Tenant one, Tenant other) {
-    return one.lane() == other.lane()
-        && one.slots() == other.slots()
-        && one.devices().equals(other.devices());
+  private static long leastMb(Tenant task) {
+    return task.firm() || !task.settled() ? task.limitMb() : Banker.withHeadroomMb(task);
   }
 
-  private static boolean hasDevices(Map<String, Integer> free, Tenant task) {
-    return task.devices().entrySet().stream()
-        .allMatch(need -> need.getValue() <= free.getOrDefault(need.getKey(), 0));
+  private RoomForecast forecast(Tenant awaited) {
+    return RoomForecast.of(tasks, awaited, slots, memoryMb.getAsLong(), freeDevices(), task -> countedMb(task, awaited));
   }
 
   private long countedMb(Tenant task, Tenant newcomer) {
@@ -417,23 +419,8 @@ final class PeerRoom implements SlotKeeper {
 
   /** Such a task counts only for what it holds, and may have to wait if it grows. */
   private boolean yieldsMemory(Tenant task, Tenant newcomer) {
-    if (task.firm() || task.borrows()) {
-      return task.borrows();
-    }
     boolean before = newcomer.standing().modest() && (newcomer.firm() || !task.standing().modest());
-    boolean rival = newcomer.lane() != task.lane() || newcomer.slots() > task.slots();
-    return before || (rival && newcomer.urgency() != Urgency.BORROWS && growth.steady(task));
-  }
-
-  /**
-   * A task that has outlasted its lane's usual length will probably go on for half as long again.
-   */
-  private static long leftMs(Tenant task) {
-
-    long doneMs = task.doneMs();
-    long usualMs = task.standing().usualMs();
-    long workMs = Math.max((usualMs == 0 ? UNKNOWN_LENGTH_MS : usualMs) - doneMs, doneMs / 2);
-    return Math.round(workMs / Math.max(task.speed(), Standing.FLOOR));
+    return (before && !task.firm()) || growth.lendable(task);
   }
 
   /** Tasks are slowed before others speed up, so that the sum holds at every step. */
@@ -442,23 +429,34 @@ final class PeerRoom implements SlotKeeper {
       return;
     }
     double room = slots;
-    List<Tenant> sure = new ArrayList<>();
     List<Tenant> others = new ArrayList<>();
     Map<Tenant, Double> speeds = new LinkedHashMap<>();
     for (Tenant task : tasks) {
       if (task.paused()) {
         continue;
       }
-      if (task.slowable()) {
-        (task.firm() ? sure : others).add(task);
-      } else {
+      if (!task.firm()) {
+        others.add(task);
+      } else if (!task.slowable()) {
         speeds.put(task, 1.0);
         room -= task.slots();
       }
     }
-    room = share(sure, room, speeds);
+    tasks.forEach(this::regraded);
+    for (Tenant task : firm) {
+      if (task.slowable() && !task.paused()) {
+        double given = Math.clamp(room, 0, task.slots());
+        speeds.put(task, given / task.slots());
+        room -= given;
+      }
+    }
     starvation.update(slots - (int) (room + ROUNDING), !others.isEmpty(), loop.nowMs());
-    givenSlots = slots - share(others, room, speeds);
+    double[] shared = Speeds.byWeight(others, Math.max(0, room));
+    for (int i = 0; i < shared.length; i++) {
+      speeds.put(others.get(i), shared[i]);
+      room -= others.get(i).slots() * shared[i];
+    }
+    givenSlots = slots - room;
     anySlowed = speeds.values().stream().anyMatch(speed -> speed < 1);
     Map<Integer, Integer> rivals = new HashMap<>();
     speeds.forEach(
@@ -475,17 +473,6 @@ final class PeerRoom implements SlotKeeper {
           }
         });
     speeds.forEach((task, speed) -> task.setSpeed(speed, NO_LENDER));
-  }
-
-  /** Answers the slots that are left. */
-  private static double share(List<Tenant> among, double room, Map<Tenant, Double> speeds) {
-    double[] given = Speeds.byWeight(among, Math.max(0, room));
-    double left = room;
-    for (int i = 0; i < given.length; i++) {
-      speeds.put(among.get(i), given[i]);
-      left -= among.get(i).slots() * given[i];
-    }
-    return left;
   }
 
   /** The other lane here that has the best right to slots. */

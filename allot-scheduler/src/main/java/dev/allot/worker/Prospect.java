@@ -34,7 +34,7 @@ record Prospect(Bid bid, int slots, long limitMb) implements Tenant {
 
   @Override
   public Standing standing() {
-    return new Standing(1, bid.firm(), bid.modest());
+    return new Standing(1, bid.firm(), bid.modest()).usually(bid.usualMs());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.allot.worker;
 
+import dev.allot.task.Standing;
 import java.util.List;
 
 /**
@@ -32,13 +33,14 @@ final class Speeds {
     double[] slots = new double[count];
     double[] weights = new double[count];
     double[] floors = new double[count];
+    double floorPart = floorPart(tasks);
     double allFloors = 0;
     double high = 0;
     for (int i = 0; i < count; i++) {
       Tenant task = tasks.get(i);
       slots[i] = task.slots();
       weights[i] = task.standing().weight();
-      floors[i] = task.standing().floor();
+      floors[i] = task.standing().floor() * floorPart;
       allFloors += slots[i] * floors[i];
       high = Math.max(high, 2 / weights[i]);
     }
@@ -63,6 +65,16 @@ final class Speeds {
     }
     fill(speeds, slots, weights, floors, low);
     return speeds;
+  }
+
+  /** Floors give way to a lane that is far behind, which may have no other peer to go to. */
+  private static double floorPart(List<? extends Tenant> tasks) {
+    double heaviest = Standing.MOST_WEIGHT;
+    for (Tenant task : tasks) {
+      float weight = task.standing().weight();
+      heaviest = weight < Standing.OWED_IN_FULL ? Math.max(heaviest, weight) : heaviest;
+    }
+    return Standing.MOST_WEIGHT / heaviest;
   }
 
   private static double fill(

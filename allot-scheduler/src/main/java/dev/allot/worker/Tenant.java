@@ -67,6 +67,15 @@ interface Tenant {
     return !slowable() || standing().firm();
   }
 
+  default double givenSlots() {
+    return paused() ? 0 : slots() * speed();
+  }
+
+  /** Whether the other could take its place. */
+  default boolean alike(Tenant other) {
+    return lane() == other.lane() && slots() == other.slots() && devices().equals(other.devices());
+  }
+
   default boolean perhapsSure() {
     return !firm() && standing().perhapsSure();
   }

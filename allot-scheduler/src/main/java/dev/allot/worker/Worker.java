@@ -148,7 +148,7 @@ public final class Worker {
     Member self = router.view().member(context.self());
     if (queue instanceof PeerRoom room && self != null && takesWork()) {
       OwnerMessage.Price price =
-          room.price(ask.round(), new Prospect(ask.bid(), self), held.slots());
+          room.price(ask.round(), new Prospect(ask.bid(), self), held.slots() + offers.openSlots());
       if (price.obstacle() != null) {
         lenderRefusedUntilMs = context.loop().nowMs() + REFUSAL_MS;
       }
@@ -469,7 +469,7 @@ public final class Worker {
     if (failures.note(execution.assignment, outcome)) {
       link.chronic.add(outcome.task());
     }
-    offers.runEnded();
+    offers.runEnded(outcome.meteredMs() / execution.slots());
     if (queue.waitsForMemory()) {
       queue.setCeilings();
       pauseOrResume(links.executions());

@@ -56,6 +56,10 @@ final class RingCalls {
     return nowMs < calledUntilMs;
   }
 
+  boolean refusedLately(PeerId worker, long nowMs) {
+    return refusedUntilMs.getOrDefault(worker, Long.MIN_VALUE) > nowMs;
+  }
+
   boolean mayGoOn() {
     return refusals < MOST_REFUSALS + (sent - refusals);
   }
@@ -90,12 +94,9 @@ final class RingCalls {
     Member peer = null;
     if (!nearFirst) {
       // A labelled peer is kept for those who need it.
-      peer =
-          pool.vacancies()
-              .find(
-                  first,
-                  shape,
-                  even.and(each -> each.labels().isEmpty() || !shape.labels().isEmpty()));
+      Predicate<Member> unlabelled = each -> each.labels().isEmpty() || !shape.labels().isEmpty();
+      peer = pool.vacancies().find(first, shape, even.and(unlabelled));
+      peer = peer != null ? peer : pool.vacancies().find(first, shape, open.and(unlabelled));
       peer = peer != null ? peer : pool.vacancies().find(first, shape, open);
     }
     if (peer != null) {

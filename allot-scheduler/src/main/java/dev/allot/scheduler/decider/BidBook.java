@@ -40,6 +40,15 @@ final class BidBook {
     return order.isEmpty();
   }
 
+  /** Takes one bid that is newer than gossip, and keeps those for the lane's other shapes. */
+  void hint(@Nullable Bid bid) {
+    if (bid != null) {
+      List<Bid> all = new ArrayList<>(List.of(bid));
+      byLane.getOrDefault(bid.lane(), List.of()).stream().map(Entry::bid).filter(old -> !old.shape().equals(bid.shape())).forEach(all::add);
+      replace(bid.lane(), all);
+    }
+  }
+
   void replace(int lane, List<Bid> bids) {
     for (Entry old : byLane.getOrDefault(lane, List.of())) {
       order.remove(old);

@@ -37,6 +37,7 @@ final class Decider {
   private static final long TURN_MS = 2_000;
 
   private static final long BUDGET_RENEWED_MS = 1_000;
+  private static final long KEPT_MS = 1_000;
 
   final int lane;
   final FairOrder order;
@@ -134,32 +135,49 @@ final class Decider {
   private boolean maySlow(Bid bid, Member worker, Offer offer) {
     ShapeQueue queue = queueOf(bid);
     Occupancy occupancy = requireNonNull(offer.terms()).occupancy();
-    return order.presses(queue)
+    // Only by asking prices would it find the lane that nothing slows.
+    boolean asks = pool.anyFarAhead() && !bid.brief() && !bid.blocked();
+    return order.presses(queue) && !asks
         && new Prices(pool, queue, account, bid).beside(worker, occupancy) > 0;
   }
 
   /** Starts a task in an offer's room, and answers what is left. */
   Offer take(Bid bid, Member worker, Offer offer, int shard) {
-    Urgency urgency = !offer.free() ? Urgency.INSISTS : bid.owed() ? Urgency.PAYS : Urgency.BORROWS;
+    Urgency urgency = !offer.free() || bid.shape().slotsOn(worker) > offer.slots() ? Urgency.INSISTS : bid.owed() ? Urgency.PAYS : Urgency.BORROWS;
     grant(queueOf(bid), worker, offer.serial(), urgency, shard);
     return offer.less(bid.shape(), worker);
   }
 
   /** Puts a wide task where one has just ended, whatever the other bids. Answers what is left. */
-  Offer keep(Member worker, Offer offer, int keptSlots, int shard) {
+  Offer keep(Member worker, Offer offer, int shard) {
+    Offer.Terms terms = requireNonNull(offer.terms());
+    Occupancy.Reserved rival = terms.occupancy().reserved();
     for (ShapeQueue queue : tally.queues) {
       if (queue.width() > 1
           && queue.shape.fits(worker)
-          && queue.shape.slotsOn(worker) <= keptSlots
+          && queue.shape.slotsOn(worker) <= terms.keptSlots()
           && !avoids(queue, worker.id())
           && order.mayStart(queue)
-          && order.keeps(queue)
-          && holds(offer, order.bid(queue), worker)) {
+          && order.keeps(queue, rival == null ? null : rival.bid())) {
+        if (!holds(offer, order.bid(queue), worker)) {
+          return reserveFreed(queue, offer);
+        }
         grant(queue, worker, offer.serial(), Urgency.INSISTS, shard);
         return offer.less(queue.shape, worker);
       }
     }
     return offer;
+  }
+
+  /** A task that has just started beside the room counts for its whole limit, for a moment. */
+  private Offer reserveFreed(ShapeQueue queue, Offer offer) {
+    queue.search.keptUntilMs = loop.nowMs() + KEPT_MS;
+    queue.search.reset();
+    List<PeerId> workers = new ArrayList<>(queue.search.reserved);
+    workers.addFirst(offer.worker());
+    reserve(queue, workers);
+    peer.mail.tell(offer.worker(), new WorkerMessage.Declined(offer.serial(), offer.slots(), true));
+    return offer.withSlots(0);
   }
 
   /** Whether the offer has all that such a task needs and that cannot be squeezed. */
@@ -273,9 +291,10 @@ final class Decider {
           other.tasks > 0
               && other.outweighs(queue)
               && (other.priority > queue.priority
-                  || (other.priority == queue.priority && nowMs - other.waitsSinceMs >= TURN_MS));
+                  || (other.priority == queue.priority && order.lacksItsPart(other) && nowMs - other.waitsSinceMs >= TURN_MS));
     }
     queue.first = false;
+    queue.search.keptUntilMs = 0;
     queue.waitsSinceMs = nowMs;
     if (offer == Offer.NONE) {
       queue.search.reset();

@@ -120,6 +120,7 @@ public final class Deciders {
 
   /** Whether a shard should leave this room to a lane that finds no other. */
   public boolean wantedByBlocked(Offer offer, Member worker) {
+    bids.hint(requireNonNull(offer.terms()).waiter());
     return bids.firstBlocked(bid -> fits(bid, offer, worker)) != null;
   }
 
@@ -147,6 +148,7 @@ public final class Deciders {
     Member worker = pool.peer(offer.worker());
     Offer.Terms terms = requireNonNull(offer.terms());
     Map<Integer, List<Bid>> fresh = new LinkedHashMap<>();
+    bids.hint(terms.waiter());
     Set<Integer> spent = new HashSet<>();
     for (PassedOffer.LaneBids each : passed.fresh()) {
       note(fresh, each.lane(), each.bids());
@@ -156,7 +158,7 @@ public final class Deciders {
     }
     Decider visited = passed.lane() < 0 ? null : visit(passed.lane(), fresh);
     if (worker != null && visited != null && offer.hops() == 0 && terms.freedBy() == visited.lane) {
-      offer = visited.keep(worker, offer, terms.keptSlots(), passed.shard());
+      offer = visited.keep(worker, offer, passed.shard());
       visit(visited.lane, fresh);
     }
     while (worker != null && offer.slots() > 0) {
@@ -225,7 +227,7 @@ public final class Deciders {
   private Predicate<Bid> suits(Offer offer, Member worker, Predicate<Bid> also) {
     int place = pool.ring().placeOf(worker.id());
     Scarcity.Division dues = pool.dues();
-    Predicate<Bid> fits = also.and(bid -> fits(bid, offer, worker));
+    Predicate<Bid> fits = takers(offer, worker, also);
     if (!dues.contested(place)) {
       return fits;
     }
@@ -234,8 +236,23 @@ public final class Deciders {
       return needs;
     }
     // Its slots are free for a moment whenever they change hands.
-    boolean idles = requireNonNull(offer.terms()).freedBy() < 0;
-    return fits.and(bid -> idles ? !pool.keptFrom(bid, place) : !dues.excludes(bid.shape(), place));
+    Offer.Terms terms = requireNonNull(offer.terms());
+    return fits.and(bid -> terms.freedBy() < 0 ? !pool.keptFrom(bid, place, terms.idleMs()) : !dues.excludes(bid.shape(), place));
+  }
+
+  /** Slots that no task fits whole go to a wider one, which is slowed. */
+  private Predicate<Bid> takers(Offer offer, Member worker, Predicate<Bid> also) {
+    Offer.Terms terms = requireNonNull(offer.terms());
+    Predicate<Bid> whole = also.and(bid -> fits(bid, offer, worker) && mayBreakUp(bid, terms));
+    boolean leftOver = offer.free() && terms.freedBy() < 0 && terms.occupancy().reserved() == null && bids.first(whole, 0, random) == null;
+    return leftOver ? also.and(bid -> !bid.firm() && Decider.holds(offer, bid, worker)) : whole;
+  }
+
+  /** A wide task's room is offered again in a moment, by when its lane may have sent the next. */
+  private static boolean mayBreakUp(Bid bid, Offer.Terms terms) {
+    return terms.keptSlots() == 0
+        || bid.blocked()
+        || (bid.width() >= terms.keptSlots() && (bid.owed() || bid.lane() == terms.freedBy()));
   }
 
   private static boolean fits(Bid bid, Offer offer, Member worker) {

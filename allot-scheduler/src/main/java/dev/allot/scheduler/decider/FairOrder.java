@@ -31,6 +31,12 @@ final class FairOrder {
   /** Counts of slots are off by this much of a task, for the time that claims spend in transit. */
   private static final double NEARLY = 0.05;
 
+  /** A wide lane rounds its due up until it is this far ahead. */
+  private static final double KEEPS_AHEAD_MS = 7_000;
+
+  /** Room within a lane's due goes only to a deadline that is earlier by this much. */
+  private static final float KEEPS_DUE_MS = 6_000;
+
   static final int SHAPES_TOLD = 4;
 
   final int lane;
@@ -81,8 +87,7 @@ final class FairOrder {
   /** Brings its lag, its demand and its due up to date. */
   void count() {
     long nowMs = loop.nowMs();
-    account.advance(
-        tally, tally.slowable() && !account.modest ? pool.driftMs() : 0, rounds(), nowMs);
+    account.advance(tally, driftMs(), memory(), nowMs);
     settings = pool.settings(lane);
     tally.count(pool.ring(), settings, nowMs);
     if (demand == 0 && !tally.queues.isEmpty()) {
@@ -120,8 +125,14 @@ final class FairOrder {
       entitlement = Math.min(entitlement, Math.max(account.sure, tally.served));
     }
     boolean modest = asked <= Math.max(entitlement, account.sure) * (1 + Scarcity.PRECISION);
-    ownDue = modest ? (double) demand : Math.min((double) demand, entitlement);
-    account.set(tally, ownDue + (settings.capped() ? caps().inherited(this) : 0), modest);
+    ownDue = modest ? (double) demand : Math.min((double) demand, entitlement * pool.stretch(lane));
+    account.set(tally, ownDue + (settings.capped() ? caps().inherited(this) : 0), modest ? 0 : Math.max(0, ownDue - entitlement), modest);
+  }
+
+  /** Wide lanes may be ahead together because they keep the others out, which is no drift. */
+  private double driftMs() {
+    boolean evensOut = pool.driftMs() < 0 ? tally.queues.stream().allMatch(ShapeQueue::fluid) : tally.slowable();
+    return evensOut && !account.modest ? pool.driftMs() : 0;
   }
 
   /** What it holds beyond its due; negative if it lacks that much, and only a cap stops it. */
@@ -186,7 +197,7 @@ final class FairOrder {
 
   /** Whether the lane has earned the start of such a task, and so need not borrow. */
   boolean owed(ShapeQueue queue) {
-    if (modest(queue)) {
+    if (modest(queue) || (loop.nowMs() < queue.search.keptUntilMs && keeps(queue))) {
       return true;
     }
     // A lane whose share other peers can fill only borrows the scarce ones.
@@ -197,24 +208,61 @@ final class FairOrder {
     if (queue.first && queue.held < account.due && account.behindMs() > -LaneAccount.BOUND_MS / 4) {
       return true;
     }
-    if (queue.slowable) {
-      return account.fill(Math.min(queue.width(), account.due) / 2) < 1;
-    }
     double room = account.due - tally.served;
-    return room >= queue.width() * (1 - NEARLY)
-        || (account.behindMs() > 0 && (room > NEARLY * Math.min(1, account.due)));
+    if (comesWhole(queue)) {
+      return fitsInDue(queue) || (account.behindMs() > 0 && room > NEARLY * Math.min(1, account.due));
+    }
+    if (account.behindMs() < -LaneAccount.BOUND_MS - 1) {
+      return tally.held + queue.width() <= account.due;
+    }
+    // A long task would outlast the lag that it was started for.
+    return (room > 0 || queue.brief()) && halfwayFill(queue.width()) < 1;
+  }
+
+  private boolean fitsInDue(ShapeQueue queue) {
+    return account.due - tally.served >= queue.width() * (1 - NEARLY);
+  }
+
+  /** Slowing gives back no permits, so under a shared cap it cannot undo a start too many. */
+  private boolean comesWhole(ShapeQueue queue) {
+    return !queue.slowable || (settings.capped() && caps().members.size() > 1);
+  }
+
+  private double halfwayFill(double slots) {
+    return account.fill(Math.min(slots, account.due) / 2);
   }
 
   /** A lane that waits only for scarce things is due all that its other tasks ask for. */
   private boolean modest(ShapeQueue queue) {
-    return account.modest || pool.dues().spares(lane, queue.shape);
+    return account.modest || (pool.dues().spares(lane, queue.shape) && queue.demand() <= Math.max(account.due, pool.sureShares().of(lane)));
   }
 
-  /** Whether the room that a wide task has freed stays with the lane. */
-  boolean keeps(ShapeQueue queue) {
-    double room = account.due - tally.served;
-    boolean farAhead = account.behindMs() < 1_000 - LaneAccount.BOUND_MS;
-    return account.modest || room >= queue.width() * (1 - NEARLY) || (room > NEARLY && !farAhead);
+  /**
+   * Whether the room that a wide task has freed stays with the lane. It is slow to gather again, so
+   * a lane that has little else keeps it until it has made up for its wait.
+   */
+  private boolean keeps(ShapeQueue queue) {
+    if (account.modest || fitsInDue(queue)) {
+      return true;
+    }
+    return hasLittleElse()
+        ? account.latelyShort > PATIENCE || account.behindMs() > -2 * KEEPS_AHEAD_MS
+        : account.due - tally.served > NEARLY && account.behindMs() > -KEEPS_AHEAD_MS;
+  }
+
+  /** The same, on a peer that may be reserved for a rival. */
+  boolean keeps(ShapeQueue queue, @Nullable Bid rival) {
+    if (rival == null || rival.lane() == lane) {
+      return keeps(queue) && (rival == null || rival.width() <= queue.width());
+    }
+    float marginMs = fitsInDue(queue) ? KEEPS_DUE_MS : Bid.CLEARLY_MS;
+    return keeps(queue)
+        && (deadlineMs(queue) < rival.deadlineMs() + marginMs
+            || (rival.width() < queue.width() && hasLittleElse()));
+  }
+
+  private boolean hasLittleElse() {
+    return tally.served < account.due / 2;
   }
 
   /** Whether it should look for room, and not only wait to be offered some. */
@@ -234,14 +282,31 @@ final class FairOrder {
   /** Lag that all lanes have is left out, or each would slow the others without end. */
   private boolean shortOfOthers() {
     double fill =
-        account.fill(Math.min(1, account.due) / 2, account.behindMs() - pool.commonLagMs());
+        account.fill(Math.min(1, account.due) / 2, account.boundedMs() - pool.commonLagMs());
     return fill < (pool.anyFarAhead() ? 1 : 1 - PATIENCE);
   }
 
   private float deadlineMs(ShapeQueue queue) {
-    double fill = account.fill(Math.min(queue.width(), account.due) / 2);
+    boolean owed = owed(queue);
+    double fill = halfwayFill(queue.width()) + overshoot(queue);
+    fill -= !queue.fluid() || queue.search.obstacle() != null ? account.starved() : 0;
+    if (!owed) {
+      // Loans go first to tasks that will give them back.
+      fill += queue.slowable || queue.brief() ? 0 : 1;
+      fill += (account.boundedMs() - account.behindMs()) / LaneAccount.REPAID_MS;
+    }
     double deadlineMs = Math.clamp(fill - 1, -100, 100) * LaneAccount.REPAID_MS;
-    return (float) (deadlineMs + (modest(queue) ? -Bid.CLASS_MS : owed(queue) ? 0 : Bid.CLASS_MS));
+    return (float) (deadlineMs + (modest(queue) ? -Bid.CLASS_MS : owed ? 0 : Bid.CLASS_MS));
+  }
+
+  /** As in EEVDF, a longer request has a later deadline. Only what passes the due counts. */
+  private double overshoot(ShapeQueue queue) {
+    if (queue.fluid() || (tally.claimed == 0 && account.behindMs() >= 0)) {
+      return 0;
+    }
+    double over = Math.max(0, tally.served + queue.width() - account.due);
+    long lengthMs = queue.usualMs == 0 ? loop.nowMs() - wokeAtMs : queue.usualMs;
+    return over / Math.max(account.due, queue.width()) * Math.min(1, lengthMs / LaneAccount.LATELY_MS);
   }
 
   /** Narrow tasks of any lane under a cap would pass a wide one for ever. */
@@ -257,7 +322,7 @@ final class FairOrder {
   }
 
   boolean barred(ShapeQueue queue) {
-    return debt.bars(tally.held, queue.width(), account.due);
+    return debt.bars(account.used(), queue.width(), account.due);
   }
 
   long roomInCaps(ShapeQueue queue) {
@@ -279,24 +344,32 @@ final class FairOrder {
     return taken == 0 || taken + queue.width() <= pool.sureShares().pinnedSlots(lane);
   }
 
+  /** Limits are rounded down to whole tasks. */
   long demandOf(ShapeQueue queue) {
-    if (!queue.shape.pinned()) {
+    if (!queue.shape.pinned() && settings.cap() % queue.width() == 0) {
       return queue.demand();
     }
-    long tasks = Math.max(1, pool.sureShares().pinnedSlots(lane) / queue.width());
-    return Math.min(queue.demand(), tasks * queue.width());
+    long most = queue.shape.pinned() ? Math.min(settings.cap(), pool.sureShares().pinnedSlots(lane)) : settings.cap();
+    return Math.min(queue.demand(), Math.max(1, most / queue.width()) * queue.width());
   }
 
-  /** Whether it is off its due only because its tasks come whole. */
-  private boolean rounds() {
+  /** It is long while the lane is within one task of its due. */
+  private LaneAccount.Memory memory() {
+    LaneAccount.Memory memory = LaneAccount.Memory.SHORT;
     for (ShapeQueue queue : tally.queues) {
-      if ((!queue.slowable || tally.claimed == 0)
-          && queue.tasks > 0
-          && Math.abs(tally.served - account.due) < queue.width() - NEARLY) {
-        return true;
+      if (queue.tasks > 0 && Math.abs(tally.served - account.due) < queue.width() - NEARLY) {
+        if (comesWhole(queue)) {
+          return LaneAccount.Memory.LONG;
+        }
+        memory = queue.width() > Math.min(1, account.due) ? LaneAccount.Memory.LONG_IF_AHEAD : memory;
       }
     }
-    return false;
+    return memory;
+  }
+
+  /** Whether the shape has less than an equal part of the lane's due. Turns cost idle slots. */
+  boolean lacksItsPart(ShapeQueue queue) {
+    return queue.claimed == 0 || (queue.held + queue.width()) * tally.queues.size() <= account.due;
   }
 
   Bid bid(ShapeQueue queue) {
@@ -306,7 +379,6 @@ final class FairOrder {
         lane,
         queue.shape,
         deadlineMs(queue),
-        tally.claimed == 0 ? (float) account.behindMs() : 0,
         queue.search.reserves() ? (float) (loop.nowMs() - queue.search.reservingSinceMs) : 0,
         queue.width(),
         Math.clamp(

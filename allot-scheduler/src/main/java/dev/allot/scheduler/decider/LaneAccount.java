@@ -23,12 +23,11 @@ final class LaneAccount {
   private static final double IDLE_FADES_MS = 60_000;
 
   /** A lane's weight grows by the exponential of this, from no lag to its bound. */
-  private static final double WEIGHT_BY_LAG = 2.5;
+  private static final double WEIGHT_BY_LAG = 5;
 
   /** A lane at its due is no borrower, and a small lag does not make it one. */
   private static final double WEIGHT_AT_DUE = 1.3;
 
-  private static final double MOST_WEIGHT = 16;
   private static final double LEAST_DUE = 1e-3;
 
   /** Workers tell of small differences late, so a tiny lane's lag counts as if it were due more. */
@@ -37,7 +36,24 @@ final class LaneAccount {
   /** Lag that all lanes have in common is taken out in this time. */
   static final double DRIFT_FADES_MS = 10_000;
 
-  /** Its weighted max-min share. */
+  /** What a lane has gone without counts in the order of lanes for about this long. */
+  static final double LATELY_MS = 300_000;
+
+  /** What it had beyond its due is set against that only up to this part. */
+  private static final double MOST_LATELY_OVER = 0.2;
+
+  /** How much of its lag a lane keeps. */
+  enum Memory {
+    SHORT,
+
+    /** One task too many may last long, and nothing may be able to slow it. */
+    LONG_IF_AHEAD,
+
+    /** Its tasks come whole, so it meets its due only by turns of more and fewer. */
+    LONG
+  }
+
+  /** Its weighted max-min share, and its part of what the pool serves beyond all shares. */
   double due;
 
   /** Its due when every lane is busy. */
@@ -46,6 +62,16 @@ final class LaneAccount {
   /** It asks for no more than its share. */
   boolean modest = true;
 
+  /** The part of its due that it has lately gone without; negative if it has had more. */
+  double latelyShort;
+
+  /** Dues flicker as trickles come and go. Lag is measured against their mean. */
+  private double usualDue;
+
+  private double wasBehindMs;
+  private double stretched;
+  private double reportedSurplus;
+  private double chargedSurplus;
   private double served;
   private double held;
   private double lagMs;
@@ -58,15 +84,15 @@ final class LaneAccount {
    * Counts the time since the last call at the old due.
    *
    * @param driftMs how far all lanes are behind, which gives none of them a claim on another
-   * @param rounds the lane is within one rigid task of its due, and has more waiting
    */
-  void advance(LaneTally tally, double driftMs, boolean rounds, long nowMs) {
+  void advance(LaneTally tally, double driftMs, Memory memory, long nowMs) {
     double elapsedMs = opened ? (double) (nowMs - countedAtMs) : 0;
     opened = true;
     countedAtMs = nowMs;
     unreportedDueMs += due * elapsedMs;
     double inLedgersMs = tally.lagMs(nowMs);
     double nextMs = inLedgersMs + undelegatedMs + due * elapsedMs * (1 - driftMs / DRIFT_FADES_MS);
+    average(lagMs - inLedgersMs - undelegatedMs, elapsedMs);
     if (modest) {
       // Its tasks may begin and end between two reports, and it was due all that they used.
       double waited = Math.max(0, due - served);
@@ -74,20 +100,29 @@ final class LaneAccount {
       unreportedDueMs += usedMs;
       nextMs = (nextMs + usedMs) * Math.max(0, 1 - elapsedMs / IDLE_FADES_MS);
     }
-    double boundMs =
-        Math.max(BOUND_MS * (due + COARSE_SLOTS), Math.abs(lagMs) - EXCESS_FADES * due * elapsedMs);
-    boundMs = rounds ? ROUNDING_BOUND_MS * due : boundMs;
-    lagMs = Math.clamp(nextMs, -boundMs, boundMs);
+    double fadedMs = Math.max(BOUND_MS, Math.abs(wasBehindMs) - EXCESS_FADES * elapsedMs);
+    double aheadMs = memory == Memory.SHORT ? fadedMs : ROUNDING_BOUND_MS;
+    double mostMs = memory == Memory.LONG ? ROUNDING_BOUND_MS : fadedMs;
+    lagMs = Math.clamp(nextMs, -aheadMs * scale(), mostMs * scale());
+    wasBehindMs = behindMs();
     undelegatedMs = lagMs - inLedgersMs;
   }
 
-  void set(LaneTally tally, double newDue, boolean nowModest) {
-    // A lag is worth a time at the lane's due, so it shrinks with that.
-    if (!modest && !nowModest && newDue < due) {
-      double keptMs = lagMs * (newDue + COARSE_SLOTS) / (due + COARSE_SLOTS);
-      undelegatedMs += keptMs - lagMs;
-      lagMs = keptMs;
-    }
+  private void average(double chargedMs, double elapsedMs) {
+    double part = Math.min(1, elapsedMs / REPAID_MS);
+    double share = due - stretched;
+    usualDue += (due - usualDue) * part;
+    reportedSurplus += (served - share - reportedSurplus) * part;
+    chargedSurplus += (chargedMs - share * elapsedMs) / REPAID_MS - chargedSurplus * part;
+    double lacking = due > LEAST_DUE ? 1 - served / due : 0;
+    latelyShort += (lacking - latelyShort) * Math.min(1, elapsedMs / LATELY_MS);
+    latelyShort = Math.max(-MOST_LATELY_OVER, latelyShort);
+  }
+
+  /** {@code beyondShare} is the part of the new due that comes of the pool's surplus. */
+  void set(LaneTally tally, double newDue, double beyondShare, boolean nowModest) {
+    stretched = beyondShare;
+    usualDue = nowModest ? Math.max(usualDue, newDue / 2) : Math.clamp(usualDue, newDue / 2, newDue * 2);
     due = newDue;
     modest = nowModest;
     served = tally.served;
@@ -96,7 +131,24 @@ final class LaneAccount {
 
   /** For how long the lane has earned to run at its due; negative if it is ahead. */
   double behindMs() {
-    return lagMs / (due + COARSE_SLOTS);
+    return lagMs / scale();
+  }
+
+  /** The part of that which it is repaid at once. */
+  double boundedMs() {
+    return Math.clamp(behindMs(), -BOUND_MS, BOUND_MS);
+  }
+
+  private double scale() {
+    return usualDue + COARSE_SLOTS;
+  }
+
+  /**
+   * The slots that it has lately used beyond its share. Reports count a new task at full speed, and
+   * charges leap when a shard is first heard, so the lesser is right.
+   */
+  double surplus() {
+    return Math.min(reportedSurplus, chargedSurplus);
   }
 
   double lagMs() {
@@ -118,7 +170,7 @@ final class LaneAccount {
 
   /** Where it would stand with so many more slots: 1 is its due, and lower goes first. */
   double fill(double more) {
-    return fill(more, behindMs());
+    return fill(more, boundedMs());
   }
 
   double fill(double more, double behindMs) {
@@ -127,12 +179,17 @@ final class LaneAccount {
 
   /** The same by what it is given now, which is all that others could take from it. */
   double givenFill() {
-    return served / Math.max(due, LEAST_DUE) - behindMs() / REPAID_MS;
+    return served / Math.max(due, LEAST_DUE) - boundedMs() / REPAID_MS - (behindMs() > BOUND_MS / 2 ? starved() : 0);
+  }
+
+  /** What comes off its fill where lanes must take turns. It is never repaid. */
+  double starved() {
+    return Math.max(0, latelyShort);
   }
 
   /** The slots that it can pay for. */
   double target() {
-    return due * (1 + Math.clamp(behindMs(), -BOUND_MS, BOUND_MS) / REPAID_MS);
+    return due * (1 + boundedMs() / REPAID_MS);
   }
 
   /** The weight of its tasks on a crowded peer, were it to start so many more slots. */
@@ -140,9 +197,9 @@ final class LaneAccount {
     if (modest) {
       return Standing.OWED_IN_FULL;
     }
-    double credit = StrictMath.exp(WEIGHT_BY_LAG * Math.clamp(behindMs() / BOUND_MS, -1, 1));
+    double credit = StrictMath.exp(WEIGHT_BY_LAG * boundedMs() / BOUND_MS);
     double paid = Math.min(1, due / Math.max(held + more, LEAST_DUE));
-    return (float) Math.clamp(WEIGHT_AT_DUE * paid * credit, Standing.LEAST_WEIGHT, MOST_WEIGHT);
+    return (float) Math.max(WEIGHT_AT_DUE * paid * credit, Standing.LEAST_WEIGHT);
   }
 
   /** What to delegate to a shard, so that it holds an equal part of the lag. */

@@ -66,6 +66,7 @@ final class LaneGauges {
         (float) account.behindMs(),
         evensOut,
         (float) serving,
+        (float) account.surplus(),
         (float) slowed,
         slowedSinceMs,
         List.copyOf(lenders),

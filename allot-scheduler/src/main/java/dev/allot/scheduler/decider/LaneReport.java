@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param congested its claims spend much of their time in queues inside the peers
  * @param debtMs what it has had on loans that could not be called, for its next decider
  * @param barred that debt keeps a task from starting
+ * @param surplus those that it has lately used beyond its share of the slots; negative if fewer
  * @param obstacle null unless it is under its due, and cannot start its next task
  * @param evictable null unless it has preemptible runs, or has lately lost some
  */
@@ -33,6 +34,7 @@ public record LaneReport(
     float behindMs,
     boolean evensOut,
     float serving,
+    float surplus,
     float slowed,
     long slowedSinceMs,
     List<Integer> lenders,
@@ -47,7 +49,7 @@ public record LaneReport(
 
   static final LaneReport NONE =
       new LaneReport(
-          0, 0, 0, List.of(), List.of(), 1, 0, false, 0, 0, 0, List.of(), 0, 0, 0, false, 0, false,
+          0, 0, 0, List.of(), List.of(), 1, 0, false, 0, 0, 0, 0, List.of(), 0, 0, 0, false, 0, false,
           null, null);
 
   /** Whether other tasks are what keeps it under its due. */
@@ -63,7 +65,7 @@ public record LaneReport(
   public boolean sound() {
     return lane > 0
         && demand >= 0
-        && Float.isFinite(fill + behindMs + serving + slowed + debtMs)
+        && Float.isFinite(fill + behindMs + serving + surplus + slowed + debtMs)
         && special.stream().allMatch(part -> part.slots() >= 0 && part.shape().slots() > 0)
         && bids.stream().allMatch(bid -> bid.slots() > 0 && Float.isFinite(bid.deadlineMs()));
   }

@@ -30,6 +30,12 @@ public final class PoolPicture implements LaneReadings {
   /** A lane that is itself slowed by this much more has ceased to gain by slowing another. */
   private static final double CLEARLY_MORE = 0.1;
 
+  /** A width leaves under half of a peer over. */
+  private static final double MOST_STRETCH = 1.8;
+
+  /** In this time every owner has heard that a lane waits. */
+  private static final long NEWS_MS = 600;
+
   private static final double FAR_AHEAD_MS = 2_500;
 
   private final Map<Long, SureShares> sureBySlots = new HashMap<>();
@@ -53,6 +59,7 @@ public final class PoolPicture implements LaneReadings {
   private double slotsMeanwhile;
   private double driftMs;
   private double commonLagMs;
+  private double stretch = 1;
   private boolean anyFarAhead;
   private boolean anyEvictable;
   private @Nullable Vacancies vacancies;
@@ -109,6 +116,7 @@ public final class PoolPicture implements LaneReadings {
     heldUpLanes = heard.stream().filter(LaneReport::lacksRoom).count();
     anyEvictable = heard.stream().anyMatch(report -> report.evictable() != null);
     measureDrift();
+    measureStretch();
     awaited.clear();
     for (LaneReport report : heard) {
       for (Bid bid : report.bids()) {
@@ -149,6 +157,29 @@ public final class PoolPicture implements LaneReadings {
     commonLagMs = Math.max(0, meanMs);
     anyFarAhead = earliestMs < meanMs - FAR_AHEAD_MS;
     driftMs = Math.min(meanMs, Math.max(0, idle / slots) * LaneAccount.DRIFT_FADES_MS);
+  }
+
+  /** Slowed tasks fill the slots that their widths leave over, and commands that wait need none. */
+  private void measureStretch() {
+    double beyond = 0;
+    double slots = Shares.ROUNDING;
+    for (LaneReport report : heard) {
+      beyond += report.surplus();
+      slots += stretches(report.lane()) ? due(report.lane()) : 0;
+    }
+    stretch = Math.clamp(1 + beyond / slots, 1, MOST_STRETCH);
+  }
+
+  private boolean stretches(int lane) {
+    return backlogged(lane)
+        && settings(lane).maySlow()
+        && of(lane).special().stream().allMatch(part -> part.shape().slowable())
+        && due(lane) < (double) settings(lane).cap() * (1 - Scarcity.PRECISION);
+  }
+
+  /** How many times its share the lane is due, where the pool serves more than all the shares. */
+  double stretch(int lane) {
+    return stretch > 1 && stretches(lane) ? stretch : 1;
   }
 
   public LaneTree tree() {
@@ -285,9 +316,12 @@ public final class PoolPicture implements LaneReadings {
     return evictable != null && !evictable.mayOverdraw();
   }
 
-  /** Whether the peer is due wholly to other tasks, which wait for room there. */
-  boolean keptFrom(Bid bid, int place) {
-    return place >= 0 && awaited.get(place) && !bid.brief() && dues.excludes(bid.shape(), place);
+  /** Whether the peer is due wholly to other tasks, which wait for room there or soon may. */
+  boolean keptFrom(Bid bid, int place, long idleMs) {
+    return place >= 0
+        && (awaited.get(place) || (!bid.modest() && idleMs < NEWS_MS))
+        && !bid.brief()
+        && dues.excludes(bid.shape(), place);
   }
 
   public boolean backlogged(int lane) {

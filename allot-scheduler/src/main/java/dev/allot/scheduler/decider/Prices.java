@@ -16,6 +16,16 @@ final class Prices {
   /** Any free slot is better than slowing a task. */
   private static final double FREE = 1_000;
 
+  private static final double BY_SLOWING = 15;
+
+  /** This is more than the lanes on a peer can add to its worth by being well off. */
+  private static final double LAST_RESORT = 3;
+
+  /** Both are parts of a due. */
+  private static final double FAR_WORSE_OFF = 0.5;
+
+  private static final double WELL_SHORT = 0.15;
+
   /** Places whose worth differs by less are of one kind. */
   static final double ALIKE = 25;
 
@@ -75,48 +85,56 @@ final class Prices {
         bid.firm() || bid.modest()
             ? width
             : Math.clamp(account.target() - account.used(), least, width);
-    double level = bid.modest() ? Double.NEGATIVE_INFINITY : account.fill(need / 2);
+    double level =
+        bid.modest()
+            ? Double.NEGATIVE_INFINITY
+            : account.fill(Math.min(need, account.due) / 2) - (queue.fluid() ? 0 : account.starved());
     double supply = occupancy.idleSlots();
-    double surplus = 0;
     double unfirm =
         supply + occupancy.slowable().stream().mapToDouble(Occupancy.Tenancy::givenSlots).sum();
-    // The others would stand still until it ends, long after the lags have changed.
-    boolean strands =
-        !queue.slowable && account.used() + width > account.sure && unfirm < width + 0.5;
+    boolean stops = bid.firm() && unfirm < width + 0.5 && !occupancy.slowable().isEmpty();
+    double surplus = stops ? -LAST_RESORT * peer.slots() : 0;
     for (Occupancy.Tenancy tenants : occupancy.slowable()) {
+      double given = tenants.givenSlots();
+      double slowed = Math.max(0, tenants.slots() - given);
       if (tenants.lane() == bid.lane()) {
         if (queue.first && tenants.widest() < width) {
-          supply += tenants.givenSlots();
-          continue;
-        }
-        // Where its own tasks are slowed, a lane gains by their speed and not by more of them.
-        if (!bid.firm() && tenants.slots() - tenants.givenSlots() >= need) {
+          supply += given;
+        } else if (!bid.firm() && slowed >= need) {
+          // Where its own tasks are slowed, a lane gains by their speed and not by more of them.
           return -1;
         }
         continue;
       }
       LaneReport other = pool.of(tenants.lane());
       double due = Math.max(pool.due(tenants.lane()), Shares.ROUNDING);
-      double given = tenants.givenSlots();
       if (tenants.widest() > width) {
         // Its lane could not start its next task here, and so would lose the whole peer.
-        boolean shuts = tenants.mostLimitMb() + limitMb > peer.memoryMb();
-        if (shuts && !bid.modest() && other.serving() - tenants.widest() < due - Shares.ROUNDING) {
+        boolean shuts = limitMb > tenants.spareMb() && other.serving() - tenants.widest() < due - Shares.ROUNDING;
+        if (shuts && !bid.brief() && level > other.fill() - FAR_WORSE_OFF) {
           return -1;
         }
-        surplus -= 2 * tenants.widest();
+        surplus -= 2 * tenants.widest() + (shuts ? LAST_RESORT * peer.slots() : 0);
       }
       boolean modest = !pool.backlogged(tenants.lane());
       // Its own count may not have this peer's latest speeds yet.
       double fill = Math.max(other.fill(), given / due - other.behindMs() / LaneAccount.REPAID_MS);
       double yields = modest && !bid.firm() ? 0 : (fill - level) * due;
-      if (strands && other.serving() - given < due / 2) {
-        yields = Math.min(yields, other.serving() - due);
-      }
-      supply += Math.clamp(yields, 0, given);
+      // A lane that is worse off has the first right to the idle slots, too.
+      supply += Math.clamp(yields, -slowed, stops && strands(other, slowed, width) ? 0 : given);
       surplus += given + Math.clamp((other.fill() - 1) * due - (modest ? given : 0), -given, given);
     }
-    return supply >= need - 1e-3 ? 10 + (surplus + supply) / peer.slots() : -1;
+    return supply >= need - 1e-3 ? Math.max(0.1, BY_SLOWING + (surplus + supply) / peer.slots()) : -1;
+  }
+
+  /**
+   * Whether to stop the other's tasks would cost it what it cannot make up on other peers, for long
+   * after the lags have changed. A lane that is well short of its own due may do so all the same.
+   */
+  private boolean strands(LaneReport other, double slowedHere, int width) {
+    boolean makesUp = (other.waitingTasks() > 0 && other.obstacle() == null) || other.slowed() >= slowedHere + 0.5;
+    boolean wellShort = account.used() + width <= account.sure || account.used() <= account.due / 2 || account.latelyShort > WELL_SHORT;
+    return !queue.slowable && !bid.brief() && !makesUp && !wellShort;
   }
 
   /** The peers that should clear soonest, of those that no earlier deadline has reserved. */
@@ -132,9 +150,8 @@ final class Prices {
 
   private double waitMs(RoomSearch.Quote quote) {
     // To move a reservation on a guess would throw away the room that it has gathered.
-    return queue.search.reserved.contains(quote.peer().id())
-        ? -1
-        : (double) quote.price().clearsInMs() * (needed(quote.peer()) ? 4 : 1);
+    double waitMs = (double) quote.price().clearsInMs();
+    return queue.search.reserved.contains(quote.peer().id()) ? -1 / (1 + waitMs) : waitMs * (needed(quote.peer()) ? 4 : 1);
   }
 
   double worth(RoomSearch.Quote quote) {
@@ -142,7 +159,7 @@ final class Prices {
     boolean admitted = occupancy.admits(bid, quote.peer());
     boolean lastResort = queue.search.exhausted(queue.fit);
     if (quote.price().obstacle() != null
-        || pool.keptFrom(bid, pool.ring().placeOf(quote.peer().id()))
+        || pool.keptFrom(bid, pool.ring().placeOf(quote.peer().id()), 0)
         || (!admitted && !(lastResort && mayOverrule(quote)))) {
       return Double.NEGATIVE_INFINITY;
     }

@@ -33,6 +33,9 @@ final class RoomSearch {
 
   long reservingSinceMs;
 
+  /** Until then it is owed the room that one of its tasks has freed. */
+  long keptUntilMs;
+
   private final Set<PeerId> unanswered = new HashSet<>();
   private final Map<PeerId, Quote> inVain = new LinkedHashMap<>();
   private List<Quote> quotes = new ArrayList<>();

@@ -1,6 +1,7 @@
 package dev.allot.scheduler.decider;
 
 import dev.allot.scheduler.Ring;
+import dev.allot.task.Bid;
 import dev.allot.task.Shape;
 import java.util.Comparator;
 
@@ -64,6 +65,10 @@ final class ShapeQueue {
   /** Whether its tasks can start almost anywhere, and a start too many is easily made up for. */
   boolean fluid() {
     return slowable && width() == 1;
+  }
+
+  boolean brief() {
+    return Bid.brief(usualMs);
   }
 
   long demand() {

@@ -129,7 +129,7 @@ class BorrowingStoriesTest {
   void aClaimThatIsCancelledBeforeItStartsPaysNothing() {
     Stage stage = new Stage(1, LANES, peers(3, 4));
     stage.submit(12, pinned("web", 600_000));
-    String wide = stage.submit(1, sleep("batch", 1_000, 0, 4)).getFirst();
+    String wide = stage.submit(1, pinned("batch", 1_000).toBuilder().slots(4).build()).getFirst();
     stage.world.runForMs(20_000);
 
     Task cancelled = stage.call((api, reply) -> api.cancel(wide, reply));

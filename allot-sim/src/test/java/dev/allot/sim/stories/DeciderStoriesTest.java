@@ -150,14 +150,15 @@ public class DeciderStoriesTest {
       void play() {
         Stage stage = stage(8, Map.of("batch", lane(1), "web", lane(1)), peers(12, 8));
         stage.submit(200, sleep("batch", 600_000));
-        stage.world.runForMs(5_000);
-        TaskRequest task = sleep("web", 10_000);
+        // A decider on the shard's own peer would be as quick.
+        for (int time = 0; time < 4; time++) {
+          stage.world.runForMs(6_000);
+          String id = stage.submit(1, sleep("web", 1_000)).getFirst();
+          long acceptedAtMicros = stage.world.nowMicros();
+          stage.world.runUntil(() -> !stage.runs(run -> run.id().equals(id)).isEmpty(), 1_000);
 
-        String id = stage.submit(1, task).getFirst();
-        long acceptedAtMicros = stage.world.nowMicros();
-        stage.world.runUntil(() -> !stage.runs(run -> run.id().equals(id)).isEmpty(), 1_000);
-
-        assertThat(stage.world.nowMicros() - acceptedAtMicros).isLessThan(300);
+          assertThat(stage.world.nowMicros() - acceptedAtMicros).isLessThan(300);
+        }
       }
     };
 

@@ -1,0 +1,85 @@
+package dev.allot.worker;
+
+import dev.allot.task.Standing;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+
+/**
+ * A guess at how long a peer must start nothing, until a task fits. Both times are negative if no
+ * wait would help.
+ *
+ * @param clearsInMs when the last task in its way should end
+ * @param riskedMs what to compare peers by. It is more if many tasks must end, as one will be late.
+ */
+record RoomForecast(long clearsInMs, long riskedMs) {
+  private static final long UNKNOWN_LENGTH_MS = 1_000;
+
+  /** A lane that pays for a wide task will probably put the next in its place. */
+  private static final long KEPT_MS = 200_000;
+
+  private record Leaving(Tenant task, long leftMs) {}
+
+  /** Takes the tasks away in the order in which they should end. Its lane's like are no gain. */
+  static RoomForecast of(
+      Collection<Tenant> tasks,
+      Tenant awaited,
+      int slots,
+      long memoryMb,
+      Map<String, Integer> freeDevices,
+      ToLongFunction<Tenant> countedMb) {
+    long lackingMb = awaited.limitMb() - memoryMb;
+    int lackingSlots = (awaited.firm() ? awaited.slots() : 1) - slots;
+    Map<String, Integer> free = new TreeMap<>(freeDevices);
+    List<Leaving> leaving = new ArrayList<>();
+    for (Tenant task : tasks) {
+      lackingMb += countedMb.applyAsLong(task);
+      lackingSlots += task.firm() ? task.slots() : 0;
+      if (!task.alike(awaited)) {
+        leaving.add(new Leaving(task, leftMs(task)));
+      }
+    }
+    leaving.sort(Comparator.comparingLong(Leaving::leftMs));
+    long waitMs = 0;
+    double squares = 0;
+    boolean kept = false;
+    for (Iterator<Leaving> rest = leaving.iterator();
+        lackingMb > 0 || lackingSlots > 0 || !hasDevices(free, awaited); ) {
+      if (!rest.hasNext()) {
+        return new RoomForecast(-1, -1);
+      }
+      Leaving next = rest.next();
+      Tenant task = next.task;
+      lackingMb -= countedMb.applyAsLong(task);
+      lackingSlots -= task.firm() ? task.slots() : 0;
+      task.devices().forEach((kind, count) -> free.merge(kind, count, Integer::sum));
+      waitMs = next.leftMs;
+      squares += (double) waitMs * waitMs;
+      kept |=
+          task.slots() >= Math.max(2, slots / 2.0)
+              && task.lane() != awaited.lane()
+              && task.standing().weight() >= 1;
+    }
+    return new RoomForecast(waitMs, Math.round(Math.sqrt(squares)) + (kept ? KEPT_MS : 0));
+  }
+
+  private static boolean hasDevices(Map<String, Integer> free, Tenant task) {
+    return task.devices().entrySet().stream()
+        .allMatch(need -> need.getValue() <= free.getOrDefault(need.getKey(), 0));
+  }
+
+  /**
+   * A task that has outlasted its lane's usual length will probably go on for half as long again.
+   */
+  private static long leftMs(Tenant task) {
+    long doneMs = task.doneMs();
+    long usualMs = task.standing().usualMs();
+    long workMs = Math.max((usualMs == 0 ? UNKNOWN_LENGTH_MS : usualMs) - doneMs, doneMs / 2);
+    return Math.round(workMs / Math.max(task.speed(), Standing.FLOOR));
+  }
+}
