@@ -46,7 +46,9 @@ public record Occupancy(float idleSlots, List<Tenancy> slowable, @Nullable Reser
     return new Occupancy(
         Math.max(0, idleSlots - slots),
         slowable,
-        reserved == null ? null : new Reserved(reserved.bid, reserved.clearsInMs, reserved.spareMb - memoryMb));
+        reserved == null
+            ? null
+            : new Reserved(reserved.bid, reserved.clearsInMs, reserved.spareMb - memoryMb));
   }
 
   /** Whether no reservation keeps such a task out. */

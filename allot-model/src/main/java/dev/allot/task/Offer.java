@@ -37,7 +37,8 @@ public record Offer(
    * @param idleMs for how long its slots have been free
    * @param waiter the earliest bid that the worker has just turned away, which gossip may lack
    */
-  public record Terms(int freedBy, int keptSlots, long idleMs, @Nullable Bid waiter, Occupancy occupancy) {
+  public record Terms(
+      int freedBy, int keptSlots, long idleMs, @Nullable Bid waiter, Occupancy occupancy) {
     Terms less(int slots, long memoryMb) {
       return new Terms(freedBy, keptSlots, idleMs, waiter, occupancy.less(slots, memoryMb));
     }

@@ -1,9 +1,5 @@
 package dev.allot.worker;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.base.Functions;
-import com.google.common.collect.Maps;
 import dev.allot.env.Loop;
 import dev.allot.task.Bid;
 import dev.allot.task.Clearance;
@@ -17,14 +13,11 @@ import dev.allot.task.Urgency;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +79,6 @@ final class PeerRoom implements SlotKeeper {
   private @Nullable Bid waiter;
   private long waiterUntilMs;
 
-
   PeerRoom(Loop loop, int slots, LongSupplier memoryMb, Devices devices) {
     this.loop = loop;
     this.slots = slots;
@@ -103,7 +95,9 @@ final class PeerRoom implements SlotKeeper {
     Obstacle obstacle = keptFrom(task) ? Obstacle.SLOTS : obstacleTo(task);
     Bid before = waiter();
     if (obstacle != null
-        && (before == null || before.lane() == task.lane() || task.bid().deadlineMs() < before.deadlineMs())) {
+        && (before == null
+            || before.lane() == task.lane()
+            || task.bid().deadlineMs() < before.deadlineMs())) {
       waiter = task.bid().turnedAway();
       waiterUntilMs = loop.nowMs() + ASKS_AGAIN_MS;
     }
@@ -180,7 +174,9 @@ final class PeerRoom implements SlotKeeper {
     busySlots += task.slots();
     devices.add(task);
     banker.add(task);
-    if (awaited != null && awaited.alike(task) && (awaited.bid().slots() <= task.slots() || forecast(awaited).clearsInMs() < 0)) {
+    if (awaited != null
+        && awaited.alike(task)
+        && (awaited.bid().slots() <= task.slots() || forecast(awaited).clearsInMs() < 0)) {
       awaited = null;
     }
     banker.setCeilings();
@@ -279,7 +275,8 @@ final class PeerRoom implements SlotKeeper {
       keptFor = ended.lane();
       keptUntilMs = loop.nowMs() + KEPT_MS;
     }
-    return new Offer.Terms(ended.lane(), keeps ? ended.slots() : 0, 0, waiter(), occupancy(anySlowed));
+    return new Offer.Terms(
+        ended.lane(), keeps ? ended.slots() : 0, 0, waiter(), occupancy(anySlowed));
   }
 
   private @Nullable Obstacle obstacleTo(Tenant task) {
@@ -409,7 +406,13 @@ final class PeerRoom implements SlotKeeper {
   }
 
   private RoomForecast forecast(Tenant awaited) {
-    return RoomForecast.of(tasks, awaited, slots, memoryMb.getAsLong(), freeDevices(), task -> countedMb(task, awaited));
+    return RoomForecast.of(
+        tasks,
+        awaited,
+        slots,
+        memoryMb.getAsLong(),
+        freeDevices(),
+        task -> countedMb(task, awaited));
   }
 
   private long countedMb(Tenant task, Tenant newcomer) {

@@ -151,9 +151,10 @@ public final class BudgetedPart {
   /** Reads its backlog, and carries out the grants that it can. Answers whether any is left. */
   boolean refresh() {
     for (Backlog.Refusal refusal : backlog.takeRefusals()) {
-      // A worker that has no room for a call may still have it for a grant, and one refusal may be a race.
+      // A worker that has no room for a call may still have it for a grant, and one refusal may be
+      // a race.
       boolean again = calls.refusedLately(refusal.worker(), loop.nowMs());
- if ((!calls.refused(refusal.worker(), loop.nowMs()) && again) || refusal.obstacle() == null) {
+      if ((!calls.refused(refusal.worker(), loop.nowMs()) && again) || refusal.obstacle() == null) {
         avoid.add(refusal.worker());
       }
     }

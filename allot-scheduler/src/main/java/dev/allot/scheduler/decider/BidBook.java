@@ -44,7 +44,10 @@ final class BidBook {
   void hint(@Nullable Bid bid) {
     if (bid != null) {
       List<Bid> all = new ArrayList<>(List.of(bid));
-      byLane.getOrDefault(bid.lane(), List.of()).stream().map(Entry::bid).filter(old -> !old.shape().equals(bid.shape())).forEach(all::add);
+      byLane.getOrDefault(bid.lane(), List.of()).stream()
+          .map(Entry::bid)
+          .filter(old -> !old.shape().equals(bid.shape()))
+          .forEach(all::add);
       replace(bid.lane(), all);
     }
   }

@@ -137,13 +137,17 @@ final class Decider {
     Occupancy occupancy = requireNonNull(offer.terms()).occupancy();
     // Only by asking prices would it find the lane that nothing slows.
     boolean asks = pool.anyFarAhead() && !bid.brief() && !bid.blocked();
-    return order.presses(queue) && !asks
+    return order.presses(queue)
+        && !asks
         && new Prices(pool, queue, account, bid).beside(worker, occupancy) > 0;
   }
 
   /** Starts a task in an offer's room, and answers what is left. */
   Offer take(Bid bid, Member worker, Offer offer, int shard) {
-    Urgency urgency = !offer.free() || bid.shape().slotsOn(worker) > offer.slots() ? Urgency.INSISTS : bid.owed() ? Urgency.PAYS : Urgency.BORROWS;
+    Urgency urgency =
+        !offer.free() || bid.shape().slotsOn(worker) > offer.slots()
+            ? Urgency.INSISTS
+            : bid.owed() ? Urgency.PAYS : Urgency.BORROWS;
     grant(queueOf(bid), worker, offer.serial(), urgency, shard);
     return offer.less(bid.shape(), worker);
   }
@@ -291,7 +295,9 @@ final class Decider {
           other.tasks > 0
               && other.outweighs(queue)
               && (other.priority > queue.priority
-                  || (other.priority == queue.priority && order.lacksItsPart(other) && nowMs - other.waitsSinceMs >= TURN_MS));
+                  || (other.priority == queue.priority
+                      && order.lacksItsPart(other)
+                      && nowMs - other.waitsSinceMs >= TURN_MS));
     }
     queue.first = false;
     queue.search.keptUntilMs = 0;

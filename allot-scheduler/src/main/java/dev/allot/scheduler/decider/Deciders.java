@@ -237,14 +237,22 @@ public final class Deciders {
     }
     // Its slots are free for a moment whenever they change hands.
     Offer.Terms terms = requireNonNull(offer.terms());
-    return fits.and(bid -> terms.freedBy() < 0 ? !pool.keptFrom(bid, place, terms.idleMs()) : !dues.excludes(bid.shape(), place));
+    return fits.and(
+        bid ->
+            terms.freedBy() < 0
+                ? !pool.keptFrom(bid, place, terms.idleMs())
+                : !dues.excludes(bid.shape(), place));
   }
 
   /** Slots that no task fits whole go to a wider one, which is slowed. */
   private Predicate<Bid> takers(Offer offer, Member worker, Predicate<Bid> also) {
     Offer.Terms terms = requireNonNull(offer.terms());
     Predicate<Bid> whole = also.and(bid -> fits(bid, offer, worker) && mayBreakUp(bid, terms));
-    boolean leftOver = offer.free() && terms.freedBy() < 0 && terms.occupancy().reserved() == null && bids.first(whole, 0, random) == null;
+    boolean leftOver =
+        offer.free()
+            && terms.freedBy() < 0
+            && terms.occupancy().reserved() == null
+            && bids.first(whole, 0, random) == null;
     return leftOver ? also.and(bid -> !bid.firm() && Decider.holds(offer, bid, worker)) : whole;
   }
 

@@ -90,7 +90,11 @@ final class EvictionPlan {
       if (given > Standing.LEAST_WEIGHT) {
         left.add(
             new Occupancy.Tenancy(
-                each.lane(), given, each.slots() - Math.round(each.givenSlots() - given), each.widest(), each.spareMb()));
+                each.lane(),
+                given,
+                each.slots() - Math.round(each.givenSlots() - given),
+                each.widest(),
+                each.spareMb()));
       }
     }
     int free = with(step.runs).slots();

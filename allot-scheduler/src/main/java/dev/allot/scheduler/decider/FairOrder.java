@@ -126,12 +126,17 @@ final class FairOrder {
     }
     boolean modest = asked <= Math.max(entitlement, account.sure) * (1 + Scarcity.PRECISION);
     ownDue = modest ? (double) demand : Math.min((double) demand, entitlement * pool.stretch(lane));
-    account.set(tally, ownDue + (settings.capped() ? caps().inherited(this) : 0), modest ? 0 : Math.max(0, ownDue - entitlement), modest);
+    account.set(
+        tally,
+        ownDue + (settings.capped() ? caps().inherited(this) : 0),
+        modest ? 0 : Math.max(0, ownDue - entitlement),
+        modest);
   }
 
   /** Wide lanes may be ahead together because they keep the others out, which is no drift. */
   private double driftMs() {
-    boolean evensOut = pool.driftMs() < 0 ? tally.queues.stream().allMatch(ShapeQueue::fluid) : tally.slowable();
+    boolean evensOut =
+        pool.driftMs() < 0 ? tally.queues.stream().allMatch(ShapeQueue::fluid) : tally.slowable();
     return evensOut && !account.modest ? pool.driftMs() : 0;
   }
 
@@ -210,7 +215,8 @@ final class FairOrder {
     }
     double room = account.due - tally.served;
     if (comesWhole(queue)) {
-      return fitsInDue(queue) || (account.behindMs() > 0 && room > NEARLY * Math.min(1, account.due));
+      return fitsInDue(queue)
+          || (account.behindMs() > 0 && room > NEARLY * Math.min(1, account.due));
     }
     if (account.behindMs() < -LaneAccount.BOUND_MS - 1) {
       return tally.held + queue.width() <= account.due;
@@ -234,7 +240,9 @@ final class FairOrder {
 
   /** A lane that waits only for scarce things is due all that its other tasks ask for. */
   private boolean modest(ShapeQueue queue) {
-    return account.modest || (pool.dues().spares(lane, queue.shape) && queue.demand() <= Math.max(account.due, pool.sureShares().of(lane)));
+    return account.modest
+        || (pool.dues().spares(lane, queue.shape)
+            && queue.demand() <= Math.max(account.due, pool.sureShares().of(lane)));
   }
 
   /**
@@ -306,7 +314,9 @@ final class FairOrder {
     }
     double over = Math.max(0, tally.served + queue.width() - account.due);
     long lengthMs = queue.usualMs == 0 ? loop.nowMs() - wokeAtMs : queue.usualMs;
-    return over / Math.max(account.due, queue.width()) * Math.min(1, lengthMs / LaneAccount.LATELY_MS);
+    return over
+        / Math.max(account.due, queue.width())
+        * Math.min(1, lengthMs / LaneAccount.LATELY_MS);
   }
 
   /** Narrow tasks of any lane under a cap would pass a wide one for ever. */
@@ -349,7 +359,10 @@ final class FairOrder {
     if (!queue.shape.pinned() && settings.cap() % queue.width() == 0) {
       return queue.demand();
     }
-    long most = queue.shape.pinned() ? Math.min(settings.cap(), pool.sureShares().pinnedSlots(lane)) : settings.cap();
+    long most =
+        queue.shape.pinned()
+            ? Math.min(settings.cap(), pool.sureShares().pinnedSlots(lane))
+            : settings.cap();
     return Math.min(queue.demand(), Math.max(1, most / queue.width()) * queue.width());
   }
 
@@ -361,7 +374,8 @@ final class FairOrder {
         if (comesWhole(queue)) {
           return LaneAccount.Memory.LONG;
         }
-        memory = queue.width() > Math.min(1, account.due) ? LaneAccount.Memory.LONG_IF_AHEAD : memory;
+        memory =
+            queue.width() > Math.min(1, account.due) ? LaneAccount.Memory.LONG_IF_AHEAD : memory;
       }
     }
     return memory;

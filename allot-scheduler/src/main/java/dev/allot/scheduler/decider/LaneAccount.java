@@ -122,7 +122,8 @@ final class LaneAccount {
   /** {@code beyondShare} is the part of the new due that comes of the pool's surplus. */
   void set(LaneTally tally, double newDue, double beyondShare, boolean nowModest) {
     stretched = beyondShare;
-    usualDue = nowModest ? Math.max(usualDue, newDue / 2) : Math.clamp(usualDue, newDue / 2, newDue * 2);
+    usualDue =
+        nowModest ? Math.max(usualDue, newDue / 2) : Math.clamp(usualDue, newDue / 2, newDue * 2);
     due = newDue;
     modest = nowModest;
     served = tally.served;
@@ -179,7 +180,9 @@ final class LaneAccount {
 
   /** The same by what it is given now, which is all that others could take from it. */
   double givenFill() {
-    return served / Math.max(due, LEAST_DUE) - boundedMs() / REPAID_MS - (behindMs() > BOUND_MS / 2 ? starved() : 0);
+    return served / Math.max(due, LEAST_DUE)
+        - boundedMs() / REPAID_MS
+        - (behindMs() > BOUND_MS / 2 ? starved() : 0);
   }
 
   /** What comes off its fill where lanes must take turns. It is never repaid. */

@@ -49,8 +49,8 @@ public record LaneReport(
 
   static final LaneReport NONE =
       new LaneReport(
-          0, 0, 0, List.of(), List.of(), 1, 0, false, 0, 0, 0, 0, List.of(), 0, 0, 0, false, 0, false,
-          null, null);
+          0, 0, 0, List.of(), List.of(), 1, 0, false, 0, 0, 0, 0, List.of(), 0, 0, 0, false, 0,
+          false, null, null);
 
   /** Whether other tasks are what keeps it under its due. */
   boolean lacksRoom() {

@@ -88,7 +88,8 @@ final class Prices {
     double level =
         bid.modest()
             ? Double.NEGATIVE_INFINITY
-            : account.fill(Math.min(need, account.due) / 2) - (queue.fluid() ? 0 : account.starved());
+            : account.fill(Math.min(need, account.due) / 2)
+                - (queue.fluid() ? 0 : account.starved());
     double supply = occupancy.idleSlots();
     double unfirm =
         supply + occupancy.slowable().stream().mapToDouble(Occupancy.Tenancy::givenSlots).sum();
@@ -110,7 +111,9 @@ final class Prices {
       double due = Math.max(pool.due(tenants.lane()), Shares.ROUNDING);
       if (tenants.widest() > width) {
         // Its lane could not start its next task here, and so would lose the whole peer.
-        boolean shuts = limitMb > tenants.spareMb() && other.serving() - tenants.widest() < due - Shares.ROUNDING;
+        boolean shuts =
+            limitMb > tenants.spareMb()
+                && other.serving() - tenants.widest() < due - Shares.ROUNDING;
         if (shuts && !bid.brief() && level > other.fill() - FAR_WORSE_OFF) {
           return -1;
         }
@@ -124,7 +127,9 @@ final class Prices {
       supply += Math.clamp(yields, -slowed, stops && strands(other, slowed, width) ? 0 : given);
       surplus += given + Math.clamp((other.fill() - 1) * due - (modest ? given : 0), -given, given);
     }
-    return supply >= need - 1e-3 ? Math.max(0.1, BY_SLOWING + (surplus + supply) / peer.slots()) : -1;
+    return supply >= need - 1e-3
+        ? Math.max(0.1, BY_SLOWING + (surplus + supply) / peer.slots())
+        : -1;
   }
 
   /**
@@ -132,8 +137,13 @@ final class Prices {
    * after the lags have changed. A lane that is well short of its own due may do so all the same.
    */
   private boolean strands(LaneReport other, double slowedHere, int width) {
-    boolean makesUp = (other.waitingTasks() > 0 && other.obstacle() == null) || other.slowed() >= slowedHere + 0.5;
-    boolean wellShort = account.used() + width <= account.sure || account.used() <= account.due / 2 || account.latelyShort > WELL_SHORT;
+    boolean makesUp =
+        (other.waitingTasks() > 0 && other.obstacle() == null)
+            || other.slowed() >= slowedHere + 0.5;
+    boolean wellShort =
+        account.used() + width <= account.sure
+            || account.used() <= account.due / 2
+            || account.latelyShort > WELL_SHORT;
     return !queue.slowable && !bid.brief() && !makesUp && !wellShort;
   }
 
@@ -151,7 +161,9 @@ final class Prices {
   private double waitMs(RoomSearch.Quote quote) {
     // To move a reservation on a guess would throw away the room that it has gathered.
     double waitMs = (double) quote.price().clearsInMs();
-    return queue.search.reserved.contains(quote.peer().id()) ? -1 / (1 + waitMs) : waitMs * (needed(quote.peer()) ? 4 : 1);
+    return queue.search.reserved.contains(quote.peer().id())
+        ? -1 / (1 + waitMs)
+        : waitMs * (needed(quote.peer()) ? 4 : 1);
   }
 
   double worth(RoomSearch.Quote quote) {

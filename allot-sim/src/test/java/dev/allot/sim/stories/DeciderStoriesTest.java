@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.allot.api.Lanes;
-import dev.allot.api.TaskRequest;
 import dev.allot.env.SchedulerKind;
 import dev.allot.sim.patch.Patch;
 import dev.allot.sim.patch.PatchedPeer;
