@@ -4,6 +4,9 @@ import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.membership.MembershipMessage.Beat;
 import dev.allot.membership.MembershipMessage.Beckon;
+import dev.allot.membership.MembershipMessage.Briefing;
+import dev.allot.membership.MembershipMessage.CheckIn;
+import dev.allot.membership.MembershipMessage.CheckedIn;
 import dev.allot.membership.MembershipMessage.Decided;
 import dev.allot.membership.MembershipMessage.Dismissed;
 import dev.allot.membership.MembershipMessage.FetchView;
@@ -49,11 +52,20 @@ final class Inbox {
 
     switch (message) {
       case Beat beat -> beat(from, beat);
+      case CheckIn checkIn -> {
+        if (self.admitted() && !self.workerOnly()) {
+          parts.wards.receive(from, checkIn);
+        }
+      }
+      case CheckedIn answer -> {
+        parts.checkIns.receive(from, answer);
+        parts.feed.heardOf(answer.epoch(), answer.watcher());
+      }
       case Petitions batch -> {
         parts.forwarder.receive(from, batch, self.admitted() || parts.joiner.recovering());
         parts.feed.heardOf(batch.epoch(), batch.replyTo());
       }
-      case MembershipMessage.Doubt doubt -> parts.sentinel.receive(doubt);
+      case MembershipMessage.Doubt doubt -> parts.sentinel.receive(from, doubt);
       case MembershipMessage.FoundSilent finding -> parts.sentinel.receive(from, finding);
       case MembershipMessage.Poll poll -> parts.sentinel.receive(from, poll);
       case MembershipMessage.Polled answer -> parts.sentinel.receive(from, answer);
@@ -68,6 +80,8 @@ final class Inbox {
       case Present present -> present(from, present);
       case MakeRoom question -> parts.roomMaker.receive(from, question);
       case RoomMade answer -> parts.roomMaker.receive(answer);
+      case Decided _, WholeView _ when self.workerOnly() -> {}
+      case Briefing news -> parts.feed.receive(news);
       case Decided decided -> parts.feed.receive(decided);
       case WholeView(AgreedView view) when unasked(from, view) -> parts.feed.decline();
       case WholeView whole -> parts.feed.receive(whole);

@@ -11,7 +11,10 @@ import dev.allot.membership.detector.Sluggishness;
 import dev.allot.membership.detector.VoterLiveness;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Ancestry;
+import dev.allot.view.Charter;
+import dev.allot.view.CharterAmendment;
 import dev.allot.view.Decree;
+import dev.allot.view.Excerpt;
 import dev.allot.view.Member;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +56,26 @@ public sealed interface MembershipMessage extends Message {
 
   /** What a sentinel tells the others when doubted peers have not answered it either. */
   record FoundSilent(List<PeerId> doubted, List<PeerId> silent) implements MembershipMessage {}
+
+  /**
+   * A worker's sign of life to one of its watchers.
+   *
+   * @param nextInMs when to expect the next one
+   * @param hears whether that watcher's answers reach it, without which it counts as silent
+   * @param follows whether it wants the news of later views from that watcher
+   */
+  record CheckIn(
+      long epoch, long sentAtMs, long nextInMs, boolean hears, boolean follows, Address replyTo)
+      implements MembershipMessage {}
+
+  /**
+   * The watcher's answer.
+   *
+   * @param epoch the least that the worker should have
+   * @param majorityAgeMs for how long the watcher has not heard of a majority of the voters
+   */
+  record CheckedIn(long epoch, long echoMs, long majorityAgeMs, Address watcher)
+      implements MembershipMessage {}
 
   /** Petitions on their way to a proposer. With none, it only asks for a receipt. */
   record Petitions(
@@ -127,12 +150,40 @@ public sealed interface MembershipMessage extends Message {
   /** A view for a peer that is too far behind for decrees. */
   record WholeView(AgreedView view) implements MembershipMessage, Message.ViewNews {}
 
+  /**
+   * A view for a worker: the parts of its {@link Excerpt} that have changed.
+   *
+   * @param sinceEpoch the least that the worker must have, or zero if nothing is left out
+   * @param charter null unless nothing is left out
+   */
+  record Briefing(
+      long pool,
+      long sinceEpoch,
+      long epoch,
+      long viewId,
+      Member worker,
+      Excerpt.@Nullable Keepers keepers,
+      List<Decree.ShardChange> owners,
+      @Nullable Charter charter,
+      List<CharterStep> charterSteps,
+      Address holder)
+      implements MembershipMessage, Message.ViewNews {}
+
+  /** What the view of that epoch changed in the charter. */
+  record CharterStep(long epoch, List<CharterAmendment> amendments) {}
+
   /** The holder has reached this epoch, and can be asked for it. */
   record NewerView(long epoch, Address holder) implements MembershipMessage {}
 
   /** Asks for whatever follows this view. */
   record FetchView(
-      long pool, Ancestry ancestry, long epoch, long viewId, boolean admitted, Address replyTo)
+      long pool,
+      Ancestry ancestry,
+      long epoch,
+      long viewId,
+      boolean admitted,
+      boolean workerOnly,
+      Address replyTo)
       implements MembershipMessage {}
 
   /**

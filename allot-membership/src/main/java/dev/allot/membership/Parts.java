@@ -5,6 +5,7 @@ import dev.allot.membership.consensus.Acceptor;
 import dev.allot.membership.consensus.PetitionForwarder;
 import dev.allot.membership.consensus.Proposer;
 import dev.allot.membership.consensus.RoomMaker;
+import dev.allot.membership.detector.CheckIns;
 import dev.allot.membership.detector.Crowding;
 import dev.allot.membership.detector.Heartbeats;
 import dev.allot.membership.detector.LocalHealth;
@@ -13,9 +14,11 @@ import dev.allot.membership.detector.Sentinel;
 import dev.allot.membership.detector.Sluggishness;
 import dev.allot.membership.detector.SuspicionPolicy;
 import dev.allot.membership.detector.VoterLiveness;
+import dev.allot.membership.detector.Wards;
 import dev.allot.membership.detector.Witnesses;
 import dev.allot.membership.join.JoinSponsor;
 import dev.allot.membership.join.Joiner;
+import dev.allot.membership.spread.Briefings;
 import dev.allot.membership.spread.ViewFeed;
 import dev.allot.membership.spread.ViewRefresher;
 import dev.allot.view.AgreedView;
@@ -30,6 +33,9 @@ public final class Parts {
   public final Witnesses witnesses;
   final Sluggishness sluggishness;
   public final Heartbeats heartbeats;
+  public final CheckIns checkIns;
+  public final Wards wards;
+  public final Briefings briefings;
   final ViewFeed feed;
   public final Joiner joiner;
   public final Acceptor acceptor;
@@ -48,7 +54,10 @@ public final class Parts {
     witnesses = new Witnesses(self);
     sluggishness = new Sluggishness(loop);
     heartbeats = new Heartbeats(self, health, liveness, witnesses, sluggishness, this::submit);
-    feed = new ViewFeed(self, heartbeats::neighbours, install);
+    checkIns = new CheckIns(self, health, liveness);
+    briefings = new Briefings(self);
+    wards = new Wards(self, health, liveness, briefings, this::submit);
+    feed = new ViewFeed(self, briefings, heartbeats::neighbours, install);
     joiner = new Joiner(self, health);
     acceptor = new Acceptor(self, feed, joiner);
     roomMaker = new RoomMaker(self);
@@ -56,8 +65,8 @@ public final class Parts {
     removalPolicy = new RemovalPolicy(self, health, crowding);
     SuspicionPolicy suspicionPolicy = new SuspicionPolicy(self, witnesses, removalPolicy);
     proposer = new Proposer(self, suspicionPolicy, removalPolicy, crowding, feed, joiner);
-    forwarder = new PetitionForwarder(self, proposer, health, liveness);
-    standing = new OwnStanding(self, health, heartbeats, liveness, forwarder, feed);
+    forwarder = new PetitionForwarder(self, proposer, health, liveness, checkIns);
+    standing = new OwnStanding(self, health, heartbeats, checkIns, liveness, forwarder, feed);
     sponsor =
         new JoinSponsor(self, joiner, forwarder::submit, proposer::waitingFor, standing::inTouch);
     sentinel =

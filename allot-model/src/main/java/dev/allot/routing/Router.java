@@ -36,12 +36,6 @@ public final class Router {
   /** The way around a broken link may have another. */
   private static final int MAX_HOPS_WITH_DETOURS = MAX_HOPS + 3;
 
-  /**
-   * In the largest pool an owner has about this many links for each shard anyway: one to its owner,
-   * and one to a peer that it is home to.
-   */
-  private static final int DIRECT_PEERS_PER_SHARD = 2;
-
   private final Context context;
   private final BiConsumer<PeerId, Message> local;
   private final Set<PeerId> owners = new LinkedHashSet<>();
@@ -94,6 +88,15 @@ public final class Router {
   public PeerId homeOf(PeerId peer) {
     if (owners.contains(peer)) {
       return peer;
+    }
+    Member member = view.member(peer);
+    if (member != null && member.workerOnly()) {
+      // It has links to both already, so neither a start nor a failover waits for a handshake.
+      for (Member watcher : view.watchers().usualOf(peer)) {
+        if (owners.contains(watcher.id()) && answers(watcher.id())) {
+          return watcher.id();
+        }
+      }
     }
     int count = view.shards().count();
     int first = Hashing.consistentHash(peer.bits(), count);
@@ -190,7 +193,8 @@ public final class Router {
   }
 
   public PeerId nextHop(PeerId to) {
-    if (view.members().size() <= DIRECT_PEERS_PER_SHARD * view.shards().count()) {
+    boolean addressUnknown = view.isExcerpt() && view.member(to) == null;
+    if (!view.large() && !addressUnknown) {
       return to;
     }
     PeerId self = context.self();

@@ -43,6 +43,10 @@ public final class AgreedView implements View {
   private final List<Member> gone;
   private final Ancestry ancestry;
   private final Supplier<Set<PeerId>> removedIds;
+  private final Supplier<Watchers> watchers;
+
+  /** Null unless this is an excerpt. */
+  private final Excerpt.@Nullable Keepers keepers;
 
   /** Only a cache. It lets the thousands of peers of a simulation share one object for an epoch. */
   private WeakReference<@Nullable AgreedView> successor = new WeakReference<>(null);
@@ -76,7 +80,35 @@ public final class AgreedView implements View {
     this(image, Roster.EMPTY.with(image.members(), List.of()));
   }
 
+  /** A worker's view. It is never stored or sent, and no decree applies to it. */
+  public static AgreedView ofWorker(
+      long pool, long id, long epoch, Excerpt excerpt, Charter charter, Member worker) {
+    Excerpt.Keepers keepers = excerpt.keepers();
+    Roster roster =
+        Roster.EMPTY.with(
+            Stream.concat(keepers.members().stream(), Stream.of(worker)).toList(), List.of());
+    Image image =
+        new Image(
+            pool,
+            id,
+            epoch,
+            roster.all(),
+            keepers.voters(),
+            List.of(),
+            new ShardTable(excerpt.owners(), List.of(), keepers.tightDisks()),
+            charter,
+            List.of(),
+            keepers.stoppedVoters(),
+            keepers.restarts());
+    return new AgreedView(image, roster, keepers);
+  }
+
   private AgreedView(Image image, Roster roster) {
+    this(image, roster, null);
+  }
+
+  private AgreedView(Image image, Roster roster, Excerpt.@Nullable Keepers keepers) {
+    this.keepers = keepers;
     this.roster = roster;
     pool = image.pool();
     id = image.id();
@@ -88,6 +120,9 @@ public final class AgreedView implements View {
                 stoppedVoters.stream())
             .toList();
     checkArgument(voters.size() == image.voters().size(), "a voter is unknown");
+    watchers =
+        Suppliers.memoize(
+            () -> Watchers.of(voters.subList(0, voters.size() - stoppedVoters.size())));
     removals = image.removals();
     shards = image.shards();
     charter = image.charter();
@@ -167,7 +202,9 @@ public final class AgreedView implements View {
     Stream<Member> going =
         decree.removed().stream()
             .filter(_ -> decree.wallMs() != 0)
-            .map(removed -> asGone(requireNonNull(roster.get(removed)), decree.wallMs()));
+            .map(removed -> requireNonNull(roster.get(removed)))
+            .filter(removed -> !removed.workerOnly())
+            .map(removed -> asGone(removed, decree.wallMs()));
     Multiset<Member.State> seen = EnumMultiset.create(Member.State.class);
     return Stream.concat(going, gone.stream())
         .filter(member -> admitted.stream().noneMatch(newcomer -> newcomer.succeeds(member)))
@@ -225,6 +262,16 @@ public final class AgreedView implements View {
     return other == pool ? this : new AgreedView(imageIn(other), roster);
   }
 
+  @Override
+  public boolean isExcerpt() {
+    return keepers != null;
+  }
+
+  @Override
+  public boolean large() {
+    return keepers == null ? View.super.large() : keepers.large();
+  }
+
   /** Tells this view from every other of its pool. */
   public long id() {
     return id;
@@ -244,6 +291,11 @@ public final class AgreedView implements View {
   @Override
   public List<Member> voters() {
     return voters;
+  }
+
+  @Override
+  public Watchers watchers() {
+    return watchers.get();
   }
 
   /** They are the last of the voters. */

@@ -109,6 +109,7 @@ final class Duties {
       case WorkerMessage.Notice notice -> worker.receive(from, notice);
       case WorkerMessage.AskPrice ask -> worker.receive(from, ask);
       case WorkerMessage.Reserve reserve -> worker.receive(reserve);
+      case WorkerMessage.Evict evict -> worker.receive(evict);
       case WorkerMessage.Declined declined -> worker.receive(declined);
       case CallMessage.Answer answer -> keeper.receive(from, answer);
       case CallMessage.ReadFeed read -> answer(() -> rpcServer.receive(from, read));
@@ -122,6 +123,7 @@ final class Duties {
           answerForRun(from, call.id(), worker.controls().requeue(call.task(), call.attempt()));
       case CallMessage.FindCall find -> answer(() -> rpcServer.receive(from, find));
       case CallMessage.ReadRevision read -> answer(() -> rpcServer.receive(from, read));
+      case CallMessage.ReadView read -> answer(() -> rpcServer.receive(from, read));
       case CallMessage.ReadLoad read -> answer(() -> rpcServer.receive(from, read));
       case CallMessage.Call call -> {
         if (call.epoch() > router.view().epoch()) {

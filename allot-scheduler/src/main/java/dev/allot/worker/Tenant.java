@@ -1,8 +1,11 @@
 package dev.allot.worker;
 
+import dev.allot.task.Preemption;
 import dev.allot.task.Standing;
 import dev.allot.task.Urgency;
+import dev.allot.task.Victim;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A task at its worker, as those see it who divide the peer's slots, memory and devices. */
 interface Tenant {
@@ -51,8 +54,26 @@ interface Tenant {
 
   void setCeilingMb(long ceilingMb);
 
+  default Preemption preemption() {
+    return Preemption.FORBIDDEN;
+  }
+
+  /** Null unless it may be evicted now. */
+  default @Nullable Victim asVictim() {
+    return null;
+  }
+
   default boolean firm() {
     return !slowable() || standing().firm();
+  }
+
+  default double givenSlots() {
+    return paused() ? 0 : slots() * speed();
+  }
+
+  /** Whether the other could take its place. */
+  default boolean alike(Tenant other) {
+    return lane() == other.lane() && slots() == other.slots() && devices().equals(other.devices());
   }
 
   default boolean perhapsSure() {

@@ -44,7 +44,8 @@ public final class Sentinel {
   private final Alarm step;
   private final Set<PeerId> doubted = new LinkedHashSet<>();
   private final Expiring<PeerId, PeerId> foundSilent;
-  private boolean onDuty;
+  private final Expiring<PeerId, PeerId> told;
+private boolean onDuty;
   private boolean polledAll;
   private long steppedAtMs;
 
@@ -56,7 +57,8 @@ public final class Sentinel {
     jury = new Jury(self, propose);
     polls = new Polls(self, health);
     probations = new Probations(self, polls, submit);
-    step = new Alarm(self, this::step);
+    told = new Expiring<>(self, MAX_VERDICTS);
+step = new Alarm(self, this::step);
     foundSilent = new Expiring<>(self, MAX_VERDICTS);
   }
 
@@ -94,9 +96,13 @@ public final class Sentinel {
     }
   }
 
-  /** Any member may tell the sentinels of its doubt, as they look for themselves. */
+  /** Any member may raise a doubt, as the sentinels look for themselves. A worker's goes by its watchers, or hundreds would dial the sentinels at once. */
   public void tell(List<PeerId> peers) {
-    sentinels().forEach(to -> self.send(to.address(), to.id(), new MembershipMessage.Doubt(peers)));
+    List<PeerId> news = peers.stream().filter(peer -> !told.has(peer)).toList();
+if (news.isEmpty()) { return; }
+news.forEach(peer -> told.put(peer, peer, STEP_MS));
+List<Member> hearers = self.workerOnly() ? self.view().watchers().usualOf(self.id()) : sentinels();
+hearers.forEach(to -> self.send(to.address(), to.id(), new MembershipMessage.Doubt(news)));
   }
 
   public void receive(PeerId from, MembershipMessage.Poll poll) {
@@ -116,7 +122,9 @@ public final class Sentinel {
     doubted.remove(from);
   }
 
-  public void receive(MembershipMessage.Doubt doubt) {
+  public void receive(PeerId from, MembershipMessage.Doubt doubt) {
+Member doubter = self.admitted() && !self.workerOnly() ? self.view().member(from) : null;
+if (doubter != null && doubter.workerOnly()) { tell(doubt.peers()); return; }
     // Where peers are starved, each move of a shard would bring on the next.
     if (!onDuty || health.allowanceMs() > MOST_ALLOWANCE_MS) {
       return;

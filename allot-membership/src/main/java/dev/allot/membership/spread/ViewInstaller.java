@@ -30,7 +30,9 @@ public final class ViewInstaller {
     if (wasAdmitted) {
       parts.heartbeats.noteArrivals(self.view(), steps);
     }
+    AgreedView before = self.hasView() ? self.view() : null;
     self.hold(next);
+    parts.briefings.viewChanged(before, steps);
     self.observe(new ViewInstalled(next));
     if (wasSeated || self.seated()) {
       self.disk().setView(next, steps);
@@ -58,18 +60,21 @@ public final class ViewInstaller {
         self.log("admitted as " + self.id() + " by epoch " + next.epoch());
       }
       if (!sameMembers) {
-        membersChanged();
+        membersChanged(steps);
       }
+      parts.wards.viewChanged();
       parts.standing.viewChanged();
       listener.viewChanged(next);
       parts.refresher.answer();
     }
   }
 
-  private void membersChanged() {
+  private void membersChanged(List<Decree> steps) {
     parts.liveness.viewChanged();
     parts.witnesses.membersChanged();
     parts.heartbeats.membersChanged();
+    parts.checkIns.membersChanged();
+    parts.wards.membersChanged(steps);
     parts.sponsor.viewChanged();
     parts.proposer.membersChanged();
     parts.joiner.rememberContacts();

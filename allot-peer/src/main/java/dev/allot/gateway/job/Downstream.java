@@ -10,6 +10,7 @@ import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import dev.allot.api.ApiError;
 import dev.allot.api.Job;
+import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -78,23 +79,17 @@ final class Downstream {
       return;
     }
     List<JobRef> next = new ArrayList<>();
-    List<ApiError> errors = new ArrayList<>();
-    homes.call(
+    homes.read(
         lanes,
         unread,
-        name -> name,
-        new Homes.Errand<>(
-            some -> new Request.ReadSuccessors(lanes.version(), some),
-            Response.SuccessorsRead.class,
-            (_, answer) -> answer.jobs().forEach(node -> add(node, next)),
-            (_, failure) -> errors.add(failure.toError())),
-        () -> {
-          if (errors.isEmpty()) {
-            read(next, then, onError);
-          } else {
-            onError.accept(errors.getFirst());
-          }
-        });
+        some -> new Request.ReadSuccessors(lanes.version(), some),
+        Response.SuccessorsRead.class,
+        Reply.of(
+            answers -> {
+              answers.values().forEach(answer -> answer.jobs().forEach(node -> add(node, next)));
+              read(next, then, onError);
+            },
+            onError));
   }
 
   private void add(Successors.Node node, List<JobRef> next) {

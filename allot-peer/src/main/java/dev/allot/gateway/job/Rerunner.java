@@ -28,8 +28,6 @@ import dev.allot.gateway.submit.KeyConflicts;
 import dev.allot.gateway.submit.Submitter;
 import dev.allot.gateway.task.TaskLister;
 import dev.allot.lane.Lane;
-import dev.allot.routing.Router;
-import dev.allot.rpc.RpcClient;
 import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.record.JobRecord;
@@ -56,8 +54,7 @@ public final class Rerunner {
       Set.of(Task.State.FAILED, Task.State.CANCELLED, Task.State.LOST);
 
   private final Loop loop;
-  private final Router router;
-  private final Homes homes;
+
   private final JobCalls jobs;
   private final TaskLister lister;
   private final Submitter submitter;
@@ -74,20 +71,13 @@ public final class Rerunner {
   record Cursor(boolean sending, @Nullable String listing, long seen, long wanted, long chosen) {}
 
   public Rerunner(
-      Loop loop,
-      Router router,
-      RpcClient rpc,
-      JobCalls jobs,
-      TaskLister lister,
-      Submitter submitter,
-      KeyConflicts conflicts) {
+      Loop loop, JobCalls jobs, TaskLister lister, Submitter submitter, KeyConflicts conflicts) {
+
     this.conflicts = conflicts;
     this.loop = loop;
-    this.router = router;
     this.jobs = jobs;
     this.lister = lister;
     this.submitter = submitter;
-    homes = new Homes(rpc);
   }
 
   /** The caller must have seen the latest view. */
@@ -131,8 +121,8 @@ public final class Rerunner {
         origin,
         Reply.of(
             counted ->
-                homes.find(
-                    router.view().charter().lanes(),
+                jobs.homes.find(
+                    jobs.lanes(),
                     List.of(origin, rerun),
                     Reply.of(
                         found -> {
@@ -260,8 +250,7 @@ public final class Rerunner {
         return;
       }
       // A lane that was once a group also lists its former children's tasks.
-      String sentTo =
-          router.view().charter().lanes().get(requireNonNull(link).origin().lane()).sentTo();
+      String sentTo = jobs.lanes().get(requireNonNull(link).origin().lane()).sentTo();
       List<Task> tasks =
           page.tasks().stream()
               .filter(task -> task.lane().equals(sentTo) && !task.wasSkipped())

@@ -8,6 +8,7 @@ import dev.allot.api.Reply;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
 import dev.allot.env.Room;
+import dev.allot.gateway.WholeViews;
 import dev.allot.lane.Lane;
 import dev.allot.routing.Router;
 import dev.allot.rpc.CallMessage;
@@ -31,10 +32,13 @@ public final class StatusReader {
   private final PeerId self;
   private final Router router;
   private final RpcClient rpc;
+  private final WholeViews whole;
   private final PeerCalls peers;
   private final LaneCounter counter;
 
-  public StatusReader(Context context, Router router, RpcClient rpc, PeerCalls peers) {
+  public StatusReader(
+      Context context, Router router, RpcClient rpc, WholeViews whole, PeerCalls peers) {
+    this.whole = whole;
     this.peers = peers;
     this.self = context.self();
     this.router = router;
@@ -43,6 +47,10 @@ public final class StatusReader {
   }
 
   public void status(boolean ready, List<String> waitingFor, Reply<PoolStatus> reply) {
+    withWidestView(view -> status(view.slots(), ready, waitingFor, reply));
+  }
+
+  private void status(int slots, boolean ready, List<String> waitingFor, Reply<PoolStatus> reply) {
     hear(
         loads -> {
           Set<Integer> serving = Set.copyOf(loads.serving());
@@ -50,32 +58,43 @@ public final class StatusReader {
           counter.recount(
               heard,
               serving,
-              lanes -> {
-                View view = router.view();
-                PeerList list = peers.list();
-                PoolStatus.Lane all = PoolStatus.Lane.sum("", lanes);
-                reply.ok(
-                    new PoolStatus(
-                        self.toString(),
-                        ready,
-                        view.epoch(),
-                        view.members().size(),
-                        view.slots(),
-                        all.running(),
-                        lanes,
-                        shardsOf(view, serving),
-                        waitingFor,
-                        all.suspended(),
-                        // Dues come by gossip, so they are compared with use of the same age.
-                        PoolStatus.Borrower.among(heard),
-                        Streams.concat(
-                                loads.troubles().stream(), slowPeers(view), silentPeers(view))
-                            .toList(),
-                        list.slotsOpen(),
-                        list.unavailable(),
-                        ZoneRisks.of(view.roster().stable(), view.voters(), view.shards())));
-              });
+              slots,
+              lanes ->
+                  withWidestView(
+                      view -> {
+                        PeerList list = peers.listOf(view);
+                        PoolStatus.Lane all = PoolStatus.Lane.sum("", lanes);
+                        reply.ok(
+                            new PoolStatus(
+                                self.toString(),
+                                ready,
+                                view.epoch(),
+                                view.members().size(),
+                                view.slots(),
+                                all.running(),
+                                lanes,
+                                shardsOf(view, serving),
+                                waitingFor,
+                                all.suspended(),
+                                // Dues come by gossip, and so must the use beside them.
+                                PoolStatus.Borrower.among(heard),
+                                Streams.concat(loads.troubles().stream(), slowPeers(view), silentPeers(view)).toList(),
+                                list.slotsOpen(),
+                                list.unavailable(),
+                                risksOf(view)));
+                      }));
         });
+  }
+
+  /** A worker that is cut off must still say so, by the few members that it knows. */
+  private void withWidestView(Consumer<View> then) {
+    whole.get(Reply.of(then, _ -> then.accept(router.view())));
+  }
+
+  private static List<String> risksOf(View view) {
+    return view.isExcerpt()
+        ? List.of()
+        : ZoneRisks.of(view.roster().stable(), view.voters(), view.shards());
   }
 
   private void hear(Consumer<Response.Loads> then) {

@@ -27,11 +27,12 @@ public final class JobHome {
   public final Registry registry;
   public final WaitGraph waits;
   public final Successors successors;
+  public final Followers followers;
 
   private final ShardState state;
   private final JobMail mail;
   private final GapChecks checks;
-  private final Followers followers;
+
   private long retentionMs = Long.MAX_VALUE;
   private long sweptAtAgeMs;
   private byte @Nullable [] sweepFrom;
@@ -84,25 +85,16 @@ public final class JobHome {
 
   public void receive(int shard, Letter.CensusReturn answer) {
     JobRecord record = records.find(answer.of().job());
-    RecordRow.Census census = record == null ? null : record.census;
-    if (record != null && census != null && census.endings() == answer.of().endings()) {
+    if (record != null) {
       record.count(shard, answer.tally());
-      if (answer.tally().unfinished() == 0) {
-        record.census =
-            new RecordRow.Census(
-                census.endings(),
-                census.awaited().stream().filter(other -> other != shard).toList());
+      if (record.census != null && answer.tally().unfinished() == 0) {
+        record.census = record.census.answeredBy(shard, answer.of().endings());
+      }
+      if (record.recount != null) {
+        record.recount = record.recount.answeredBy(shard, answer.of().endings());
       }
       records.save(record);
     }
-  }
-
-  public void receive(int shard, Letter.Follow follow) {
-    followers.receive(shard, follow);
-  }
-
-  public void receive(int shard, Letter.Unfollow unfollow) {
-    followers.receive(shard, unfollow);
   }
 
   public void receive(Letter.Notify notify) {
@@ -169,6 +161,10 @@ public final class JobHome {
         from,
         record -> {
           if (record.ref.livesIn(state.lanes)) {
+            if (record.recounting()) {
+              records.recount(record);
+              records.save(record);
+            }
             spreadControl(record);
             for (int shard : shardsOf(record.ref)) {
               mail.post(shard, new Letter.FindTasks(record.ref, record.tasksOn(shard), List.of()));

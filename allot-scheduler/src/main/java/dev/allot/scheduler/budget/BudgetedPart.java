@@ -151,8 +151,10 @@ public final class BudgetedPart {
   /** Reads its backlog, and carries out the grants that it can. Answers whether any is left. */
   boolean refresh() {
     for (Backlog.Refusal refusal : backlog.takeRefusals()) {
-      // A worker that has no room for a call may still have it for a grant.
-      if (!calls.refused(refusal.worker(), loop.nowMs()) || refusal.obstacle() == null) {
+      // A worker that has no room for a call may still have it for a grant, and one refusal may be
+      // a race.
+      boolean again = calls.refusedLately(refusal.worker(), loop.nowMs());
+      if ((!calls.refused(refusal.worker(), loop.nowMs()) && again) || refusal.obstacle() == null) {
         avoid.add(refusal.worker());
       }
     }
@@ -251,11 +253,15 @@ public final class BudgetedPart {
   boolean tick(boolean topUps) {
     long nowMs = loop.nowMs();
     meter.tick(nowMs - tickedAtMs);
+    boolean repays =
+        meter
+            .evictions()
+            .repay(pool.due(lane) * (double) (nowMs - tickedAtMs), pool.wastedMs(lane));
     tickedAtMs = nowMs;
     purse.holdFloat(0);
     boolean active = meter.claimedSlots() > 0 || backlog.waitingTasks() > 0 || !pending.isEmpty();
     boolean toldActive = told != null && (!told.shapes().isEmpty() || told.waitingTasks() > 0);
-    if (!active && !toldActive && Math.abs(lagMs()) < NO_LAG_MS) {
+    if (!active && !toldActive && !repays && Math.abs(lagMs()) < NO_LAG_MS) {
       return false;
     }
     followDecider();
@@ -317,7 +323,14 @@ public final class BudgetedPart {
             backlog.waitingTasks(),
             lagMs(),
             meter.endedAtWallMs(),
-            List.copyOf(avoid));
+            List.copyOf(avoid),
+            meter
+                .evictions()
+                .read(
+                    shard,
+                    lane,
+                    meter.gainedSlots() > 0 || pool.settings(lane).capped(),
+                    loop.nowMs()));
     avoid.clear();
     toldAtMs = loop.nowMs();
     owner.mail.report(decider, told);

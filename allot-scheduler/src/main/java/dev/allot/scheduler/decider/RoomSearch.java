@@ -33,6 +33,9 @@ final class RoomSearch {
 
   long reservingSinceMs;
 
+  /** Until then it is owed the room that one of its tasks has freed. */
+  long keptUntilMs;
+
   private final Set<PeerId> unanswered = new HashSet<>();
   private final Map<PeerId, Quote> inVain = new LinkedHashMap<>();
   private List<Quote> quotes = new ArrayList<>();
@@ -55,7 +58,7 @@ final class RoomSearch {
           : new Quote(
               peer,
               new OwnerMessage.Price(
-                  price.lane(), price.round(), null, free, 0, price.occupancy()));
+                  price.lane(), price.round(), null, free, 0, price.occupancy(), null));
     }
   }
 

@@ -1,0 +1,207 @@
+package dev.allot.membership.detector;
+
+import dev.allot.env.Address;
+import dev.allot.env.PeerId;
+import dev.allot.membership.Alarm;
+import dev.allot.membership.MembershipMessage.CheckIn;
+import dev.allot.membership.MembershipMessage.CheckedIn;
+import dev.allot.membership.MembershipMessage.Dismissed;
+import dev.allot.membership.Petition;
+import dev.allot.membership.Petition.Attendance;
+import dev.allot.membership.Self;
+import dev.allot.membership.spread.Briefings;
+import dev.allot.view.Decree;
+import dev.allot.view.Member;
+import dev.allot.view.Watchers;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The workers that this voter watches: those that the view makes it answer for, and those that
+ * visit it because they do not hear their own watchers. It says nothing while all is as usual.
+ */
+public final class Wards {
+  private static final long MISSING_AFTER_MS = 1000;
+  private static final long REPORT_EVERY_MS = 500;
+
+  /** Lets the refusals of one mass failure share a report. */
+  private static final long GATHER_MS = 20;
+
+  /** A new owner has shards to open, and must not spend its first milliseconds on sending news. */
+  private static final int BRIEFINGS_PER_MS = 32;
+
+  private final Self self;
+  private final LocalHealth health;
+  private final VoterLiveness liveness;
+  private final Consumer<Petition> submit;
+  private final Briefings briefings;
+  private final Alarm nextReport;
+  private final Alarm nextBriefings;
+  private final SequencedSet<PeerId> untold = new LinkedHashSet<>();
+  private final Map<PeerId, Ward> wards = new LinkedHashMap<>();
+  private Watchers watchers = Watchers.of(List.of());
+  private boolean reportStands;
+
+  private static final class Ward {
+    boolean answeredFor;
+    boolean refused;
+    boolean follows;
+    long dueAtMs;
+    long toldEpoch;
+    @Nullable Address heardAt;
+  }
+
+  public Wards(
+      Self self,
+      LocalHealth health,
+      VoterLiveness liveness,
+      Briefings briefings,
+      Consumer<Petition> submit) {
+    this.self = self;
+    this.health = health;
+    this.liveness = liveness;
+    this.submit = submit;
+    this.briefings = briefings;
+    nextReport = new Alarm(self, this::report);
+    nextBriefings = new Alarm(self, this::briefSome);
+  }
+
+  /** The steps are those that led to the view, if they are known. */
+  public void membersChanged(List<Decree> steps) {
+    if (self.workerOnly() || (!self.seated() && wards.isEmpty())) {
+      return;
+    }
+    boolean reshuffled = steps.isEmpty() || !watchers.equals(self.view().watchers());
+    watchers = self.view().watchers();
+    if (reshuffled) {
+      wards.keySet().removeIf(id -> self.view().member(id) == null);
+      self.view().members().forEach(this::place);
+      return;
+    }
+    for (Decree step : steps) {
+      step.members().forEach(this::place);
+      step.removed().forEach(this::dismiss);
+    }
+  }
+
+  /** A worker that has drained exits as soon as it hears this. */
+  private void dismiss(PeerId worker) {
+    Ward ward = wards.remove(worker);
+    if (ward != null && ward.heardAt != null && !missing(ward)) {
+      self.send(ward.heardAt, worker, new Dismissed(self.address(), false));
+    }
+  }
+
+  private void place(Member member) {
+    if (!member.workerOnly()) {
+      return;
+    }
+    boolean own =
+        watchers.answerableFor(member.id()).stream()
+            .anyMatch(voter -> voter.id().equals(self.id()));
+    Ward ward = own ? wards.computeIfAbsent(member.id(), _ -> newWard()) : wards.get(member.id());
+    if (ward != null) {
+      ward.answeredFor = own;
+    }
+  }
+
+  private Ward newWard() {
+    Ward ward = new Ward();
+    ward.dueAtMs = self.nowMs() + Heartbeats.NEW_LINK_GRACE_MS;
+    nextReport.setWithinMs(REPORT_EVERY_MS);
+    return ward;
+  }
+
+  public void receive(PeerId from, CheckIn checkIn) {
+    if (checkIn.hears() && self.view().member(from) != null) {
+      if (!wards.containsKey(from)) {
+        nextReport.setWithinMs(GATHER_MS);
+      }
+      Ward ward = wards.computeIfAbsent(from, _ -> newWard());
+      ward.dueAtMs = self.nowMs() + checkIn.nextInMs();
+      ward.refused = false;
+      ward.follows = checkIn.follows();
+      ward.toldEpoch = checkIn.epoch();
+      ward.heardAt = checkIn.replyTo();
+    }
+    long majorityAgeMs = self.nowMs() - liveness.majorityAtMs();
+    self.send(
+        checkIn.replyTo(),
+        from,
+        new CheckedIn(briefings.epochFor(from), checkIn.sentAtMs(), majorityAgeMs, self.address()));
+  }
+
+  /** Tells the workers that follow this watcher what concerns them. */
+  public void viewChanged() {
+    wards.forEach(
+        (id, ward) -> {
+          if (ward.follows && !missing(ward) && briefings.epochFor(id) > ward.toldEpoch) {
+            untold.add(id);
+          }
+        });
+    if (!untold.isEmpty()) {
+      nextBriefings.setWithinMs(0);
+    }
+  }
+
+  private void briefSome() {
+    for (int left = BRIEFINGS_PER_MS; left > 0 && !untold.isEmpty(); left--) {
+      Member worker = self.view().member(untold.removeFirst());
+      Ward ward = worker == null ? null : wards.get(worker.id());
+      if (worker != null && ward != null && ward.toldEpoch < self.epoch()) {
+        self.send(worker.address(), worker.id(), briefings.since(ward.toldEpoch, worker));
+        ward.toldEpoch = self.epoch();
+      }
+    }
+    if (!untold.isEmpty()) {
+      nextBriefings.setInMs(1);
+    }
+  }
+
+  public void refused(Address address) {
+    for (Member member : self.view().roster().at(address)) {
+      Ward ward = wards.get(member.id());
+      if (ward != null && !ward.refused) {
+        ward.refused = true;
+        nextReport.setWithinMs(GATHER_MS);
+      }
+    }
+  }
+
+  private boolean missing(Ward ward) {
+    long lateMs = self.nowMs() - Math.max(ward.dueAtMs, health.awakeSinceMs());
+    return ward.refused || lateMs > MISSING_AFTER_MS + health.patienceMs();
+  }
+
+  private void report() {
+    wards.values().removeIf(ward -> !ward.answeredFor && missing(ward));
+    List<PeerId> missing = new ArrayList<>();
+    List<PeerId> refused = new ArrayList<>();
+    List<PeerId> visiting = new ArrayList<>();
+    wards.forEach(
+        (id, ward) -> {
+          if (!ward.answeredFor) {
+            visiting.add(id);
+          } else if (missing(ward) && self.view().trusts(id)) {
+            missing.add(id);
+            if (ward.refused) {
+              refused.add(id);
+            }
+          }
+        });
+    boolean unusual = !missing.isEmpty() || !visiting.isEmpty();
+    if (unusual || reportStands) {
+      submit.accept(new Attendance(self.id(), self.epoch(), missing, refused, visiting));
+    }
+    reportStands = unusual;
+    if (!wards.isEmpty()) {
+      nextReport.setInMs(REPORT_EVERY_MS);
+    }
+  }
+}
