@@ -1,5 +1,6 @@
 package dev.allot.sim.swarm;
 
+import static java.util.Objects.requireNonNull;
 import dev.allot.sim.check.Promise;
 import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.pool.SimulatedHost;
@@ -78,14 +79,18 @@ record WorkerFaults(SimulatedPool pool, ViewCheck views, List<Workload.Group> mo
     Faults.Strike strike = strike();
     boolean harmed =
         pool.await(
-            () -> !stable.stream().map(Member::id).allMatch(views.latest()::trusts),
+            () -> stable.stream().anyMatch(this::isWorseOff),
             dice.between(1000, 30_000));
     strike.undo().run();
     Promise.PROGRESS.require(!harmed, "a stable peer paid for this: %s", strike.description());
     return strike.description();
   }
 
-  private List<SimulatedHost> workers() {
+  private boolean isWorseOff(Member before) {
+return !views.latest().trusts(before.id()) || (!before.onProbation() && requireNonNull(views.latest().member(before.id())).onProbation());
+}
+
+private List<SimulatedHost> workers() {
     return pool.hosts().stream().filter(host -> host.group().workerOnly()).toList();
   }
 }
