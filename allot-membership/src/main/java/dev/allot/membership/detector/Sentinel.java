@@ -33,38 +33,33 @@ public final class Sentinel {
   private static final long STEP_MS = 20;
 
   private static final long VERDICT_LIFE_MS = 1000;
-  private static final long DEFENCE_LIFE_MS = 400;
-private static final int MAX_REMEMBERED = 4096;
+  private static final int MAX_VERDICTS = 4096;
   private static final long MOST_ALLOWANCE_MS = 500;
 
   private final Self self;
   private final LocalHealth health;
   private final Jury jury;
-private final Consumer<Petition> propose;
   private final Polls polls;
   private final Probations probations;
   private final Alarm step;
   private final Set<PeerId> doubted = new LinkedHashSet<>();
   private final Expiring<PeerId, PeerId> foundSilent;
   private final Expiring<PeerId, PeerId> told;
-private final Expiring<PeerId, Long> accusedAtMs;
 private boolean onDuty;
   private boolean polledAll;
   private long steppedAtMs;
 
-  /** {@code propose} takes a petition to this voter, and {@code submit} to the usual proposer. */
+  /** {@code propose} starts a ballot here, and {@code submit} at the usual proposer. */
   public Sentinel(
       Self self, LocalHealth health, Consumer<Petition> propose, Consumer<Petition> submit) {
     this.self = self;
     this.health = health;
-    this.propose = propose;
-jury = new Jury(self, propose);
+    jury = new Jury(self, propose);
     polls = new Polls(self, health);
     probations = new Probations(self, polls, submit);
-    told = new Expiring<>(self, MAX_REMEMBERED);
-accusedAtMs = new Expiring<>(self, MAX_REMEMBERED);
+    told = new Expiring<>(self, MAX_VERDICTS);
 step = new Alarm(self, this::step);
-    foundSilent = new Expiring<>(self, MAX_REMEMBERED);
+    foundSilent = new Expiring<>(self, MAX_VERDICTS);
   }
 
   /** The first voter of each zone, then the second, and so on. */
@@ -110,14 +105,7 @@ List<Member> hearers = self.workerOnly() ? self.view().watchers().usualOf(self.i
 hearers.forEach(to -> self.send(to.address(), to.id(), new MembershipMessage.Doubt(news)));
   }
 
-  /** An accused peer's own defence may wait for a new link, while this one is open. */
-public void hearDefence(PeerId subject) {
-if (onDuty && open(subject) && !accusedAtMs.has(subject)) {
-accusedAtMs.put(subject, self.nowMs(), DEFENCE_LIFE_MS);
-polls.poll(subject);
-}}
-
-public void receive(PeerId from, MembershipMessage.Poll poll) {
+  public void receive(PeerId from, MembershipMessage.Poll poll) {
     Member sentinel = self.admitted() ? self.view().member(from) : null;
     if (sentinel != null) {
       self.send(sentinel.address(), from, new MembershipMessage.Polled(poll.sentAtMs()));
@@ -131,8 +119,6 @@ public void receive(PeerId from, MembershipMessage.Poll poll) {
       polls.learnFrom(lateMs);
     }
     probations.answered(from, lateMs);
-Long accusedAt = accusedAtMs.get(from);
-if (accusedAt != null && answer.echoMs() >= accusedAt) { propose.accept(new Petition.Presence(from)); }
     doubted.remove(from);
   }
 
