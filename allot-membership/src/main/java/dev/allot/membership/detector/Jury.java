@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 
 /**
  * Weighs the sentinels' findings. One that loses packets finds many peers silent, so none is
- * believed alone: a doubted peer needs two, and any other needs most of those that answer.
+ * believed alone while another answers: a doubted peer needs two, and any other needs most of those that answer.
  */
 final class Jury {
   private static final long GATHER_MS = 25;
@@ -52,7 +52,7 @@ final class Jury {
   }
 
   private long most(FoundSilent own) {
-    return Math.max(2, sentinels.stream().filter(id -> !own.silent().contains(id)).count() / 2 + 1);
+    return sentinels.stream().filter(id -> !own.silent().contains(id)).count() / 2 + 1;
   }
 
   private void sit() {
@@ -65,7 +65,7 @@ final class Jury {
     long most = most(own);
     List<PeerId> silent =
         own.silent().stream()
-            .filter(id -> votes.count(id) >= (own.doubted().contains(id) ? 2 : most))
+            .filter(id -> votes.count(id) >= (own.doubted().contains(id) ? Math.min(2, most) : most))
             .toList();
     if (own.doubted().stream().anyMatch(silent::contains)) {
       long before =

@@ -18,7 +18,7 @@ import java.util.Set;
  * measures their distances, so that a quick one can tell silence from either.
  */
 final class Polls {
-  private static final long LEAST_PATIENCE_MS = 60;
+  static final long LEAST_PATIENCE_MS = 60;
   private static final long MOST_PATIENCE_MS = 1000;
 
   /** Halves what false alarms have added in about ten minutes. */

@@ -132,7 +132,9 @@ final class Probations {
     if (made == null) {
       return;
     }
-    if (lateMs > polls.patienceMs()) {
+    // A lossy peer teaches the sentinels patience, and must not pass on that.
+boolean relapsed = made.stage == Member.Probation.SILENT && made.runNeeded > FIRST_RUN;
+if (lateMs > (relapsed && fewAreSilent ? Polls.LEAST_PATIENCE_MS : polls.patienceMs())) {
       made.breakRun();
       return;
     }
