@@ -1,6 +1,5 @@
 package dev.allot.membership;
 
-import java.util.List;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.membership.MembershipMessage.Beat;
@@ -68,9 +67,7 @@ final class Inbox {
       }
       case MembershipMessage.Doubt doubt -> parts.sentinel.receive(from, doubt);
       case MembershipMessage.FoundSilent finding -> parts.sentinel.receive(from, finding);
-      case MembershipMessage.Accused accused -> parts.sentinel.receive(from, accused);
-case MembershipMessage.Vouched(PeerId peer) -> parts.proposer.take(List.of(new Petition.Presence(peer)));
-case MembershipMessage.Poll poll -> parts.sentinel.receive(from, poll);
+      case MembershipMessage.Poll poll -> parts.sentinel.receive(from, poll);
       case MembershipMessage.Polled answer -> parts.sentinel.receive(from, answer);
       case PetitionReceipt receipt -> parts.forwarder.receive(receipt);
       case Latest latest -> {

@@ -77,13 +77,7 @@ public sealed interface MembershipMessage extends Message {
   record CheckedIn(long epoch, long echoMs, long majorityAgeMs, Address watcher)
       implements MembershipMessage {}
 
-  /** Asks a sentinel to speak for this peer, if it answers a poll. */
-record Accused(PeerId peer) implements MembershipMessage {}
-
-/** It has answered. */
-record Vouched(PeerId peer) implements MembershipMessage {}
-
-/** Petitions on their way to a proposer. With none, it only asks for a receipt. */
+  /** Petitions on their way to a proposer. With none, it only asks for a receipt. */
   record Petitions(
       long pool,
       Ancestry ancestry,

@@ -1,6 +1,5 @@
 package dev.allot.membership;
 
-import dev.allot.env.PeerId;
 import dev.allot.env.Loop;
 import dev.allot.membership.consensus.Acceptor;
 import dev.allot.membership.consensus.PetitionForwarder;
@@ -64,7 +63,7 @@ public final class Parts {
     roomMaker = new RoomMaker(self);
     Crowding crowding = new Crowding(self);
     removalPolicy = new RemovalPolicy(self, health, crowding);
-    SuspicionPolicy suspicionPolicy = new SuspicionPolicy(self, witnesses, removalPolicy, this::askAfter);
+    SuspicionPolicy suspicionPolicy = new SuspicionPolicy(self, witnesses, removalPolicy);
     proposer = new Proposer(self, suspicionPolicy, removalPolicy, crowding, feed, joiner);
     forwarder = new PetitionForwarder(self, proposer, health, liveness, checkIns);
     standing = new OwnStanding(self, health, heartbeats, checkIns, liveness, forwarder, feed);
@@ -76,9 +75,7 @@ public final class Parts {
     operator = new OperatorRequests(self, feed, joiner);
   }
 
-  private void askAfter(PeerId accused) { sentinel.vouching.askAfter(accused); }
-
-private void submit(Petition petition) {
+  private void submit(Petition petition) {
     forwarder.submit(petition);
   }
 }

@@ -36,8 +36,7 @@ public final class Sentinel {
   private static final int MAX_VERDICTS = 4096;
   private static final long MOST_ALLOWANCE_MS = 500;
 
-  public final Vouching vouching;
-private final Self self;
+  private final Self self;
   private final LocalHealth health;
   private final Jury jury;
   private final Polls polls;
@@ -55,12 +54,10 @@ private boolean onDuty;
       Self self, LocalHealth health, Consumer<Petition> propose, Consumer<Petition> submit) {
     this.self = self;
     this.health = health;
-    
-jury = new Jury(self, propose);
+    jury = new Jury(self, propose);
     polls = new Polls(self, health);
     probations = new Probations(self, polls, submit);
     told = new Expiring<>(self, MAX_VERDICTS);
-vouching = new Vouching(self, polls, this::sentinels);
 step = new Alarm(self, this::step);
     foundSilent = new Expiring<>(self, MAX_VERDICTS);
   }
@@ -108,9 +105,7 @@ List<Member> hearers = self.workerOnly() ? self.view().watchers().usualOf(self.i
 hearers.forEach(to -> self.send(to.address(), to.id(), new MembershipMessage.Doubt(news)));
   }
 
-  public void receive(PeerId from, MembershipMessage.Accused accused) { if (onDuty && open(accused.peer())) { vouching.receive(from, accused); } }
-
-public void receive(PeerId from, MembershipMessage.Poll poll) {
+  public void receive(PeerId from, MembershipMessage.Poll poll) {
     Member sentinel = self.admitted() ? self.view().member(from) : null;
     if (sentinel != null) {
       self.send(sentinel.address(), from, new MembershipMessage.Polled(poll.sentAtMs()));
@@ -124,7 +119,6 @@ public void receive(PeerId from, MembershipMessage.Poll poll) {
       polls.learnFrom(lateMs);
     }
     probations.answered(from, lateMs);
-vouching.answered(from);
     doubted.remove(from);
   }
 

@@ -1,6 +1,5 @@
 package dev.allot.membership.detector;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.PeerId;
@@ -57,14 +56,13 @@ public final class SuspicionPolicy {
   private final Self self;
   private final Witnesses witnesses;
   private final RemovalPolicy removalPolicy;
-private final Consumer<PeerId> askAfter;
   private final Expiring<PeerId, Boolean> present;
   private final Expiring<Dispute, Charge> charges;
 
   private long calmAtMs;
   private boolean manyAccused;
 
-  public SuspicionPolicy(Self self, Witnesses witnesses, RemovalPolicy removalPolicy, Consumer<PeerId> askAfter) { this.askAfter = askAfter;
+  public SuspicionPolicy(Self self, Witnesses witnesses, RemovalPolicy removalPolicy) {
     this.self = self;
     this.witnesses = witnesses;
     this.removalPolicy = removalPolicy;
@@ -84,7 +82,6 @@ private final Consumer<PeerId> askAfter;
   public void hear(Accusation accusation) {
     if (accusation.evidence() != Evidence.REFUSED) {
       notePresent(accusation.accuser());
-askAfter.accept(accusation.subject());
     }
     Dispute dispute = new Dispute(accusation.accuser(), accusation.subject());
     Charge earlier = charges.get(dispute);
