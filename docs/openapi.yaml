@@ -26,6 +26,14 @@ paths:
           in: query
           description: Only these states, such as `waiting,running`.
           schema: {type: string}
+        - name: tag
+          in: query
+          description: Only tasks that have this tag, as `NAME=VALUE`.
+          schema: {type: string}
+        - name: finished_since_ms
+          in: query
+          description: Leaves out the tasks that finished before this time.
+          schema: {type: integer}
         - name: host
           in: query
           description: Only tasks that run on this machine, or got their result from it.

@@ -26,7 +26,7 @@ class Jobs(SlurmTestCase):
             self.assertRegex(self.fails(f"sbatch {option} --wrap true"), f"{name}.* not supported")
         self.assertIn("lab/genes", self.fails("sbatch -A other --wrap true"))
         warned = self.ok("sbatch -A genes --mail-user a@example.org --wrap true 2>&1")
-        self.assertRegex(warned, "warning: --mail-user is ignored.*\nSubmitted")
+        self.assertRegex(warned, r"^Submitted batch job (\d+) .*--mail-user is ignored.* \1\n$")
 
     def test_a_teams_token_needs_no_account(self) -> None:
         printed = self.ok("""

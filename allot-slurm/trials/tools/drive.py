@@ -14,6 +14,7 @@ HERE = Path(__file__).resolve().parent
 TOOL, CASE = sys.argv[1:3]
 WORK = [str(HERE / "work"), CASE]
 MINUTES = 1 if CASE == "limit" else 20
+LOSES_ITS_PEER = CASE in ("death", "outage")
 
 
 def await_start() -> None:
@@ -68,7 +69,11 @@ def with_dask() -> str | None:
         ) as cluster,
         Client(cluster) as client,
     ):
-        cluster.scale(1)
+        # Dask cancels a job whose worker has been away for 15 s, and only this replaces it.
+        if LOSES_ITS_PEER:
+            cluster.adapt(minimum=1, maximum=1)
+        else:
+            cluster.scale(1)
         client.wait_for_workers(1)
         future = client.submit(subprocess.check_output, WORK, text=True)
         if CASE == "cancel":
@@ -95,7 +100,7 @@ def with_parsl() -> str | None:
         heartbeat_threshold=30,
         provider=SlurmProvider(walltime=f"00:{MINUTES:02}:00", launcher=SrunLauncher()),
     )
-    retries = 1 if CASE in ("death", "outage") else 0
+    retries = int(LOSES_ITS_PEER)
     with parsl.load(parsl.Config(executors=[executor], retries=retries, usage_tracking=0)):
         future = parsl.python_app(work)(WORK)
         if CASE == "cancel":
@@ -106,10 +111,10 @@ def with_parsl() -> str | None:
 
 def with_snakemake() -> str | None:
     Path("Snakefile").write_text(
-        f"rule work:\n  output: 'answer'\n  resources: runtime={MINUTES}\n"
+        f"rule work:\n  output: 'answer'\n  resources: runtime={MINUTES}, slurm_extra='--qos=low'\n"
         f"  shell: \"'{WORK[0]}' {CASE} >{{output}}\"\n"
     )
-    command = ["snakemake", "--slurm", "--jobs", "2"]
+    command = ["snakemake", "--slurm", "--jobs", "2", f"--retries={LOSES_ITS_PEER:d}"]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as snakemake:
         if CASE == "cancel":
             await_start()

@@ -227,13 +227,16 @@ class Client:
         state: State | Iterable[State] = (),
         host: str | None = None,
         key: str | None = None,
+        tag: str | None = None,
+        finished_since_ms: int | None = None,
     ) -> Iterator[Task]:
         """The unfinished tasks that match, oldest first, and then the finished, newest first.
 
         One that finishes meanwhile may come twice. A shard that is out of reach raises at the end.
         """
         states = state if isinstance(state, str) else ",".join(state)
-        filters = {"lane": lane, "job": job, "state": states, "host": host, "key": key}
+        filters: Json = {"lane": lane, "job": job, "state": states, "host": host, "key": key}
+        filters |= {"tag": tag, "finished_since_ms": finished_since_ms}
         after, unreachable = None, []
         while True:
             page = self._get("/v1/tasks", 0, after=after, limit=_TASKS_PER_PAGE, **filters)

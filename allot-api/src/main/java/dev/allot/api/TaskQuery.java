@@ -9,36 +9,56 @@ import org.jspecify.annotations.Nullable;
  * @param lane this lane and those under it
  * @param host the machine that a task runs on, or that gave its result
  * @param key at most one task of each lane has it
+ * @param tag as {@code NAME=VALUE}
+ * @param finishedSinceMs leaves out the tasks that finished before this time
  */
 public record TaskQuery(
     @Nullable String lane,
     @Nullable String job,
     Set<Task.State> states,
     @Nullable String host,
-    @Nullable String key) {
+    @Nullable String key,
+    @Nullable String tag,
+    long finishedSinceMs) {
   public static final int DEFAULT_LIMIT = 100;
   public static final int MAX_LIMIT = 1_000;
 
-  public static final TaskQuery ALL = new TaskQuery(null, null, Set.of(), null, null);
+  public static final TaskQuery ALL = new TaskQuery(null, null, Set.of(), null, null, null, 0);
 
   public TaskQuery inLane(@Nullable String path) {
-    return new TaskQuery(path, job, states, host, key);
+    return new TaskQuery(path, job, states, host, key, tag, finishedSinceMs);
   }
 
   public TaskQuery ofJob(@Nullable String name) {
-    return new TaskQuery(lane, name, states, host, key);
+    return new TaskQuery(lane, name, states, host, key, tag, finishedSinceMs);
   }
 
   public TaskQuery inStates(Set<Task.State> wanted) {
-    return new TaskQuery(lane, job, wanted, host, key);
+    return new TaskQuery(lane, job, wanted, host, key, tag, finishedSinceMs);
   }
 
   public TaskQuery onHost(@Nullable String name) {
-    return new TaskQuery(lane, job, states, name, key);
+    return new TaskQuery(lane, job, states, name, key, tag, finishedSinceMs);
   }
 
   public TaskQuery withKey(@Nullable String wanted) {
-    return new TaskQuery(lane, job, states, host, wanted);
+    return new TaskQuery(lane, job, states, host, wanted, tag, finishedSinceMs);
+  }
+
+  public TaskQuery withTag(String name, String value) {
+    return new TaskQuery(lane, job, states, host, key, name + "=" + value, finishedSinceMs);
+  }
+
+  public TaskQuery finishedSince(long atMs) {
+    return new TaskQuery(lane, job, states, host, key, tag, atMs);
+  }
+
+  public boolean wantsTagsOf(Task task) {
+    if (tag == null) {
+      return true;
+    }
+    String[] parts = tag.split("=", 2);
+    return parts.length == 2 && task.tags() != null && parts[1].equals(task.tags().get(parts[0]));
   }
 
   public boolean wants(Task.State state) {

@@ -309,6 +309,9 @@ public final class AllotClient {
             .with("state", states)
             .with("host", query.host())
             .with("key", query.key())
+            .with("tag", query.tag())
+            .with(
+                "finished_since_ms", query.finishedSinceMs() == 0 ? null : query.finishedSinceMs())
             .with("after", after)
             .with("limit", limit);
     return failover.send(call).as(TaskPage.class);

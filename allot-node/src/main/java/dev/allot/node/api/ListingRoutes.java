@@ -39,7 +39,16 @@ final class ListingRoutes {
   List<Route> routes() {
     return List.of(
         Route.get("/v1/tasks", Access.TEAM, this::tasks)
-            .withQuery("lane", "job", "state", "host", "key", "after", "limit"),
+            .withQuery(
+                "lane",
+                "job",
+                "state",
+                "host",
+                "key",
+                "tag",
+                "finished_since_ms",
+                "after",
+                "limit"),
         Route.get("/v1/charges", Access.TEAM, ListingRoutes::charges)
             .withQuery("lane", "by", "since", "until"));
   }
@@ -57,7 +66,9 @@ final class ListingRoutes {
             request.query("job"),
             states,
             request.query("host"),
-            request.query("key"));
+            request.query("key"),
+            request.query("tag"),
+            requireNonNullElse(request.number("finished_since_ms", 0, Long.MAX_VALUE), 0L));
     Long asked = request.number("limit", 1, TaskQuery.MAX_LIMIT);
     int limit = asked == null ? TaskQuery.DEFAULT_LIMIT : Math.toIntExact(asked);
     return request

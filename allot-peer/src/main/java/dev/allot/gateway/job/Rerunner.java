@@ -230,7 +230,7 @@ public final class Rerunner {
     }
 
     private void read(Cursor at) {
-      TaskQuery query = new TaskQuery(request.lane(), request.job(), states, null, null);
+      TaskQuery query = TaskQuery.ALL.inLane(request.lane()).ofJob(request.job()).inStates(states);
       try {
         lister.list(
             query,

@@ -93,6 +93,9 @@ public final class TaskLister {
     }
     TaskRules.checkName("job", query.job());
     TaskRules.checkName("key", query.key());
+    if (query.tag() != null && !query.tag().contains("=")) {
+      throw ApiException.invalid("tag: must be NAME=VALUE");
+    }
   }
 
   private static Map<Integer, Bookmark> starts(List<Lane> leaves, @Nullable String key) {

@@ -48,6 +48,9 @@ public final class TaskListing {
 
   private static final int ROWS_PER_SCAN = 64;
 
+  /** A result is dated by its worker, and its block by the owner. */
+  private static final long CLOCK_SLACK_MS = 60_000;
+
   /** More than a block has tasks. */
   private static final int PLACES_PER_PART = 1 << 10;
 
@@ -241,7 +244,9 @@ public final class TaskListing {
 
     private void addWaiting(OpenTask open, Explanation.Cause cause) {
       Task task = results.describe(open, Task.State.WAITING, Claim.first(open.ref()), null);
-      found.add(new ListedPart.Entry(task.withCause(cause), Bookmark.after(open.ref())));
+      if (query.wantsTagsOf(task)) {
+        found.add(new ListedPart.Entry(task.withCause(cause), Bookmark.after(open.ref())));
+      }
     }
 
     /** The queues' counts tell which blocks can have a wanted result. */
@@ -275,7 +280,12 @@ public final class TaskListing {
     private @Nullable Bookmark inBlock(long block, long passed, long floor) {
       byte[] row = batch.require(RowKeys.results(block));
       work += WORK_PER_READ + row.length / BYTES_PASSED_PER_WORK;
-      List<ResultBlock.LaneResults> parts = Codec.PLAIN.decode(row, ResultBlock.class).lanes();
+      ResultBlock read = Codec.PLAIN.decode(row, ResultBlock.class);
+      long recordedAtMs = read.mark().dateMs();
+      if (recordedAtMs > 0 && recordedAtMs + CLOCK_SLACK_MS < query.finishedSinceMs()) {
+        return Bookmark.END;
+      }
+      List<ResultBlock.LaneResults> parts = read.lanes();
       for (long part = passed / PLACES_PER_PART; part < parts.size(); part++) {
         List<Task> ofLane = wantedIn(parts.get((int) part));
         long first = part * PLACES_PER_PART;
@@ -341,6 +351,8 @@ public final class TaskListing {
 
     private boolean wanted(Task task) {
       return query.wants(task.state())
+          && query.wantsTagsOf(task)
+          && (task.result() == null || task.result().finishedAtMs() >= query.finishedSinceMs())
           && passes(query.job(), task.job())
           && passes(query.host(), task.result() == null ? task.host() : task.result().host());
     }

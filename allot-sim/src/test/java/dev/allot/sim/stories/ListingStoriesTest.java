@@ -74,6 +74,24 @@ class ListingStoriesTest {
   }
 
   @Test
+  void tasksAreChosenByTagAndByWhenTheyFinished() {
+    TaskRequest tagged = Stage.sleep("a", 1).toBuilder().tags(Map.of("by", "a=b")).build();
+    List<String> early = stage.submit(20, tagged);
+    stage.world.runForMs(120_000);
+    List<String> late = new ArrayList<>(stage.submit(20, tagged));
+    late.addAll(stage.submit(1, tagged.toBuilder().needs(List.of("rare")).build()));
+    stage.submit(List.of(Stage.sleep("a", 1), Stage.sleep("a", 1, 0, 1, "rare")));
+    stage.world.runForMs(5_000);
+
+    TaskQuery query = TaskQuery.ALL.withTag("by", "a=b");
+    long sinceMs = stage.task(early.getFirst()).acceptedAtMs() + 100_000;
+    assertThat(list(query, 7)).hasSize(early.size() + late.size());
+    assertThat(list(query.finishedSince(sinceMs), 7))
+        .map(Task::id)
+        .containsExactlyInAnyOrderElementsOf(late);
+  }
+
+  @Test
   void jobsOnDifferentShardsAreListedOldestFirstAcrossPages() {
     List<String> ids = new ArrayList<>();
     for (String lane : List.of("b", "a", "b", "a")) {

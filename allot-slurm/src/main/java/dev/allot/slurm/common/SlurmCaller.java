@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
  * The process that runs a command.
  *
  * @param inputIsFed whether its input is a file or pipe that is meant for it
+ * @param readsBothAsOne whether its output and errors go down one pipe
  * @param pool gives one client, and connects only when it is first asked
  */
 public record SlurmCaller(
@@ -21,6 +22,7 @@ public record SlurmCaller(
     Path folder,
     InputStream in,
     BooleanSupplier inputIsFed,
+    boolean readsBothAsOne,
     PrintStream out,
     PrintStream err,
     Supplier<AllotClient> pool) {

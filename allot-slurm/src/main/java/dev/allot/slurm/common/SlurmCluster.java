@@ -53,15 +53,19 @@ public final class SlurmCluster {
     return partition.equals(DEFAULT_PARTITION) || peer.labels().contains(partition);
   }
 
+  public static List<String> users(SlurmOptions options, SlurmCaller caller) {
+    return options.has("me") ? List.of(caller.user()) : options.list("user");
+  }
+
   /** The options by which squeue, sacct and scancel choose jobs. */
   public static Predicate<SlurmJob> jobFilter(SlurmOptions options, SlurmCaller caller) {
     List<String> accounts = options.list("account");
     boolean anyAccount = !options.has("account");
-    boolean anyone = !options.has("me");
+    boolean anyone = options.lastOf("me", "user").isEmpty();
+    List<String> users = users(options, caller);
     return options
-        .filter("user", SlurmJob::user)
-        .and(job -> anyone || job.user().equals(caller.user()))
-        .and(options.filter("name", SlurmJob::name))
+        .filter("name", SlurmJob::name)
+        .and(job -> anyone || (job.isFromSlurm() && users.contains(job.user())))
         .and(options.filter("partition", SlurmJob::partition))
         .and(HostList.filter(options, "nodelist", SlurmJob::host))
         .and(

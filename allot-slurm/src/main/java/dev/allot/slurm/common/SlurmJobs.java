@@ -20,6 +20,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds jobs in the pool. Every answer is whole or an exception, as tools take a job that is
@@ -32,11 +33,18 @@ public final class SlurmJobs {
   private static final int MOST_SOUGHT_BY_KEY = 8;
 
   private final AllotClient client;
+  private final @Nullable String user;
   private final Map<Map<String, String>, Map<String, String>> sharedTags =
       new ConcurrentHashMap<>();
 
   public SlurmJobs(AllotClient client) {
+    this(client, List.of());
+  }
+
+  /** If only one user's jobs are wanted, the shards leave the others out of a listing. */
+  public SlurmJobs(AllotClient client, List<String> users) {
     this.client = client;
+    user = users.size() == 1 ? users.getFirst() : null;
   }
 
   /** Slurm's queue keeps a job for five minutes after its end. */
@@ -99,16 +107,11 @@ public final class SlurmJobs {
     }
     TaskQuery query =
         TaskQuery.ALL.inStates(states.stream().map(SlurmState::inPool).collect(Collectors.toSet()));
-    Predicate<Task> recent =
-        task -> task.result() == null || task.result().finishedAtMs() >= sinceMs;
-    // The newest results come first, but not strictly, so it reads on until a long run is too old.
+    TaskQuery ofUser = user == null ? query : query.withTag(SlurmTag.USER.key(), user);
     Stream<Task> tasks =
         client
-            .allTasks(query)
-            .gather(Gatherers.windowFixed(TaskQuery.MAX_LIMIT))
-            .takeWhile(run -> run.stream().anyMatch(recent))
-            .flatMap(List::stream)
-            .filter(recent.and(task -> task.jobId() != null));
+            .allTasks(ofUser.finishedSince(Math.max(0, sinceMs)))
+            .filter(task -> task.jobId() != null);
     return latest(
         tasks.map(task -> shown(task, requireNonNull(task.jobId()))),
         wanted.and(each -> states.contains(each.state())));

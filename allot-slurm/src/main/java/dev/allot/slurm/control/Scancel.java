@@ -52,7 +52,7 @@ public final class Scancel implements SlurmProgram {
     if (!TaskSignal.NAMES.contains(signal)) {
       throw new SlurmError("Unknown job signal: " + signal);
     }
-    var pool = new SlurmJobs(caller.client());
+    var pool = new SlurmJobs(caller.client(), SlurmCluster.users(options, caller));
     if (!signal.equals("KILL")) {
       String to =
           options.has("full")

@@ -113,7 +113,8 @@ public final class Sacct implements SlurmProgram {
                 job ->
                     job.submittedAtMs() <= toMs
                         && requireNonNullElse(job.endedAtMs(), fromMs) >= fromMs);
-    var pool = new SlurmJobs(caller.client());
+    var pool =
+        new SlurmJobs(caller.client(), anyone ? options.list("user") : List.of(caller.user()));
     return byId
         ? pool.withIds(SlurmJobId.in(options)).stream().filter(wanted).toList()
         : pool.inStates(states, fromMs, wanted);

@@ -66,7 +66,7 @@ public final class Squeue implements SlurmProgram {
     List<SlurmJobId> ids = new ArrayList<>(SlurmJobId.in(options));
     ids.addAll(SlurmJobId.parseAll(options.operands()));
     Predicate<SlurmJob> wanted = SlurmCluster.jobFilter(options, caller);
-    var pool = new SlurmJobs(caller.client());
+    var pool = new SlurmJobs(caller.client(), SlurmCluster.users(options, caller));
     if (ids.isEmpty()) {
       return pool.inStates(states, SlurmJobs.latelyMs(), wanted);
     }

@@ -58,6 +58,7 @@ public final class Sbatch implements SlurmProgram {
           "wait");
 
   private final SlurmCaller caller;
+  private final List<String> warnings = new ArrayList<>();
   private final SlurmSyntax syntax = SubmitSyntax.ofSbatch();
 
   public Sbatch(SlurmCaller caller) {
@@ -77,6 +78,7 @@ public final class Sbatch implements SlurmProgram {
     SlurmOptions options =
         given.over(
             List.of(
+                new SlurmOptions.Setting(survivesARestart(given) ? "requeue" : "no-requeue", ""),
                 new SlurmOptions.Setting("input", "/dev/null"),
                 new SlurmOptions.Setting(
                     "output", given.has("array") ? "slurm-%A_%a.out" : "slurm-%j.out")));
@@ -96,20 +98,44 @@ public final class Sbatch implements SlurmProgram {
     List<TaskRequest> tasks =
         job.tasks(code, typed.operands().stream().skip(1).toList(), script.bytes());
     if (options.has("test-only")) {
+      warnings.forEach(caller::say);
       caller.say("sbatch: the job would go to lane " + tasks.getFirst().lane());
       return 0;
     }
 
     long id = requireNonNull(job.send(tasks).jobId());
-    if (options.has("parsable") || !options.has("quiet")) {
-      caller.out().println((options.has("parsable") ? "" : "Submitted batch job ") + id);
-      caller.out().flush();
-    }
+    announce(id, options);
     return options.has("wait") ? await(id, tasks) : 0;
   }
 
+  /**
+   * Of both streams together, batchtools takes the fourth word for the id, and Snakemake the last.
+   */
+  private void announce(long id, SlurmOptions options) {
+    boolean quiet = options.has("quiet");
+    boolean inLine =
+        caller.readsBothAsOne() && !warnings.isEmpty() && !quiet && !options.has("parsable");
+    if (!inLine) {
+      warnings.forEach(caller::say);
+    }
+    if (options.has("parsable")) {
+      caller.out().println(id);
+    } else if (!quiet) {
+      String rest = inLine ? " (" + String.join("; ", warnings) + ") " + id : "";
+      caller.out().println("Submitted batch job " + id + SlurmCaller.printable(rest));
+    }
+    caller.out().flush();
+  }
+
+  /**
+   * Started again, a job of Snakemake 7 takes its half-written output for finished, and succeeds.
+   */
+  private static boolean survivesARestart(SlurmOptions options) {
+    return !options.value("wrap").orElse("").contains(" --slurm-jobstep");
+  }
+
   private void warn(String warning) {
-    caller.say("sbatch: warning: " + warning);
+    warnings.add("sbatch: warning: " + warning);
   }
 
   private byte[] bytesOf(SlurmOptions typed, @Nullable Path file) throws IOException {

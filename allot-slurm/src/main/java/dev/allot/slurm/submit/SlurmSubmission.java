@@ -252,7 +252,7 @@ final class SlurmSubmission {
   }
 
   private List<Long> namesakes() {
-    return new SlurmJobs(caller.client())
+    return new SlurmJobs(caller.client(), List.of(caller.user()))
             .inStates(
                 SlurmState.unfinished(),
                 0,

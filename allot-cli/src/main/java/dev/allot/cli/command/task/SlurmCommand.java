@@ -53,6 +53,7 @@ public final class SlurmCommand extends Subcommand {
             Path.of("").toAbsolutePath(),
             stdio.in(),
             stdio::inputIsFed,
+            readsBothAsOne(),
             out,
             new PrintStream(stdio.err(), true, UTF_8),
             Suppliers.memoize(this::connect));
@@ -60,9 +61,15 @@ public final class SlurmCommand extends Subcommand {
     return exitCode == OK && out.checkError() ? FAILED : exitCode;
   }
 
+  private boolean readsBothAsOne() {
+    return host().stdio().outputIsPipe() && host().stdio().outputIsMerged();
+  }
+
   private AllotClient connect() {
     try {
-      return new ConnectionOptions().open(host());
+      AllotClient client = new ConnectionOptions().open(host());
+      // A tool that reads both streams as one would take a notice of waiting for the answer.
+      return readsBothAsOne() ? new AllotClient(client.config(), _ -> {}) : client;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
