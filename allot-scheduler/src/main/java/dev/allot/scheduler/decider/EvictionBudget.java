@@ -11,6 +11,9 @@ final class EvictionBudget {
   /** An evicted run is no service, so a lane that kept less would miss its own share. */
   private static final double KEPT = 0.9;
 
+  /** Overdrawing a lane for less only leaves the next wide task no budget. */
+  private static final double WELL_OVER = 1.05;
+
   /** The budget of this long can be saved up. */
   private static final double SAVED_MS = 600_000;
 
@@ -28,7 +31,12 @@ final class EvictionBudget {
     ORDINARY,
     /** For a lane that is far under its share. */
     PRESSING,
-    /** The same, when no peer can be cleared within the budgets. */
+    /**
+     * The same, when no peer can be cleared within the budgets. It overdraws lanes that are well
+     * over their dues.
+     */
+    TAKE_BACK,
+    /** Waiting has not helped, so it overdraws any lane that is over its due. */
     LAST_RESORT
   }
 
@@ -63,11 +71,13 @@ final class EvictionBudget {
     double due = pool.due(victim.lane());
     boolean borrows =
         lane.held() > Math.min(due, pool.sureShares().of(victim.lane())) + Shares.ROUNDING;
+    boolean overdraws =
+        need == Need.LAST_RESORT
+            || (need == Need.TAKE_BACK && pool.of(victim.lane()).claimed() > WELL_OVER * due);
     Evictable after = lane.less(victim);
     boolean beyondDue = after.held() + victim.slots() / 2.0 >= due;
     return borrows
         && after.serving() >= (need == Need.ORDINARY ? 1 : KEPT) * due - Shares.ROUNDING
-        && (after.wastedMs() <= after.budgetMs()
-            || (need == Need.LAST_RESORT && lane.mayOverdraw() && beyondDue));
+        && (after.wastedMs() <= after.budgetMs() || (overdraws && lane.mayOverdraw() && beyondDue));
   }
 }

@@ -23,6 +23,8 @@ final class Evictor {
   /** A lane that has most of its due evicts only once it is this far behind. */
   private static final double BEHIND_MS = 5_000;
 
+  private static final long LAST_RESORT_MS = 60_000;
+
   /** Dues are not exact, so a task that is over by this part of itself is still within one. */
   private static final double NEARLY = 0.05;
 
@@ -91,7 +93,7 @@ final class Evictor {
       }
     }
     if (looks(queue)) {
-      coming += choose(plans, prices, wanted(queue) - coming, pressing(queue));
+      coming += choose(plans, prices, wanted(queue) - coming, queue);
     }
     for (EvictionPlan plan : plans) {
       if (!plan.chosen.isEmpty()) {
@@ -109,11 +111,16 @@ final class Evictor {
   }
 
   /** Answers for how many tasks it has found room. */
-  private long choose(List<EvictionPlan> plans, Prices prices, long wanted, boolean pressing) {
+  private long choose(List<EvictionPlan> plans, Prices prices, long wanted, ShapeQueue queue) {
+    boolean pressing = pressing(queue);
+    Need utmost =
+        queue.search.blockedForMs(loop.nowMs()) < LAST_RESORT_MS
+            ? Need.TAKE_BACK
+            : Need.LAST_RESORT;
     long found = 0;
     while (found < wanted) {
       EvictionPlan.Step step = cheapest(plans, prices, pressing ? Need.PRESSING : Need.ORDINARY);
-      step = step == null && pressing ? cheapest(plans, prices, Need.LAST_RESORT) : step;
+      step = step == null && pressing ? cheapest(plans, prices, utmost) : step;
       // A lane that has most of its due destroys no more work than it has gone without.
       if (step == null || (!pressing && step.workMs() > missedMs)) {
         break;

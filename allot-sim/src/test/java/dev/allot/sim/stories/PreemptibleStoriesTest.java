@@ -147,6 +147,18 @@ class PreemptibleStoriesTest {
   }
 
   @Test
+  void aLaneThatIsBarelyOverItsDueIsOverdrawnOnlyOnceWaitingHasNotHelped() {
+    Stage stage = stage(lane(1).withPreemptible(true));
+    stage.submit(32, gpu("batch", "sleep", 30_000).build());
+    stage.world.runForMs(WINDOW_MS);
+    List<String> web = stage.submit(1, gpu("web", "sleep", 60).build());
+    stage.world.runForMs(55_000);
+    assertThat(stage.states(web)).containsOnly(Task.State.WAITING);
+    stage.world.runForMs(7_000);
+    assertThat(stage.states(web)).containsOnly(Task.State.RUNNING);
+  }
+
+  @Test
   void aSiblingGetsItsPartOfAFullCap() {
     var group = new Lanes.Node(1, 16, null, null, Map.of("x", lane(1), "y", lane(3)));
     Stage stage = stage(group.withPreemptible(true));
