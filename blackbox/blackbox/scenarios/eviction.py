@@ -3,14 +3,17 @@
 from blackbox.metrics import series
 from blackbox.scenarios.loans import PAIR, PEER_SLOTS, borrow, found
 from blackbox.scenarios.stage import Stage, scenario
+from blackbox.tasks import DEVICE_USER
 from blackbox.timing import now
 
 GRACE_S = 3
 # On its first attempt it runs until SIGTERM, and then does $AT_TERM.
-_UNTIL_TERM = """if [ "$ALLOT_ATTEMPT" = 1 ]; then
+_UNTIL_TERM = f"""{DEVICE_USER}
+if [ "$ALLOT_ATTEMPT" = 1 ]; then
   trap 'echo "term $me $host $(date +%s.%N)" >>"$EFFECTS"; $AT_TERM' TERM
   for _ in $(seq 100); do sleep 0.2; echo "beat $me $host $(date +%s.%N)" >>"$EFFECTS"; done
 fi
+kill $!
 """
 
 
@@ -29,7 +32,9 @@ def _fill(stage: Stage, preemptible: bool) -> list[str]:
 
 def _ask_for_machines(stage: Stage, count: int) -> list[str]:
     whole = {"slots": PEER_SLOTS, "devices": {"gpu": PEER_SLOTS}}
-    return stage.store([stage.tasks.command("owner", 5000, 0, "", **whole) for _ in range(count)])
+    return stage.store(
+        [stage.tasks.command("owner", 5000, 0, DEVICE_USER, **whole) for _ in range(count)]
+    )
 
 
 @scenario(peers=3, tree=PAIR)

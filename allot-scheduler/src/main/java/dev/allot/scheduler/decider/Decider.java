@@ -306,6 +306,7 @@ final class Decider {
       queue.search.reset();
     }
     queue.search.reserved.remove(worker.id());
+    evictor.used(worker.id());
     order.count();
   }
 

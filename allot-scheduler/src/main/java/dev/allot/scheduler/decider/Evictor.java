@@ -7,8 +7,10 @@ import dev.allot.task.Bid;
 import dev.allot.task.Clearance;
 import dev.allot.task.WorkerMessage;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,9 @@ final class Evictor {
 
   private static final long LAST_RESORT_MS = 60_000;
 
+  /** A peer is busy as it stops its runs, and its price may miss a few rounds. */
+  private static final long SILENCE_MS = 2_000;
+
   /** Dues are not exact, so a task that is over by this part of itself is still within one. */
   private static final double NEARLY = 0.05;
 
@@ -34,11 +39,15 @@ final class Evictor {
   private final Loop loop;
   private final Victims victims;
   private final Shedding shedding;
+  private final Map<PeerId, Cleared> cleared = new LinkedHashMap<>();
 
   /** The slot-time that the lane has gone without since it was last level. */
   private double missedMs;
 
   private long tickedAtMs;
+
+  /** A peer whose evictions are making room for so many tasks, as last heard. */
+  private record Cleared(ShapeQueue queue, long tasks, long atMs) {}
 
   Evictor(FairOrder order, PoolPicture pool, DeciderMail mail, Loop loop) {
     this.order = order;
@@ -55,6 +64,7 @@ final class Evictor {
     double moreMs = (order.account.due - order.tally.served) * (double) (nowMs - tickedAtMs);
     missedMs = order.account.behindMs() > 0 ? Math.max(0, missedMs + moreMs) : 0;
     tickedAtMs = nowMs;
+    cleared.values().removeIf(each -> nowMs - each.atMs > SILENCE_MS);
     victims.tick(nowMs);
     shedding.tick(nowMs);
   }
@@ -74,22 +84,29 @@ final class Evictor {
    */
   List<PeerId> makeRoom(
       ShapeQueue queue, Prices prices, List<RoomSearch.Quote> quotes, List<PeerId> gathering) {
-    if (quotes.stream().allMatch(quote -> quote.price().clearance() == null)) {
+    if (cleared.isEmpty() && quotes.stream().allMatch(quote -> quote.price().clearance() == null)) {
       return gathering;
     }
     Bid bid = order.bid(queue);
-    Set<PeerId> clearing = new LinkedHashSet<>();
+
     List<EvictionPlan> plans = new ArrayList<>();
-    long coming = 0;
     for (RoomSearch.Quote quote : quotes) {
+      cleared.computeIfPresent(quote.peer().id(), (_, old) -> old.queue == queue ? null : old);
       Clearance clearance = quote.price().clearance();
       if (clearance != null && prices.mayOverrule(quote)) {
         EvictionPlan plan = new EvictionPlan(quote, clearance, bid);
         plans.add(plan);
-        if (clearance.underWay() && plan.tasks() > 0 && coming < order.peersWanted(queue)) {
-          coming += plan.tasks();
-          clearing.add(plan.peer.id());
+        if (clearance.underWay() && plan.tasks() > 0) {
+          note(queue, plan);
         }
+      }
+    }
+    Set<PeerId> clearing = new LinkedHashSet<>();
+    long coming = 0;
+    for (Map.Entry<PeerId, Cleared> each : cleared.entrySet()) {
+      if (each.getValue().queue == queue && coming < order.peersWanted(queue)) {
+        coming += each.getValue().tasks;
+        clearing.add(each.getKey());
       }
     }
     if (looks(queue)) {
@@ -98,6 +115,7 @@ final class Evictor {
     for (EvictionPlan plan : plans) {
       if (!plan.chosen.isEmpty()) {
         mail.tell(plan.peer.id(), new WorkerMessage.Evict(plan.chosen, bid));
+        note(queue, plan);
         clearing.add(plan.peer.id());
       }
     }
@@ -108,6 +126,15 @@ final class Evictor {
             .toList();
     clearing.addAll(others);
     return List.copyOf(clearing);
+  }
+
+  /** Call it when a task is granted that peer's room. */
+  void used(PeerId worker) {
+    cleared.remove(worker);
+  }
+
+  private void note(ShapeQueue queue, EvictionPlan plan) {
+    cleared.put(plan.peer.id(), new Cleared(queue, plan.tasks(), loop.nowMs()));
   }
 
   /** Answers for how many tasks it has found room. */

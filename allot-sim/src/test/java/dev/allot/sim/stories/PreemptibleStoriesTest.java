@@ -67,6 +67,25 @@ class PreemptibleStoriesTest {
   }
 
   @Test
+  void aPeerThatMissesARoundOfPricesStillKeepsItsRoom() {
+    Stage stage = stage(lane(1).withPreemptible(true), peers(12, 8, "gpu"));
+    for (int pair = 0; pair < 48; pair++) {
+      stage.submit(1, gpu("batch", "stubborn", 600).build());
+      stage.submit(1, gpu("batch", "sleep", 600).build());
+    }
+    stage.world.runForMs(5_000);
+    stage.submit(1, wholeMachine(60));
+    stage.world.runForMs(2_000);
+    Machine cleared = stage.runs(run -> run.toMs() < Long.MAX_VALUE).getFirst().machine();
+    cleared.pause();
+    stage.world.runForMs(400);
+    cleared.resume();
+    stage.world.runForMs(20_000);
+    assertThat(stage.runs(run -> run.toMs() < Long.MAX_VALUE)).hasSize(8);
+    assertThat(stage.runs(_ -> true)).hasSize(96 + 1);
+  }
+
+  @Test
   void whyAndUsageShowAnEviction() {
     Stage stage = stage(lane(1).withPreemptible(true));
     List<String> batch = stage.submit(4, gpu("batch", "stubborn", 600).slots(8).build());
