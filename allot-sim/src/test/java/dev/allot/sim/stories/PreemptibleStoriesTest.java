@@ -191,7 +191,7 @@ class PreemptibleStoriesTest {
 
   /** A length of 0 stands for the range from 50 ms to 10 minutes. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 590})
+  @ValueSource(ints = {0, 120, 590})
   void aLaneThatFilledThePoolWithSleepingCommandsGetsOnlyItsShare(int seconds) {
     Stage stage = stage(lane(1).withPreemptible(true), peers(3, 24));
     Random random = new Random(1);
