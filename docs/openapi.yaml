@@ -842,6 +842,7 @@ components:
         warn_to: {$ref: "#/components/schemas/TaskSignal/properties/to"}
         requeueable: {type: boolean, default: false, description: "Its team may stop a running attempt, to have it start again."}
         tags: {type: object, additionalProperties: {type: string}, description: "The sender's own notes, of up to 4,096 characters in all. They are shown with the task, and never sealed."}
+        fork_server: {type: string, description: "Its program can stay on its peer, and fork later tasks that have this same text. tasks.md has the protocol."}
         kill_leftovers: {type: boolean, default: false, description: "Processes that outlive the main one are killed at once, and the task still succeeds."}
         append: {type: boolean, default: false, description: "The files of `stdout` and `stderr` are appended to."}
         after: {type: array, items: {type: string}, description: "It starts once every task of these jobs has succeeded, and is cancelled if one does not."}

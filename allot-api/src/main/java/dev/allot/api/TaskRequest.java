@@ -52,6 +52,7 @@ import org.jspecify.annotations.Nullable;
  * @param tags its sender's own notes, which are shown with the task and its result
  * @param preemptible it may be evicted, and run again, while its lane borrows. In a lane that is
  *     preemptible, it is so whatever this says.
+ * @param forkServer its program can stay on its peer, and fork later tasks that have this same text
  */
 public record TaskRequest(
     String lane,
@@ -96,7 +97,8 @@ public record TaskRequest(
     @Nullable String warnTo,
     @Nullable Boolean requeueable,
     @Nullable Map<String, String> tags,
-    @Nullable Boolean preemptible) {
+    @Nullable Boolean preemptible,
+    @Nullable String forkServer) {
 
   public static final long DEFAULT_GRACE_MS = 10_000;
 
@@ -147,6 +149,7 @@ public record TaskRequest(
         .firstSender(firstSender)
         .position(position)
         .killLeftovers(killLeftovers)
+        .forkServer(forkServer)
         .append(append)
         .afterAny(afterAny)
         .afterFailure(afterFailure)
@@ -229,6 +232,7 @@ public record TaskRequest(
     private @Nullable FirstSender firstSender;
     private @Nullable Long position;
     private @Nullable Boolean killLeftovers;
+    private @Nullable String forkServer;
     private @Nullable Boolean append;
     private @Nullable List<String> afterAny;
 
@@ -394,6 +398,11 @@ public record TaskRequest(
       return this;
     }
 
+    public Builder forkServer(@Nullable String forkServer) {
+      this.forkServer = forkServer;
+      return this;
+    }
+
     public Builder killLeftovers(@Nullable Boolean killLeftovers) {
       this.killLeftovers = killLeftovers;
       return this;
@@ -508,7 +517,8 @@ public record TaskRequest(
           warnTo,
           requeueable,
           tags,
-          preemptible);
+          preemptible,
+          forkServer);
     }
   }
 }

@@ -58,6 +58,7 @@ public record FlatRequest(
             stderr,
             null,
             followed,
+            null,
             null),
         new Resources(slots, memoryMb, devices, needs, near, suspend, null),
         new RunPolicy(

@@ -22,7 +22,8 @@ public record ProcessSpec(
     @Nullable String stderr,
     @Nullable Boolean append,
     @Nullable Boolean followed,
-    @Nullable Boolean killLeftovers) {
+    @Nullable Boolean killLeftovers,
+    @Nullable String forkServer) {
 
   public ProcessSpec {
     command = command == null ? null : PackedWords.of(command);
@@ -41,7 +42,8 @@ public record ProcessSpec(
         task.stderr(),
         task.append(),
         task.followed(),
-        task.killLeftovers());
+        task.killLeftovers(),
+        task.forkServer());
   }
 
   void copyTo(TaskRequest.Builder request) {
@@ -57,7 +59,8 @@ public record ProcessSpec(
         .stderr(stderr)
         .append(append)
         .followed(followed)
-        .killLeftovers(killLeftovers);
+        .killLeftovers(killLeftovers)
+        .forkServer(forkServer);
   }
 
   /** A sleep holds slots, and starts no process. */

@@ -73,6 +73,7 @@ public final class TaskDigest {
       new TreeSet<>(task.job().awaited(kind)).forEach(job -> putIfSet(kind.field, job));
     }
     putIfSet("max_running", task.job().maxRunning());
+    putIfSet("fork_server", process.forkServer());
     putUnless("kill_leftovers", process.killsLeftovers(), false);
     putUnless("append", process.appends(), false);
     putUnless("preemptible", task.policy().asksToBePreemptible(), false);

@@ -101,6 +101,7 @@ public final class TaskRules {
         fileProblem("stdout", task.stdout(), task),
         fileProblem("stderr", task.stderr(), task),
         nameProblem("near", task.near()),
+        nameProblem("fork_server", task.forkServer()),
         rangeProblem("memory_mb", task.memoryMb(), 1, MAX_MEMORY_MB),
         nameProblem("key", task.key()),
         nameProblem("job", task.job()),

@@ -72,6 +72,7 @@ public final class Templates {
         .memoryMb(either(task.memoryMb(), defaults.memoryMb()))
         .suspend(either(task.suspend(), defaults.suspend()))
         .killLeftovers(either(task.killLeftovers(), defaults.killLeftovers()))
+        .forkServer(work.forkServer())
         .near(either(task.near(), defaults.near()))
         .timeLimitMs(either(task.timeLimitMs(), defaults.timeLimitMs()))
         .priority(either(task.priority(), defaults.priority()))

@@ -53,7 +53,9 @@ public final class Cell {
   private final CellProcesses processes;
   private final @Nullable DeadMansSwitch deadMansSwitch;
   private final List<SpillFile> spills = new ArrayList<>();
+  private final boolean mayHoldServer;
   private boolean filtersGpus;
+  private @Nullable ForkServer server;
 
   /** Forks the first process, and throws with the system's own words if that fails. */
   Cell(
@@ -70,6 +72,8 @@ public final class Cell {
     this.files = files;
     this.confinement = confinement;
     groups = new CellGroups(cgroups, weights);
+    // Landlock confines each task anew, and only root may see what a server holds open.
+    mayHoldServer = isolation == Isolation.NAMESPACES && TaskUser.PEER_IS_ROOT;
     Cgroup freezer = cgroups.freezer();
     deadMansSwitch =
         freezer == null || groups.hasBrake() ? null : new DeadMansSwitch(zygote, freezer);
@@ -107,7 +111,23 @@ public final class Cell {
   }
 
   boolean canServe(FilePlan currentPlan) {
-    return plan.equals(currentPlan) && confinement.holds() && files.holds() && !first.hasEnded();
+    return plan.equals(currentPlan)
+        && confinement.holds()
+        && files.holds()
+        && !first.hasEnded()
+        && (server == null || server.canServe());
+  }
+
+  /** Lets the next task's main process stay as a server, if the cell can hold one safely. */
+  public void admitServer(ForkServer.Kind kind) throws IOException {
+    if (server == null && mayHoldServer && groups.canHoldServer()) {
+      server = new ForkServer(kind, first, groups, processes);
+    }
+  }
+
+  /** A cell that has one ends with it. */
+  public @Nullable ForkServer server() {
+    return server;
   }
 
   /** See {@link Confinement#hideMore}. */
@@ -175,6 +195,7 @@ public final class Cell {
     confinement.prepare(first, user);
     return new Spawn(
         command,
+        server,
         groups.hasUnified(),
         gated,
         list -> {
@@ -200,6 +221,9 @@ public final class Cell {
     }
     first.close();
     spills.forEach(SpillFile::close);
+    if (server != null) {
+      server.close();
+    }
     if (deadMansSwitch != null) {
       deadMansSwitch.close();
     }

@@ -54,6 +54,7 @@ public final class CellMaker implements AutoCloseable {
   private final CpuPriority priority;
   private final Leftovers leftovers;
   private final WeightScale weights = new WeightScale();
+  private final long memoryBytes;
   private final long marginBytes;
   private final int slots;
   private final Janitor janitor;
@@ -91,6 +92,7 @@ public final class CellMaker implements AutoCloseable {
     blank = Folders.replace(cells.resolve(BLANK), "", "---------");
     String groupPrefix = groupPrefix(folder);
     groups = means.parents().roots(groupPrefix + UUID.randomUUID(), config.pool());
+    memoryBytes = memoryMb << 20;
     marginBytes = (lastResortMb - memoryMb) << 20;
     leftovers =
         new Leftovers(
@@ -188,6 +190,11 @@ public final class CellMaker implements AutoCloseable {
 
   public Leftovers leftovers() {
     return leftovers;
+  }
+
+  /** For all tasks together. */
+  long memoryBytes() {
+    return memoryBytes;
   }
 
   public long marginBytes() {

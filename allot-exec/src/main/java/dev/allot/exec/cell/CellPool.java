@@ -45,7 +45,7 @@ public final class CellPool implements AutoCloseable {
     }
   }
 
-  private record Busy(Tenant tenant, Exposure exposure) {}
+  private record Busy(Tenant tenant, Exposure exposure, long memoryBytes) {}
 
   private record Idle(Cell cell, Tenant tenant, long sinceNanos) {}
 
@@ -57,6 +57,7 @@ public final class CellPool implements AutoCloseable {
   /** The most recently used comes first. */
   private final Deque<Idle> idle = new ArrayDeque<>();
 
+  private final WarmCells warm;
   private final Deque<Cell> spares = new ArrayDeque<>();
   private final Map<Cell, Busy> busy = new ConcurrentHashMap<>();
   private boolean makingSpares;
@@ -67,15 +68,22 @@ public final class CellPool implements AutoCloseable {
     this.background = background;
     mostIdle = slots + IDLE_CELLS_BEYOND_SLOTS;
     mostSpares = Math.min(slots, MOST_SPARES);
+    warm = new WarmCells(slots, cellMaker.memoryBytes(), this::discard);
   }
 
-  /** The cell must then be given back or destroyed here. */
-  public Cell take(Tenant tenant, CellGroups.Limits limits) throws IOException {
+  /**
+   * The cell must then be given back or destroyed here.
+   *
+   * @param kind of the server that it may already hold
+   */
+  public Cell take(Tenant tenant, CellGroups.Limits limits, ForkServer.@Nullable Kind kind)
+      throws IOException {
     var exposure = new Exposure(cellMaker.isolation());
     try {
-      Cell cell = find(tenant, limits);
+      Cell cell = find(tenant, limits, kind);
       cell.spareHidden(exposure);
-      busy.put(cell, new Busy(tenant, exposure));
+      busy.put(cell, new Busy(tenant, exposure, limits.memoryBytes()));
+      warm.claim(limits.memoryBytes());
       return cell;
     } catch (IOException | RuntimeException e) {
       exposure.close();
@@ -83,10 +91,11 @@ public final class CellPool implements AutoCloseable {
     }
   }
 
-  private Cell find(Tenant tenant, CellGroups.Limits limits) throws IOException {
+  private Cell find(Tenant tenant, CellGroups.Limits limits, ForkServer.@Nullable Kind kind)
+      throws IOException {
     FilePlan.Viewer viewer = tenant.viewer();
     FilePlan plan = cellMaker.currentPlan(viewer);
-    for (Cell ready = takeReady(tenant); ready != null; ready = takeReady(tenant)) {
+    for (Cell ready = takeReady(tenant, kind); ready != null; ready = takeReady(tenant, kind)) {
       if (ready.canServe(plan) && ready.groups().limitAgain(limits)) {
         return ready;
       }
@@ -103,19 +112,32 @@ public final class CellPool implements AutoCloseable {
   }
 
   public void giveBack(Cell cell, Tenant tenant) {
-    requireNonNull(busy.remove(cell)).exposure().close();
-    if (cell.vacate()) {
-      keep(cell, tenant);
-    } else {
+    release(cell).close();
+    ForkServer server = cell.server();
+    if (!cell.vacate()) {
       // At once, so that the memory which its task left is free for the next.
       cellMaker.destroy(cell);
+    } else if (server == null) {
+      keep(cell, tenant);
+    } else {
+      try {
+        warm.keep(cell, tenant, server.kind(), cell.groups().heldBytes());
+      } catch (IOException _) {
+        discard(cell);
+      }
     }
   }
 
   public void destroy(Cell taken) {
-    try (var _ = requireNonNull(busy.remove(taken)).exposure()) {
+    try (var _ = release(taken)) {
       cellMaker.destroy(taken);
     }
+  }
+
+  private Exposure release(Cell taken) {
+    Busy use = requireNonNull(busy.remove(taken));
+    warm.release(use.memoryBytes());
+    return use.exposure();
   }
 
   /** Covers, in the cells that are in use, the secrets that have been made or replaced. */
@@ -149,13 +171,18 @@ public final class CellPool implements AutoCloseable {
 
   public synchronized void expire() {
     long now = System.nanoTime();
+    warm.expire(now);
     while (idle.size() > (closed ? 0 : mostIdle)
         || (!idle.isEmpty() && now - idle.getLast().sinceNanos() > IDLE_LIFE.toNanos())) {
       discard(idle.removeLast().cell());
     }
   }
 
-  private synchronized @Nullable Cell takeReady(Tenant tenant) {
+  private synchronized @Nullable Cell takeReady(Tenant tenant, ForkServer.@Nullable Kind kind) {
+    Cell serving = kind == null ? null : warm.take(tenant, kind);
+    if (serving != null) {
+      return serving;
+    }
     for (Iterator<Idle> candidates = idle.iterator(); candidates.hasNext(); ) {
       Idle candidate = candidates.next();
       if (candidate.tenant().equals(tenant)) {
@@ -223,6 +250,7 @@ public final class CellPool implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
+    warm.close();
     expire();
     spares.forEach(this::discard);
     spares.clear();

@@ -52,7 +52,8 @@ public final class CellProcesses {
     return !all.isEmpty();
   }
 
-  public void signal(TaskSignal signal, long mainPidInCell) {
+  /** If the main process is a {@link ForkServer}, its oldest child stands for it. */
+  public void signal(TaskSignal signal, long mainPidInCell, boolean mainIsServer) {
     String variable = signal.variable();
     Stream<Long> chosen = list().stream();
     if (variable != null) {
@@ -60,6 +61,9 @@ public final class CellProcesses {
     } else if (!TaskSignal.ALL.equals(signal.to())) {
       // A pid namespace of the task's own may use that number again, further down.
       chosen = chosen.filter(pid -> ProcessTree.knowsItselfAs(pid, mainPidInCell)).limit(1);
+      if (mainIsServer) {
+        chosen = chosen.flatMap(pid -> ProcessTree.descendants(pid).stream()).limit(1);
+      }
     }
     chosen.toList().forEach(pid -> Kernel.signal(pid, signal.number()));
   }

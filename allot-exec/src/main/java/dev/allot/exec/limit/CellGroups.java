@@ -243,11 +243,11 @@ public final class CellGroups {
   }
 
   /** Of all the cell's tasks so far. */
-  long cpuMicros() throws IOException {
+  public long cpuMicros() throws IOException {
     return read(cpuStatistics).sum("usage_usec");
   }
 
-  long threads() throws IOException {
+  public long threads() throws IOException {
     return Long.parseLong(requireNonNull(processCount).reread().strip());
   }
 
@@ -257,6 +257,16 @@ public final class CellGroups {
 
   public boolean countsProcesses() {
     return groups.pids() != null;
+  }
+
+  /** Whether they can freeze, count and meter a process that stays from task to task. */
+  public boolean canHoldServer() {
+    return countsMemory() && countsLoad();
+  }
+
+  public Descriptor openFreezer() throws IOException {
+    Cgroup freezer = requireNonNull(groups.freezer());
+    return Descriptor.open(freezer.folder().resolve("cgroup.freeze"), Linux.O_WRONLY);
   }
 
   /** Returns false if there is no freezer. */

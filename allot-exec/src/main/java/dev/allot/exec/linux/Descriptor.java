@@ -55,9 +55,15 @@ public final class Descriptor implements AutoCloseable {
   }
 
   public static Descriptor open(Path path) throws IOException {
+    return open(path, Linux.O_RDONLY);
+  }
+
+  public static Descriptor open(Path path, int mode) throws IOException {
     long name = Libc.inBuffer(FileNames.bytes(path));
     return new Descriptor(
-        check(path.toString(), syscall(Syscall.OPENAT, Linux.AT_FDCWD, name, Linux.O_CLOEXEC)));
+        check(
+            path.toString(),
+            syscall(Syscall.OPENAT, Linux.AT_FDCWD, name, mode | Linux.O_CLOEXEC)));
   }
 
   /** A new file to read and write, which has this name only for a moment. */
@@ -65,11 +71,7 @@ public final class Descriptor implements AutoCloseable {
     Files.createFile(
         path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     try {
-      long name = Libc.inBuffer(FileNames.bytes(path));
-      return new Descriptor(
-          check(
-              path.toString(),
-              syscall(Syscall.OPENAT, Linux.AT_FDCWD, name, O_RDWR | Linux.O_CLOEXEC)));
+      return open(path, O_RDWR);
     } finally {
       Files.delete(path);
     }
@@ -82,7 +84,7 @@ public final class Descriptor implements AutoCloseable {
     return pipe;
   }
 
-  static Pair connection() throws IOException {
+  public static Pair connection() throws IOException {
     int type = SOCK_STREAM | Linux.O_CLOEXEC;
     return pair("socketpair", syscall(Syscall.SOCKETPAIR, AF_UNIX, type, 0, Libc.bufferAddress()));
   }
@@ -197,7 +199,7 @@ public final class Descriptor implements AutoCloseable {
     return syscall(Syscall.FCNTL, number, F_SETLK, locked ? WHOLE_LOCK : WHOLE_UNLOCK) == 0;
   }
 
-  void write(ByteBuffer bytes) throws IOException {
+  public void write(ByteBuffer bytes) throws IOException {
     write(Syscall.WRITE, bytes);
   }
 
@@ -210,7 +212,7 @@ public final class Descriptor implements AutoCloseable {
   }
 
   /** Sends one byte, and with it copies of the descriptors. */
-  void pass(List<Descriptor> others) throws IOException {
+  public void pass(List<Descriptor> others) throws IOException {
     long vector = Libc.bufferAddress();
     ByteBuffer buffer = Libc.buffer().putLong(vector).putLong(1);
     long control = vector + buffer.position();

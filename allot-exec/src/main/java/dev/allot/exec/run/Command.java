@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.allot.env.Runner;
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.cell.CellFiles;
+import dev.allot.exec.cell.ForkServer;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Libc;
 import dev.allot.exec.linux.Linux;
@@ -83,6 +84,18 @@ public final class Command {
     environment.put("ALLOT_ATTEMPT", Integer.toString(launch.attempt()));
     environment.put("ALLOT_SLOTS", Integer.toString(launch.slots()));
     check();
+  }
+
+  /** Its folder and the variables that can differ between the tasks of one fork server. */
+  String requestToServer() {
+    StringBuilder request = new StringBuilder(folder).append('\0');
+    environment.forEach(
+        (name, value) -> {
+          if (name.startsWith("ALLOT_") && !ForkServer.VARIABLES.containsKey(name)) {
+            request.append(name).append('=').append(value).append('\0');
+          }
+        });
+    return request.toString();
   }
 
   private void check() throws CannotRun {

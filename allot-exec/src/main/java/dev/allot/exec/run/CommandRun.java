@@ -10,6 +10,7 @@ import dev.allot.exec.account.AccountRefused;
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.cell.CellPool;
+import dev.allot.exec.cell.ForkServer;
 import dev.allot.exec.isolation.Gpus;
 import dev.allot.exec.limit.CellGroups;
 import dev.allot.exec.limit.Cgroup;
@@ -19,6 +20,7 @@ import dev.allot.exec.limit.Leftovers;
 import dev.allot.exec.limit.LimitWatch;
 import dev.allot.exec.limit.ScratchWatch;
 import dev.allot.exec.output.RunOutput;
+import dev.allot.spec.ProcessSpec;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.Map;
@@ -178,16 +180,21 @@ public final class CommandRun implements Runner.Run {
       throws IOException, CannotRun, InterruptedException {
     long processLimit = launcher.cellMaker().processLimit(launch.slots());
     long memoryBytes = (launch.memoryMb() << 20) - leftoverBytes;
-    Cell cell = launcher.cells().take(tenant, new CellGroups.Limits(memoryBytes, processLimit));
+    var cellLimits = new CellGroups.Limits(memoryBytes, processLimit);
+    ForkServer.Kind kind = kindOfServer(cellLimits);
+    Cell cell = launcher.cells().take(tenant, cellLimits, kind);
     ScratchWatch.User scratch = new Scratch(cell);
     boolean reusable = false;
     long beganAtMs = System.currentTimeMillis();
     try {
       launcher.scratch().add(scratch);
+      if (kind != null) {
+        cell.admitServer(kind);
+      }
       Map<String, String> ofCell =
           launcher.cellMaker().keepToGpus(cell, tenant.gpus())
               ? Gpus.variablesBehindFilter(requireNonNull(launch.gpus()))
-              : Map.of();
+              : cell.server() == null ? Map.of() : ForkServer.VARIABLES;
       Command command = new Command(launch, tenant.user(), cell.files(), ofCell);
       cell.files().prepare(tenant.user().account(), launch.process().script());
       Spawn spawn =
@@ -218,7 +225,7 @@ public final class CommandRun implements Runner.Run {
               begun.code(), spawn, launcher.scratch(), scratch, tenant.user(), diskFull)) {
         return faulted(begun.code(), "it found no space, as others had filled its peer's disk");
       }
-      reusable = spawn.leftCellReady() && breach == null && shortage == null && clear(cell);
+      reusable = begun.leftCellReady() && breach == null && shortage == null && clear(cell);
       return exit(spawn, tenant.user(), breach, diskFull, begun);
     } finally {
       launcher.scratch().remove(scratch);
@@ -236,6 +243,23 @@ public final class CommandRun implements Runner.Run {
         launcher.cellMaker().leftovers().limitAllTasks();
       }
     }
+  }
+
+  /** Null if the task needs something that only its own launch can give, or must give it back. */
+  private ForkServer.@Nullable Kind kindOfServer(CellGroups.Limits limits) {
+    ProcessSpec process = launch.process();
+    Map<String, String> env = requireNonNullElse(process.env(), Map.of());
+    if (process.forkServer() == null
+        || process.command() == null
+        || process.script() != null
+        || process.stdout() != null
+        || process.stderr() != null
+        || !launch.deviceVariables().values().stream().allMatch(String::isEmpty)) {
+      return null;
+    }
+    String program = process.command().getFirst();
+    return new ForkServer.Kind(
+        process.forkServer(), program, env, process.cwd(), launch.slots(), limits);
   }
 
   private boolean failedForOthersFiles(

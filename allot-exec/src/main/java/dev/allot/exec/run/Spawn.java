@@ -4,6 +4,7 @@ import static dev.allot.exec.linux.Linux.CLOCK_MONOTONIC;
 
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.cell.Cell;
+import dev.allot.exec.cell.ForkServer;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Linux;
@@ -11,6 +12,7 @@ import dev.allot.exec.linux.Proxy;
 import dev.allot.exec.linux.Syscall;
 import dev.allot.exec.output.SpillFile;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * soon after its launch, when one ends, orphans included, and when an output pipe fills or has room
  * again, until it has no child left. It never waits for the peer, which may be stopped, so its
  * times are true.
+ *
+ * <p>If the main process is a {@link ForkServer}, the task also ends when that reports an exit
+ * code. The cell's next task then begins with a thaw in place of a fork.
  */
 public final class Spawn {
   static final int KILLED = 128 + Linux.SIGKILL;
@@ -33,6 +38,7 @@ public final class Spawn {
   private static final int CLONE_VM = 0x100;
   private static final int CLONE_PARENT_SETTID = 0x100000;
   private static final int WNOHANG = 1;
+  private static final int POLLIN = 1;
   private static final int POLLOUT = 4;
   private static final int RUSAGE_CHILDREN = -1;
   private static final int ANY_CHILD = 0x40000000;
@@ -48,6 +54,8 @@ public final class Spawn {
 
   private final CallList list = new CallList();
   private final Command command;
+  private final @Nullable ForkServer server;
+  private final boolean resumes;
   private final int mainPid = list.output(Long.BYTES);
   private final int status = list.output(Long.BYTES);
   private final int usage = list.output(USAGE_BYTES);
@@ -59,10 +67,14 @@ public final class Spawn {
   private final int spilledAt = list.output(2 * Long.BYTES);
   private final int fullSince = list.output(FLAG_BYTES);
 
+  /** Two numbers of 32 bits: the exit code, and the largest process's size in KiB. */
+  private final int serversReport = list.output(Long.BYTES);
+
+  private final CallList.@Nullable Call readReport;
   private final CallList.Call reaped;
 
   private final CallList.Call anyLeft;
-  private final CallList.Call gaveUp;
+  private final CallList.@Nullable Call gaveUp;
 
   private @Nullable LaunchGate gate;
   private int code = KILLED;
@@ -71,6 +83,7 @@ public final class Spawn {
   private boolean mainEnded;
   private int othersKilled;
   private boolean cellEmpty;
+  private boolean served;
   private boolean pipeFull;
   private boolean spilled;
   private long probedAfterNanos;
@@ -79,6 +92,7 @@ public final class Spawn {
   private long lifeNanos;
   private long wholeLifeNanos;
   private long cpuMicros;
+  private long earlierCpuMicros;
   private long largestProcessKb;
   private @Nullable CannotRun refusal;
   private @Nullable String peerFault;
@@ -99,12 +113,17 @@ public final class Spawn {
    */
   public Spawn(
       Command command,
+      @Nullable ForkServer server,
       boolean intoCgroup,
       boolean gated,
       Consumer<CallList> beforeFork,
       Consumer<CallList> confine)
       throws CannotRun {
     this.command = command;
+    this.server = server;
+    long serverPid = server == null ? 0 : server.pidInCell();
+    resumes = serverPid != 0;
+    CallList.Label reported = new CallList.Label();
     CallList.Label child = new CallList.Label();
     CallList.Label pause = new CallList.Label();
     CallList.Label report = new CallList.Label();
@@ -115,7 +134,14 @@ public final class Spawn {
     list.receive(STREAMS);
     beforeFork.accept(list);
     list.call(Syscall.GETRUSAGE, RUSAGE_CHILDREN, totalBefore);
-    fork(intoCgroup).require("fork").ifEqual(child);
+    if (resumes) {
+      addThaw(gated, pause);
+    } else {
+      fork(intoCgroup).require("fork").ifEqual(child);
+      if (server != null) {
+        ForkServer.dropServersEnd(list);
+      }
+    }
 
     int spillingAt = list.output(FLAG_BYTES);
     CallList.Label briefly = new CallList.Label();
@@ -133,7 +159,12 @@ public final class Spawn {
         Linux.SIGSET_BYTES);
     list.mark(waiting);
     reaped = list.call(Syscall.WAIT4, -1, status, ANY_CHILD | WNOHANG, usage);
-    reaped.comparedWith(mainPid).ifEqual(report);
+    reaped.comparedWith(resumes ? list.words(serverPid) : mainPid).ifEqual(report);
+    readReport =
+        server == null
+            ? null
+            : list.call(Syscall.READ, ForkServer.PEERS_END, serversReport, Long.BYTES)
+                .ifGreater(reported);
     peekAtChildren().ifLess(report);
     ifSet(reapedAt, launchTold);
     ifSet(launchedAt, report).ifEqual(pause);
@@ -154,6 +185,11 @@ public final class Spawn {
 
     anyLeft = peekAtChildren().ifLess(empty);
     list.reply().then(waiting);
+    list.mark(reported);
+    if (server != null) {
+      ForkServer.setFrozen(list, true).require("cannot freeze a fork server");
+      list.call(Syscall.CLOCK_GETTIME, CLOCK_MONOTONIC, reapedAt);
+    }
     list.mark(empty);
     // The pipes end only after the reply, so that the peer is woken once.
     list.reply();
@@ -162,7 +198,7 @@ public final class Spawn {
     list.call(Syscall.CLOSE, 2).then(CallList.Label.IDLE);
 
     list.mark(child);
-    gaveUp = addChild(confine, gated);
+    gaveUp = resumes ? null : addChild(confine, gated);
     if (!list.fits()) {
       throw new CannotRun("its arguments and environment are too long");
     }
@@ -194,6 +230,17 @@ public final class Spawn {
   /** A proxy cannot store a value, so this reads the action of SIGKILL, which is all zeros. */
   private CallList.Call clear(int flag) {
     return list.call(Syscall.RT_SIGACTION, Linux.SIGKILL, 0, flag, Linux.SIGSET_BYTES);
+  }
+
+  private void addThaw(boolean gated, CallList.Label killedFirst) {
+    if (gated) {
+      int[] either = {CallList.CONNECTION, POLLIN, ForkServer.PEERS_END, POLLIN};
+      list.call(Syscall.PPOLL, list.integers(either), 2);
+      list.call(Syscall.PPOLL, list.integers(either), 1, list.words(0, 0)).ifEqual(killedFirst);
+      gate = new LaunchGate(list, killedFirst);
+    }
+    list.call(Syscall.CLOCK_GETTIME, CLOCK_MONOTONIC, launchedAt);
+    ForkServer.setFrozen(list, false).require("cannot thaw a fork server");
   }
 
   /** A proxy can compare only a call's result, so this makes a call that returns 0. */
@@ -247,6 +294,9 @@ public final class Spawn {
     }
     list.call(Syscall.CLOCK_GETTIME, CLOCK_MONOTONIC, launchedAt);
     list.call(Syscall.CLOSE, CallList.CONNECTION);
+    if (server != null) {
+      ForkServer.takeConnection(list);
+    }
     // Or else an output file of /proc/self/mem would open the parent's memory to the task.
     list.call(Syscall.PRCTL, Linux.PR_SET_DUMPABLE, 0).require("prctl");
     command.addFileCalls(list, failed);
@@ -265,6 +315,12 @@ public final class Spawn {
   /** If it throws, nothing was started. */
   void start(Proxy first, Descriptor stdin, Descriptor stdout, Descriptor stderr)
       throws IOException {
+    if (server != null) {
+      earlierCpuMicros = server.cpuMicros();
+      if (resumes) {
+        server.send(command.requestToServer(), List.of(stdin, stdout, stderr));
+      }
+    }
     first.send(list, stdin, stdout, stderr);
   }
 
@@ -278,35 +334,69 @@ public final class Spawn {
       gate.take(reply);
     }
     peerFault = reply.failure();
-    cellEmpty = peerFault != null || reply.of(anyLeft) < 0;
+    boolean reported = readReport != null && reply.of(readReport) > 0;
+    cellEmpty = peerFault != null || reported || reply.of(anyLeft) < 0;
     if (peerFault != null) {
       return true;
     }
-    mainPidInCell = reply.at(mainPid);
-    pipeFull = reply.at(fullSince) != 0;
+    mainPidInCell = server != null && resumes ? server.pidInCell() : reply.at(mainPid);
+    pipeFull = !reported && reply.at(fullSince) != 0;
     spilled = reply.at(spilledAt) != 0;
     // A process that ended before its launch had no life.
     long sinceNanos = nanos(reply, reply.at(launchedAt) == 0 ? reapedAt : launchedAt);
     launch = new Launch(sinceNanos, Math.max(0, nanos(reply, reapedAt) - sinceNanos));
     probedAfterNanos = Math.max(0, nanos(reply, probedAt) - sinceNanos);
-    cpuMicros = cpuMicros(reply, total) - cpuMicros(reply, totalBefore);
+    cpuMicros =
+        server == null
+            ? cpuMicros(reply, total) - cpuMicros(reply, totalBefore)
+            : server.cpuMicros() - earlierCpuMicros;
+    if (server != null && reported) {
+      server.hasServed(mainPidInCell);
+      takeReport(reply.at(serversReport), launch.ageNanos());
+      return true;
+    }
     int signal = (int) reply.at(status) & 0x7f;
     // A task can make its parent its tracer, and then its stops are reported too.
     if (reply.of(reaped) == 0 || signal == STOPPED) {
       return true;
     }
-    largestProcessKb = Math.max(largestProcessKb, reply.at(usage + 4 * Long.BYTES));
+    // A server's figure includes its earlier tasks.
+    if (!resumes || reply.of(reaped) != mainPidInCell) {
+      largestProcessKb = Math.max(largestProcessKb, reply.at(usage + 4 * Long.BYTES));
+    }
     wholeLifeNanos = launch.ageNanos();
-    if (!mainEnded && reply.of(reaped) == reply.at(mainPid)) {
+    if (!mainEnded && reply.of(reaped) == mainPidInCell) {
       mainEnded = true;
       lifeNanos = wholeLifeNanos;
       mainSignal = signal;
       code = signal != 0 ? 128 + signal : (int) (reply.at(status) >> 8) & 0xff;
-      refusal = command.failure(reply, reply.of(gaveUp) > 0);
+      refusal = gaveUp == null ? null : command.failure(reply, reply.of(gaveUp) > 0);
     } else if (signal == Linux.SIGKILL) {
       othersKilled++;
     }
     return true;
+  }
+
+  private void takeReport(long report, long ageNanos) {
+    wholeLifeNanos = ageNanos;
+    // If the server has ended, this came from a process that it left, and its own code stands.
+    if (!mainEnded) {
+      served = true;
+      mainEnded = true;
+      lifeNanos = ageNanos;
+      code = (int) report & 0xff;
+      largestProcessKb = Math.max(largestProcessKb, report >>> Integer.SIZE);
+    }
+  }
+
+  /** Whether a fork server has reported the task's end, and is frozen. */
+  boolean served() {
+    return served;
+  }
+
+  /** Whether the first process may still undo a freeze. */
+  boolean mayYetThaw() {
+    return resumes && launch == null;
   }
 
   private static long cpuMicros(CallList.Reply reply, int usage) {

@@ -3,6 +3,7 @@ package dev.allot.exec.run;
 import dev.allot.api.TaskSignal;
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.cell.CellProcesses;
+import dev.allot.exec.cell.ForkServer;
 import dev.allot.exec.cell.ProcessTree;
 import dev.allot.exec.limit.CpuShare;
 import dev.allot.exec.limit.CpuWatch;
@@ -46,6 +47,7 @@ final class Supervision {
   private boolean frozen;
   private boolean whollyFrozen;
   private boolean frozenInAbsence;
+  private boolean everThawed;
   private boolean terminated;
   private boolean killing;
   private int killedEarlier;
@@ -82,6 +84,13 @@ final class Supervision {
 
   Cell cell() {
     return cell;
+  }
+
+  /** Whether the cell can take another task. A server that got a signal may be about to end. */
+  boolean leftCellReady() throws IOException {
+    ForkServer server = cell.server();
+    return spawn.leftCellReady()
+        && (server == null || (spawn.served() && !killing && !terminated && server.isAtRest()));
   }
 
   /** Whether its main process ended, and others were killed that it did not mean to lose. */
@@ -130,7 +139,12 @@ final class Supervision {
         long lifeNanos = terminated || !grace.waived() ? spawn.wholeLifeNanos() : spawn.lifeNanos();
         cpu.end(times.end(lifeNanos), wishes.speed());
       }
-      if (limits.takeTripped() || frozen) {
+      if (spawn.served()) {
+        if (everThawed) {
+          // That may have come just after the first process froze the server.
+          cell.groups().setFrozen(true);
+        }
+      } else if (limits.takeTripped() || frozen) {
         // It ended as it was frozen, and the next task must not be.
         cell.processes().thaw();
       }
@@ -278,7 +292,7 @@ final class Supervision {
     CellProcesses processes = cell.processes();
     if (spawn.launch() != null) {
       for (TaskSignal signal : wishes.takeSignals()) {
-        processes.signal(signal, spawn.livingMainPid());
+        processes.signal(signal, spawn.livingMainPid(), cell.server() != null);
       }
     }
     if (wishes.terminateWanted()) {
@@ -304,7 +318,7 @@ final class Supervision {
     boolean freezeWanted = wishes.freezeWanted() || limits.atCeiling();
     if (freezeWanted && !whollyFrozen) {
       frozen = true;
-      whollyFrozen = processes.freeze();
+      whollyFrozen = processes.freeze() && !spawn.mayYetThaw();
       // What it holds from here on decides how many more tasks the peer can take.
       return whollyFrozen ? Math.min(waitNanos, limits.follow(true)) : RETRY_NANOS;
     }
@@ -312,6 +326,7 @@ final class Supervision {
       processes.keepFrozen();
     } else if (frozen) {
       processes.thaw();
+      everThawed = true;
       frozen = false;
       whollyFrozen = false;
     }
