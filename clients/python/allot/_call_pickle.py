@@ -10,31 +10,56 @@ import pickle
 import random
 import sys
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from types import CodeType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 import cloudpickle
 
-from allot import _callee, _globals
+from allot import _globals, _pickler
+from allot._parcel import Pieces, TooLargeError
+from allot._preload import module_of
 
-cloudpickle.register_pickle_by_value(_callee)
+cloudpickle.register_pickle_by_value(_pickler)
 cloudpickle.register_pickle_by_value(_globals)
 
 # Globals that a call does not name may well be unused, so they must not make it too large.
 _UNNAMED_GLOBALS_BYTES = 150_000
+_MOST_SHARED_CLASSES = 16
 # By process, as a fork can inherit a lock that is held.
 _locks: dict[int, threading.Lock] = {}
 
 
-def dumps(call: tuple[object, object, object]) -> tuple[bytes, list[type]]:
-    """The pickle, and the classes in it to which the outcome may refer."""
-    file = io.BytesIO()
-    pickler = _CallPickler(file)
+class Head(NamedTuple):
+    """The pickle of a function, with its arguments unless it serves several calls."""
+
+    pieces: Pieces
+    # The classes in it, to which arguments and outcomes may refer.
+    definitions: list[type]
+    modules: frozenset[str]
+    has_generator: bool
+    # A library may note each subclass that is made, so it must see those of one call only.
+    needs_new_process: bool
+
+
+class PickledCall(NamedTuple):
+    head: Head
+    arguments: bytes = b""
+    modules: frozenset[str] = frozenset()
+
+    def size_after(self, last: "PickledCall") -> int:
+        shares_head = self.arguments and self.head is last.head and not self.head.has_generator
+        return len(self.arguments) + (0 if shares_head else self.head.pieces.size)
+
+
+def dumps(call: tuple[object, object, object], classes: Sequence[type] = ()) -> Head:
+    """Its pieces refer to the call's large arrays, so they must be used before those change."""
+    pieces = Pieces()
+    pickler = _CallPickler(pieces)
     pickler.take_stream(call[0])
     decimal = sys.modules.get("decimal")
-    precision = decimal and _callee.Step(decimal.setcontext, decimal.getcontext())
-    whole = _then(call, pickler.unnamed_globals)
+    precision = decimal and _pickler.Step(decimal.setcontext, decimal.getcontext())
+    whole = _then(_then(call, lambda: classes) if classes else call, pickler.unnamed_globals)
     # The lists are complete by the time that their turn comes.
     pickler.dump((whole, pickler.definitions, pickler.hooks, precision))
     bases = (kind for kind in pickler.definitions if type.__subclasses__(kind))
@@ -43,7 +68,67 @@ def dumps(call: tuple[object, object, object]) -> tuple[bytes, list[type]]:
             f"__subclasses__ would miss those of {base.__name__} that the call does not name;"
             f" import {base.__name__} and its subclasses from a module"
         )
-    return file.getvalue(), pickler.definitions
+    ancestors = (base for kind in pickler.definitions for base in (*kind.__mro__, type(kind)))
+    packages = {
+        base.__module__.partition(".")[0] for base in ancestors if not pickler.travels(base)
+    }
+    return Head(
+        pieces,
+        pickler.definitions,
+        frozenset(pickler.modules),
+        has_generator=bool(pickler.snapshots),
+        needs_new_process=not packages <= sys.stdlib_module_names,
+    )
+
+
+class RowPickler:
+    """Pickles the calls of a `map`. As far as it can, it pickles their function only once."""
+
+    def __init__(self, function: object) -> None:
+        self._function = function
+        self._head: Head | None = None
+        self._classes: list[type] = []
+
+    def dump(self, row: tuple[Any, ...]) -> PickledCall:
+        head = self._head = self._head or _copied(dumps((self._function, (), {}), self._classes))
+        if head.has_generator:
+            self._head = None
+        if _pickler.ATOMS.issuperset(map(type, row)):
+            return PickledCall(head, pickle.dumps((row,)))
+        pickler = _ArgumentPickler(pieces := Pieces(), head.definitions)
+        try:
+            pickler.dump((row,))
+            return PickledCall(head, b"".join(pieces), frozenset(pickler.modules))
+        except _DefinitionError:
+            whole = _copied(dumps((self._function, row, {})))
+        known = set(map(id, head.definitions))
+        new = [kind for kind in whole.definitions if id(kind) not in known]
+        if new and len(self._classes) < _MOST_SHARED_CLASSES:
+            self._classes += new
+            self._head = None
+        return PickledCall(whole)
+
+
+def _copied(head: Head) -> Head:
+    return head._replace(pieces=Pieces(map(bytes, head.pieces)))
+
+
+class _DefinitionError(Exception):
+    """An argument has a function or class that must travel in one pickle with the call's own."""
+
+
+class _ArgumentPickler(_pickler.ReferringPickler):
+    def __init__(self, file: object, definitions: list[type]) -> None:
+        super().__init__(file, definitions)
+        self.modules: set[str] = set()
+
+    def reducer_override(self, value: Any) -> Any:
+        self.modules.add(module_of(value))
+        reduced = super().reducer_override(value)
+        is_definition = reduced is not NotImplemented and isinstance(value, (type, FunctionType))
+        if is_definition or value is sys.modules["__main__"]:
+            raise _DefinitionError
+        return reduced
 
 
 class _Late:
@@ -58,15 +143,16 @@ class _Late:
 
 def _then(value: object, function: Callable[[], object]) -> object:
     """Loads as the value. What the function returns is pickled after it."""
-    return _callee.Step(operator.getitem, (value, _Late(function)), 0)
+    return _pickler.Step(operator.getitem, (value, _Late(function)), 0)
 
 
-class _CallPickler(_callee.Pickler):
-    def __init__(self, file: io.BytesIO) -> None:
+class _CallPickler(_pickler.Pickler):
+    def __init__(self, file: object) -> None:
         super().__init__(file)
         self.definitions: list[type] = []
+        self.modules: set[str] = set()
         self.lists_subclasses = False
-        self._snapshots: dict[int, Any] = {}
+        self.snapshots: dict[int, Any] = {}
         # Inside a function or a class is what a fork would inherit. Outside are the arguments.
         self._open_definitions = 0
         self._readers_by_text: list[FunctionType] = []
@@ -74,16 +160,17 @@ class _CallPickler(_callee.Pickler):
         self._travelling: dict[int, bool] = {}
 
     def reducer_override(self, value: Any) -> Any:
-        if id(value) in self._snapshots:
-            return self._snapshots[id(value)].__reduce_ex__(self.proto)
+        if id(value) in self.snapshots:
+            return self.snapshots[id(value)].__reduce_ex__(self.proto)
         if isinstance(value, CodeType):
             self.lists_subclasses |= "__subclasses__" in value.co_names
         if value is sys.modules["__main__"]:
             raise _main_module_error()
+        self.modules.add(module_of(value))
         reduced = super().reducer_override(value)
         if reduced is NotImplemented:
             if self._open_definitions and not isinstance(value, (type, enum.Enum)):
-                return _globals.reduce_without_new(value, self.proto, self._travels)
+                return _globals.reduce_without_new(value, self.proto, self.travels)
             return reduced
         if isinstance(value, FunctionType):
             self._note_globals(value, reduced[2][1]["__globals__"])
@@ -97,7 +184,7 @@ class _CallPickler(_callee.Pickler):
     def _close_definition(self) -> None:
         self._open_definitions -= 1
 
-    def _travels(self, kind: type) -> bool:
+    def travels(self, kind: type) -> bool:
         if id(kind) not in self._travelling:
             reduced = cloudpickle.CloudPickler.reducer_override(self, kind)
             self._travelling[id(kind)] = reduced is not NotImplemented
@@ -122,17 +209,17 @@ class _CallPickler(_callee.Pickler):
         values = _what_can_travel(reader.__globals__)
         for value in values.values():
             self.take_stream(value)
-        return _then(_callee.Step(_globals.set_all, reader, values), self.unnamed_globals)
+        return _then(_pickler.Step(_globals.set_all, reader, values), self.unnamed_globals)
 
     def take_stream(self, used: Any) -> None:
         if isinstance(used, functools.partial):
             self.take_stream(used.func)
         elif isinstance(used, FunctionType) and vars(used).get("__wrapped__", used) is not used:
             self.take_stream(vars(used)["__wrapped__"])
-        value = used.__self__ if isinstance(used, _callee.METHODS) else used
-        if _is_generator(value) and not _callee.home_of(value) and id(value) not in self._snapshots:
+        value = used.__self__ if isinstance(used, _pickler.METHODS) else used
+        if _is_generator(value) and not _pickler.home_of(value) and id(value) not in self.snapshots:
             with _locks.setdefault(os.getpid(), threading.Lock()):
-                self._snapshots[id(value)] = _split_off(value)
+                self.snapshots[id(value)] = _split_off(value)
 
 
 def _main_module_error() -> Exception:
@@ -142,15 +229,15 @@ def _main_module_error() -> Exception:
 class _Scales(io.BytesIO):
     def write(self, data: Any) -> int:
         if self.tell() + memoryview(data).nbytes > _UNNAMED_GLOBALS_BYTES:
-            raise _callee.TooLargeError
+            raise TooLargeError
         return super().write(data)
 
 
-class _TrialPickler(_callee.Pickler):
+class _TrialPickler(_pickler.Pickler):
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, (ModuleType, type, FunctionType)):
             module = value.__name__ if isinstance(value, ModuleType) else str(value.__module__)
-            travels = isinstance(value, FunctionType) and module == _callee.__name__
+            travels = isinstance(value, FunctionType) and module == _pickler.__name__
             if module.partition(".")[0] == "allot" and not travels:
                 raise pickle.PicklingError("a peer need not have the allot package")
         return super().reducer_override(value)
@@ -166,7 +253,7 @@ def _what_can_travel(namespace: dict[str, Any]) -> dict[str, Any]:
             _TrialPickler(scales := _Scales()).dump(value)
             sizes[name] = scales.tell()
         except Exception as error:
-            causes[name] = too_large if isinstance(error, _callee.TooLargeError) else str(error)
+            causes[name] = too_large if isinstance(error, TooLargeError) else str(error)
     total = 0
     for name in sorted(sizes, key=sizes.__getitem__):
         total += sizes[name]
@@ -174,7 +261,7 @@ def _what_can_travel(namespace: dict[str, Any]) -> dict[str, Any]:
             causes[name] = too_large
     for name, cause in causes.items():
         message = f"the global {name} did not travel with the call: {cause}"
-        values[name] = _callee.Step(_globals.left_behind, message)
+        values[name] = _pickler.Step(_globals.left_behind, message)
     return values
 
 

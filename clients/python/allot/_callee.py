@@ -1,337 +1,58 @@
-"""How a call and its outcome travel, and the program that makes the call on a peer.
+"""Makes a task's calls on a peer, and prints their outcomes. Part of `_program`.
 
-This file's text goes with every call, so a peer needs no allot package of the same version, or any.
-It imports only cloudpickle and the standard library, and holds nothing that a peer does not need.
-Each call pays for the imports, so it goes without pathlib, and loads hashlib only for a file.
+A task has one call, or a chunk of those of a `map`. Each is two items of a parcel: its pickle,
+which is empty if it is the one before, and its arguments, if they are not in that pickle. Each
+outcome is two items too: how it failed, which is empty if it did not, and its value.
 """
 
-# ruff: noqa: PTH120, PTH123
-
-import abc
 import atexit
-import base64
+import binascii
 import contextlib
-import enum
-import functools
-import io
+import gc
 import os
 import pickle
 import sys
 import threading
+import time
 import traceback
-import types
-import zlib
-from typing import Any
+from typing import Any, BinaryIO
 
 import cloudpickle
 
-# A result holds this much output on three disks. More is kept only by the peer that ran the task.
-DURABLE_BYTES = 4096 // 4 * 3 - 8
+from allot._parcel import DURABLE_BYTES, Pieces, TooLargeError, pack, unpack
+from allot._pickler import dump_value, load_value
+
 MAX_OUTCOME_BYTES = 6_000_000
-METHODS = (types.MethodType, types.BuiltinMethodType)
 _LINGER_S = 2
-_CACHED = type(functools.cache(id))
-# Objects of which a process has one. With a copy of the first two, all calls would draw the same
-# numbers, and dataclasses know the others by identity.
-_SINGLETONS = {
-    "random": ["_inst"],
-    "numpy.random.mtrand": ["_rand"],
-    "dataclasses": ["MISSING", "_FIELD", "_FIELD_CLASSVAR", "_FIELD_INITVAR"],
-}
-# Loading an object may call these, so they are the first of a class's attributes to arrive.
-_FIRST = (
-    *("__new__", "__hash__", "__eq__", "__getattribute__", "__getattr__", "__setattr__"),
-    *("__setstate__", "__setitem__", "append", "extend", "_missing_", "__dataclass_fields__"),
-)
-_CLASS_HOOKS = ("__init_subclass__",)
-_METACLASS_HOOKS = (*_CLASS_HOOKS, "__prepare__", "__new__", "__init__", "__setattr__")
+# A chunk begins no call after this long, unless its own start took over an eighth of that.
+_CHUNK_S = 0.2
+_CHUNK_PER_START = 8
+_LONGEST_CHUNK_S = 5.0
+# With one more of the largest size, these still fit the output that a peer keeps.
+_CHUNK_OUTCOME_BYTES = 250_000
+# Each call's copy of its globals refers to itself, so only a collection frees it.
+_GARBAGE_BYTES = 1_000_000
+
+_Outcome = tuple[Pieces, Pieces]
 
 
-class TooLargeError(Exception):
-    """Its argument is the size in bytes."""
+def _failed(kind: str, content: object, text: str = "") -> _Outcome:
+    return Pieces([pickle.dumps((kind, content, text))]), Pieces()
 
 
-def home_of(value: object) -> str | None:
-    for module, names in _SINGLETONS.items():
-        if module in sys.modules:
-            for name in names:
-                if getattr(sys.modules[module], name, None) is value:
-                    return f"{module}:{name}"
-    return None
+def _not_loaded(error: Exception) -> _Outcome:
+    cause = f"its peer cannot load the call: {error!r}"
+    return _failed("cannot_travel", cause, traceback.format_exc())
 
 
-class Step:
-    """A call that is made at its place in the pickle."""
-
-    def __init__(self, function: Any, *args: object) -> None:
-        self._reduced = function, args
-
-    def __reduce__(self) -> Any:
-        return self._reduced
+def _load(call: memoryview, arguments: memoryview) -> tuple[Any, Any, Any, list[type]]:
+    # Or else a chunk's second call would get the classes of its first, as that left them.
+    cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.clear()
+    (function, args, kwargs), definitions, *_ = pickle.loads(call)
+    return function, load_value(arguments, definitions) if arguments else args, kwargs, definitions
 
 
-class Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
-    """Dump `hooks` last, in the same pickle as the value."""
-
-    def __init__(self, file: io.BytesIO) -> None:
-        super().__init__(file)
-        self.hooks: list[Step] = []
-
-    def reducer_override(self, value: Any) -> Any:
-        if isinstance(value, BaseException):
-            return self._reduce_error(value)
-        if home := home_of(value):
-            import pkgutil
-
-            return pkgutil.resolve_name, (home,)
-        # It is pickled by name, which is of no use where its function has to travel.
-        if type(value) is _CACHED and hasattr(value, "cache_parameters"):
-            is_importable = value.__module__ != "__main__" and "<locals>" not in value.__qualname__
-            if not is_importable:
-                return _cached, (value.__wrapped__, value.cache_parameters())
-        reduced = super().reducer_override(value)
-        maker = None if reduced is NotImplemented else reduced[0].__name__
-        if maker == "_make_skeleton_class":
-            reduced[1][3].update(_first_namespace(value))
-            return self._reduce_class(value, reduced)
-        if maker == "_make_skeleton_enum":
-            return _reduce_enum(value, self._reduce_class(value, reduced, value.__members__))
-        return reduced
-
-    def _reduce_class(self, kind: type, reduced: Any, members: Any = ()) -> Any:
-        """cloudpickle makes an empty class, loads its attributes, and only then sets them.
-
-        Objects of the class that are loaded meanwhile would hash, or take their state, as those of
-        its base do. So each attribute is set as it arrives, and to use one earlier is an error.
-        The script's hooks have run once, and what they did travels, so they are set last of all.
-        """
-        given = _repeated_attributes(kind) | reduced[2][0]
-        own = {name: given[name] for name in vars(kind) if name in given and name not in members}
-        own = {name: each for name, each in own.items() if not _is_slot_of(kind, each)}
-        names = _METACLASS_HOOKS if issubclass(kind, type) else _CLASS_HOOKS
-        hooks = {name: own.pop(name) for name in names if name in own}
-        self.hooks += (Step(type.__setattr__, kind, *hook) for hook in hooks.items())
-        # It stands for a registry, which only cloudpickle can put back.
-        rest = {"_abc_impl": own.pop("_abc_impl")} if "_abc_impl" in own else {}
-        absent = [name for name, each in own.items() if name[-1] != "_" or hasattr(each, "__get__")]
-        order = dict.fromkeys(name for name in (*_FIRST, *own) if name in own)
-        steps = [Step(setattr, kind, name, own[name]) for name in order]
-        steps += (Step(abc.ABCMeta.register, base, kind) for base in _registrars(kind))
-        state = rest, (Step(_mark_absent, kind, absent), steps, hooks, _virtual_heirs(kind))
-        return *reduced[:2], state, *reduced[3:]
-
-    def _reduce_error(self, value: BaseException) -> Any:
-        """Pickle calls an exception's class with `args`, which most constructors do not expect."""
-        classes = type(value).__mro__
-        builtin: Any = next(each for each in classes if each.__module__ == "builtins")
-        own = classes[: classes.index(builtin)]
-        if any("__reduce__" in vars(each) or "__reduce_ex__" in vars(each) for each in own):
-            return NotImplemented
-        _, arguments, *state = builtin.__reduce__(value)
-        if builtin.__name__.endswith("ExceptionGroup"):
-            arguments = builtin.message.__get__(value), builtin.exceptions.__get__(value)
-        members = (item for each in own if "__slots__" in vars(each) for item in vars(each).items())
-        slots = (name for name, member in members if type(member) is types.MemberDescriptorType)
-        fields = {name: getattr(value, name) for name in slots if hasattr(value, name)}
-        fields |= dict(*state, args=value.args)
-        return _new_error, (type(value), builtin, arguments), fields, None, None, _set_fields
-
-
-class _OutcomePickler(Pickler):
-    """Loading a copy of one of the caller's own classes would overwrite that class."""
-
-    def __init__(self, file: io.BytesIO, definitions: list[object]) -> None:
-        super().__init__(file)
-        self._places = {id(each): place for place, each in enumerate(definitions)}
-
-    def persistent_id(self, value: object) -> int | None:
-        return self._places.get(id(value))
-
-
-def _repeated_attributes(kind: type) -> dict[str, Any]:
-    """cloudpickle leaves out what a base has too, though the two can change or be hidden apart."""
-    # The enum module fills these in as it makes a class.
-    made = "_" if isinstance(kind, enum.EnumMeta) else ("__slots__", "__abstractmethods__")
-    return {
-        name: each
-        for name, each in vars(kind).items()
-        if not name.startswith(made)
-        and any(name in vars(base) and vars(base)[name] is each for base in kind.__bases__)
-    }
-
-
-def _is_slot_of(kind: type, value: object) -> bool:
-    return type(value) is types.MemberDescriptorType and value.__objclass__ is kind
-
-
-def _registered(kind: type) -> list[type]:
-    """The classes that were passed to its `register`."""
-    if not isinstance(kind, abc.ABCMeta):
-        return []
-    return [each() for each in abc._get_dump(kind)[0]]  # type: ignore[attr-defined]
-
-
-def _registrars(kind: type) -> list[type]:
-    """The abstract classes of `collections.abc` and `numbers` that have registered it."""
-    modules = (sys.modules[name] for name in ("_collections_abc", "numbers") if name in sys.modules)
-    bases = (base for module in modules for base in vars(module).values())
-    return [base for base in bases if any(each is kind for each in _registered(base))]
-
-
-def _virtual_heirs(kind: type) -> list[type]:
-    """What a subclass has registered counts for its bases too, so that subclass must travel."""
-    heirs = type.__subclasses__(kind) if isinstance(kind, abc.ABCMeta) else []
-    return [heir for heir in heirs if _registered(heir) or _virtual_heirs(heir)]
-
-
-def _first_namespace(kind: type) -> dict[str, Any]:
-    """What must be there as the class is made. An imported base's hook may read its constants."""
-    namespace: dict[str, Any] = {"__qualname__": kind.__qualname__}
-    # `typing.NamedTuple` sets its own, and refuses any that are given.
-    if "__slots__" in vars(kind) and not {"_fields", "__orig_bases__"} <= vars(kind).keys():
-        namespace["__slots__"] = vars(kind)["__slots__"]
-    if type(kind) is not type or any("__init_subclass__" in vars(b) for b in kind.__mro__[1:-1]):
-        # A library's metaclass may refuse a field whose annotation has yet to arrive.
-        is_plain = type(kind).__module__ in ("builtins", "abc")
-        fields = () if is_plain else getattr(kind, "__annotations__", ())
-        public = ((n, each) for n, each in vars(kind).items() if n[0] != "_" and n not in fields)
-        namespace.update(item for item in public if type(item[1]) in (str, int, float, bool))
-    return namespace
-
-
-def _mark_absent(kind: type, names: list[str]) -> None:
-    cause = f"{kind.__name__} is used before all of it has arrived; import it from a module"
-
-    def call(*_args: object, **_kwargs: object) -> None:
-        raise pickle.UnpicklingError(cause)
-
-    def get(*_args: object) -> None:
-        raise AttributeError(cause)
-
-    # Python passes over a special method that it cannot get, so that one fails when it is called.
-    absent = type("Absent", (), {"__get__": get})()
-    for name in names:
-        setattr(kind, name, call if name.endswith("__") else absent)
-
-
-def _cached(function: Any, parameters: dict[str, Any]) -> Any:
-    return functools.lru_cache(**parameters)(function)
-
-
-def _reduce_enum(kind: Any, reduced: Any) -> Any:
-    members = kind.__members__
-    # With a `__new__` of its own, the text or number that a member is can differ from its value.
-    base = kind._member_type_
-    seeds = {name: member._value_ for name, member in members.items()}
-    if base in (str, bytes, int, float):
-        texts = {name: base.__getnewargs__(member)[0] for name, member in members.items()}
-        # Equal ones would become aliases.
-        if len(set(texts.values())) == len(set(map(id, members.values()))):
-            seeds = texts
-    fields = {each._name_: (each._value_, _own_fields(each)) for each in members.values()}
-    further_values = [
-        (value, member._name_)
-        for value, member in kind._value2member_map_.items()
-        if member._name_ in members and value is not member._value_
-    ]
-    state = reduced[5], reduced[2], fields, further_values
-    return reduced[0], (*reduced[1][:3], seeds, *reduced[1][4:]), state, None, None, _fill_enum
-
-
-def _own_fields(member: object) -> dict[str, Any]:
-    """One that cannot travel is left out, as most calls do not use it."""
-    fields = {}
-    for name, value in vars(member).items():
-        if not (name.startswith("_") and name.endswith("_")):
-            with contextlib.suppress(Exception):
-                cloudpickle.dumps(value)
-                fields[name] = value
-    return fields
-
-
-def _fill_enum(kind: Any, state: Any) -> None:
-    fill, attributes, members, further_values = state
-    by_value = kind._value2member_map_
-    for seed in [seed for seed, member in by_value.items() if member._name_ in members]:
-        del by_value[seed]
-    for name, (value, fields) in members.items():
-        if kind[name]._name_ != name:
-            raise pickle.UnpicklingError(f"{kind.__name__}.{name} equals another member; import it")
-        vars(kind[name]).update(fields, _value_=value)
-        with contextlib.suppress(TypeError):
-            by_value[value] = kind[name]
-    by_value.update((value, kind[name]) for value, name in further_values)
-    fill(kind, attributes)
-
-
-def _new_error(kind: Any, builtin: Any, arguments: Any) -> Any:
-    error = builtin.__new__(kind, *arguments)
-    builtin.__init__(error, *arguments)
-    return error
-
-
-def _set_fields(error: BaseException, fields: dict[str, Any]) -> None:
-    for name, value in fields.items():
-        object.__setattr__(error, name, value)
-
-
-def _dumps(value: object, definitions: list[object]) -> bytes:
-    file = io.BytesIO()
-    pickler = _OutcomePickler(file, definitions)
-    pickler.dump((value, pickler.hooks))
-    return file.getvalue()
-
-
-def pack(data: bytes, room: int, file: str | None) -> bytes:
-    """At most `room` bytes, which hold the data or, if it is too large, name it in the file."""
-    packed = zlib.compress(data, 1)
-    if len(packed) < room:
-        return b"=" + packed
-    if file is None:
-        raise TooLargeError(len(packed))
-    with open(file, "wb") as shared:
-        shared.write(packed)
-        shared.flush()
-        os.fsync(shared.fileno())
-    _sync_folder_of(file)
-    return b"@" + _digest(packed)
-
-
-def _sync_folder_of(file: str) -> None:
-    # Not every file system can, and a folder may be writable but not readable.
-    with contextlib.suppress(OSError):
-        folder = os.open(os.path.dirname(file), os.O_RDONLY)
-        try:
-            os.fsync(folder)
-        finally:
-            os.close(folder)
-
-
-def unpack(parcel: bytes, file: str | None) -> bytes:
-    if parcel.startswith(b"="):
-        return zlib.decompress(parcel[1:])
-    with open(str(file), "rb") as shared:
-        packed = shared.read()
-    # Whoever else can write to the folder must not get their pickle loaded.
-    if _digest(packed) != parcel[1:]:
-        raise OSError(f"{file} was changed after it was written")
-    return zlib.decompress(packed)
-
-
-def _digest(data: bytes) -> bytes:
-    import hashlib
-
-    return hashlib.sha256(data).digest()
-
-
-def _call(version: str, parcel: bytes, file: str | None) -> tuple[str, Any, str]:
-    """The kind of outcome, its pickle or message, and the text of any traceback."""
-    if version != (here := sys.implementation.cache_tag):
-        return "cannot_travel", f"the caller has {version}, but {sys.executable} is {here}", ""
-    try:
-        (function, args, kwargs), definitions, *_ = pickle.loads(unpack(parcel, file))
-    except Exception as error:
-        return "cannot_travel", f"its peer cannot load the call: {error!r}", traceback.format_exc()
+def _call(function: Any, args: Any, kwargs: Any, definitions: list[type]) -> _Outcome:
     # A child that the call forks ends as it would in a script, and has no say in the outcome.
     caller = os.getpid()
     try:
@@ -345,12 +66,12 @@ def _call(version: str, parcel: bytes, file: str | None) -> tuple[str, Any, str]
     if os.getpid() != caller:
         sys.exit()
     try:
-        return "returned", _dumps(value, definitions), ""
+        return Pieces(), dump_value(value, definitions)
     except Exception as error:
-        return "cannot_travel", f"its return value cannot be pickled: {error!r}", ""
+        return _failed("cannot_travel", f"its return value cannot be pickled: {error!r}")
 
 
-def _raised(error: BaseException, text: str, definitions: list[object]) -> tuple[str, Any, str]:
+def _raised(error: BaseException, text: str, definitions: list[type]) -> _Outcome:
     """The exception, and then each of its causes as far as they can be pickled."""
     chain: list[bytes] = []
     seen: set[int] = set()
@@ -358,41 +79,136 @@ def _raised(error: BaseException, text: str, definitions: list[object]) -> tuple
     while link is not None and id(link) not in seen:
         seen.add(id(link))
         try:
-            chain.append(_dumps(link, definitions))
+            chain.append(b"".join(dump_value(link, definitions)))
         except Exception as failure:
             if not chain:
                 message = f"it raised {error!r}, which cannot be pickled: {failure!r}"
-                return "cannot_travel", message, text
+                return _failed("cannot_travel", message, text)
             break
         link = link.__cause__
-    return "raised", chain, text
+    return _failed("raised", chain, text)
 
 
-def serve(version: str, parcel: bytes, stem: str | None) -> None:
-    """Prints the outcome as the last line. All else that is printed goes to standard error."""
+class _Cutoff:
+    """Ends a chunk early, so that its other calls need not wait behind a long one.
+
+    When its time is up, it prints how many calls have begun. The caller sends the rest again.
+    """
+
+    def __init__(self, reply: BinaryIO) -> None:
+        self._reply = reply
+        self._lock = threading.Lock()
+        self._begun = 0
+        self._timer: threading.Timer | None = None
+        self._is_over = False
+        self._began_at = time.monotonic()
+        self._seconds = _CHUNK_S
+
+    def admits_another(self) -> bool:
+        if not self._begun:
+            start_s = time.process_time()
+            self._seconds = min(max(_CHUNK_S, _CHUNK_PER_START * start_s), _LONGEST_CHUNK_S)
+            self._began_at, self._begun = time.monotonic(), 1
+            self._timer = _after(self._seconds, self._close)
+            return True
+        with self._lock:
+            self._begun += not self._is_over
+            return not self._is_over
+
+    def _close(self) -> None:
+        with self._lock:
+            self._is_over = True
+            os.write(self._reply.fileno(), b"%d;" % self._begun)
+
+    def end(self) -> int:
+        """Returns how many such calls would surely fit a chunk."""
+        if self._timer:
+            self._timer.cancel()
+            self._timer.join()
+        part = self._seconds / 2 / max(time.monotonic() - self._began_at, self._seconds / 2)
+        return int(self._begun * part)
+
+
+def _call_each(items: list[memoryview], cutoff: _Cutoff | None) -> list[_Outcome]:
+    outcomes: list[_Outcome] = []
+    call, size, garbage = items[0], 0, 0
+    items.reverse()
+    while items and not (cutoff and size > _CHUNK_OUTCOME_BYTES):
+        if garbage > _GARBAGE_BYTES:
+            garbage = 0
+            gc.collect()
+        call = items.pop() or call
+        garbage += len(call)
+        loaded = None
+        try:
+            loaded = _load(call, items.pop())
+        except Exception as error:
+            failure, value = _not_loaded(error)
+        if not items:
+            call.release()
+        if cutoff and not cutoff.admits_another():
+            break
+        if loaded:
+            failure, value = _call(*loaded)
+        del loaded
+        # The pieces may refer to memory that the next call changes.
+        outcomes.append((failure, Pieces([b"".join(value)]) if items else value))
+        size += failure.size + value.size + 16
+    return outcomes
+
+
+def _pack_outcomes(outcomes: list[_Outcome], fitting: int, stem: str | None) -> bytes:
+    """If the last is too large, it is replaced."""
+    items = [Pieces([b"%d" % fitting]), *(item for outcome in outcomes for item in outcome)]
+    if stem:
+        return pack(items, DURABLE_BYTES, f"{stem}.{os.environ['ALLOT_ATTEMPT']}")
+    try:
+        return pack(items, MAX_OUTCOME_BYTES + sum(8 + item.size for item in items[:-2]), None)
+    except TooLargeError as error:
+        size = f"{error.args[0]:,} bytes compressed, and the limit is {MAX_OUTCOME_BYTES:,}"
+        outcomes[-1] = _failed("too_large", f"its outcome has {size}")
+        return _pack_outcomes(outcomes, fitting, stem)
+
+
+def serve(version: str, key: str, parcel: bytes, stem: str | None) -> int:
+    """Prints the outcomes as the last line, and returns the exit code.
+
+    All that the calls print goes to standard error.
+    """
     reply = os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)
-    sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
-    kind, content, text = _call(version, parcel, stem and f"{stem}.call")
-    room = DURABLE_BYTES if stem else MAX_OUTCOME_BYTES
-    file = stem and f"{stem}.{os.environ['ALLOT_ATTEMPT']}"
-    try:
-        parcel = pack(pickle.dumps((kind, content, text)), room, file)
-    except TooLargeError as error:
-        kind = "too_large"
-        content = f"its outcome has {error.args[0]:,} bytes compressed, and the limit is {room:,}"
-        parcel = pack(pickle.dumps((kind, content, "")), room, None)
+    cutoff = None
+    if version != (here := sys.implementation.cache_tag):
+        cause = f"the caller has {version}, but {sys.executable} is {here}"
+        outcomes = [_failed("cannot_travel", cause)]
+    else:
+        try:
+            items = unpack(parcel, stem and f"{stem}.call")
+        except Exception as error:
+            outcomes = [_not_loaded(error)]
+        else:
+            # Under another key this is a rerun, for which nobody would send the rest.
+            if len(items) > 2 and os.environ["ALLOT_TASK_KEY"].startswith(key):
+                cutoff = _Cutoff(reply)
+            outcomes = _call_each(items, cutoff)
+    parcel = _pack_outcomes(outcomes, cutoff.end() if cutoff else 0, stem)
     with reply:
-        reply.write(b"\n" + base64.b64encode(parcel))
-    _after(_LINGER_S, _leave_threads, int(kind != "returned"))
-    if kind != "returned":
-        sys.exit(text.rstrip() or content)
+        reply.write(b"\n" + binascii.b2a_base64(parcel, newline=False))
+    failures = [pickle.loads(failure[0]) for failure, _ in outcomes if failure]
+    for _kind, content, text in failures:
+        with contextlib.suppress(Exception):
+            print(text.rstrip() or content, file=sys.stderr)
+    code = int(bool(failures))
+    if threading.active_count() > 1:
+        _after(_LINGER_S, _leave_threads, code)
+    return code
 
 
-def _after(seconds: float, function: Any, *args: object) -> None:
+def _after(seconds: float, function: Any, *args: object) -> threading.Timer:
     timer = threading.Timer(seconds, function, args)
     timer.daemon = True
     timer.start()
+    return timer
 
 
 def _leave_threads(exit_code: int) -> None:

@@ -1,9 +1,8 @@
 """Takes an executor's futures through the pool: sends their calls, and collects the outcomes."""
 
-import logging
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future, InvalidStateError
 from contextlib import suppress
 from dataclasses import dataclass, replace
@@ -14,14 +13,15 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from allot import _unsent
 from allot._canceller import Canceller, wait_out
 from allot._crew import Crew, first_of
+from allot._job_keeper import JobKeeper
 from allot.client import Client
 from allot.model import TRANSIENT, AllotError, Submission, Task, TaskRequest
 
 if TYPE_CHECKING:
+    from allot._call_pickle import PickledCall
     from allot._caller import Call, Caller
 
 _T = TypeVar("_T")
-_log = logging.getLogger("allot")
 
 _BATCH = 1_000
 _POLL_S = 1.0
@@ -57,6 +57,8 @@ class _Entry:
     future: TaskFuture[Any]
     call: "Call"
     request: TaskRequest
+    # The future of a `map`'s chunk gets the outcomes of all its calls.
+    is_chunk: bool
     reruns: int = 0
     may_be_stored: bool = False
     id: str | None = None
@@ -88,8 +90,6 @@ class Tracker:
         self.closed = False
         self._cancels_all = False
         self._inherited = False
-        self._has_failed_job = False
-        self._must_abandon = False
         # By their tasks' keys. An entry is open until its future is done.
         self._open: dict[str, _Entry] = {}
         self._unsent: dict[str, _Entry] = {}
@@ -98,44 +98,58 @@ class Tracker:
         self._settling = threading.RLock()
         self._lock = lock = threading.Condition()
         self._sender = Crew(lock, self._take_batch, self._send)
-        self._abandoner = Crew(lock, lambda: self._must_abandon, self._abandon)
+        self._keeper = JobKeeper(self._hasty, lane, job, lock, lambda: self._cancels_all)
         self._collector = Crew(lock, lambda: bool(self._open), self._collect)
         self._fetchers = Crew(lock, lambda: first_of(self._to_fetch), self._finish, _FETCH_THREADS)
         self._canceller = Canceller(client, lane, job, lock, self._wants_none)
         _unsent.by_job[job] = self
 
     def add(self, name: str, call: tuple[Callable[..., _T], Any, Any]) -> TaskFuture[_T]:
-        self._check_open()
-        future: TaskFuture[_T] = TaskFuture(self._client)
+        self.check_open()
         try:
-            packed, request = self._caller.pack(f"{self.job}:{next(self._numbers)}", name, call)
+            entry = self._new_entry(name, [self._caller.pickle(name, call)], is_chunk=False)
         except (AllotError, OSError) as error:
-            self._fail_job()
-            future.set_exception(error)
-            return future
-        entry = _Entry(future, packed, request)
-        future.add_done_callback(lambda _: self._on_done(entry))
+            return self.failed(error)
         with self._lock:
-            self._check_open()
+            self.check_open()
             self._enqueue(entry)
+        return entry.future
+
+    def add_chunk(self, name: str, calls: Sequence["PickledCall"]) -> TaskFuture[Any]:
+        """One of several calls keeps the job open until `end_chunk`, as it may hand some back.
+
+        Those are still sent after a shutdown, unless that cancels. It raises if it cannot travel.
+        """
+        entry = self._new_entry(name, calls, is_chunk=True)
+        with self._lock:
+            if len(calls) > 1:
+                self._keeper.hold_open()
+            self._enqueue(entry)
+            is_unwanted = self._cancels_all
+        if is_unwanted:
+            entry.future.cancel()
+        return entry.future
+
+    def end_chunk(self, *, is_whole: bool) -> None:
+        with self._lock:
+            if not is_whole:
+                self._keeper.fail()
+            self._keeper.release()
+            self._keeper.close_unless(bool(self._unsent))
+
+    def failed(self, error: Exception) -> TaskFuture[Any]:
+        """The future of a call that cannot be sent."""
+        with self._lock:
+            self._keeper.fail()
+        future: TaskFuture[Any] = TaskFuture(self._client)
+        future.set_exception(error)
         return future
 
-    def _fail_job(self) -> None:
-        """The pool will never have one of the calls, so no follower of the job may run."""
-        with self._lock:
-            if not self._has_failed_job:
-                self._has_failed_job = self._must_abandon = True
-                self._abandoner.wake()
-
-    def _abandon(self, _: bool) -> None:
-        try:
-            self._hasty._abandon_job(self._lane, self.job)
-        except Exception as error:
-            # After Ctrl-C, a program that has sent nothing need not outwait an outage.
-            if not self._cancels_all and wait_out(self.job, error):
-                return
-            _log.warning("job %s lacks a call, and could not be failed: %s", self.job, error)
-        self._must_abandon = False
+    def _new_entry(self, name: str, calls: Sequence["PickledCall"], *, is_chunk: bool) -> _Entry:
+        packed, request = self._caller.pack(f"{self.job}:{next(self._numbers)}", name, calls)
+        entry = _Entry(TaskFuture(self._client), packed, request, is_chunk)
+        entry.future.add_done_callback(lambda _: self._on_done(entry))
+        return entry
 
     def close(self, *, wait: bool, cancel: bool) -> None:
         with self._lock:
@@ -156,7 +170,7 @@ class Tracker:
         deadline = time.monotonic() + timeout_s
         with self._lock:
             keys = list(self._unsent)
-        while keys or self._must_abandon:
+        while keys or self._keeper.is_behind:
             if keys and keys[-1] not in self._unsent:
                 keys.pop()
             elif time.monotonic() >= deadline:
@@ -170,14 +184,14 @@ class Tracker:
         self._inherited = True
 
     def _threads(self) -> set[threading.Thread]:
-        crews: list[Any] = [self._sender, self._abandoner, self._collector, self._fetchers]
+        crews: list[Any] = [self._sender, self._keeper.crew, self._collector, self._fetchers]
         crews += self._canceller.crews
         return {thread for crew in crews for thread in crew.threads}
 
     def _wants_none(self) -> bool:
-        return self.closed and (self._cancels_all or not self._open)
+        return self.closed and (self._cancels_all or not (self._open or self._keeper.holds))
 
-    def _check_open(self) -> None:
+    def check_open(self) -> None:
         if self.closed:
             raise RuntimeError("cannot schedule new futures after shutdown")
 
@@ -200,9 +214,10 @@ class Tracker:
         if entry.id is None and entry.may_be_stored:
             return  # It is sent again, to learn the id.
         if entry.id is None:
-            self._fail_job()
+            self._keeper.fail()
         self._unsent.pop(entry.key, None)
         self._to_fetch.pop(entry.key, None)
+        self._keeper.close_unless(bool(self._unsent))
         if entry.id is not None and not entry.ended:
             self._canceller.add(entry.id, partial(self._caller.clean_up, entry.call))
         elif entry.future.cancelled() or entry.id is None:
@@ -243,6 +258,7 @@ class Tracker:
             if submission.stored:
                 entry.id = entry.future.task_id = submission.id
                 del self._unsent[entry.key]
+                self._keeper.close_unless(bool(self._unsent))
             elif submission.status == "refused":
                 entry.may_be_stored = was_in_doubt
             if entry.key not in self._open:
@@ -326,7 +342,8 @@ class Tracker:
                 entry.future.cancel()
             return
         try:
-            value, error = self._caller.outcome(entry.call, task)
+            outcome = self._caller.outcome(entry.call, task)
+            value, error = (outcome, None) if entry.is_chunk else outcome.each[0]
         except BaseException as failure:
             if isinstance(failure, AllotError) and self._tries_again(entry, failure):
                 return

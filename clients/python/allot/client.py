@@ -428,6 +428,10 @@ class Client:
         body = {"lane": lane, "job": job, "abandon": True}
         self._transport.call("POST", "/v1/jobs/close", body, harmless_if_late=True)
 
+    def _declare_part(self, lane: str, job: str, part: str, *, last: bool) -> None:
+        body = {"tasks": [], "parts": [{"lane": lane, "job": job, "part": part, "last": last}]}
+        self._transport.call("POST", "/v1/tasks", body, harmless_if_late=True)
+
     def _ask_to_cancel(self, task_id: str) -> Task:
         path = _task_path(task_id) + "/cancel"
         reply = self._transport.call("POST", path, {}, _CANCEL_HOLD_S, harmless_if_late=True)

@@ -6,7 +6,7 @@ import os
 import secrets
 import sys
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from pathlib import Path
 from types import TracebackType
@@ -19,18 +19,20 @@ from allot.model import TaskRequest
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
 
-_SET_BY_EXECUTOR = ("command", "script", "sleep_ms", "stdin", "stdout", "key", "followed")
+_SET_BY_EXECUTOR = ["command", "script", "sleep_ms", "stdin", "stdout", "key", "followed"]
+_SET_BY_EXECUTOR += ["fork_server"]
 _NAME_CHARS = 100
 
 
 class Executor(futures.Executor):
-    """Runs each call as one task, in a new Python process on some peer.
+    """Runs each call, or each chunk of a `map`, as one task in a process of its own.
 
     `tasks` is a lane, or a request with no command whose other fields every task gets. The tasks
     form a new job, whose name is in `job` and begins with the request's. `python` must be this
     version of Python on every peer, with cloudpickle and whatever the calls import. Calls and
     outcomes that are too large for a task go through `shared_folder`, if there is one. With
     `at_most_once` there must be one. After a fork, the child's calls form a job of their own.
+    The modules in `preload` are imported once for many calls, so they must bear a fork.
 
     A future raises what its call raised. For anything else it raises `AllotError`, whose code is
     "cannot_travel", "too_large", "task_failed", "output_lost" or one of the pool's.
@@ -43,6 +45,7 @@ class Executor(futures.Executor):
         *,
         python: str = sys.executable,
         shared_folder: str | os.PathLike[str] | None = None,
+        preload: Sequence[str] = (),
     ) -> None:
         try:
             from allot._caller import Caller
@@ -57,13 +60,21 @@ class Executor(futures.Executor):
                 "with at_most_once, an Executor needs a shared_folder: without one, a large outcome"
                 " lies on one peer, and the call cannot run again if that peer dies"
             )
+        modules = [preload] if isinstance(preload, str) else list(preload)
         client = client or Client()
 
         def new_tracker() -> Tracker:
             job = f"{template.job or 'python'}-{secrets.token_hex(6)}"
             request = replace(template, job=job)
-            return Tracker(client, template.lane, job, Caller(client, request, python, folder))
+            caller = Caller(client, request, python, folder, modules)
+            return Tracker(client, template.lane, job, caller)
 
+        self._client = client
+        self._lane = template.lane
+        # These are promises to each call, which the pool can keep only for a task.
+        self._may_chunk = not (template.time_limit_ms or template.retries or template.at_most_once)
+        # An item's number is that of its task.
+        self._may_chunk &= template.after_each is None
         self._new_tracker = new_tracker
         self._tracker = new_tracker()
         # A wrong URL, token or lane shows here. Later the executor waits out any outage.
@@ -93,13 +104,22 @@ class Executor(futures.Executor):
         fn: Callable[..., _T],
         *iterables: Iterable[Any],
         timeout: float | None = None,
-        chunksize: int = 1,
+        chunksize: int | None = None,
         **options: Any,
     ) -> Iterator[_T]:
-        """Makes one task of every `chunksize` calls. The first of them to raise ends its task."""
-        if chunksize < 1:
+        """Short calls share a task, but each has its own outcome and copy of the function.
+
+        A `chunksize` makes one task of so many calls. They share one copy, as in a local pool, and
+        the first of them to raise ends the task.
+        """
+        rows = zip(*iterables, strict=False)
+        if chunksize is None and self._may_chunk and not options:
+            from allot._map import Map
+
+            return Map(self._tracker, self._client, self._lane, _name(fn)).start(fn, rows, timeout)
+        if chunksize is not None and chunksize < 1:
             raise ValueError("chunksize must be at least 1")
-        if chunksize == 1:
+        if chunksize in (None, 1):
             return super().map(fn, *iterables, timeout=timeout, **options)
 
         def call_each(chunk: list[tuple[Any, ...]]) -> list[_T]:
@@ -107,7 +127,6 @@ class Executor(futures.Executor):
 
         call_each.__name__ = _name(fn)
         vars(call_each)["__wrapped__"] = fn
-        rows = zip(*iterables, strict=False)
         chunks = iter(lambda: list(itertools.islice(rows, chunksize)), [])
         lists = super().map(call_each, chunks, timeout=timeout, **options)
         return (value for values in lists for value in values)

@@ -88,6 +88,7 @@ class TaskRequest:
     begin_at_ms: int | None = None
     after_each: str | None = None
     position: int | None = None
+    fork_server: str | None = None
 
     @property
     def awaited_jobs(self) -> list[str]:

@@ -19,7 +19,7 @@ from typing import Any
 from unittest import mock
 from urllib.parse import urlsplit
 
-from allot import AllotError, Executor, Task, TaskRequest
+from allot import AllotError, Executor, Task, TaskRequest, _parcel
 from tests.local_pool import PoolTestCase
 
 PATIENCE_S = 120
@@ -191,13 +191,11 @@ class ExecutorTest(PoolTestCase):
         self.assertEqual(list(folder.iterdir()), [])
 
     def test_a_file_that_was_replaced_in_the_shared_folder_is_not_loaded(self) -> None:
-        from allot import _callee
-
         file = str(self.scratch() / "value")
-        parcel = _callee.pack(pickle.dumps("mine"), 0, file)
-        _callee.pack(pickle.dumps("theirs"), 0, file)
+        parcel = _parcel.pack([_parcel.Pieces([pickle.dumps("mine")])], 0, file)
+        _parcel.pack([_parcel.Pieces([pickle.dumps("theirs")])], 0, file)
         with self.assertRaisesRegex(OSError, "was changed"):
-            _callee.unpack(parcel, file)
+            _parcel.unpack(parcel, file)
 
     def test_what_cannot_travel_says_so_and_spoils_no_other_call(self) -> None:
         class OnlyHere:

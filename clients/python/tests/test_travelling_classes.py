@@ -8,11 +8,12 @@ from pathlib import Path
 
 HEAD = """
 import subprocess, sys
-from allot import _call_pickle, _callee
+from allot import _call_pickle, _pickler
 
 def call(fn, *args):
     peer = "import pickle,sys; (f, a, _), *_ = pickle.load(sys.stdin.buffer); print(f(*a))"
-    subprocess.run([sys.executable, "-I", "-c", peer], input=_call_pickle.dumps((fn, args, {}))[0])
+    data = b"".join(_call_pickle.dumps((fn, args, {})).pieces)
+    subprocess.run([sys.executable, "-I", "-c", peer], input=data)
 """
 
 
@@ -135,7 +136,7 @@ class TravellingClassesTest(unittest.TestCase):
             class Outer:
                 class Inner:
                     z, a = 1, 2
-            call(lambda _, c: c.names, _callee.Step(site.addsitedir, folder.name), Csv)
+            call(lambda _, c: c.names, _pickler.Step(site.addsitedir, folder.name), Csv)
             call(lambda c: (c.__qualname__, [n for n in vars(c) if "_" not in n]), Outer.Inner)
         """
         self.assertEqual(run(script), ["['csv']", "('Outer.Inner', ['z', 'a'])"])

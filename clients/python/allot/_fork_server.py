@@ -1,0 +1,218 @@
+"""Keeps a warm interpreter on a peer, and forks each task from it. Part of `_program`.
+
+The server loads no call, so it is the same for each. docs/tasks.md has its side of the protocol.
+"""
+
+# ruff: noqa: PTH116, PTH208
+
+import atexit
+import contextlib
+import gc
+import marshal
+import os
+import pickle
+import struct
+import sys
+import threading
+import time
+import traceback
+from typing import Any, NoReturn
+
+from allot._callee import serve
+
+_PR_SET_DUMPABLE = 4
+_PR_SET_CHILD_SUBREAPER = 36
+_STREAMS = 3
+_RESTARTED = b"ALLOT_SERVER_RESTARTED_NS"
+# A file that changed this shortly before the interpreter began may be newer than what it read.
+_SETTLING_NS = 2 * 10**9
+
+
+def run(task: list[Any]) -> NoReturn:
+    """`task` has the modules to import early, and then the arguments of `serve`."""
+    modules = task.pop(0)
+    sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
+    connection = os.environ.pop("ALLOT_FORK_SERVER", None)
+    if connection is None:
+        _leave(serve(*task), None)
+    server = _Server(int(connection), modules)
+    while server.fork():
+        task.clear()
+        server.await_task()
+    _leave(serve(*(task or pickle.load(sys.stdin.buffer)[2:])), server.libc)
+
+
+def _leave(code: int, libc: Any) -> NoReturn:
+    """Freeing every object takes five times as long as a fork. Only open files need that."""
+    if libc is None or len(os.listdir("/proc/self/fd")) != _STREAMS + 1:
+        sys.exit(code)
+    threading._shutdown()  # type: ignore[attr-defined]
+    atexit._run_exitfuncs()
+    _flush()
+    libc.fflush(None)
+    os._exit(code)
+
+
+def _flush() -> None:
+    for stream in sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__:
+        with contextlib.suppress(Exception):
+            stream.flush()  # type: ignore[union-attr]
+
+
+def _stamp(path: str | bytes) -> tuple[int, int]:
+    try:
+        status = os.stat(path)
+    except OSError:
+        return 0, 0
+    return status.st_ino, status.st_ctime_ns
+
+
+class _Sources:
+    """The files that this interpreter has loaded, and the folders where it looked for them."""
+
+    def __init__(self, began_ns: int) -> None:
+        modules = [vars(each) for each in list(sys.modules.values()) if hasattr(each, "__dict__")]
+        self._names = {name.partition(".")[0] for name in sys.modules}
+        self._names |= {"sitecustomize", "usercustomize"}
+        self._folders = {each or ".": _stamp(each or ".") for each in sys.path}
+        self._entries = {folder: self._list(folder) for folder in self._folders}
+        files = {sys.executable, f"{sys.prefix}/pyvenv.cfg", *(m.get("__file__") for m in modules)}
+        files |= {getattr(module.get("__loader__"), "archive", None) for module in modules}
+        files |= {f"{f}/{n}" for f in self._entries for n in self._entries[f] if n.endswith(".pth")}
+        self._files = b"\0".join(os.fsencode(file) for file in files if isinstance(file, str))
+        self._stamps = self._stamp_files()
+        changed_ns = max(changed_ns for _, changed_ns in marshal.loads(self._stamps))
+        self._is_settled = changed_ns < began_ns - _SETTLING_NS
+
+    def _stamp_files(self) -> bytes:
+        """Names and stamps are one object each, as a fork makes every page dear to touch."""
+        return marshal.dumps(list(map(_stamp, self._files.split(b"\0"))), 2)
+
+    def _list(self, folder: str) -> set[str]:
+        """The entries that bear on what it has loaded. Calls often write beside their script."""
+        try:
+            entries = os.listdir(folder)
+        except OSError:
+            return set()
+        if folder.endswith("-packages"):
+            return set(entries) - {"__pycache__"}
+        return {n for n in entries if n.endswith(".pth") or n.partition(".")[0] in self._names}
+
+    def are_current(self) -> bool:
+        for folder, before in self._folders.items():
+            if (now := _stamp(folder)) != before:
+                if self._list(folder) != self._entries[folder]:
+                    return False
+                self._folders[folder] = now
+                sys.path_importer_cache.pop(folder, None)
+        return self._is_settled and self._stamp_files() == self._stamps
+
+
+def _process_began_ns() -> int:
+    with open("/proc/self/stat", "rb") as file:  # noqa: PTH123
+        ticks = int(file.read().rpartition(b")")[2].split()[19])
+    booted_ns = time.time_ns() - time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+    return booted_ns + ticks * 10**9 // os.sysconf("SC_CLK_TCK")
+
+
+class _Server:
+    def __init__(self, connection: int, modules: list[str]) -> None:
+        import _signal  # type: ignore[import-not-found]
+        import _socket
+        import ctypes
+
+        self._signal = _signal
+        began_ns = int(os.environb.pop(_RESTARTED, 0)) or _process_began_ns()
+        self._environment = dict(os.environb)
+        self._variables = [name for name in os.environb if name.startswith(b"ALLOT_")]
+        self._socket = _socket.socket(fileno=connection)
+        self._control_bytes = _socket.CMSG_SPACE(4 * _STREAMS)
+        os.set_inheritable(connection, False)
+        for name in modules:
+            try:
+                __import__(name)
+            except Exception:
+                traceback.print_exc()
+        _flush()
+        self._sources = _Sources(began_ns)
+        self.libc = ctypes.PyDLL(None)
+        self.libc.fflush(None)
+        self.libc.prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+        # So that no call can write to its memory.
+        self.libc.prctl(_PR_SET_DUMPABLE, 0, 0, 0, 0)
+        # A signal to all of the task's processes is for the call alone.
+        _signal.pthread_sigmask(_signal.SIG_SETMASK, _signal.valid_signals())
+        # A collection in a child would copy each page that it looks at.
+        gc.freeze()
+
+    def fork(self) -> bool:
+        """Returns False in the child, and True in the server once the child's task has ended."""
+        signal = self._signal
+        child = os.fork()
+        if not child:
+            self._socket.close()
+            self.libc.prctl(_PR_SET_DUMPABLE, 1, 0, 0, 0)
+            if numpy := sys.modules.get("numpy.random"):
+                numpy.seed()
+            signal.pthread_sigmask(signal.SIG_SETMASK, ())
+            return False
+        if signal.sigtimedwait([signal.SIGTERM], 0):
+            os.kill(child, signal.SIGTERM)
+        ended = 0
+        while ended != child:
+            ended, status, usage = os.wait3(0)
+        code = os.waitstatus_to_exitcode(status)
+        # The peer knows best what to make of these, so the server ends as its child did.
+        if code < 0:
+            with contextlib.suppress(OSError):
+                signal.signal(-code, signal.SIG_DFL)
+            os.kill(os.getpid(), -code)
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, [-code])
+        if code < 0 or _has_children():
+            os._exit(code)
+        while signal.sigtimedwait(signal.sigpending(), 0):
+            pass
+        os.chdir("/")
+        os.closerange(0, _STREAMS)
+        self._socket.send(struct.pack("<II", code, usage.ru_maxrss))
+        return True
+
+    def await_task(self) -> None:
+        """The task's streams arrive as the lowest free descriptors."""
+        text, streams = b"", None
+        while not streams:
+            more, streams, _, _ = self._socket.recvmsg(4096, self._control_bytes)
+            text += more
+            if not more:
+                os._exit(0)
+        folder, *variables, _ = text[:-1].split(b"\0")
+        given = dict(variable.split(b"=", 1) for variable in variables)
+        for name in self._variables:
+            if name not in given:
+                del os.environb[name], self._environment[name]
+        self._variables = list(given)
+        self._environment |= given
+        os.environb.update(given)
+        try:
+            os.chdir(folder)
+        except OSError as error:
+            print(f"allot: cannot enter the working folder: {error}", file=sys.stderr)
+            os._exit(126)
+        if not self._sources.are_current():
+            self._start_again()
+
+    def _start_again(self) -> NoReturn:
+        os.set_inheritable(connection := self._socket.fileno(), True)
+        self._signal.pthread_sigmask(self._signal.SIG_SETMASK, ())
+        variables = self._environment | {b"ALLOT_FORK_SERVER": b"%d" % connection}
+        variables[_RESTARTED] = b"%d" % time.time_ns()
+        os.execvpe(sys.orig_argv[0], sys.orig_argv, variables)
+
+
+def _has_children() -> bool:
+    try:
+        while os.waitpid(-1, os.WNOHANG)[0]:
+            pass
+    except ChildProcessError:
+        return False
+    return True

@@ -1,0 +1,90 @@
+"""Tells the pool what an executor's job lacks, so that nothing follows it too early."""
+
+import logging
+import secrets
+import threading
+from collections.abc import Callable
+
+from allot._canceller import wait_out
+from allot._crew import Crew
+from allot.client import Client
+
+_log = logging.getLogger("allot")
+
+
+class JobKeeper:
+    """Call it under `lock`. `is_hurried` says that the program need not outwait an outage."""
+
+    def __init__(
+        self,
+        client: Client,
+        lane: str,
+        job: str,
+        lock: threading.Condition,
+        is_hurried: Callable[[], bool],
+    ) -> None:
+        self._client = client
+        self._lane = lane
+        self._job = job
+        self._is_hurried = is_hurried
+        self._has_failed = False
+        self._must_abandon = False
+        self._wants_open = False
+        self._open_part: str | None = None
+        self.holds = 0
+        self.crew = Crew(lock, self._next_step, lambda step: step())
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether the pool may take the job for whole, though it is not."""
+        return self._must_abandon or (self._wants_open and self._open_part is None)
+
+    def fail(self) -> None:
+        """The pool will never have one of the calls, so no follower of the job may run."""
+        if not self._has_failed:
+            self._has_failed = self._must_abandon = True
+            self.crew.wake()
+
+    def hold_open(self) -> None:
+        self.holds += 1
+        if not self._wants_open:
+            self._wants_open = True
+            self.crew.wake()
+
+    def release(self) -> None:
+        self.holds -= 1
+
+    def close_unless(self, has_unsent_tasks: bool) -> None:
+        if self._wants_open and not self.holds and not has_unsent_tasks:
+            self._wants_open = False
+            self.crew.wake()
+
+    def _next_step(self) -> Callable[[], None] | None:
+        if self._must_abandon:
+            return self._abandon
+        if self._wants_open:
+            return None if self._open_part else self._open
+        part, self._open_part = self._open_part, None
+        return (lambda: self._declare(part, last=True)) if part else None
+
+    def _abandon(self) -> None:
+        self._insist("failed", lambda: self._client._abandon_job(self._lane, self._job))
+        self._must_abandon = False
+
+    def _open(self) -> None:
+        self._declare(part := secrets.token_hex(8), last=False)
+        self._open_part = part
+
+    def _declare(self, part: str, *, last: bool) -> None:
+        verb = "closed" if last else "kept open"
+        self._insist(
+            verb, lambda: self._client._declare_part(self._lane, self._job, part, last=last)
+        )
+
+    def _insist(self, verb: str, request: Callable[[], None]) -> None:
+        while True:
+            try:
+                return request()
+            except Exception as error:
+                if self._is_hurried() or not wait_out(self._job, error):
+                    return _log.warning("job %s could not be %s: %s", self._job, verb, error)

@@ -1,0 +1,39 @@
+"""The program that makes calls on a peer.
+
+Its text goes with every task, so a peer needs no allot package of the same version, or any. Its
+modules become one, so they share their names, and import only each other, cloudpickle and the
+standard library. A new interpreter pays for each import, so they go without pathlib, and import
+what only some calls need where it is used.
+"""
+
+import ast
+import inspect
+import zlib
+
+from allot import _callee, _fork_server, _parcel, _pickler
+
+BOOT = (
+    "import pickle,sys,zlib;s,*a=pickle.load(sys.stdin.buffer);"
+    "exec(compile(zlib.decompress(s),'<allot>','exec'));run(a)"
+)
+
+
+class _Stripper(ast.NodeTransformer):
+    """Leaves out what only readers need, as each task is stored on several disks."""
+
+    def visit_ImportFrom(self, node: ast.ImportFrom) -> ast.AST | None:
+        return None if str(node.module).startswith("allot") else node
+
+    def visit_Expr(self, node: ast.Expr) -> ast.AST:
+        return ast.Pass() if isinstance(node.value, ast.Constant) else node
+
+    def visit_arg(self, node: ast.arg) -> ast.AST:
+        return ast.arg(node.arg)
+
+    def visit_FunctionDef(self, node: ast.FunctionDef) -> ast.AST:
+        node.returns = None
+        return self.generic_visit(node)
+
+
+_TEXT = "".join(map(inspect.getsource, (_parcel, _pickler, _callee, _fork_server)))
+SOURCE = zlib.compress(ast.unparse(_Stripper().visit(ast.parse(_TEXT))).encode(), 9)
