@@ -1,70 +1,256 @@
-"""Times the client on the pool of ALLOT_URL. It fills one lane, so use a pool made for it."""
+"""Times each interface that users call, on a pool of its own, and checks every answer.
 
+CHECKOUT names another built checkout, whose pool and client are then timed in place of this one's.
+"""
+
+import argparse
+import os
+import random
 import statistics
+import subprocess
 import sys
+import tempfile
 import time
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
+from concurrent import futures
+from contextlib import contextmanager
+from itertools import pairwise
+from pathlib import Path
+from typing import Any
 
+sys.path.insert(0, os.environ.get("CHECKOUT", f"{Path(__file__).parent}/../..") + "/clients/python")
+
+import benchmark_rivals
 from allot import Client, Executor, TaskRequest
 
-SINGLE_CALLS = 1_000
-MANY_TASKS = 100_000
-PYTHON_CALLS = 10_000
+LAUNCHER = Path(sys.path[0]).resolve().parents[1] / "allot"
+CORES = len(os.sched_getaffinity(0))
+LANE = "batch"
 
 
-def median_ms(call: Callable[[], object], calls: int = SINGLE_CALLS) -> float:
-    times_ms = []
-    for _ in range(calls):
-        started = time.perf_counter()
-        call()
-        times_ms.append(1000 * (time.perf_counter() - started))
-    return statistics.median(times_ms)
+def check(found: object, expected: object) -> None:
+    if found != expected:
+        sys.exit(f"a wrong answer: {found!r:.200} in place of {expected!r:.200}")
 
 
-def report_rate(name: str, count_tasks: Callable[[], int]) -> None:
-    started, cpu_before = time.perf_counter(), time.process_time()
-    tasks = count_tasks()
-    wall_s, cpu_s = time.perf_counter() - started, time.process_time() - cpu_before
-    print(f"{name}: {tasks / wall_s:,.0f} a second, {1e6 * cpu_s / tasks:.1f} µs of CPU each")
+def busy_cpu_s() -> float:
+    """Of all programs on this one's cores."""
+    names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    rows = (line.split() for line in Path("/proc/stat").read_text().splitlines())
+    ticks = sum(int(row[column]) for row in rows if row[0] in names for column in (1, 2, 3, 6, 7))
+    return ticks / os.sysconf("SC_CLK_TCK")
 
 
-def time_executor(executor: Executor) -> None:
-    def squares(chunksize: int) -> int:
-        numbers = range(PYTHON_CALLS)
-        found = list(executor.map(lambda n: n * n, numbers, chunksize=chunksize))
-        assert found == [n * n for n in numbers]
-        return len(found)
-
-    print(f"one Python call: {median_ms(lambda: executor.submit(abs, 1).result(), 100):.0f} ms")
-    report_rate("Python calls, a task each", lambda: squares(1))
-    report_rate("Python calls, 100 to a task", lambda: squares(100))
+def report(name: str, times_s: list[float]) -> None:
+    median, least, most = (1000 * pick(times_s) for pick in (statistics.median, min, max))
+    print(f"  {name:<44}{median:>10,.1f} ms   ({least:,.1f} to {most:,.1f})", flush=True)
 
 
-def main(lane: str) -> None:
+def latency(name: str, call: Callable[[], object], expected: object, runs: int) -> None:
+    times_s = []
+    for _ in range(runs):
+        began = time.perf_counter()
+        found = call()
+        times_s.append(time.perf_counter() - began)
+        check(found, expected)
+    report(name, times_s)
+
+
+def rate(name: str, call: Callable[[], Iterable[object]], expected: list[Any], runs: int) -> None:
+    rates, cpu_ms = [], []
+    for _ in range(runs):
+        began, cpu_s = time.perf_counter(), busy_cpu_s()
+        found = list(call())
+        rates.append(len(found) / (time.perf_counter() - began))
+        cpu_ms.append(1000 * (busy_cpu_s() - cpu_s) / len(found))
+        check(found, expected)
+    spread = f"{min(rates):,.0f} to {max(rates):,.0f}; {statistics.median(cpu_ms):.3f} ms of CPU"
+    print(f"  {name:<44}{statistics.median(rates):>10,.0f} /s   ({spread})", flush=True)
+
+
+def allot(*words: str) -> str:
+    done = subprocess.run([LAUNCHER, *words], capture_output=True, text=True)
+    if done.returncode:
+        sys.exit(f"allot {words[0]} failed: {done.stderr}")
+    return done.stdout
+
+
+@contextmanager
+def new_pool(peers: int, slots: int) -> Iterator[None]:
+    with tempfile.TemporaryDirectory(prefix="allot-benchmark") as folder:
+        os.environ["XDG_STATE_HOME"] = folder
+        try:
+            for line in allot("up", f"--peers={peers}", f"--slots={slots}").splitlines():
+                name, value = line.removeprefix("export ").split("=", 1)
+                os.environ[name] = value
+            yield
+        finally:
+            allot("down")
+
+
+def output_of(pool: Client, task_id: str | None) -> str:
+    result = pool.wait(str(task_id)).result
+    assert result is not None
+    return result.output
+
+
+def time_commands(options: argparse.Namespace) -> None:
+    """Comes first, as it also warms the pool."""
     pool = Client()
-    with Executor(lane, pool) as executor:
-        time_executor(executor)
-    job = uuid.uuid4().hex
+
+    def run_all() -> Iterator[str]:
+        job = uuid.uuid4().hex
+        pool.submit([TaskRequest(LANE, ["/bin/true"], job=job)] * options.commands)
+        pool.wait_for_job(LANE, job)
+        return (task.state for task in pool.finished(LANE, job=job))
+
+    expected = ["succeeded"] * options.commands
+    rate("/bin/true on a new pool", run_all, expected, 1)
+    rate("/bin/true after that", run_all, expected, 3)
+
+
+def time_client(options: argparse.Namespace) -> None:
+    pool, job = Client(), uuid.uuid4().hex
+    true = TaskRequest(LANE, ["/bin/true"])
+    latency("submit and await /bin/true", lambda: pool.run(true).state, "succeeded", 500)
+
+    stamp = ["date", "+%s.%N"]
+    chain = [TaskRequest(LANE, ["sleep", "1"], job=f"{job}-0")]
+    chain += (
+        TaskRequest(LANE, stamp, job=f"{job}-{n + 1}", after=[f"{job}-{n}"]) for n in range(30)
+    )
+    starts = [float(output_of(pool, sent.id)) for sent in pool.submit(chain)[1:]]
+    check(starts, sorted(starts))
+    report("one job hands over to the next", [b - a for a, b in pairwise(starts)])
+
     # No peer has this label, so running the tasks takes nothing from the measurement.
-    task = TaskRequest(lane, ["echo", "hello"], needs=["no-such-label"], job=job)
-    task_id = str(pool.submit([task])[0].id)
-    print(f"submit one: {median_ms(lambda: pool.submit([task])):.2f} ms")
-    print(f"read one: {median_ms(lambda: pool.task(task_id)):.2f} ms")
-    report_rate("submit many", lambda: sum(s.stored for s in pool.submit([task] * MANY_TASKS)))
-    cursor = pool.results(lane)
-    while cursor.tasks or cursor.more:
-        cursor = pool.results(lane, cursor.next)
-    pool.cancel_job(lane, job)
+    idle = TaskRequest(LANE, ["echo", "hello"], needs=["no-such-label"], job=job)
+    task_id = str(pool.submit([idle])[0].id)
+    latency("submit one", lambda: pool.submit([idle])[0].status, "accepted", 499)
+    latency("read one", lambda: pool.task(task_id).state, "waiting", 500)
+    many = [idle] * options.tasks
+    rate("submit many", lambda: (sent.stored for sent in pool.submit(many)), [True] * len(many), 1)
+    pool.cancel_job(LANE, job)
+    pool.wait_for_job(LANE, job)
+    expected = ["cancelled"] * (len(many) + 500)
+    rate("read many", lambda: (task.state for task in pool.finished(LANE, job=job)), expected, 1)
 
-    def read_results() -> int:
-        page, count = cursor, 0
-        while (page := pool.results(lane, page.next)).tasks:
-            count += len(page.tasks)
-        return count
 
-    report_rate("read many", read_results)
+def time_cli(options: argparse.Namespace) -> None:
+    pool, job, count = Client(), f"cli-{uuid.uuid4().hex}", options.tasks
+    submit = "submit", f"--lane={LANE}"
+    ids: list[str] = []
+    latency("submit", lambda: ids.append(allot(*submit, "--", "echo", "hi").strip()), None, 7)
+    check([output_of(pool, each) for each in ids], ["hi\n"] * 7)
+    latency("submit --wait", lambda: allot(*submit, "--wait", "--", "echo", "hi"), "hi\n", 7)
+    latency("status", lambda: "slots" in allot("status"), True, 5)
+
+    source = f"seq 1000000000 | head -c {options.output_mib}M"
+
+    def digest(command: str) -> bytes:
+        return subprocess.check_output(f"{command} | cksum", shell=True, stderr=subprocess.DEVNULL)
+
+    remote, expected = (
+        f"'{LAUNCHER}' submit --lane={LANE} --wait -- sh -c '{source}'",
+        digest(source),
+    )
+    latency(f"{options.output_mib} MiB through a local pipe", lambda: digest(source), expected, 1)
+    latency("the same through submit --wait", lambda: digest(remote), expected, 1)
+
+    def submit_array() -> int:
+        allot(*submit, f"--job={job}", f"--array=1-{count}", "--hold", "--sleep=0")
+        return pool.jobs(LANE, job)[0].waiting
+
+    def rows(word: str, *command: str) -> int:
+        return sum(word in line for line in allot(*command).splitlines())
+
+    latency(f"submit --array of {count:,}", submit_array, count, 1)
+    latency("queue of those", lambda: rows(LANE, "queue", f"--job={job}"), count, 1)
+    pool.release_job(LANE, job)
+    pool.wait_for_job(LANE, job)
+    latency("job tasks of those", lambda: rows("succeeded", "job", "tasks", job), count, 1)
+    latency("job logs of those", lambda: allot("job", "logs", job), "", 1)
+
+
+def spin(seconds: float) -> float:
+    end = time.thread_time() + seconds
+    while time.thread_time() < end:
+        pass
+    return seconds
+
+
+def square(number: int) -> int:
+    return number * number
+
+
+def time_calls(small: futures.Executor, large: futures.Executor, count: int) -> None:
+    numbers = range(count)
+    squares = list(map(square, numbers))
+
+    def one_at_a_time() -> Iterator[int]:
+        return (future.result() for future in [small.submit(square, n) for n in numbers])
+
+    latency("the first call", lambda: small.submit(square, 3).result(), 9, 1)
+    rate(f"map of {count:,} small calls", lambda: small.map(square, numbers), squares, 3)
+    rate("the same by submit", one_at_a_time, squares, 3)
+    latency("one call", lambda: small.submit(square, 3).result(), 9, 200)
+
+    draw = random.Random(1)
+    uneven = [min(2, draw.paretovariate(0.8) / 10_000) for _ in range(count // 5)]
+    for name, times in ("uneven", uneven), ("long last", [0.0] * (count // 5) + [2.0] * CORES):
+        floor_s = max(*times, sum(times) / CORES)
+        name = f"map, {name}; the floor is {1000 * floor_s:,.0f} ms"
+        latency(name, lambda: list(small.map(spin, times)), times, 1)  # noqa: B023
+
+    for megabytes, runs in (1, 9), (100, 5):
+        data = os.urandom(megabytes * 10**6)
+        tail = data[-8:]
+        name = f"a call with {megabytes} MB"
+        latency(name, lambda: large.submit(tail_of, data).result(), tail, runs)  # noqa: B023
+
+
+def tail_of(data: bytes) -> bytes:
+    return data[-8:]
+
+
+def time_executor(options: argparse.Namespace) -> None:
+    with tempfile.TemporaryDirectory() as folder:
+        Path(folder).chmod(0o777)
+        with Executor(LANE) as small, Executor(LANE, shared_folder=folder) as large:
+            time_calls(small, large, options.calls)
+
+
+PARTS = {
+    "commands": time_commands,
+    "executor": time_executor,
+    "client": time_client,
+    "cli": time_cli,
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--parts", nargs="*", choices=PARTS, default=PARTS)
+    rivals = benchmark_rivals.BY_NAME
+    parser.add_argument("--rivals", nargs="*", choices=rivals, default=["processes"])
+    parser.add_argument("--peers", type=int, default=4)
+    parser.add_argument("--slots", type=int, default=max(1, CORES // 2), help="of each peer")
+    parser.add_argument("--commands", type=int, default=15_000, help="in each of four bursts")
+    parser.add_argument("--calls", type=int, default=10_000)
+    parser.add_argument("--tasks", type=int, default=100_000, help="to submit and list")
+    parser.add_argument("--output-mib", type=int, default=1024)
+    options = parser.parse_args()
+    if options.parts:
+        with new_pool(options.peers, options.slots):
+            for part in options.parts:
+                print(part, flush=True)
+                PARTS[part](options)
+    for rival in options.rivals:
+        print(rival, flush=True)
+        with rivals[rival](CORES) as executor:
+            time_calls(executor, executor, options.calls)
 
 
 if __name__ == "__main__":
-    main(sys.argv[1])
+    main()
