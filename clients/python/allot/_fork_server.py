@@ -143,10 +143,6 @@ class _Server:
         # A signal to all of the task's processes is for the call alone.
         _signal.pthread_sigmask(_signal.SIG_SETMASK, _signal.valid_signals())
         # A collection in a child would copy each page that it looks at.
-        _rehearse()
-        gc.collect()
-        self.libc.malloc_trim(0)
-        self._ballast = _fill_holes()
         gc.freeze()
 
     def fork(self) -> bool:
@@ -211,26 +207,6 @@ class _Server:
         variables = self._environment | {b"ALLOT_FORK_SERVER": b"%d" % connection}
         variables[_RESTARTED] = b"%d" % time.time_ns()
         os.execvpe(sys.orig_argv[0], sys.orig_argv, variables)
-
-
-def _fill_holes() -> list[object]:
-    """New objects then lie side by side, and do not each cost the copy of a page."""
-    ballast: list[object] = []
-    for size in range(15, 480, 16):
-        adjacent = last = 0
-        while adjacent * (size + 33) < 8192 and len(ballast) < 200_000:
-            ballast.append(filler := bytes(size))
-            adjacent = adjacent + 1 if id(filler) - last == size + 33 else 0
-            last = id(filler)
-    return ballast
-
-
-def _rehearse() -> None:
-    import random
-    parcel = pack([Pieces([cloudpickle.dumps(((lambda n: n, (0,), {}), []))]), Pieces()], DURABLE_BYTES, None)
-    for _ in range(70):
-        _pack_outcomes(_call_each(unpack(parcel, None), None), 0, None)
-        threading._after_fork(); random.seed(); _flush(); threading.active_count()
 
 
 def _has_children() -> bool:
