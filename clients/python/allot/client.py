@@ -227,13 +227,16 @@ class Client:
         state: State | Iterable[State] = (),
         host: str | None = None,
         key: str | None = None,
+        tag: str | None = None,
+        finished_since_ms: int | None = None,
     ) -> Iterator[Task]:
         """The unfinished tasks that match, oldest first, and then the finished, newest first.
 
         One that finishes meanwhile may come twice. A shard that is out of reach raises at the end.
         """
         states = state if isinstance(state, str) else ",".join(state)
-        filters = {"lane": lane, "job": job, "state": states, "host": host, "key": key}
+        filters: Json = {"lane": lane, "job": job, "state": states, "host": host, "key": key}
+        filters |= {"tag": tag, "finished_since_ms": finished_since_ms}
         after, unreachable = None, []
         while True:
             page = self._get("/v1/tasks", 0, after=after, limit=_TASKS_PER_PAGE, **filters)
@@ -424,6 +427,10 @@ class Client:
     def _abandon_job(self, lane: str, job: str) -> None:
         body = {"lane": lane, "job": job, "abandon": True}
         self._transport.call("POST", "/v1/jobs/close", body, harmless_if_late=True)
+
+    def _declare_part(self, lane: str, job: str, part: str, *, last: bool) -> None:
+        body = {"tasks": [], "parts": [{"lane": lane, "job": job, "part": part, "last": last}]}
+        self._transport.call("POST", "/v1/tasks", body, harmless_if_late=True)
 
     def _ask_to_cancel(self, task_id: str) -> Task:
         path = _task_path(task_id) + "/cancel"

@@ -67,6 +67,25 @@ class PreemptibleStoriesTest {
   }
 
   @Test
+  void aPeerThatMissesARoundOfPricesStillKeepsItsRoom() {
+    Stage stage = stage(lane(1).withPreemptible(true), peers(12, 8, "gpu"));
+    for (int pair = 0; pair < 48; pair++) {
+      stage.submit(1, gpu("batch", "stubborn", 600).build());
+      stage.submit(1, gpu("batch", "sleep", 600).build());
+    }
+    stage.world.runForMs(5_000);
+    stage.submit(1, wholeMachine(60));
+    stage.world.runForMs(2_000);
+    Machine cleared = stage.runs(run -> run.toMs() < Long.MAX_VALUE).getFirst().machine();
+    cleared.pause();
+    stage.world.runForMs(400);
+    cleared.resume();
+    stage.world.runForMs(20_000);
+    assertThat(stage.runs(run -> run.toMs() < Long.MAX_VALUE)).hasSize(8);
+    assertThat(stage.runs(_ -> true)).hasSize(96 + 1);
+  }
+
+  @Test
   void whyAndUsageShowAnEviction() {
     Stage stage = stage(lane(1).withPreemptible(true));
     List<String> batch = stage.submit(4, gpu("batch", "stubborn", 600).slots(8).build());
@@ -147,6 +166,18 @@ class PreemptibleStoriesTest {
   }
 
   @Test
+  void aLaneThatIsBarelyOverItsDueIsOverdrawnOnlyOnceWaitingHasNotHelped() {
+    Stage stage = stage(lane(1).withPreemptible(true));
+    stage.submit(32, gpu("batch", "sleep", 30_000).build());
+    stage.world.runForMs(WINDOW_MS);
+    List<String> web = stage.submit(1, gpu("web", "sleep", 60).build());
+    stage.world.runForMs(55_000);
+    assertThat(stage.states(web)).containsOnly(Task.State.WAITING);
+    stage.world.runForMs(7_000);
+    assertThat(stage.states(web)).containsOnly(Task.State.RUNNING);
+  }
+
+  @Test
   void aSiblingGetsItsPartOfAFullCap() {
     var group = new Lanes.Node(1, 16, null, null, Map.of("x", lane(1), "y", lane(3)));
     Stage stage = stage(group.withPreemptible(true));
@@ -160,7 +191,7 @@ class PreemptibleStoriesTest {
 
   /** A length of 0 stands for the range from 50 ms to 10 minutes. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 590})
+  @ValueSource(ints = {0, 120, 590})
   void aLaneThatFilledThePoolWithSleepingCommandsGetsOnlyItsShare(int seconds) {
     Stage stage = stage(lane(1).withPreemptible(true), peers(3, 24));
     Random random = new Random(1);
