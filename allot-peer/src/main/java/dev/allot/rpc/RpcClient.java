@@ -28,9 +28,10 @@ public final class RpcClient {
   private static final long ATTEMPT_MS = 1_500;
   private static final long MAX_PAUSE_MS = 200;
 
-/** Peers that have yet to hear of new owners lose messages at the old, so a call is followed up. */
-private static final long VIEW_SPREAD_MS = 50;
-
+  /**
+   * Peers that have yet to hear of new owners lose messages at the old, so a call is followed up.
+   */
+  private static final long VIEW_SPREAD_MS = 50;
 
   private final Loop loop;
   private final Router router;
@@ -47,8 +48,8 @@ private static final long VIEW_SPREAD_MS = 50;
 
   private long nextId;
   private boolean tooFewPeers;
-private Set<PeerId> owners = Set.of();
-private long viewsDifferUntilMs = Long.MIN_VALUE;
+  private Set<PeerId> owners = Set.of();
+  private long viewsDifferUntilMs = Long.MIN_VALUE;
 
   /**
    * Why a call got no answer.
@@ -155,9 +156,11 @@ private long viewsDifferUntilMs = Long.MIN_VALUE;
 
   public void viewChanged(View view) {
     countPeers(view);
-    if (!router.owners().containsAll(owners)) { viewsDifferUntilMs = loop.nowMs() + VIEW_SPREAD_MS; }
-owners = new LinkedHashSet<>(router.owners());
-silent.retainAll(router.owners());
+    if (!router.owners().containsAll(owners)) {
+      viewsDifferUntilMs = loop.nowMs() + VIEW_SPREAD_MS;
+    }
+    owners = new LinkedHashSet<>(router.owners());
+    silent.retainAll(router.owners());
     shortcuts.keepOnly(router.owners());
     List.copyOf(open).forEach(ShardCall::viewChanged);
   }
@@ -244,10 +247,10 @@ silent.retainAll(router.owners());
         lastId = id;
         inDoubt = true;
         if (request instanceof Request.Submit && loop.nowMs() < viewsDifferUntilMs) {
-retryAfter(VIEW_SPREAD_MS, this::attempt);
-return;
-}
-retryAfter(
+          retryAfter(VIEW_SPREAD_MS, this::attempt);
+          return;
+        }
+        retryAfter(
             holdMs + ATTEMPT_MS,
             () -> {
               silent.add(set.owner());

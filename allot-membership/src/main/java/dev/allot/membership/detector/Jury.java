@@ -15,7 +15,8 @@ import java.util.function.Consumer;
 
 /**
  * Weighs the sentinels' findings. One that loses packets finds many peers silent, so none is
- * believed alone while another answers: a doubted peer needs two, and any other needs most of those that answer.
+ * believed alone while another answers: a doubted peer needs two, and any other needs most of those
+ * that answer.
  */
 final class Jury {
   private static final long GATHER_MS = 25;
@@ -65,7 +66,8 @@ final class Jury {
     long most = most(own);
     List<PeerId> silent =
         own.silent().stream()
-            .filter(id -> votes.count(id) >= (own.doubted().contains(id) ? Math.min(2, most) : most))
+            .filter(
+                id -> votes.count(id) >= (own.doubted().contains(id) ? Math.min(2, most) : most))
             .toList();
     if (own.doubted().stream().anyMatch(silent::contains)) {
       long before =

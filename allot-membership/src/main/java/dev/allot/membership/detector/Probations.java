@@ -133,8 +133,8 @@ final class Probations {
       return;
     }
     // A lossy peer teaches the sentinels patience, and must not pass on that.
-boolean relapsed = made.stage == Member.Probation.SILENT && made.runNeeded > FIRST_RUN;
-if (lateMs > (relapsed && fewAreSilent ? Polls.LEAST_PATIENCE_MS : polls.patienceMs())) {
+    boolean relapsed = made.stage == Member.Probation.SILENT && made.runNeeded > FIRST_RUN;
+    if (lateMs > (relapsed && fewAreSilent ? Polls.LEAST_PATIENCE_MS : polls.patienceMs())) {
       made.breakRun();
       return;
     }

@@ -45,7 +45,7 @@ public final class Sentinel {
   private final Set<PeerId> doubted = new LinkedHashSet<>();
   private final Expiring<PeerId, PeerId> foundSilent;
   private final Expiring<PeerId, PeerId> told;
-private boolean onDuty;
+  private boolean onDuty;
   private boolean polledAll;
   private long steppedAtMs;
 
@@ -58,7 +58,7 @@ private boolean onDuty;
     polls = new Polls(self, health);
     probations = new Probations(self, polls, submit);
     told = new Expiring<>(self, MAX_VERDICTS);
-step = new Alarm(self, this::step);
+    step = new Alarm(self, this::step);
     foundSilent = new Expiring<>(self, MAX_VERDICTS);
   }
 
@@ -96,13 +96,19 @@ step = new Alarm(self, this::step);
     }
   }
 
-  /** Any member may raise a doubt, as the sentinels look for themselves. A worker's goes by its watchers, or hundreds would dial the sentinels at once. */
+  /**
+   * Any member may raise a doubt, as the sentinels look for themselves. A worker's goes by its
+   * watchers, or hundreds would dial the sentinels at once.
+   */
   public void tell(List<PeerId> peers) {
     List<PeerId> news = peers.stream().filter(peer -> !told.has(peer)).toList();
-if (news.isEmpty()) { return; }
-news.forEach(peer -> told.put(peer, peer, STEP_MS));
-List<Member> hearers = self.workerOnly() ? self.view().watchers().usualOf(self.id()) : sentinels();
-hearers.forEach(to -> self.send(to.address(), to.id(), new MembershipMessage.Doubt(news)));
+    if (news.isEmpty()) {
+      return;
+    }
+    news.forEach(peer -> told.put(peer, peer, STEP_MS));
+    List<Member> hearers =
+        self.workerOnly() ? self.view().watchers().usualOf(self.id()) : sentinels();
+    hearers.forEach(to -> self.send(to.address(), to.id(), new MembershipMessage.Doubt(news)));
   }
 
   public void receive(PeerId from, MembershipMessage.Poll poll) {
@@ -123,8 +129,11 @@ hearers.forEach(to -> self.send(to.address(), to.id(), new MembershipMessage.Dou
   }
 
   public void receive(PeerId from, MembershipMessage.Doubt doubt) {
-Member doubter = self.admitted() && !self.workerOnly() ? self.view().member(from) : null;
-if (doubter != null && doubter.workerOnly()) { tell(doubt.peers()); return; }
+    Member doubter = self.admitted() && !self.workerOnly() ? self.view().member(from) : null;
+    if (doubter != null && doubter.workerOnly()) {
+      tell(doubt.peers());
+      return;
+    }
     // Where peers are starved, each move of a shard would bring on the next.
     if (!onDuty || health.allowanceMs() > MOST_ALLOWANCE_MS) {
       return;

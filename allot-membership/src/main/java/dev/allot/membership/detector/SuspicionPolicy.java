@@ -48,9 +48,9 @@ public final class SuspicionPolicy {
   private static final long LONGEST_DISPUTE_MS = 40_000;
 
   /** Members say that they are present this long before they accuse. */
-private static final long FIRST_HEARING_MS = 1000;
+  private static final long FIRST_HEARING_MS = 1000;
 
-private static final int MAX_REMEMBERED = 65_536;
+  private static final int MAX_REMEMBERED = 65_536;
 
   private record Dispute(PeerId accuser, PeerId subject) {}
 
@@ -63,8 +63,8 @@ private static final int MAX_REMEMBERED = 65_536;
   private final Expiring<Dispute, Charge> charges;
 
   private long calmAtMs;
-private long hearingUntilMs = Long.MIN_VALUE;
-private long informedAtMs;
+  private long hearingUntilMs = Long.MIN_VALUE;
+  private long informedAtMs;
   private boolean manyAccused;
 
   public SuspicionPolicy(Self self, Witnesses witnesses, RemovalPolicy removalPolicy) {
@@ -81,8 +81,10 @@ private long informedAtMs;
   }
 
   public void notePresent(PeerId member) {
-if (self.nowMs() >= hearingUntilMs) { informedAtMs = self.nowMs() + FIRST_HEARING_MS; }
-hearingUntilMs = self.nowMs() + SLOW_PRESENCE_LIFE_MS;
+    if (self.nowMs() >= hearingUntilMs) {
+      informedAtMs = self.nowMs() + FIRST_HEARING_MS;
+    }
+    hearingUntilMs = self.nowMs() + SLOW_PRESENCE_LIFE_MS;
     present.put(member, true, manyAccused ? SLOW_PRESENCE_LIFE_MS : PRESENCE_LIFE_MS);
   }
 
@@ -180,10 +182,11 @@ hearingUntilMs = self.nowMs() + SLOW_PRESENCE_LIFE_MS;
       return !lone && ageMs >= (self.nowMs() >= calmAtMs ? CALM_MS : LONGEST_DISPUTE_MS);
     }
     if (manyAccused && self.nowMs() < informedAtMs) {
-// A voter that takes over in a large failure has missed the defences, and would find all silent.
-return false;
-}
-Set<PeerId> accusers = accusers(standing);
+      // A voter that takes over in a large failure has missed the defences, and would find all
+      // silent.
+      return false;
+    }
+    Set<PeerId> accusers = accusers(standing);
     // A witness that has fallen silent itself can clear nobody.
     if (witnesses.mostAreLostOr(
         subject, id -> accusers.contains(id) || (accused.contains(id) && !present.has(id)))) {

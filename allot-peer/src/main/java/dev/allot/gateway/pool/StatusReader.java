@@ -78,7 +78,11 @@ public final class StatusReader {
                                 all.suspended(),
                                 // Dues come by gossip, and so must the use beside them.
                                 PoolStatus.Borrower.among(heard),
-                                Streams.concat(loads.troubles().stream(), slowPeers(view), silentPeers(view)).toList(),
+                                Streams.concat(
+                                        loads.troubles().stream(),
+                                        slowPeers(view),
+                                        silentPeers(view))
+                                    .toList(),
                                 list.slotsOpen(),
                                 list.unavailable(),
                                 risksOf(view)));

@@ -1,6 +1,7 @@
 package dev.allot.sim.swarm;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.allot.sim.check.Promise;
 import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.pool.SimulatedHost;
@@ -78,19 +79,19 @@ record WorkerFaults(SimulatedPool pool, ViewCheck views, List<Workload.Group> mo
     List<Member> stable = views.latest().roster().stable();
     Faults.Strike strike = strike();
     boolean harmed =
-        pool.await(
-            () -> stable.stream().anyMatch(this::isWorseOff),
-            dice.between(1000, 30_000));
+        pool.await(() -> stable.stream().anyMatch(this::isWorseOff), dice.between(1000, 30_000));
     strike.undo().run();
     Promise.PROGRESS.require(!harmed, "a stable peer paid for this: %s", strike.description());
     return strike.description();
   }
 
   private boolean isWorseOff(Member before) {
-return !views.latest().trusts(before.id()) || (!before.onProbation() && requireNonNull(views.latest().member(before.id())).onProbation());
-}
+    return !views.latest().trusts(before.id())
+        || (!before.onProbation()
+            && requireNonNull(views.latest().member(before.id())).onProbation());
+  }
 
-private List<SimulatedHost> workers() {
+  private List<SimulatedHost> workers() {
     return pool.hosts().stream().filter(host -> host.group().workerOnly()).toList();
   }
 }
