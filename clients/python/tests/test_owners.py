@@ -5,6 +5,7 @@ from typing import ClassVar
 
 from allot import Client, TaskRequest
 from allot._owners import Owners, place_of
+from allot._scouts import Scouts
 from tests.fake_peer import FakePeer
 
 TASK = TaskRequest("batch", sleep_ms=1)
@@ -51,7 +52,7 @@ class OwnersTest(unittest.TestCase):
         self.assertEqual([Owner.keys[-1], Gateway.keys[-1]], [outcome.key] * 2)
 
     def test_the_token_goes_to_no_stranger_that_a_reply_names(self) -> None:
-        owners = Owners({}, "token", None)
+        owners = Owners({}, "token", None, Scouts())
         for scheme in ("http", "https"):
             self.assertIsNone(owners._trusted(f"{scheme}://{Accepting.serve(self)}"))
 
