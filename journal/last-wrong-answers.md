@@ -57,5 +57,5 @@ All of these ran on two cores of a machine at a load of 55 to 85.
 
 - Three peers were stopped for 8 s. A task that sleeps for 9 s beside a printer failed its limit of 6 s, which it used to pass. Another printed 71 MB meanwhile, and a reader that began 30 s late got every byte.
 - A storm of 4 faults and 823 tasks broke no promise about jobs. One task was charged 2.7 s for 0.9 s between its own first and last lines, and copying the shards once took over 45 s.
-- The black box's `full-disks-finish` failed before any disk was filled. Launches took up to 9 s, while a task that had started waited 7 s for a CPU. In the one that we traced the peer did not charge that time, but the check counts from `started_at_ms`.
+- The black box's `full-disks-finish` failed before any disk was filled. Launches took up to 9 s, while a task that had started waited 7 s for a CPU. In the one that we traced the peer did not charge that time, but the check counts from `started_at_ms`. Release 0.6.0 failed in the same way on those cores.
 - `job-limit-in-faults` failed: after all five peers were killed, the pool went through 66 epochs in 70 s, was not ready within 60 s, and had not finished its backlog 60 s later. The limits held. Release 0.6.0 passed ten minutes later on the same cores, with 8,401 results against 3,047. The load differed between the runs, so this neither shows a regression nor rules one out.
