@@ -59,3 +59,21 @@ Reading their source showed that batchtools and Snakemake join the streams of `s
 ## Listings
 
 The first `sacct` read every user's results, and stopped after 1,000 in a row that were too old. A slow shard could have made that lose jobs, as a late page is not in order. The shards now take `tag` and `finished_since_ms`. The first way was not timed.
+
+## Timings
+
+Three peers and the commands of a checkout shared two cores of a host whose load was about 90 on 32 cores, so these are poor cases. The first column has medians of seven runs, from `allot-slurm/trials/timings --small`. The second has two single runs each, whose lines were counted. Slurm's own commands were not timed.
+
+| Command | 10 jobs | 1,000 elements ended, and 20,000 held |
+| --- | --- | --- |
+| `sbatch` | 380 ms, and 865 at worst | 414 and 345 ms |
+| `squeue` | 334 ms | 3.1 and 3.2 s |
+| `squeue -u`, for a user with no job | 276 ms | 1.4 and 1.5 s |
+| `sacct` | 247 ms | 3.0 and 3.8 s |
+| `sacct -j` | 302 ms | 308 and 463 ms |
+
+Sending the 20,000 took 11 s, as each element carries its own copy of the script and variables. Running the 1,000 took 21 s. Listings read every waiting element only to fold them into one line, so that is where the headroom is: a shard could answer for a whole queue at once.
+
+## The outage trial has not passed whole
+
+It kills every peer for 45 s. In one run submitit, Parsl and Snakemake gave the right answer, and batchtools an error. Dask failed an assertion of its own while closing its cluster, probably over a job whose `sbatch` had failed, and the trial now passes over that. In the next run, beside a second pool on the overloaded host, one tool's job had not begun after 120 s, before any peer was killed. We do not know which or why. The trial now says which.

@@ -45,7 +45,10 @@ class Tools(SlurmTestCase):
 
     def task_of(self, tool: str) -> str:
         starts = self.work / tool / "starts"
-        self.until(lambda: starts.exists() and starts.read_text())
+        try:
+            self.until(lambda: starts.exists() and starts.read_text())
+        except AssertionError:
+            self.fail(f"no job of {tool} began:\n" + self.ok(f"cat {tool}/said; squeue -t all"))
         return starts.read_text().split()[0]
 
     def expect(self, patterns: dict[str, str]) -> None:
@@ -91,18 +94,19 @@ class Tools(SlurmTestCase):
     def test_dead_peer(self) -> None:
         self.start("death")
         for task in [self.task_of(tool) for tool in TOOLS]:
-            if self.attempts_of(task) == 1:
+            if self.in_first_attempt(task):
                 self.kill_peers(self.peer_running(task))
-                self.await_restart(task)
+                self.await_loss(task)
                 self.allot("up")
         # A job of batchtools deletes its own description as it starts.
         self.expect(ANSWERED | {"batchtools": "^error: .*expired"})
 
-    def attempts_of(self, task: str) -> int:
-        return int(json.loads(self.allot(f"task {task} --json"))["attempts"])
+    def in_first_attempt(self, task: str) -> bool:
+        shown = json.loads(self.allot(f"task {task} --json"))
+        return (shown["state"], shown["attempts"]) == ("running", 1)
 
-    def await_restart(self, task: str) -> None:
-        self.until(lambda: self.attempts_of(task) > 1)
+    def await_loss(self, task: str) -> None:
+        self.until(lambda: not self.in_first_attempt(task))
 
     @slow
     def test_outage(self) -> None:

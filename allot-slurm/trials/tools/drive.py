@@ -3,6 +3,7 @@
 The last line is "result: 42", "cancelled", or "error: " and the tool's own words.
 """
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -59,7 +60,10 @@ def with_dask() -> str | None:
 
     # Otherwise it waits for another worker without end, under Slurm too.
     dask.config.set({"distributed.scheduler.no-workers-timeout": "5s" if CASE == "limit" else None})
+    result = None
     with (
+        # If an sbatch has failed, closing the cluster trips an assertion of Dask's own.
+        contextlib.suppress(AssertionError) if CASE == "outage" else contextlib.nullcontext(),
         SLURMCluster(
             cores=1,
             memory="1GB",
@@ -78,8 +82,9 @@ def with_dask() -> str | None:
         future = client.submit(subprocess.check_output, WORK, text=True)
         if CASE == "cancel":
             await_start()
-            return None
-        return str(future.result())
+        else:
+            result = str(future.result())
+    return result
 
 
 def with_parsl() -> str | None:
