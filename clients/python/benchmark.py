@@ -170,7 +170,7 @@ def time_cli(options: argparse.Namespace) -> None:
     pool.release_job(LANE, job)
     pool.wait_for_job(LANE, job)
     latency("job tasks of those", lambda: rows("succeeded", "job", "tasks", job), count, 1)
-    latency("job logs of those", lambda: allot("job", "logs", job), "", 1)
+    latency("job logs of those", lambda: allot("job", "logs", job), "slept 0 ms\n" * count, 1)
 
 
 def spin(seconds: float) -> float:

@@ -25,6 +25,7 @@ _T = TypeVar("_T")
 
 _BATCH = 1_000
 _POLL_S = 1.0
+_LONE_WAIT_S = 0.25
 _FLUSH_POLL_S = 0.01
 _AUDIT_PERIOD_S = 10.0
 # The tracker does the resending, so that it can leave out what is cancelled meanwhile.
@@ -94,12 +95,14 @@ class Tracker:
         self._open: dict[str, _Entry] = {}
         self._unsent: dict[str, _Entry] = {}
         self._to_fetch: dict[str, _Entry] = {}
+        self._lone: dict[str, str] = {}
         # Futures' callbacks run one at a time, as with a local pool of processes.
         self._settling = threading.RLock()
         self._lock = lock = threading.Condition()
         self._sender = Crew(lock, self._take_batch, self._send)
         self._keeper = JobKeeper(self._hasty, lane, job, lock, lambda: self._cancels_all)
         self._collector = Crew(lock, lambda: bool(self._open), self._collect)
+        self._waiter = Crew(lock, lambda: first_of(self._lone), self._await_lone)
         self._fetchers = Crew(lock, lambda: first_of(self._to_fetch), self._finish, _FETCH_THREADS)
         self._canceller = Canceller(client, lane, job, lock, self._wants_none)
         _unsent.by_job[job] = self
@@ -185,7 +188,7 @@ class Tracker:
 
     def _threads(self) -> set[threading.Thread]:
         crews: list[Any] = [self._sender, self._keeper.crew, self._collector, self._fetchers]
-        crews += self._canceller.crews
+        crews += self._waiter, *self._canceller.crews
         return {thread for crew in crews for thread in crew.threads}
 
     def _wants_none(self) -> bool:
@@ -265,12 +268,24 @@ class Tracker:
                 self._release(entry)
             elif entry.ended:
                 self._fetch(entry)
+            elif entry.id is not None and len(self._open) == 1:
+                self._lone = {entry.key: entry.id}
+                self._waiter.wake()
 
     def _refuse(self, entry: _Entry, error: Exception) -> None:
         with self._lock:
             entry.may_be_stored = False
             self._release(entry)
         self._settle(entry, None, error)
+
+    def _await_lone(self, task_id: str) -> None:
+        """The feed has it too, but gives a page only every 10 ms or more."""
+        try:
+            task = self._hasty.task(task_id, _LONE_WAIT_S)
+        except Exception:
+            return
+        if task.result is not None:
+            self._on_result(task)
 
     def _collect(self, _: bool) -> None:
         try:
