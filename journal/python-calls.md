@@ -26,7 +26,7 @@ dependency: 0.4.0's client installs with no registry at hand, and it still does.
 
 **The floor** for a task of its own is starting Python and importing cloudpickle, which a function from the caller's script needs in order to load. In CPU time, as medians of 30 in two alternate rounds on a loaded machine, that is 69 to 72 ms. A call took 84 and 88 ms, and 73 and 75 once it no longer imported `pathlib` and `hashlib`.
 
-So only sharing a process would help further. Having `map` choose a chunk size from its first calls' times was considered and left out. In a sweep the first points are often the cheapest, and fifty long calls would then run one after another, under one time limit.
+So only sharing a process would help further. Having `map` choose a chunk size from its first calls' times was considered and left out. In a sweep the first points are often the cheapest, and fifty long calls would then run one after another, under one time limit. Later, [warm interpreters](warm-interpreters.md) and [chunks that hand calls back](chunks-of-a-map.md) did both.
 
 ## The way back
 

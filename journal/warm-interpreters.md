@@ -48,7 +48,8 @@ Importing whatever calls had needed was rejected: a module with `rng = default_r
 | Ending without freeing objects, unless a file is open (outside a pool) | 7.4 ms | 1.5 ms |
 | For 100 MB: no zlib, no copy in pickling, and hashing beside the write. These three were not timed apart. | 3,162 ms | 566 ms |
 | The fork server, for that call | 566 ms | 324, 398 and 524 ms in three runs |
-@@LONE@@
+| Awaiting a lone call's own task, as the feed gives a page only every 10 ms or more. Taken in turns, beside a test suite. Two shorter runs had disagreed. | 55 ms | 46 ms |
+
 A local pool took 278 ms for the 100 MB, and Dask 882.
 
 ## What did not work
@@ -71,6 +72,6 @@ When every call once cost 70 ms again, the first guess was a server that kept re
 
 ## What is missed
 
-In whole runs of `benchmark.py`, `submit` made 135 and 163 calls a second, against 14 for 0.6.0 and 334 for Dask. One call took 26 and 28 ms, against 105 for 0.6.0 and 10.7 for Dask. `/bin/true` alone ran at 331 and 378 a second on those pools, and took 9 ms. Dask's scheduler is one thread, so the rates should come closer with more cores. That was not measured.
+In whole runs of `benchmark.py`, `submit` made 135 and 163 calls a second, against 14 for 0.6.0 and 334 for Dask. Before lone calls were awaited, one took 26 and 28 ms, against 105 for 0.6.0 and 10.7 for Dask. `/bin/true` alone ran at 331 and 378 a second on those pools, and took 9 ms. Dask's scheduler is one thread, so the rates should come closer with more cores. That was not measured.
 
 What is left to try: each task carries 8 KB of program, which is stored on several disks; a task in a job took 3 to 11 ms longer than one in none; and a child could be forked before its task comes.
