@@ -249,7 +249,7 @@ public final class TaskCheck {
 
   /** What befell another lane of the same name excuses nothing. */
   private boolean ownLaneWas(TaskStory story, Predicate<ViewCheck.Leaf> state) {
-    Integer lane = commits.laneOf(requireNonNull(story.id));
+    Integer lane = story.id == null ? null : commits.laneOf(story.id);
     return views.leavesNamed(story.request().lane()).stream()
         .anyMatch(leaf -> (lane == null || lane == leaf.id()) && state.test(leaf));
   }
