@@ -2,6 +2,7 @@ package dev.allot.membership;
 
 import dev.allot.env.Address;
 import dev.allot.env.Message;
+import dev.allot.env.PeerId;
 import dev.allot.membership.Petition.Application;
 import dev.allot.membership.Petition.Inquiry;
 import dev.allot.membership.consensus.Ballot;
@@ -49,10 +50,10 @@ public sealed interface MembershipMessage extends Message {
    *
    * @param nextInMs when to expect the next one
    * @param hears whether that watcher's answers reach it, without which it counts as silent
-   * @param follows whether it wants the news of later views from that watcher
+   * @param briefer the watcher from which it wants the news of later views, or any
    */
   record CheckIn(
-      long epoch, long sentAtMs, long nextInMs, boolean hears, boolean follows, Address replyTo)
+      long epoch, long sentAtMs, long nextInMs, boolean hears, PeerId briefer, Address replyTo)
       implements MembershipMessage {}
 
   /**

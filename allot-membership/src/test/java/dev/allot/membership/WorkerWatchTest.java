@@ -119,6 +119,14 @@ class WorkerWatchTest {
   }
 
   @Test
+  void theWorkersOfAWatcherThatFailsHearOfThatAtOnce() {
+    List<PeerId> ids = stableIds.subList(8, 9);
+    stable.getLast().crash();
+    pool.withinMs(1000, () -> suspects(pool.latest(), ids));
+    pool.withinMs(10, () -> pool.allSee(workers, view -> suspects(view, ids)));
+  }
+
+  @Test
   void aPausedWorkerIsRestored() {
     PeerId id = pool.host(worker).id();
     worker.pause();

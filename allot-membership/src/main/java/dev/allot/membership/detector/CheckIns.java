@@ -43,7 +43,7 @@ public final class CheckIns {
 
     // What the last check-in said.
     boolean hears;
-    boolean follows;
+    PeerId briefer = PeerId.ANY;
   }
 
   public CheckIns(Self self, LocalHealth health, VoterLiveness liveness) {
@@ -66,7 +66,7 @@ public final class CheckIns {
 
   public void tick() {
     int hopeful = 0;
-    boolean followed = false;
+    PeerId briefer = briefer();
     for (int rank = 0; rank < ranked.size(); rank++) {
       Member watcher = ranked.get(rank);
       boolean usual = rank < Watchers.PER_WORKER;
@@ -77,15 +77,23 @@ public final class CheckIns {
       }
       Link link = links.computeIfAbsent(watcher.id(), _ -> new Link());
       boolean silent = silent(link);
-      boolean follows = !followed && trusted && heard(link);
-      followed |= follows;
+
       hopeful += silent ? 0 : 1;
-      if (follows != link.follows
+      if (!briefer.equals(link.briefer)
           || heard(link) != link.hears
           || self.nowMs() - link.sentAtMs >= gapMs(link, usual) - Heartbeats.TICK_MS / 2) {
-        checkIn(watcher, link, follows);
+        checkIn(watcher, link, briefer);
       }
     }
+  }
+
+  private PeerId briefer() {
+    for (Member watcher : ranked) {
+      if (watcher.state() != Member.State.SUSPECT && answeredBy(watcher.id())) {
+        return watcher.id();
+      }
+    }
+    return PeerId.ANY;
   }
 
   private long gapMs(Link link, boolean usual) {
@@ -106,16 +114,16 @@ public final class CheckIns {
     return link.everAnswered && !silent(link);
   }
 
-  private void checkIn(Member watcher, Link link, boolean follows) {
+  private void checkIn(Member watcher, Link link, PeerId briefer) {
     long now = self.nowMs();
     link.sentAtMs = now;
     link.hears = heard(link);
-    link.follows = follows;
+    link.briefer = briefer;
     if (link.unansweredSinceMs == NEVER) {
       link.unansweredSinceMs = now;
     }
     long nextInMs = Math.max(PERIOD_MS + health.allowanceMs(), warmAtMs - now);
-    CheckIn checkIn = new CheckIn(self.epoch(), now, nextInMs, link.hears, follows, self.address());
+    CheckIn checkIn = new CheckIn(self.epoch(), now, nextInMs, link.hears, briefer, self.address());
     // If all the voters have restarted, only a successor can tell this worker so.
     self.send(watcher.address(), silent(link) ? PeerId.ANY : watcher.id(), checkIn);
   }
@@ -158,7 +166,6 @@ public final class CheckIns {
 
   /** Whether some watcher that the pool trusts answers. */
   public boolean steady() {
-    return links.keySet().stream()
-        .anyMatch(voter -> answeredBy(voter) && self.view().trusts(voter));
+    return !briefer().equals(PeerId.ANY);
   }
 }

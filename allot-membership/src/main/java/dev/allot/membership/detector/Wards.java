@@ -19,7 +19,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +53,7 @@ public final class Wards {
   private static final class Ward {
     boolean answeredFor;
     boolean refused;
-    boolean follows;
+    PeerId briefer = PeerId.ANY;
     long dueAtMs;
     long toldEpoch;
     @Nullable Address heardAt;
@@ -126,7 +128,7 @@ public final class Wards {
       Ward ward = wards.computeIfAbsent(from, _ -> newWard());
       ward.dueAtMs = self.nowMs() + checkIn.nextInMs();
       ward.refused = false;
-      ward.follows = checkIn.follows();
+      ward.briefer = checkIn.briefer();
       ward.toldEpoch = checkIn.epoch();
       ward.heardAt = checkIn.replyTo();
     }
@@ -137,11 +139,22 @@ public final class Wards {
         new CheckedIn(briefings.epochFor(from), checkIn.sentAtMs(), majorityAgeMs, self.address()));
   }
 
-  /** Tells the workers that follow this watcher what concerns them. */
+  /** Tells workers what concerns them, unless another watcher can be relied on to do so. */
   public void viewChanged() {
+    if (wards.isEmpty()) {
+      return;
+    }
+    Set<PeerId> others =
+        watchers.voters().stream()
+            .filter(voter -> voter.takesTasks() && !voter.id().equals(self.id()))
+            .map(Member::id)
+            .collect(Collectors.toSet());
     wards.forEach(
         (id, ward) -> {
-          if (ward.follows && !missing(ward) && briefings.epochFor(id) > ward.toldEpoch) {
+          if (ward.heardAt != null
+              && !others.contains(ward.briefer)
+              && !missing(ward)
+              && briefings.epochFor(id) > ward.toldEpoch) {
             untold.add(id);
           }
         });
