@@ -1,7 +1,6 @@
 package dev.allot.bench;
-import java.lang.reflect.InvocationHandler;
-import com.google.common.base.Defaults;
 
+import com.google.common.base.Defaults;
 import com.google.common.reflect.Reflection;
 import dev.allot.env.Address;
 import dev.allot.env.Environment;
@@ -19,6 +18,7 @@ import dev.allot.node.tls.PeerTls;
 import dev.allot.peer.Peer;
 import dev.allot.peer.Wire;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
@@ -35,7 +35,7 @@ import java.util.stream.Stream;
  */
 final class Fleet {
   private static final int PORT = 7400;
-  private static final int SLOTS = 8;
+  private static final int SLOTS = Integer.getInteger("slots", 8);
   private static final int WORKERS_A_LOOP = 100;
 
   private Fleet() {}
@@ -96,10 +96,13 @@ final class Fleet {
                 loop.execute((Runnable) arguments[2]);
                 yield null;
               }
-              
+
               case "memoryMb" -> 4096L * SLOTS;
               case "canSlow" -> true;
-              default -> method.isDefault() ? InvocationHandler.invokeDefault(proxy, method, arguments) : Defaults.defaultValue(method.getReturnType());
+              default ->
+                  method.isDefault()
+                      ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                      : Defaults.defaultValue(method.getReturnType());
             });
   }
 }

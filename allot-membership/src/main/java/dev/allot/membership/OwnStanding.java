@@ -35,6 +35,9 @@ public final class OwnStanding {
 
   private static final int SEED_ONE_IN = 16;
 
+  /** Workers are many, and their watchers tell them of a removal unless all those have moved. */
+  private static final long WORKER_SEARCH_EVERY_MS = 5000;
+
   private final Self self;
   private final LocalHealth health;
   private final Heartbeats heartbeats;
@@ -175,9 +178,11 @@ public final class OwnStanding {
               health.starved(now)));
     }
     if (adrift() && now >= nextSearchAtMs) {
-      nextSearchAtMs = now + SEARCH_EVERY_MS;
+      nextSearchAtMs = now + (self.workerOnly() ? WORKER_SEARCH_EVERY_MS : SEARCH_EVERY_MS);
       // Its neighbours may all be gone, and with them the news that it was removed.
-      boolean askSeed = !self.seeds().isEmpty() && self.random().nextInt(SEED_ONE_IN) == 0;
+      boolean askSeed =
+          !self.seeds().isEmpty()
+              && self.random().nextInt(self.workerOnly() ? 2 : SEED_ONE_IN) == 0;
       feed.fetchFrom(
           askSeed ? self.anyOf(self.seeds()) : self.anyOf(self.view().voters()).address());
     }

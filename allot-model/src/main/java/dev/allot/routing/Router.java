@@ -196,13 +196,25 @@ public final class Router {
     }
     PeerId way =
         Streams.concat(
-                Stream.of(to), owners.stream(), view.roster().stable().stream().map(Member::id))
+                watchersOf(context.self()),
+                Stream.of(to),
+                watchersOf(to),
+                owners.stream(),
+                view.roster().stable().stream().map(Member::id))
             .filter(peer -> !peer.equals(context.self()) && !peer.equals(cameFrom))
             .filter(peer -> answers(peer) && !brokenLinks.broken(peer))
             .findFirst()
             .orElse(usual);
     brokenLinks.wanted(way);
     return way;
+  }
+
+  /** A worker has links to these already. Thousands that dialled others would swamp them. */
+  private Stream<PeerId> watchersOf(PeerId peer) {
+    Member member = view.member(peer);
+    return member != null && member.workerOnly()
+        ? view.watchers().usualOf(peer).stream().map(Member::id)
+        : Stream.empty();
   }
 
   private void transmit(PeerId to, Message message) {

@@ -236,9 +236,8 @@ public final class PetitionForwarder {
       return open.findFirst().orElse(null);
     }
     if (self.workerOnly()) {
-      return open.min(
-              Comparator.<Member, Boolean>comparing(voter -> !checkIns.answeredBy(voter.id()))
-                  .thenComparingLong(this::lot))
+      return open.filter(voter -> checkIns.answeredBy(voter.id()))
+          .min(Comparator.comparingLong(this::lot))
           .orElse(null);
     }
     // The proposers come last, as they must stay free to decide.

@@ -60,6 +60,8 @@ public final class Proposer implements PaxosRound.Question {
   /** Every peer handles every decree, so a larger pool takes routine changes in larger batches. */
   private static final int MEMBERS_PER_SPACING_MS = 16;
 
+  private static final long LEAST_WORKER_SPACING_MS = 100;
+
   /** Well within the life of a petition. */
   private static final long MOST_WORKER_SPACING_MS = 1000;
 
@@ -173,7 +175,10 @@ public final class Proposer implements PaxosRound.Question {
 
   private long workerSpacingLeftMs() {
     return leftOfMs(
-        Math.min(self.view().roster().size() / MEMBERS_PER_SPACING_MS, MOST_WORKER_SPACING_MS));
+        Math.clamp(
+            self.view().roster().size() / MEMBERS_PER_SPACING_MS,
+            LEAST_WORKER_SPACING_MS,
+            MOST_WORKER_SPACING_MS));
   }
 
   private long spacingLeftMs() {

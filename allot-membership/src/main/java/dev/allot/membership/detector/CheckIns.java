@@ -26,6 +26,13 @@ public final class CheckIns {
   private static final long NEW_LINK_SILENT_AFTER_MS = 3000;
 
   private static final long RETRY_STAND_IN_MS = 5000;
+
+  /**
+   * If a worker's first two stand-ins are silent too, the voters are likely overloaded, and every
+   * further handshake adds to that. So it tries one more only this often.
+   */
+  private static final long WIDEN_EVERY_MS = 20_000;
+
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private final Self self;
@@ -34,6 +41,7 @@ public final class CheckIns {
   private final Map<PeerId, Link> links = new LinkedHashMap<>();
   private List<Member> ranked = List.of();
   private long warmAtMs = NEVER;
+  private long answeredAtMs;
 
   private static final class Link {
     long sentAtMs = NEVER;
@@ -58,6 +66,7 @@ public final class CheckIns {
     }
     if (warmAtMs == NEVER) {
       warmAtMs = self.nowMs() + Heartbeats.WARM_UP_MS;
+      answeredAtMs = self.nowMs();
     }
     ranked = self.view().watchers().rankedBy(self.id());
     links.keySet().retainAll(ranked.stream().map(Member::id).toList());
@@ -66,12 +75,14 @@ public final class CheckIns {
 
   public void tick() {
     int hopeful = 0;
+    long standInsLeft = Watchers.PER_WORKER + (self.nowMs() - answeredAtMs) / WIDEN_EVERY_MS;
     PeerId briefer = briefer();
     for (int rank = 0; rank < ranked.size(); rank++) {
       Member watcher = ranked.get(rank);
       boolean usual = rank < Watchers.PER_WORKER;
       boolean trusted = watcher.state() != Member.State.SUSPECT;
-      if (!usual && (hopeful >= Watchers.PER_WORKER || !trusted)) {
+      boolean wanted = trusted && hopeful < Watchers.PER_WORKER;
+      if (!usual && !(wanted && (standInsLeft-- > 0 || answeredBy(watcher.id())))) {
         links.remove(watcher.id());
         continue;
       }
@@ -141,6 +152,7 @@ public final class CheckIns {
     if (answer.epoch() <= self.epoch()) {
       liveness.heardOfMajority(answer.echoMs() - answer.majorityAgeMs());
     }
+    answeredAtMs = now;
     link.everAnswered = true;
     link.refused = false;
     link.unansweredSinceMs = NEVER;
