@@ -85,20 +85,22 @@ class PreemptibleStoriesTest {
     assertThat(stage.runs(_ -> true)).hasSize(96 + 1);
   }
 
-  @Test void anExclusiveTaskEvictsTheLaneThatBorrowsAndNotTheYoungestTask() {
-Stage stage = stage(lane(1), peers(3, 4, "gpu"));
-stage.forceLanes(Map.of("batch", lane(1).withPreemptible(true), "opt", lane(1), "web", lane(6)));
-stage.submit(2, gpu("batch", "sleep", 100).slots(4).build());
-stage.world.runForMs(4_000);
-List<String> opt = stage.submit(1, gpu("opt", "sleep", 100).slots(4).preemptible(true).build());
-stage.world.runForMs(6_000);
-List<String> web = stage.submit(1, gpu("web", "sleep", 60).exclusive(true).build());
-stage.world.runForMs(2_000);
-assertThat(stage.states(web)).containsOnly(Task.State.RUNNING);
-assertThat(stage.states(opt)).containsOnly(Task.State.RUNNING);
-}
+  @Test
+  void anExclusiveTaskEvictsTheLaneThatBorrowsAndNotTheYoungestTask() {
+    Stage stage = stage(lane(1), peers(3, 4, "gpu"));
+    stage.forceLanes(
+        Map.of("batch", lane(1).withPreemptible(true), "opt", lane(1), "web", lane(6)));
+    stage.submit(2, gpu("batch", "sleep", 100).slots(4).build());
+    stage.world.runForMs(4_000);
+    List<String> opt = stage.submit(1, gpu("opt", "sleep", 100).slots(4).preemptible(true).build());
+    stage.world.runForMs(6_000);
+    List<String> web = stage.submit(1, gpu("web", "sleep", 60).exclusive(true).build());
+    stage.world.runForMs(2_000);
+    assertThat(stage.states(web)).containsOnly(Task.State.RUNNING);
+    assertThat(stage.states(opt)).containsOnly(Task.State.RUNNING);
+  }
 
-@Test
+  @Test
   void whyAndUsageShowAnEviction() {
     Stage stage = stage(lane(1).withPreemptible(true));
     List<String> batch = stage.submit(4, gpu("batch", "stubborn", 600).slots(8).build());
