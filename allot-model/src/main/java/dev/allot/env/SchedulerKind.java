@@ -17,6 +17,6 @@ public enum SchedulerKind {
   public static final String PROPERTY = "allot.scheduler";
 
   public static SchedulerKind chosen() {
-    return valueOf(System.getProperty(PROPERTY, CLASSIC.name()).toUpperCase(Locale.ROOT));
+    return valueOf(System.getProperty(PROPERTY, DECIDER.name()).toUpperCase(Locale.ROOT));
   }
 }
