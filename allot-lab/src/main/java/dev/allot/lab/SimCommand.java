@@ -11,7 +11,6 @@ import picocli.CommandLine.Option;
 @Command(name = "sim", description = "Run a workload file on the peer's code in simulated time.")
 public final class SimCommand extends WorkloadCommand {
   @Mixin final SeededWorkload source = new SeededWorkload();
-  @Mixin final SchedulerOption scheduler = new SchedulerOption();
 
   @Option(names = "--traffic", description = "Also count each peer's messages, bytes and links.")
   boolean traffic;

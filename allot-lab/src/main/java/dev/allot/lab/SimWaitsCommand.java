@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -32,8 +31,6 @@ public final class SimWaitsCommand extends Subcommand {
 
   @Option(names = "--seed", paramLabel = "N", description = "The first seed. Default: 1.")
   long firstSeed = 1;
-
-  @Mixin final SchedulerOption scheduler = new SchedulerOption();
 
   @Override
   public Integer call() {

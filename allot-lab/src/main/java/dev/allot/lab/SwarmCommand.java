@@ -13,7 +13,6 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -22,8 +21,6 @@ import picocli.CommandLine.Option;
 public final class SwarmCommand extends Subcommand {
 
   private static final Pattern SEEDS = Pattern.compile("(\\d{1,18})(?:\\.\\.(\\d{1,18}))?");
-
-  @Mixin final SchedulerOption scheduler = new SchedulerOption();
 
   @Option(
       names = "--seeds",

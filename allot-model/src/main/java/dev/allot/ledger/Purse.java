@@ -33,9 +33,6 @@ public final class Purse {
   private final List<Ledger.Flow> down = new ArrayList<>();
   private final List<Ledger.Flow> up = new ArrayList<>();
 
-  /** The part of the balance that the lane keeps to start its share. The rest is its lag. */
-  private long floatMs;
-
   public Purse(Ledger ledger, int shard, int laneId) {
     this.ledger = ledger;
     root = Account.root(shard);
@@ -70,19 +67,6 @@ public final class Purse {
     return loans.sourceBalance();
   }
 
-  public long floatMs() {
-    return floatMs;
-  }
-
-  public void restoreFloat(long storedMs) {
-    floatMs = storedMs;
-  }
-
-  /** Changes the float, as far as the shard's root allows, and leaves the lag as it is. */
-  public void holdFloat(long wantedMs) {
-    floatMs += delegate(wantedMs - floatMs);
-  }
-
   /**
    * Moves units down the tree to the lane, or a negative number up it, as far as the shard's root
    * allows. Answers how many moved.
@@ -108,7 +92,7 @@ public final class Purse {
 
   /** Returns all the lane's units to the root. */
   public void empty() {
-    floatMs = Math.max(0, floatMs + delegate(-deposits.sourceBalance()));
+    delegate(-deposits.sourceBalance());
   }
 
   public boolean canRaise(long units) {

@@ -4,7 +4,6 @@ import dev.allot.env.PeerId;
 import dev.allot.view.Member;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's invitation to send it tasks. An owner uses it, passes it on or declines it at once. It
@@ -16,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param firmSlots the slots that the worker has for tasks that cannot be slowed
  * @param devices those that no task holds
  * @param hops how often owners have passed it on
- * @param terms null under the classic scheduler
  */
 public record Offer(
     PeerId worker,
@@ -27,7 +25,7 @@ public record Offer(
     int firmSlots,
     Map<String, Integer> devices,
     int hops,
-    @Nullable Terms terms) {
+    Terms terms) {
 
   /**
    * What deciders need to know of an offer.

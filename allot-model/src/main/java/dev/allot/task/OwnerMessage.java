@@ -78,7 +78,4 @@ public sealed interface OwnerMessage extends Message {
       Occupancy occupancy,
       @Nullable Clearance clearance)
       implements OwnerMessage {}
-
-  /** Offers that another owner passes on. */
-  record Offers(List<Offer> offers) implements OwnerMessage {}
 }

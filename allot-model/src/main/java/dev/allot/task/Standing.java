@@ -7,13 +7,9 @@ package dev.allot.task;
  *     lane is owed more than it runs.
  * @param firm it runs at full speed, as its lane is within its sure share or is never slowed
  * @param modest its lane asks for no more than its share, and so goes before those with backlogs
- * @param perhapsSure it is not firm, but only by news that may count tasks which have ended. It
- *     gives way to firm tasks alone.
- * @param brief its lane has lately run no long task, so it may use room that is kept for a wide one
  * @param usualMs how long such tasks of its lane have lately taken; 0 if that is not known
  */
-public record Standing(
-    float weight, boolean firm, boolean modest, boolean perhapsSure, boolean brief, long usualMs) {
+public record Standing(float weight, boolean firm, boolean modest, long usualMs) {
   public static final float LEAST_WEIGHT = 0.001f;
   public static final float MOST_WEIGHT = 4;
 
@@ -24,27 +20,16 @@ public record Standing(
   public static final float FLOOR = 0.1f;
 
   public Standing(float weight, boolean firm, boolean modest) {
-    this(weight, firm, modest, false);
-  }
-
-  /** For a task that has started, when it no longer matters whether it is brief. */
-  public Standing(float weight, boolean firm, boolean modest, boolean perhapsSure) {
-    this(weight, firm, modest, perhapsSure, false, 0);
-  }
-
-  public Standing times(double part) {
-    return part >= 1
-        ? this
-        : new Standing((float) Math.max(LEAST_WEIGHT, Math.min(1, weight) * part), firm, false);
+    this(weight, firm, modest, 0);
   }
 
   /** The same, for a task that is due its slots whatever its lane's other tasks get. */
   public Standing owed() {
-    return new Standing(Math.max(weight, MOST_WEIGHT), firm, modest, perhapsSure, brief, usualMs);
+    return new Standing(Math.max(weight, MOST_WEIGHT), firm, modest, usualMs);
   }
 
   public Standing usually(long ms) {
-    return new Standing(weight, firm, modest, perhapsSure, brief, ms);
+    return new Standing(weight, firm, modest, ms);
   }
 
   public double paidPart() {

@@ -4,14 +4,12 @@ package dev.allot.task;
 public enum Urgency {
   /** It takes slots that are free. */
   BORROWS,
-  /** It takes slots that borrowers have, and their lanes do not pay for. */
+  /** Its lane is owed the start, so borrowers count only for the memory that they hold. */
   PAYS,
   /** It starts beside any tasks that can be slowed, as its lane should not wait for one to end. */
   CALLS,
-  /** No other peer had room. It may take the borrowers' floor. */
-  INSISTS,
-  /** If it does not fit, the worker keeps for it what comes free, until its owner tries again. */
-  GATHERS;
+  /** Its decider has weighed whom it slows. It may take the borrowers' floor. */
+  INSISTS;
 
   public boolean atLeast(Urgency other) {
     return compareTo(other) >= 0;

@@ -5,12 +5,10 @@ import dev.allot.env.PeerId;
 import dev.allot.ledger.Counter;
 import dev.allot.ledger.Currency;
 import dev.allot.scheduler.Vacancy;
-import dev.allot.scheduler.classic.LanePartLoad;
 import dev.allot.scheduler.decider.LaneReport;
 import dev.allot.scheduler.decider.PartOrder;
 import dev.allot.scheduler.decider.PartReport;
 import dev.allot.scheduler.decider.PassedOffer;
-import dev.allot.task.Offer;
 import java.util.List;
 
 /** What shard owners tell each other. */
@@ -41,11 +39,8 @@ public sealed interface DispatchMessage extends Message {
   /** Asks a shard that reported a surplus for slot-time. */
   record AskForFunds(int donor, int shard, long units) implements DispatchMessage {}
 
-  /** What a shard lacks for a lane that is under its share, and should not wait for gossip. */
+  /** What a shard lacks for its grants, or for its running tasks under a limit that was lowered. */
   record AskForPermits(int shard, ShardLoad.PermitWant want) implements DispatchMessage {}
-
-  /** The same for slots, memory and devices. */
-  record AskForOffers(int shard, LanePartLoad.Want want) implements DispatchMessage {}
 
   /** All that one round has for another owner's deciders and shards, to be read in this order. */
   record Letters(List<PartReport> reports, List<PartOrder> orders, List<PassedOffer> offers)
@@ -53,12 +48,6 @@ public sealed interface DispatchMessage extends Message {
 
   /** A committed counter from one shard's root to another's. */
   record Transfer(Currency currency, Counter counter) implements DispatchMessage {}
-
-  /**
-   * Permits, and the slots that came free with them. If the two came apart, the first would be
-   * spent on a full peer or on another lane.
-   */
-  record Handover(List<Transfer> permits, List<Offer> offers) implements DispatchMessage {}
 
   /** The receiving shard has committed this counter, so none up to it need be sent again. */
   record TransferMerged(Currency currency, Counter counter) implements DispatchMessage {}

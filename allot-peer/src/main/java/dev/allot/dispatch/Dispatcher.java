@@ -6,7 +6,6 @@ import dev.allot.api.Explanation;
 import dev.allot.api.Task;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
-import dev.allot.env.SchedulerKind;
 import dev.allot.replication.ShardLog;
 import dev.allot.routing.Router;
 import dev.allot.scheduler.LaneReadings;
@@ -45,8 +44,7 @@ public final class Dispatcher {
   private boolean ticking;
   private long ticks;
 
-  public Dispatcher(
-      Context context, Router router, Consumer<Amendment> propose, SchedulerKind kind) {
+  public Dispatcher(Context context, Router router, Consumer<Amendment> propose) {
     this.context = context;
     this.router = router;
     loadTable = new LoadTable(context, router);
@@ -58,11 +56,7 @@ public final class Dispatcher {
     Scheduling.Parts parts =
         new Scheduling.Parts(
             context, router, shards, loadTable, transfers, limits, this::scheduleRound);
-    scheduler =
-        switch (kind) {
-          case CLASSIC -> new ClassicScheduling(parts);
-          case DECIDER -> new DeciderScheduling(parts);
-        };
+    scheduler = new Scheduling(parts);
     pace = new Pace(context.loop(), context.store());
   }
 
@@ -147,7 +141,7 @@ public final class Dispatcher {
         homed.hear(from, spare);
         scheduler.offered(spare.offers(), -1);
       }
-      case OwnerMessage.Offers passed -> scheduler.offered(passed.offers(), -1);
+
       case OwnerMessage.Price price -> scheduler.priced(from, price);
     }
     scheduleRound();
@@ -169,7 +163,8 @@ public final class Dispatcher {
       }
       case DispatchMessage.Transfer transfer -> transfers.receive(from, transfer);
       case DispatchMessage.TransferMerged merged -> transfers.receive(merged);
-      default -> scheduler.receive(from, message);
+      case DispatchMessage.Letters letters -> scheduler.receive(from, letters);
+      case DispatchMessage.AskForPermits ask -> scheduler.receive(ask);
     }
   }
 

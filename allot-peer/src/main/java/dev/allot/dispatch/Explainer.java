@@ -198,7 +198,7 @@ final class Explainer {
     Explanation obstacle = explainObstacle(lane, ahead);
     return obstacle != null
         ? obstacle
-        : explainPlaceInLine(scheduler.turnOf(owned, lanePart), lane, ahead, shape);
+        : explainPlaceInLine(scheduler.owed(owned, lanePart), lane, ahead, shape);
   }
 
   private Explanation explainNoPeer(Shape shape) {
@@ -257,7 +257,7 @@ final class Explainer {
         : "";
   }
 
-  private Explanation explainPlaceInLine(Scheduling.Turn turn, Lane lane, long ahead, Shape shape) {
+  private Explanation explainPlaceInLine(boolean owed, Lane lane, long ahead, Shape shape) {
     if (load.barred(lane.id())) {
       return say(
           Cause.OVER_SHARE,
@@ -276,7 +276,7 @@ final class Explainer {
           behind(ahead),
           borrowers(lane));
     }
-    if (turn == Scheduling.Turn.BORROWS && excess(lane) > 0) {
+    if (!owed && excess(lane) > 0) {
       return say(
           Cause.OVER_SHARE,
           "Lane %s %s its share: it %s.%s",
@@ -285,7 +285,7 @@ final class Explainer {
           use(lane),
           behind(ahead));
     }
-    String others = turn == Scheduling.Turn.OVERDUE ? borrowers(lane) : "";
+    String others = owed ? borrowers(lane) : "";
     if (ahead > 0) {
       return say(
           Cause.BEHIND_OTHERS,

@@ -34,10 +34,7 @@ final class Gossip {
    */
   boolean publish(DispatchMessage.LoadReport report, boolean poolIdle) {
     loadTable.post(context.self(), report, 0);
-    boolean idle =
-        poolIdle
-            && report.lanes().isEmpty()
-            && report.shards().stream().allMatch(shard -> shard.lanes().isEmpty());
+    boolean idle = poolIdle && report.lanes().isEmpty();
     if (idle && context.loop().nowMs() - sentAtMs < IDLE_PERIOD_MS) {
       return true;
     }
@@ -61,9 +58,7 @@ final class Gossip {
   void receive(DispatchMessage.Reports relayed) {
     answered = true;
     for (DispatchMessage.Reports.Heard heard : relayed.reports()) {
-      if (heard.owner().equals(context.self())) {
-        loadTable.postEcho(context.self(), heard.report(), heard.ageMs());
-      } else {
+      if (!heard.owner().equals(context.self())) {
         loadTable.post(heard.owner(), heard.report(), heard.ageMs());
       }
     }

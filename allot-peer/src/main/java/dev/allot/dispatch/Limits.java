@@ -6,7 +6,6 @@ import dev.allot.ledger.Currency;
 import dev.allot.routing.Router;
 import dev.allot.scheduler.SureShares;
 import dev.allot.shard.Shard;
-import dev.allot.task.Shape;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * Where unused permits go is the scheduler's choice.
  */
 final class Limits {
-  /** The deadline of a want for permits that running tasks lack, as their limit was lowered. */
-  static final float OVERDRAWN = -Float.MAX_VALUE;
 
   private final Router router;
   private final LoadTable loadTable;
@@ -156,7 +153,7 @@ final class Limits {
   private static boolean covered(ShardLoad load, long version, Predicate<Currency> which) {
     return load.lanesVersion() >= version
         && load.permitWants().stream()
-            .noneMatch(want -> which.test(want.currency()) && want.deadlineMs() == OVERDRAWN);
+            .noneMatch(want -> which.test(want.currency()) && want.overdrawn());
   }
 
   long unused(OwnedShard owned, Limit limit) {
@@ -164,23 +161,5 @@ final class Limits {
       owned.shard.ledgers().mintPinnedPermits(limit.lane());
     }
     return owned.shard.ledgers().balance(limit.currency()) - owned.used(limit);
-  }
-
-  /** The limit that keeps such a task from starting here now. */
-  @Nullable Limit blocking(OwnedShard owned, int lane, Shape shape, int slots) {
-    return limitsOn(lane, shape.pinned()).stream()
-        .filter(limit -> limit.slotsFor(usable(owned, limit)) < slots)
-        .findFirst()
-        .orElse(null);
-  }
-
-  void mintIfPinned(Currency currency) {
-    Limit limit = currency.pinned() ? limitOf(currency) : null;
-    if (limit != null && !limit.lane().shards().isEmpty()) {
-      Shard first = ownShard.apply(limit.lane().shards().getFirst());
-      if (first != null) {
-        first.ledgers().mintPinnedPermits(limit.lane());
-      }
-    }
   }
 }

@@ -9,7 +9,6 @@ import dev.allot.env.PeerId;
 import dev.allot.env.Trace;
 import dev.allot.routing.Router;
 import dev.allot.scheduler.Vacancy;
-import dev.allot.scheduler.classic.LanePartLoad;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -29,11 +28,6 @@ final class LoadTable {
   private final Map<PeerId, Notice> notices = new LinkedHashMap<>();
   private final @Nullable Posted[] shards;
   private final Map<Integer, SilentShard> silent = new LinkedHashMap<>();
-
-  /** This owner's own reports, as they come back from a relay. */
-  private final Map<Integer, Posted> echoes = new LinkedHashMap<>();
-
-  private long echoSequence;
 
   record Notice(PeerId owner, DispatchMessage.LoadReport report, long heardAtMs) {}
 
@@ -80,25 +74,12 @@ final class LoadTable {
     try {
       for (ShardLoad load : report.shards()) {
         checkElementIndex(load.shard(), shards.length);
-        for (LanePartLoad scheduledPart : load.lanes()) {
-          checkArgument(scheduledPart.sound(), scheduledPart);
-        }
       }
       report.lanes().forEach(lane -> checkArgument(lane.sound(), lane));
       return true;
     } catch (RuntimeException e) {
       trace.bug("the load report of " + owner + " is left out", e);
       return false;
-    }
-  }
-
-  void postEcho(PeerId self, DispatchMessage.LoadReport report, long ageMs) {
-    if (report.sequence() > echoSequence && sound(self, report)) {
-      echoSequence = report.sequence();
-      echoes.clear();
-      report
-          .shards()
-          .forEach(load -> echoes.put(load.shard(), new Posted(load, loop.nowMs() - ageMs)));
     }
   }
 
@@ -109,7 +90,7 @@ final class LoadTable {
   void forgetStale() {
     long oldest = loop.nowMs() - FRESH_MS;
     notices.values().removeIf(notice -> notice.heardAtMs < oldest);
-    echoes.values().removeIf(echo -> echo.heardAtMs < oldest);
+
     for (int shard = 0; shard < shards.length; shard++) {
       Posted posted = shards[shard];
       if (posted != null && posted.heardAtMs < oldest) {
@@ -135,18 +116,6 @@ final class LoadTable {
 
   @Nullable Posted shard(int shard) {
     return shards[shard];
-  }
-
-  /**
-   * Each shard's lane parts as the other owners have them. A lane that is seen to wake and drain
-   * sooner on one shard than on the rest would get that shard's service free.
-   */
-  Map<Integer, List<LanePartLoad>> scheduledPartsAsHeard() {
-    Map<Integer, List<LanePartLoad>> heard = new LinkedHashMap<>();
-    for (Posted posted : shards()) {
-      heard.put(posted.load.shard(), echoes.getOrDefault(posted.load.shard(), posted).load.lanes());
-    }
-    return heard;
   }
 
   List<Vacancy> vacancies() {

@@ -2,8 +2,6 @@ package dev.allot.dispatch;
 
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
-import dev.allot.ledger.Purse;
-import dev.allot.scheduler.classic.LanePartLoad;
 import dev.allot.shard.LanePart;
 import dev.allot.shard.Shard;
 import dev.allot.view.Charter;
@@ -81,26 +79,18 @@ final class OwnedShard {
     return new ShardLoad.Need(running, Math.max(waiting, (long) Math.ceil(sureSlots) - running));
   }
 
-  ShardLoad load(
-      Charter charter,
-      ShardLoad.Need need,
-      List<LanePartLoad> lanes,
-      List<ShardLoad.PermitWant> permitWants) {
+  ShardLoad load(Charter charter, ShardLoad.Need need, List<ShardLoad.PermitWant> permitWants) {
+
     long spentMs = shard.ledgers().spentByDeadMs();
-    long floatsMs = 0;
+
     for (LanePart lanePart : shard.laneParts()) {
-      Purse purse = lanePart.purse();
-      spentMs += purse.spentMs();
-      // Credit is left out: it is spread too thinly to start anything, if there are many lanes.
-      floatsMs += Math.clamp(purse.balanceMs(), 0, purse.floatMs());
+      spentMs += lanePart.purse().spentMs();
     }
     return new ShardLoad(
         shard.id(),
         shard.freeMs(),
-        floatsMs,
         charter.mint().mintedMs().get(shard.id()),
         need,
-        lanes,
         permitWants,
         charter.lanes().version(),
         spentMs);

@@ -48,7 +48,7 @@ final class PermitPulls {
         (limit, permits) -> {
           long lacking = permits - limits.unused(owned, limit);
           if (lacking > 0) {
-            asks.ask(shard, limit, new ShardLoad.PermitWant(limit.currency(), 0, lacking));
+            asks.ask(shard, limit, new ShardLoad.PermitWant(limit.currency(), false, lacking));
           }
         });
   }
@@ -65,7 +65,7 @@ final class PermitPulls {
     for (Limit limit : inUse) {
       long unused = limits.unused(owned, limit);
       if (unused < 0) {
-        wants.add(new ShardLoad.PermitWant(limit.currency(), Limits.OVERDRAWN, -unused));
+        wants.add(new ShardLoad.PermitWant(limit.currency(), true, -unused));
         asks.ask(owned.shard.id(), limit, wants.getLast());
       }
     }
@@ -84,10 +84,7 @@ final class PermitPulls {
           if (owned.shard.id() == shard || !owned.shard.writable()) {
             return;
           }
-          long kept =
-              want.deadlineMs() == Limits.OVERDRAWN
-                  ? 0
-                  : needed(owned.shard.id()).getOrDefault(limit, 0L);
+          long kept = want.overdrawn() ? 0 : needed(owned.shard.id()).getOrDefault(limit, 0L);
           long count = Math.min(lacking[0], limits.unused(owned, limit) - kept);
           if (count > 0) {
             lacking[0] -= count;

@@ -9,7 +9,6 @@ import dev.allot.shard.Shard;
 import dev.allot.shard.ShardRecord;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -35,16 +34,7 @@ final class Transfers {
   }
 
   void pay(Shard from, Currency currency, int toShard, long units) {
-    pay(from, currency, toShard, units, this::send);
-  }
 
-  /** The {@code carrier} sends it the first time. */
-  void pay(
-      Shard from,
-      Currency currency,
-      int toShard,
-      long units,
-      Consumer<DispatchMessage.Transfer> carrier) {
     from.transfer(
         currency,
         toShard,
@@ -52,7 +42,7 @@ final class Transfers {
         counter -> {
           DispatchMessage.Transfer transfer = new DispatchMessage.Transfer(currency, counter);
           remember(transfer);
-          carrier.accept(transfer);
+          send(transfer);
         });
   }
 
@@ -88,7 +78,7 @@ final class Transfers {
         transfer);
   }
 
-  void send(DispatchMessage.Transfer transfer) {
+  private void send(DispatchMessage.Transfer transfer) {
     router.send(router.ownerOf(transfer.counter().to().shard()), transfer);
   }
 }

@@ -20,9 +20,8 @@ import java.util.stream.IntStream;
 /**
  * Keeps each shard's root in slot-time: from richer shards at once, and from the mint by rounds.
  *
- * <p>One of the two ways is always open. What shards keep from each other and what the mint counts
- * of their floats add up to less than the rounds ahead. So while it mints nothing, some shard can
- * give.
+ * <p>One of the two ways is always open. What shards keep from each other is less than the rounds
+ * ahead. So while it mints nothing, some shard can give.
  */
 final class Treasury {
   // How long a shard's undelegated units would pay for the slots that it needs.
@@ -31,7 +30,6 @@ final class Treasury {
   private static final long ASK_UP_TO_MS = 45_000;
 
   private static final double MOST_ROUNDS_KEPT = 1.5;
-  private static final double MOST_ROUNDS_IN_FLOATS = 0.25;
 
   private static final long LEAST_TRANSFER_MS = 1_000;
   private static final long ASK_EVERY_MS = 200;
@@ -124,11 +122,8 @@ final class Treasury {
     Mint mint = router.view().charter().mint();
     long roundMs = Mint.roundMs(router.view().slots());
     long freeMs = reachable.stream().mapToLong(posted -> freeMs(posted.load, mint)).sum();
-    long floatsMs =
-        Math.min(
-            (long) (MOST_ROUNDS_IN_FLOATS * (double) roundMs),
-            reachable.stream().mapToLong(posted -> posted.load.floatsMs()).sum());
-    if (freeMs + floatsMs >= Mint.ROUNDS_AHEAD * roundMs) {
+
+    if (freeMs >= Mint.ROUNDS_AHEAD * roundMs) {
       return;
     }
     double allSlots =

@@ -10,7 +10,6 @@ import dev.allot.env.Message;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
-import dev.allot.env.SchedulerKind;
 import dev.allot.gateway.pool.PeerList;
 import dev.allot.gateway.pool.PeerReadings;
 import dev.allot.membership.Membership;
@@ -51,7 +50,6 @@ final class Duties {
       Membership membership,
       View view,
       PeerConfig config,
-      SchedulerKind scheduler,
       OpenReplies replies) {
     this.membership = membership;
     this.clock = clock;
@@ -59,8 +57,8 @@ final class Duties {
     context = machine.on(clock);
     router = new Router(context, view, this::receive);
     HostAccounts accounts = new HostAccounts(context, runner, router, membership::propose);
-    worker = new Worker(context, runner, router, membership::inTouch, config, accounts, scheduler);
-    dispatcher = new Dispatcher(context, router, membership::propose, scheduler);
+    worker = new Worker(context, runner, router, membership::inTouch, config, accounts);
+    dispatcher = new Dispatcher(context, router, membership::propose);
     rpcServer = new RpcServer(context.loop(), router, dispatcher, runner);
     keeper = new GatewayKeeper(context, router, membership, dispatcher::shard, replies);
   }

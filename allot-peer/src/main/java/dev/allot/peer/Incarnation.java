@@ -9,7 +9,6 @@ import dev.allot.env.Environment;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
-import dev.allot.env.SchedulerKind;
 import dev.allot.env.Scope;
 import dev.allot.membership.Membership;
 import dev.allot.membership.MembershipMessage;
@@ -32,7 +31,6 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
   final OpenReplies replies = new OpenReplies();
 
   private final PeerConfig config;
-  private final SchedulerKind scheduler;
   private final Runner runner;
   private final Scope scope;
   private final PoolClock clock;
@@ -42,8 +40,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
   /** It stays true, or a later failure would take every peer out of a load balancer. */
   private boolean couldSpareAVoter;
 
-  Incarnation(PeerConfig config, Environment world, SchedulerKind scheduler, Runnable onEnd) {
-    this.scheduler = scheduler;
+  Incarnation(PeerConfig config, Environment world, Runnable onEnd) {
     this.config = config;
     this.onEnd = onEnd;
     runner = world.runner();
@@ -107,7 +104,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
   @Override
   public void viewChanged(View view) {
     if (duties == null) {
-      duties = new Duties(context, clock, runner, membership, view, config, scheduler, replies);
+      duties = new Duties(context, clock, runner, membership, view, config, replies);
     }
     // Shards that this view takes away are closed before anything acts on it.
     duties.router.viewChanged(view);

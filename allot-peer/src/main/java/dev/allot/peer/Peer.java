@@ -6,7 +6,6 @@ import dev.allot.env.Environment;
 import dev.allot.env.Network;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
-import dev.allot.env.SchedulerKind;
 import dev.allot.gateway.PoolApi;
 import dev.allot.view.View;
 import java.util.function.Consumer;
@@ -22,7 +21,6 @@ public final class Peer implements Network.Listener {
 
   private final PeerConfig config;
   private final Environment world;
-  private final SchedulerKind scheduler;
   private final PoolApi api;
   private Incarnation present;
   private long readersUntilMs = Long.MAX_VALUE;
@@ -42,14 +40,9 @@ public final class Peer implements Network.Listener {
   }
 
   public Peer(PeerConfig config, Environment world) {
-    this(config, world, SchedulerKind.chosen());
-  }
-
-  public Peer(PeerConfig config, Environment world, SchedulerKind scheduler) {
-    this.scheduler = scheduler;
     this.config = config;
     this.world = world;
-    present = new Incarnation(config, world, scheduler, this::ended);
+    present = new Incarnation(config, world, this::ended);
     api = new PeerApi(() -> present);
   }
 
@@ -198,7 +191,7 @@ public final class Peer implements Network.Listener {
     }
     Address member = present.membership.dismissedBy();
     boolean steppedDown = present.membership.steppingDown();
-    present = new Incarnation(config, world, scheduler, this::ended);
+    present = new Incarnation(config, world, this::ended);
     present.membership.start(member, steppedDown);
     if (draining) {
       prepareToLeave(present);

@@ -163,7 +163,7 @@ public final class LanePart {
         lane,
         0,
         (long) dueMs,
-        purse.floatMs(),
+        0,
         serial,
         meter.evictions().totalMs(),
         meter.evictions().wastedMs());

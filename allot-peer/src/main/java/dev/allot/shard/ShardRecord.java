@@ -82,9 +82,10 @@ public record ShardRecord(
   }
 
   /**
-   * A lane's cumulative due on this shard, and its float.
+   * A lane's cumulative due on this shard.
    *
    * @param meterMs only in data format 1, where a claim's escrow is reckoned from it
+   * @param floatMs only up to data format 4; that part of the lane's balance now counts as lag
    * @param serial its lane's; absent in data format 1, where that is the lane's id
    * @param evictedMs all the work that it has lost to evictions
    * @param wastedMs the part of that which still counts against its budget

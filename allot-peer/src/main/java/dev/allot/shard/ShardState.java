@@ -413,7 +413,6 @@ public final class ShardState {
       for (ShardRecord.LanePartRow row : entry.laneParts()) {
         meters.put(row.lane(), row.meterMs());
         serials.put(row.lane(), row.serial());
-        lanePart(row.lane()).purse().restoreFloat(row.floatMs());
         lanePart(row.lane()).dueMs = (double) row.dueMs();
         lanePart(row.lane()).meter().evictions().restore(row.evictedMs(), row.wastedMs());
       }

@@ -2,7 +2,6 @@ package dev.allot.worker;
 
 import com.google.common.base.Functions;
 import com.google.common.collect.Maps;
-import dev.allot.task.Urgency;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -14,7 +13,6 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a peer's memory when its tasks' limits add up to more, by Dijkstra's banker's rule.
@@ -47,18 +45,6 @@ final class Banker {
 
   boolean anyWaits() {
     return ceilingsSet && tasks.stream().anyMatch(task -> task.atCeilingForMs() >= 0);
-  }
-
-  /** Whether it fits, with room left over for the task that is {@code awaited}. */
-  boolean admits(Tenant newcomer, @Nullable Tenant awaited) {
-    long keptMb = awaited == null ? 0 : awaited.limitMb();
-    // What is kept counts only if the awaited task could take it.
-    Tenant taker = awaited == null ? newcomer : awaited;
-    boolean calls = taker.urgency().atLeast(Urgency.CALLS);
-    long neededMb = newcomer.limitMb() + keptMb;
-    Predicate<Tenant> squeezable =
-        task -> task.borrows() || (calls && !task.firm() && task.lane() != taker.lane());
-    return awaited == null ? fits(newcomer, squeezable) : hasRoom(neededMb, squeezable);
   }
 
   /** Whether it fits, if the {@code squeezable} tasks count only for what they hold. */

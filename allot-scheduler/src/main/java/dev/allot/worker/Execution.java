@@ -48,7 +48,7 @@ final class Execution implements Tenant {
   private Standing standing;
   private long allowanceMs;
   private double speed = 1;
-  private int lender = SlotKeeper.NO_LENDER;
+  private int lender = PeerRoom.NO_LENDER;
   private long ceilingMb;
   private long atCeilingSinceMs = -1;
   private boolean paused;
@@ -116,8 +116,7 @@ final class Execution implements Tenant {
   @Override
   public Standing standing() {
     return ending()
-        ? new Standing(
-            Standing.OWED_IN_FULL, standing.firm(), standing.modest(), standing.perhapsSure())
+        ? new Standing(Standing.OWED_IN_FULL, standing.firm(), standing.modest())
         : standing;
   }
 
@@ -164,7 +163,7 @@ final class Execution implements Tenant {
   @Override
   public void setSpeed(double next, int by) {
     speed = next;
-    lender = by == SlotKeeper.NO_LENDER || by == lane() ? lender : by;
+    lender = by == PeerRoom.NO_LENDER || by == lane() ? lender : by;
     if (run != null) {
       run.setSpeed(next, lender);
     }

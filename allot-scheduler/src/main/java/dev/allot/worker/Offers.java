@@ -14,9 +14,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Offers a worker's slots: those that are free to anyone, and those that borrowers do not pay for
- * to lanes that can. Slots that a task has freed go to its owner, and the rest to the worker's
- * home.
+ * Offers a worker's slots: those that are free, and on a crowded peer those that a task has just
+ * left. Slots that a task has freed go to its owner, and the rest to the worker's home.
  */
 final class Offers {
   /** A freed slot waits this long for the answer to an offer, before it is put to other use. */
@@ -30,7 +29,7 @@ final class Offers {
 
   private final Context context;
   private final Router router;
-  private final SlotKeeper queue;
+  private final PeerRoom room;
   private final HeldTasks held;
   private final LaunchHealth health;
   private final BooleanSupplier takesWork;
@@ -47,7 +46,7 @@ final class Offers {
   Offers(
       Context context,
       Router router,
-      SlotKeeper queue,
+      PeerRoom room,
       HeldTasks held,
       LaunchHealth health,
       BooleanSupplier takesWork,
@@ -55,7 +54,7 @@ final class Offers {
       int slots) {
     this.context = context;
     this.router = router;
-    this.queue = queue;
+    this.room = room;
     this.held = held;
     this.health = health;
     this.takesWork = takesWork;
@@ -68,16 +67,16 @@ final class Offers {
    * further message. Slots offered ahead are spread over the owners as the ends are.
    */
   @Nullable Offer withReport(int shard, int freed, Tenant ended) {
-    boolean free = queue.freeSlots() > 0 || !queue.crowded();
-    int now = (free ? vacant() : unpaid(freed)) - open.slots();
+    boolean free = room.freeSlots() > 0 || !room.crowded();
+    int now = (free ? vacant() : freed - held.slots()) - open.slots();
     int count =
         mayOffer() && router.answers(router.ownerOf(shard))
             ? Math.min(now + open.ahead(), 3 * freed)
             : 0;
     if (count <= 0) {
-      queue.rebalance();
+      room.rebalance();
     }
-    if (count < now || queue.crowded()) {
+    if (count < now || room.crowded()) {
       settleSoon();
     }
     return count > 0 ? make(count, free, open.ahead(), ended) : null;
@@ -145,7 +144,7 @@ final class Offers {
               delayMs,
               () -> {
                 settling = false;
-                queue.rebalance();
+                room.rebalance();
                 tellHome(true);
               });
     }
@@ -158,10 +157,7 @@ final class Offers {
     if (vacant > 0 && (again || vacant != toldVacant)) {
       spare.add(make(vacant, true, 0, null));
     }
-    int called = again && mayOffer() ? unpaid(0) - open.slots() : 0;
-    if (called > 0) {
-      spare.add(make(called, false, 0, null));
-    }
+
     String trouble = health.trouble();
     boolean news = vacant != toldVacant || !Objects.equals(trouble, toldTrouble);
     if (!spare.isEmpty() || news || (again && trouble != null)) {
@@ -179,11 +175,11 @@ final class Offers {
         open.open(count),
         count,
         free,
-        queue.memoryForPayerMb(count * memoryOfSlotMb) + ahead * memoryOfSlotMb,
-        queue.firmRoom() + ahead,
-        queue.freeDevices(),
+        room.memoryForPayerMb(count * memoryOfSlotMb) + ahead * memoryOfSlotMb,
+        room.firmRoom() + ahead,
+        room.freeDevices(),
         0,
-        queue.terms(ended));
+        room.terms(ended));
   }
 
   private int unoffered() {
@@ -192,14 +188,10 @@ final class Offers {
 
   /** Negative while tasks are held. */
   private int vacant() {
-    return queue.freeSlots() - held.slots();
-  }
-
-  private int unpaid(int freed) {
-    return queue.slotsForPayers(freed) - held.slots();
+    return room.freeSlots() - held.slots();
   }
 
   private boolean mayOffer() {
-    return takesWork.getAsBoolean() && !queue.waitsForMemory();
+    return takesWork.getAsBoolean() && !room.waitsForMemory();
   }
 }

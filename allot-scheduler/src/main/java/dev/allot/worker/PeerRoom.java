@@ -28,7 +28,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A peer may have more tasks than slots. Those that cannot be slowed then run at full speed, and
  * so do those within their lanes' sure shares. The others share what is left by their weights.
  */
-final class PeerRoom implements SlotKeeper {
+final class PeerRoom {
+  static final int NO_LENDER = -1;
+
   /** A decider renews its reservation well within this time. */
   private static final long RESERVED_MS = 1_000;
 
@@ -155,8 +157,8 @@ final class PeerRoom implements SlotKeeper {
     return held;
   }
 
-  @Override
-  public @Nullable Obstacle admit(Tenant task) {
+  /** Gives a new task its speed, ceiling and devices, or answers why it has no room for it. */
+  @Nullable Obstacle admit(Tenant task) {
     Obstacle obstacle = obstacleTo(task);
     if (obstacle != null) {
       return obstacle;
@@ -190,8 +192,8 @@ final class PeerRoom implements SlotKeeper {
     return null;
   }
 
-  @Override
-  public void remove(Tenant task) {
+  /** The others keep their speeds until the next {@link #rebalance}, as a successor may be near. */
+  void remove(Tenant task) {
     if (tasks.remove(task)) {
       fullAtMs = busySlots >= slots || !Bid.brief(1 + task.doneMs()) ? loop.nowMs() : fullAtMs;
       busySlots -= task.paused() ? 0 : task.slots();
@@ -204,14 +206,14 @@ final class PeerRoom implements SlotKeeper {
     }
   }
 
-  @Override
-  public void pauseChanged(Tenant task, boolean paused) {
+  /** Call it when a task is paused, or before it goes on. Then call {@link #rebalance}. */
+  void pauseChanged(Tenant task, boolean paused) {
     busySlots += paused ? -task.slots() : task.slots();
     anySlowed = true;
   }
 
-  @Override
-  public void regraded(Tenant task) {
+  /** Call it when a task's standing has changed. Then call {@link #rebalance}. */
+  void regraded(Tenant task) {
     if (task.firm() && tasks.contains(task)) {
       firmSlots += firm.add(task) ? task.slots() : 0;
     } else {
@@ -219,54 +221,47 @@ final class PeerRoom implements SlotKeeper {
     }
   }
 
-  @Override
-  public void rebalance() {
+  /** Gives each task the speed that its standing calls for. */
+  void rebalance() {
     rebalance(NO_LENDER);
   }
 
-  @Override
-  public void setCeilings() {
+  void setCeilings() {
     tasks.forEach(growth::steady);
     banker.setCeilings();
   }
 
-  @Override
-  public boolean crowded() {
+  /** Whether speeds or ceilings depend on what the tasks do next. */
+  boolean crowded() {
     return anySlowed || banker.squeezes();
   }
 
-  @Override
-  public boolean waitsForMemory() {
+  boolean waitsForMemory() {
     return banker.anyWaits();
   }
 
-  @Override
-  public int freeSlots() {
+  /** Negative if it has more tasks than slots. */
+  int freeSlots() {
     return slots - busySlots;
   }
 
-  @Override
-  public int slotsForPayers(int freed) {
-    return freed;
-  }
+  
 
-  @Override
-  public long memoryForPayerMb(long wantedMb) {
+  /** What a task that can pay could have for its limit. It is at least {@code wantedMb} if so. */
+long memoryForPayerMb(long wantedMb) {
     return banker.roomForMb(wantedMb, growth::lendable);
   }
 
-  @Override
-  public int firmRoom() {
+  /** The slots that it has for tasks that cannot be slowed. */
+int firmRoom() {
     return unfirmSlots() - (starvation.due(loop.nowMs()) ? 1 : 0);
   }
 
-  @Override
-  public Map<String, Integer> freeDevices() {
+  Map<String, Integer> freeDevices() {
     return devices.counts(Map.of());
   }
 
-  @Override
-  public Offer.Terms terms(@Nullable Tenant ended) {
+  Offer.Terms terms(@Nullable Tenant ended) {
     if (ended == null) {
       return new Offer.Terms(NO_LENDER, 0, loop.nowMs() - fullAtMs, waiter(), occupancy(false));
     }

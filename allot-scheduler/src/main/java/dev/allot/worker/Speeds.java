@@ -5,8 +5,7 @@ import java.util.List;
 
 /**
  * Divides slots among tasks that can be slowed. Each runs at the same multiple of its weight, but
- * at no less than its floor and no more than 1. Tasks that may be within their lanes' sure shares
- * come before the floors, if they all fit.
+ * at no less than its floor and no more than 1.
  */
 final class Speeds {
   private static final int HALVINGS = 32;
@@ -14,20 +13,6 @@ final class Speeds {
   private Speeds() {}
 
   /** The speeds, in the order of the tasks. Slots times speed add up to at most {@code room}. */
-  static double[] of(List<? extends Tenant> tasks, double room) {
-    int first = tasks.stream().filter(Tenant::perhapsSure).mapToInt(Tenant::slots).sum();
-    if (first == 0 || first > room) {
-      return byWeight(tasks, room);
-    }
-    double[] others =
-        byWeight(tasks.stream().filter(task -> !task.perhapsSure()).toList(), room - first);
-    double[] speeds = new double[tasks.size()];
-    for (int i = 0, other = 0; i < speeds.length; i++) {
-      speeds[i] = tasks.get(i).perhapsSure() ? 1 : others[other++];
-    }
-    return speeds;
-  }
-
   static double[] byWeight(List<? extends Tenant> tasks, double room) {
     int count = tasks.size();
     double[] slots = new double[count];

@@ -144,7 +144,7 @@ final class TaskRun {
   }
 
   private void name(int lender) {
-    if (lender != SlotKeeper.NO_LENDER
+    if (lender != PeerRoom.NO_LENDER
         && lenders.size() < LENDERS_NAMED
         && !lenders.contains(lender)) {
       lenders.add(lender);

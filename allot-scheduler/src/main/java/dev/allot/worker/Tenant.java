@@ -76,9 +76,7 @@ interface Tenant {
     return lane() == other.lane() && slots() == other.slots() && devices().equals(other.devices());
   }
 
-  default boolean perhapsSure() {
-    return !firm() && standing().perhapsSure();
-  }
+  
 
   default boolean borrows() {
     return !firm() && standing().weight() < 1;

@@ -4,7 +4,6 @@ import dev.allot.env.Context;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
-import dev.allot.env.SchedulerKind;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
 import dev.allot.task.Assignment;
@@ -44,7 +43,7 @@ public final class Worker {
   private final int slots;
   private final Devices devices;
   private final HostAccounts accounts;
-  private final SlotKeeper queue;
+  private final PeerRoom room;
   private final ShardLinks links;
   private final HeldTasks held;
   private final Preparations preparations;
@@ -64,8 +63,7 @@ public final class Worker {
       Router router,
       BooleanSupplier inTouch,
       PeerConfig config,
-      HostAccounts accounts,
-      SchedulerKind scheduler) {
+      HostAccounts accounts) {
     this.context = context;
     this.runner = runner;
     this.router = router;
@@ -74,17 +72,13 @@ public final class Worker {
     slots = config.slots();
     devices = new Devices(config.devices());
     LongSupplier memoryMb = () -> runner.memoryMb() - runner.lostMemoryMb();
-    queue =
-        switch (scheduler) {
-          case CLASSIC -> new RunQueue(context.loop(), slots, memoryMb, devices);
-          case DECIDER -> new PeerRoom(context.loop(), slots, memoryMb, devices);
-        };
+    room = new PeerRoom(context.loop(), slots, memoryMb, devices);
     links = new ShardLinks(context.loop(), router, this::offerWithReport);
     held = new HeldTasks(context.loop(), this::giveBack);
     preparations = new Preparations(context, runner, slots);
     reservations = new Reservations(context.loop(), links, slots, this::giveBack);
     health = new LaunchHealth(context, runner.canSlow());
-    offers = new Offers(context, router, queue, held, health, this::takesWork, runner, slots);
+    offers = new Offers(context, router, room, held, health, this::takesWork, runner, slots);
     reviewLater();
   }
 
@@ -141,12 +135,12 @@ public final class Worker {
 
   public void receive(WorkerMessage.Declined declined) {
     offers.receive(declined);
-    queue.rebalance();
+    room.rebalance();
   }
 
   public void receive(PeerId decider, WorkerMessage.AskPrice ask) {
     Member self = router.view().member(context.self());
-    if (queue instanceof PeerRoom room && self != null && takesWork()) {
+    if (self != null && takesWork()) {
       OwnerMessage.Price price =
           room.price(ask.round(), new Prospect(ask.bid(), self), held.slots() + offers.openSlots());
       if (price.obstacle() != null) {
@@ -158,7 +152,7 @@ public final class Worker {
 
   public void receive(WorkerMessage.Reserve reserve) {
     Member self = router.view().member(context.self());
-    if (queue instanceof PeerRoom room && self != null) {
+    if (self != null) {
       if (reserve.keep()) {
         room.reserve(new Prospect(reserve.bid(), self));
       } else if (room.release(reserve.bid())) {
@@ -176,7 +170,7 @@ public final class Worker {
     if (bid != null) {
       receive(new WorkerMessage.Reserve(bid, true));
     }
-    if (!takesWork() || (bid != null && !(queue instanceof PeerRoom room && room.clearFor(bid)))) {
+    if (!takesWork() || (bid != null && !(room.clearFor(bid)))) {
       return;
     }
     LaneTree lanes = router.view().charter().lanes();
@@ -233,7 +227,7 @@ public final class Worker {
   }
 
   private void reviewLater() {
-    boolean contended = queue.crowded() || held.slots() > 0;
+    boolean contended = room.crowded() || held.slots() > 0;
     context
         .loop()
         .afterMs(
@@ -261,7 +255,7 @@ public final class Worker {
     reservations.giveBackOverdue();
     List<Execution> all = links.executions();
     all.forEach(Execution::checkCeiling);
-    queue.setCeilings();
+    room.setCeilings();
     pauseOrResume(all);
     startHeld();
     boolean refusedLately = context.loop().nowMs() < lenderRefusedUntilMs;
@@ -291,7 +285,7 @@ public final class Worker {
       if (execution != null) {
         borrows |= !execution.borrows() && renewal.standing().paidPart() < 1;
         execution.renew(renewal);
-        queue.regraded(execution);
+        room.regraded(execution);
         if (execution.paused()) {
           pauseOrResume(List.of(execution));
         } else if (execution.funded() && mayStart && reservations.remove(execution)) {
@@ -299,7 +293,7 @@ public final class Worker {
         }
       }
     }
-    queue.rebalance();
+    room.rebalance();
     if (borrows) {
       offers.settleSoon();
     }
@@ -310,13 +304,13 @@ public final class Worker {
     for (Execution execution : executions) {
       if (execution.started() && mustWait(execution) != execution.paused()) {
         execution.setPaused(!execution.paused());
-        queue.pauseChanged(execution, execution.paused());
+        room.pauseChanged(execution, execution.paused());
       }
       if (execution.paused()) {
         execution.run().setPaused(true);
       }
     }
-    queue.rebalance();
+    room.rebalance();
     for (Execution execution : executions) {
       if (execution.started() && !execution.paused()) {
         execution.run().setPaused(false);
@@ -355,7 +349,7 @@ public final class Worker {
       context.trace().bug("a task could not be started", e);
       Execution execution = link.executions.get(assignment.claim());
       if (execution != null) {
-        queue.remove(execution);
+        room.remove(execution);
       }
       links.finish(link, Outcome.peerFault(assignment.task(), assignment.claim(), e.toString()));
     }
@@ -386,16 +380,16 @@ public final class Worker {
 
   /** Starting beside others costs a new speed for each of them. */
   private boolean awaitsNextSlot(Execution execution) {
-    return execution.slots() == 1 && queue.freeSlots() <= 0 && offers.slotFreesAtOnce();
+    return execution.slots() == 1 && room.freeSlots() <= 0 && offers.slotFreesAtOnce();
   }
 
   /** On a peer that borrowers fill, no slot frees, so a lender must start beside them. */
   private boolean keepsWaiting(Execution held) {
-    return awaitsNextSlot(held) && !queue.crowded() && !held.urgency().atLeast(Urgency.CALLS);
+    return awaitsNextSlot(held) && !room.crowded() && !held.urgency().atLeast(Urgency.CALLS);
   }
 
   private @Nullable Obstacle admit(Execution execution) {
-    Obstacle obstacle = queue.admit(execution);
+    Obstacle obstacle = room.admit(execution);
     health.launched(execution.assignment.spec().process());
     if (obstacle == null && execution.funded()) {
       start(execution);
@@ -438,14 +432,14 @@ public final class Worker {
   }
 
   private void giveBack(Execution execution) {
-    queue.remove(execution);
+    room.remove(execution);
     Assignment assignment = execution.assignment;
     preparations.discard(execution.shard, assignment);
     links.giveBack(links.to(execution.shard), assignment.task(), assignment.claim(), null);
   }
 
   private void ended(Execution execution, Outcome outcome) {
-    queue.remove(execution);
+    room.remove(execution);
     ShardLink link = links.to(execution.shard);
     if (TaskRun.PEER_STOPPED.equals(outcome.reason())) {
       link.abandon(outcome.claim());
@@ -470,8 +464,8 @@ public final class Worker {
       link.chronic.add(outcome.task());
     }
     offers.runEnded(outcome.meteredMs() / execution.slots());
-    if (queue.waitsForMemory()) {
-      queue.setCeilings();
+    if (room.waitsForMemory()) {
+      room.setCeilings();
       pauseOrResume(links.executions());
     }
     startHeld();

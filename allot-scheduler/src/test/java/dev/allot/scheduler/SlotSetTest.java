@@ -2,7 +2,6 @@ package dev.allot.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.allot.scheduler.classic.SchedulerRig;
 import dev.allot.task.Shape;
 import java.util.BitSet;
 import java.util.List;

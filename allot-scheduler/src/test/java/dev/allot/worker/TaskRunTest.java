@@ -111,7 +111,7 @@ class TaskRunTest {
   void aLateLaunchIsFreeAtTheSpeedThatItHadAndLeavesTheMeanSpeedTrue() {
     TaskRun run = start(COMMAND, 0.1);
     loop.runForMs(1_000);
-    run.setSpeed(1, RunQueue.NO_LENDER);
+    run.setSpeed(1, PeerRoom.NO_LENDER);
     loop.runForMs(1_000);
     figures.put("keptFromCpuMs", 450L);
     exit(false, 500, 0);

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
-import dev.allot.env.SchedulerKind;
 import dev.allot.peer.Wire;
 import dev.allot.sim.pool.CpuCost;
 import dev.allot.sim.pool.MemoryUse;
@@ -36,16 +35,11 @@ public final class Simulation {
   private static final long SECOND_MS = 1000;
 
   private final Workload workload;
-  private final SchedulerKind scheduler;
   private final World world;
   private List<TrafficMeter.Group> traffic = List.of();
 
   public Simulation(Workload workload) {
-    this(workload, SchedulerKind.chosen());
-  }
-
-  public Simulation(Workload workload, SchedulerKind scheduler) {
-    this.scheduler = scheduler;
+    
 
     this.workload = workload;
     this.world = new World(workload.seed());
@@ -86,7 +80,7 @@ public final class Simulation {
   public Evidence play(LongConsumer progress) {
     RunLog runs = new RunLog();
     world.watch(new RunRecorder(world, runs));
-    SimulatedPool pool = new SimulatedPool(world, scheduler);
+    SimulatedPool pool = new SimulatedPool(world);
     workload.initialPeers().forEach(pool::add);
 
     placeZonesApart(pool);

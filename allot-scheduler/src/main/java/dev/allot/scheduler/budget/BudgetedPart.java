@@ -1,7 +1,5 @@
 package dev.allot.scheduler.budget;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.ledger.Purse;
@@ -184,7 +182,7 @@ public final class BudgetedPart {
           || (line.near() && mayStartWithin(now.callSlots()))
           || !left.holds(line.shape(), worker)
           || line.shape().slotsOn(worker) > 1
-          || !requireNonNull(offer.terms()).occupancy().admits(bid, worker)
+          || !offer.terms().occupancy().admits(bid, worker)
           || (pool.dues().contested(place) && !pool.dues().prefers(line.shape(), place))
           || shuns(line, worker)) {
         break;
@@ -258,7 +256,7 @@ public final class BudgetedPart {
             .evictions()
             .repay(pool.due(lane) * (double) (nowMs - tickedAtMs), pool.wastedMs(lane));
     tickedAtMs = nowMs;
-    purse.holdFloat(0);
+
     boolean active = meter.claimedSlots() > 0 || backlog.waitingTasks() > 0 || !pending.isEmpty();
     boolean toldActive = told != null && (!told.shapes().isEmpty() || told.waitingTasks() > 0);
     if (!active && !toldActive && !repays && Math.abs(lagMs()) < NO_LAG_MS) {
@@ -454,7 +452,7 @@ public final class BudgetedPart {
   }
 
   private long lagMs() {
-    return purse.balanceMs() + meter.unspentMs() - purse.floatMs();
+    return purse.balanceMs() + meter.unspentMs();
   }
 
   /** Keeps those that some peer fits and the cap admits. The others are no demand. */

@@ -1,7 +1,5 @@
 package dev.allot.scheduler.budget;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.ledger.Purse;
@@ -158,7 +156,7 @@ public final class BudgetedParts {
   /** The lane that freed the room comes first, so that a busy lane keeps its slots at no cost. */
   private Offer takeWithinBudgets(Offered offered) {
     Offer offer = offered.offer;
-    Offer.Terms terms = requireNonNull(offer.terms());
+    Offer.Terms terms = offer.terms();
     Member worker = pool.peer(offer.worker());
     BudgetedPart freer = parts.get(new Key(offered.shard, terms.freedBy()));
     if (worker != null && terms.keptSlots() == 0 && !deciders.wantedByBlocked(offer, worker)) {

@@ -134,7 +134,7 @@ final class Decider {
 
   private boolean maySlow(Bid bid, Member worker, Offer offer) {
     ShapeQueue queue = queueOf(bid);
-    Occupancy occupancy = requireNonNull(offer.terms()).occupancy();
+    Occupancy occupancy = offer.terms().occupancy();
     // Only by asking prices would it find the lane that nothing slows.
     boolean asks = pool.anyFarAhead() && !bid.brief() && !bid.blocked();
     return order.presses(queue)
@@ -154,7 +154,7 @@ final class Decider {
 
   /** Puts a wide task where one has just ended, whatever the other bids. Answers what is left. */
   Offer keep(Member worker, Offer offer, int shard) {
-    Offer.Terms terms = requireNonNull(offer.terms());
+    Offer.Terms terms = offer.terms();
     Occupancy.Reserved rival = terms.occupancy().reserved();
     for (ShapeQueue queue : tally.queues) {
       if (queue.width() > 1

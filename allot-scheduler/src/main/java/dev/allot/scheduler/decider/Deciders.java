@@ -1,8 +1,5 @@
 package dev.allot.scheduler.decider;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.allot.env.Context;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.Scarcity;
@@ -47,10 +44,16 @@ public final class Deciders {
   private long serial;
   private long slotsInTick;
 
-  public Deciders(Context context, PoolPicture pool, DeciderMail mail, Runnable scheduleRound) {
-    self = context.self();
-    loop = context.loop();
-    random = context.random();
+  public Deciders(
+      PeerId self,
+      Loop loop,
+      RandomGenerator random,
+      PoolPicture pool,
+      DeciderMail mail,
+      Runnable scheduleRound) {
+    this.self = self;
+    this.loop = loop;
+    this.random = random;
     this.pool = pool;
     this.mail = mail;
     this.scheduleRound = scheduleRound;
@@ -120,7 +123,7 @@ public final class Deciders {
 
   /** Whether a shard should leave this room to a lane that finds no other. */
   public boolean wantedByBlocked(Offer offer, Member worker) {
-    bids.hint(requireNonNull(offer.terms()).waiter());
+    bids.hint(offer.terms().waiter());
     return bids.firstBlocked(bid -> fits(bid, offer, worker)) != null;
   }
 
@@ -131,7 +134,7 @@ public final class Deciders {
    */
   public void offered(Offer offer, int shard) {
     slotsInTick += offer.slots();
-    int freedBy = requireNonNull(offer.terms()).freedBy();
+    int freedBy = offer.terms().freedBy();
     // Only its decider knows yet that the lane has a task less.
     PeerId decider = freedBy < 0 ? null : pool.deciders().of(freedBy);
     PassedOffer passed = new PassedOffer(freedBy, shard, offer, List.of());
@@ -146,7 +149,7 @@ public final class Deciders {
   public void place(PassedOffer passed) {
     Offer offer = passed.offer();
     Member worker = pool.peer(offer.worker());
-    Offer.Terms terms = requireNonNull(offer.terms());
+    Offer.Terms terms = offer.terms();
     Map<Integer, List<Bid>> fresh = new LinkedHashMap<>();
     bids.hint(terms.waiter());
     Set<Integer> spent = new HashSet<>();
@@ -236,7 +239,7 @@ public final class Deciders {
       return needs;
     }
     // Its slots are free for a moment whenever they change hands.
-    Offer.Terms terms = requireNonNull(offer.terms());
+    Offer.Terms terms = offer.terms();
     return fits.and(
         bid ->
             terms.freedBy() < 0
@@ -246,7 +249,7 @@ public final class Deciders {
 
   /** Slots that no task fits whole go to a wider one, which is slowed. */
   private Predicate<Bid> takers(Offer offer, Member worker, Predicate<Bid> also) {
-    Offer.Terms terms = requireNonNull(offer.terms());
+    Offer.Terms terms = offer.terms();
     Predicate<Bid> whole = also.and(bid -> fits(bid, offer, worker) && mayBreakUp(bid, terms));
     boolean leftOver =
         offer.free()
@@ -266,7 +269,7 @@ public final class Deciders {
   private static boolean fits(Bid bid, Offer offer, Member worker) {
     return Decider.holds(offer, bid, worker)
         && (bid.shape().slotsOn(worker) <= offer.slots() || !offer.free())
-        && requireNonNull(offer.terms()).occupancy().admits(bid, worker);
+        && offer.terms().occupancy().admits(bid, worker);
   }
 
   /** Puts the exact bids of a lane, and of those that share a cap with it, in the book. */

@@ -14,7 +14,6 @@ import dev.allot.scheduler.Vacancy;
 import dev.allot.task.Bid;
 import dev.allot.task.Obstacle;
 import dev.allot.view.Member;
-import dev.allot.view.View;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -73,9 +72,9 @@ public final class PoolPicture implements LaneReadings {
   }
 
   /** {@code candidates} are the peers that may decide. */
-  public void follow(View view, List<PeerId> candidates) {
-    tree = view.charter().lanes();
-    ring = new Ring(view.members(), view.shards().sidelined());
+  public void follow(LaneTree newTree, Ring newRing, List<PeerId> candidates) {
+    tree = newTree;
+    ring = newRing;
     deciders = deciders.follows(tree, candidates) ? deciders : new DeciderRing(tree, candidates);
     sureBySlots.clear();
     settings.clear();

@@ -9,7 +9,6 @@ import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.NodeId;
 import dev.allot.env.PeerConfig;
-import dev.allot.env.SchedulerKind;
 import dev.allot.gateway.PoolApi;
 import dev.allot.membership.consensus.FolderState;
 import dev.allot.peer.Peer;
@@ -31,7 +30,6 @@ public final class SimulatedHost {
   private final World world;
   private final Machine machine;
   private final Workload.Group group;
-  private final SchedulerKind scheduler;
   private final Set<Reply<?>> openCalls = new LinkedHashSet<>();
   private Map<String, List<String>> devices;
   private @Nullable Peer peer;
@@ -40,8 +38,7 @@ public final class SimulatedHost {
   private @Nullable Address advertised;
   private boolean hibernating;
 
-  SimulatedHost(World world, Machine machine, Workload.Group group, SchedulerKind scheduler) {
-    this.scheduler = scheduler;
+  SimulatedHost(World world, Machine machine, Workload.Group group) {
     this.world = world;
     this.machine = machine;
     this.group = group;
@@ -117,7 +114,7 @@ public final class SimulatedHost {
             devices,
             node,
             group.workerOnly());
-    Peer started = machine.start(environment -> new Peer(config, environment, scheduler));
+    Peer started = machine.start(environment -> new Peer(config, environment));
     peer = started;
     machine.run(started::start);
   }

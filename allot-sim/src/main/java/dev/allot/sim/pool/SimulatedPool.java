@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.allot.api.Lanes;
 import dev.allot.api.Peers;
 import dev.allot.api.Reply;
-import dev.allot.env.SchedulerKind;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import dev.allot.testkit.World;
@@ -26,18 +25,12 @@ public final class SimulatedPool {
   private static final String ADMIN_TOKEN_HASH = "0".repeat(64);
 
   private final World world;
-  private final SchedulerKind scheduler;
   private final SplittableRandom random;
   private final List<SimulatedHost> hosts = new ArrayList<>();
   private final List<SimulatedHost> inService = new ArrayList<>();
   private final List<Consumer<SimulatedHost>> setUps = new ArrayList<>();
 
   public SimulatedPool(World world) {
-    this(world, SchedulerKind.chosen());
-  }
-
-  public SimulatedPool(World world, SchedulerKind scheduler) {
-    this.scheduler = scheduler;
     this.world = world;
     this.random = world.forkRandom();
     world.watch(
@@ -73,7 +66,7 @@ public final class SimulatedPool {
 
   /** Adds a host with an empty disk, and does not start it. */
   public SimulatedHost add(Workload.Group group) {
-    SimulatedHost host = new SimulatedHost(world, world.addMachine(), group, scheduler);
+    SimulatedHost host = new SimulatedHost(world, world.addMachine(), group);
     hosts.add(host);
     inService.add(host);
     setUps.forEach(setUp -> setUp.accept(host));

@@ -4,7 +4,6 @@ import static dev.allot.sim.check.Promise.PROGRESS;
 
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Task;
-import dev.allot.env.SchedulerKind;
 import dev.allot.peer.Wire;
 import dev.allot.sim.check.AuditCheck;
 import dev.allot.sim.check.CommitCheck;
@@ -98,12 +97,12 @@ public final class Trial {
     MESSAGES
   }
 
-  private Trial(long seed, SchedulerKind scheduler, Detail detail, Consumer<String> out) {
+  private Trial(long seed, Detail detail, Consumer<String> out) {
     this.seed = seed;
     world = new World(seed);
     dice = new Dice(world.forkRandom());
     scenario = Scenario.draw(dice);
-    pool = new SimulatedPool(world, scheduler);
+    pool = new SimulatedPool(world);
     Narrator narrator = new Narrator(world, out, detail == Detail.MESSAGES);
     boolean silent = detail == Detail.NOTHING;
     log = silent ? _ -> {} : narrator::say;
@@ -153,12 +152,8 @@ public final class Trial {
 
   /** The detail changes nothing about the run. */
   public static Verdict run(long seed, Detail detail, Consumer<String> out) {
-    return run(seed, SchedulerKind.chosen(), detail, out);
-  }
 
-  public static Verdict run(
-      long seed, SchedulerKind scheduler, Detail detail, Consumer<String> out) {
-    Trial trial = new Trial(seed, scheduler, detail, out);
+    Trial trial = new Trial(seed, detail, out);
     try {
       trial.play();
       return trial.verdict(null);

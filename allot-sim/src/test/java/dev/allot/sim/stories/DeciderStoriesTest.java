@@ -7,19 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.allot.api.Lanes;
-import dev.allot.env.SchedulerKind;
 import dev.allot.sim.patch.Patch;
 import dev.allot.sim.patch.PatchedPeer;
-import dev.allot.sim.pool.SimulatedPool;
-import dev.allot.testkit.Machine;
-import dev.allot.testkit.World;
-import dev.allot.workload.format.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -56,30 +48,11 @@ public class DeciderStoriesTest {
 
   @SuppressWarnings("ImmutableEnumChecker") // Nothing changes a patch.
   enum Story {
-    /** Lanes whose tasks are wider than their shares get those only over time. */
-    THE_LEDGER_DECIDES(
-        "scheduler/budget/BudgetedPart",
-        "return purse.balanceMs() + meter.unspentMs() - purse.floatMs();",
-        "return 0;") {
-      @Override
-      void play() {
-        Lanes.Node team = Lanes.Node.group(1, Map.of("x", lane(1), "y", lane(2)));
-        Stage stage = stage(4, Map.of("team", team, "other", lane(7)), peers(3, 8));
-        stage.submit(2_000, sleep("other", 3_100));
-        stage.submit(200, sleep("team/x", 500, 0, 8));
-        stage.submit(200, sleep("team/y", 700, 0, 8));
-        stage.world.runForMs(240_000);
-
-        assertThat(stage.slotsUsed(200_000, "team/x")).isCloseTo(1, withinPercentage(10));
-        assertThat(stage.slotsUsed(200_000, "team/y")).isCloseTo(2, withinPercentage(10));
-      }
-    },
-
     DEVICES_GO_TO_THE_EARLIEST_DEADLINE(
         "scheduler/decider/Deciders", "return own.lane() == first.lane()", "return true") {
       @Override
       void play() {
-        Stage stage = stage(4, Map.of("a", lane(7), "b", lane(1)), peers(4, 8, "gpu"));
+        Stage stage = new Stage(4, Map.of("a", lane(7), "b", lane(1)), peers(4, 8, "gpu"));
         stage.submit(400, sleep("b", 3_700, 0, 1, "gpu"));
         stage.world.runForMs(2_000);
         stage.submit(4_000, sleep("a", 1_100, 0, 1, "gpu"));
@@ -89,35 +62,10 @@ public class DeciderStoriesTest {
       }
     },
 
-    THE_RING_PLACES_TASKS("scheduler/budget/RingCalls", "ring.after(line.point())", "0") {
-      @Override
-      void play() {
-        Stage stage = stage(8, Map.of("batch", lane(1), "a", lane(1)), peers(24, 8));
-        stage.submit(400, sleep("batch", 600_000));
-        stage.world.runForMs(3_000);
-        Set<Machine> used = new HashSet<>();
-        for (int data = 0; data < 6; data++) {
-          String near = "data" + data;
-          for (int burst = 0; burst < 5; burst++) {
-            stage.submit(6, sleep("a", 300).toBuilder().near(near).build());
-            stage.world.runForMs(500);
-          }
-          List<Machine> machines =
-              stage.runs(run -> near.equals(run.request().near())).stream()
-                  .map(Stage.Run::machine)
-                  .distinct()
-                  .toList();
-          assertThat(machines).hasSizeBetween(1, 3);
-          used.addAll(machines);
-        }
-        assertThat(used).hasSizeGreaterThan(4);
-      }
-    },
-
     A_WIDE_TASK_RESERVES_A_PEER("worker/PeerRoom", "awaited = task;", "") {
       @Override
       void play() {
-        Stage stage = stage(4, Map.of("narrow", lane(2), "wide", lane(1)), peers(3, 8, "gpu"));
+        Stage stage = new Stage(4, Map.of("narrow", lane(2), "wide", lane(1)), peers(3, 8, "gpu"));
         for (int length = 0; length < 8; length++) {
           stage.submit(3, sleep("narrow", 11_000 + 1_300 * length, 9, 1, "gpu"));
         }
@@ -134,7 +82,8 @@ public class DeciderStoriesTest {
         "dispatch/PermitPulls", "if (count > 0) {", "if (count < 0 && count > 0) {") {
       @Override
       void play() {
-        Stage stage = stage(8, Map.of("a", new Lanes.Node(1, 2, null, null, null)), peers(3, 8));
+        Stage stage =
+            new Stage(8, Map.of("a", new Lanes.Node(1, 2, null, null, null)), peers(3, 8));
         stage.submit(40, sleep("a", 1_000));
         stage.world.runForMs(22_000);
 
@@ -147,7 +96,7 @@ public class DeciderStoriesTest {
         "scheduler/budget/BudgetedPart", "/ 2 ? 0 : slots;", "/ 2 ? 0 : 0;") {
       @Override
       void play() {
-        Stage stage = stage(8, Map.of("batch", lane(1), "web", lane(1)), peers(12, 8));
+        Stage stage = new Stage(8, Map.of("batch", lane(1), "web", lane(1)), peers(12, 8));
         stage.submit(200, sleep("batch", 600_000));
         // A decider on the shard's own peer would be as quick.
         for (int time = 0; time < 4; time++) {
@@ -168,10 +117,5 @@ public class DeciderStoriesTest {
     }
 
     abstract void play();
-  }
-
-  private static Stage stage(int shards, Map<String, Lanes.Node> lanes, Workload.Group... groups) {
-    return new Stage(
-        new SimulatedPool(new World(1), SchedulerKind.DECIDER), shards, lanes, _ -> {}, groups);
   }
 }

@@ -10,7 +10,7 @@ import dev.allot.dispatch.DispatchMessage;
 import dev.allot.dispatch.ShardLoad;
 import dev.allot.env.Envelope;
 import dev.allot.env.PeerId;
-import dev.allot.scheduler.classic.LanePartLoad;
+import dev.allot.scheduler.decider.LaneReport;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Observer;
 import java.util.ArrayList;
@@ -35,10 +35,9 @@ class GossipStoriesTest {
     stage.world.runForMs(5_000);
     PeerId sender = stage.view().shards().set(0).owner();
 
-    for (ShardLoad load : List.of(load(0, 1, Float.NaN), load(0, -1, 1), load(99, 1, 1))) {
-      var report =
-          new DispatchMessage.LoadReport(
-              Long.MAX_VALUE, List.of(load), List.of(), List.of(), List.of());
+    for (DispatchMessage.LoadReport report :
+        List.of(load(0, 1, Float.NaN), load(0, -1, 1), load(99, 1, 1))) {
+
       for (SimulatedHost host : stage.pool.hosts()) {
         host.machine()
             .run(() -> host.peer().receive(new Envelope(sender, host.peer().id(), report)));
@@ -51,31 +50,13 @@ class GossipStoriesTest {
     assertThat(stage.slotsUsed(40_000, "b")).isCloseTo(4, withinPercentage(5));
   }
 
-  private static ShardLoad load(int shard, int lane, float serving) {
-    var part =
-        new LanePartLoad(
-            lane,
-            serving,
-            0,
-            1,
-            1,
-            0,
-            -1,
-            0,
-            1,
-            List.of(),
-            0,
-            0,
-            null,
-            Long.MAX_VALUE,
-            0,
-            false,
-            false,
-            false,
-            false,
-            false,
-            null,
-            List.of());
-    return new ShardLoad(shard, 0, 0, 0, new ShardLoad.Need(1, 0), List.of(part), List.of(), 1, 0);
+  private static DispatchMessage.LoadReport load(int shard, int lane, float serving) {
+    var load = new ShardLoad(shard, 0, 0, new ShardLoad.Need(1, 0), List.of(), 1, 0);
+    var report =
+        new LaneReport(
+            lane, 1, 1, List.of(), List.of(), 1, 0, false, serving, 0, 0, List.of(), 0, 0, 0, false,
+            0, false, null);
+    return new DispatchMessage.LoadReport(
+        Long.MAX_VALUE, List.of(load), List.of(), List.of(), List.of(report));
   }
 }

@@ -33,29 +33,29 @@ class MeansTest {
   enum Removal {
     ORDER_IGNORES_THE_BALANCE(
         Means.DELEGATED_ALLOWANCE,
-        "scheduler/classic/Allowance",
-        "return purse.balanceMs() + meter.unspentMs() - purse.floatMs();",
+        "scheduler/budget/BudgetedPart",
+        "return purse.balanceMs() + meter.unspentMs();",
         "return 0;"),
     DELEGATION_IGNORES_WEIGHTS(
         Means.DELEGATED_ALLOWANCE,
-        "scheduler/classic/Allowance",
-        ": part * laneShare * elapsedMs;",
-        ": 2 * elapsedMs;"),
+        "scheduler/decider/LaneAccount",
+        "undelegatedMs + due * elapsedMs",
+        "undelegatedMs + 2 * elapsedMs"),
     DEMAND_IS_MINTED_FOR(
         Means.FIXED_BUDGET,
         "dispatch/Treasury",
-        "freeMs + floatsMs >=",
-        "freeMs - 10_000 * reachable.stream().flatMap(each -> each.load.lanes().stream())"
-            + ".mapToLong(lane -> lane.waitingTasks()).sum() >="),
+        "freeMs >= Mint",
+        "freeMs - 10_000 * loadTable.notices().stream().flatMap(each -> each.report().lanes().stream())"
+            + ".mapToLong(lane -> lane.waitingTasks()).sum() >= Mint"),
     THE_WORKER_SPENDS_NOTHING(
         Means.LOCAL_SHARE, "worker/Execution", "allowanceMs - usedMs() >", "allowanceMs >"),
     THE_WORKER_IGNORES_WEIGHTS(
         Means.LOCAL_SHARE, "worker/Speeds", "multiple * weights[i]", "multiple"),
     OFFERS_IGNORE_DEADLINES(
         Means.DEADLINE_ORDER,
-        "scheduler/classic/Scheduler",
-        "if (best == null || each.deadlineMs() < best.deadlineMs) {",
-        "if (best == null) {"),
+        "scheduler/decider/Deciders",
+        "return own.lane() == first.lane()",
+        "return true"),
     NOTHING_IS_ASKED_FOR_AHEAD(
         Means.TASKS_IN_HAND,
         "worker/OpenOffers",

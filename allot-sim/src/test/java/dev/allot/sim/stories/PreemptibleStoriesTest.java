@@ -13,7 +13,6 @@ import dev.allot.api.Result;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Usage;
-import dev.allot.env.SchedulerKind;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.World;
@@ -276,7 +275,7 @@ class PreemptibleStoriesTest {
 
   private static Stage stage(Lanes.Node batch, Workload.Group peers) {
     return new Stage(
-        new SimulatedPool(new World(1), SchedulerKind.DECIDER),
+        new SimulatedPool(new World(1)),
         4,
         Map.of("batch", batch, "web", lane(3)),
         _ -> {},

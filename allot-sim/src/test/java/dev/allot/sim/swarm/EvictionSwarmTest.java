@@ -2,7 +2,6 @@ package dev.allot.sim.swarm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.allot.env.SchedulerKind;
 import dev.allot.sim.check.Promise;
 import dev.allot.sim.patch.Patch;
 import dev.allot.sim.patch.PatchedPeer;
@@ -72,6 +71,6 @@ public class EvictionSwarmTest {
   }
 
   public static Verdict run(long seed) {
-    return Trial.run(seed, SchedulerKind.DECIDER, Trial.Detail.NOTHING, _ -> {});
+    return Trial.run(seed, Trial.Detail.NOTHING, _ -> {});
   }
 }

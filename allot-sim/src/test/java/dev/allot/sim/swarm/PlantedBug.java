@@ -80,7 +80,8 @@ enum PlantedBug {
       "slotMs(chargedMicros),",
       "slotMs(last.activeMicros()),",
       Promise.CONSERVATION),
-  SKIP_THE_MEMORY_CHECK("worker/RunQueue", "return Obstacle.MEMORY;", "", Promise.PLACEMENT),
+  SKIP_THE_MEMORY_CHECK(
+      "worker/PeerRoom", "null : Obstacle.MEMORY;", "null : null;", Promise.PLACEMENT),
   START_AFTER_A_PART_OF_A_JOB(
       "shard/record/JobRecord", " && tasksCounted() >= size;", ";", Promise.JOB_ORDER),
   TAKE_A_WHOLE_JOB_FOR_ONE_CUT_SHORT(

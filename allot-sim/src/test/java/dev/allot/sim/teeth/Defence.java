@@ -9,8 +9,8 @@ enum Defence {
       Ordeal.STALE_DEMAND,
       Ordeal.SHARES,
       new Patch(
-          "scheduler/classic/Allowance",
-          "return purse.balanceMs() + meter.unspentMs() - purse.floatMs();",
+          "scheduler/budget/BudgetedPart",
+          "return purse.balanceMs() + meter.unspentMs();",
           "return 0;")),
   RECLAIM(
       Ordeal.STRANDED_BUDGET,

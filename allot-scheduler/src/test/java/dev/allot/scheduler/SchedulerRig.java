@@ -1,4 +1,4 @@
-package dev.allot.scheduler.classic;
+package dev.allot.scheduler;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,15 +12,20 @@ import dev.allot.ledger.Ledger;
 import dev.allot.ledger.Purse;
 import dev.allot.meter.Meter;
 import dev.allot.meter.Run;
-import dev.allot.scheduler.Backlog;
-import dev.allot.scheduler.Ring;
-import dev.allot.scheduler.ShapeDemand;
-import dev.allot.task.Obstacle;
+import dev.allot.scheduler.budget.BudgetedPart;
+import dev.allot.scheduler.budget.BudgetedParts;
+import dev.allot.scheduler.decider.DeciderMail;
+import dev.allot.scheduler.decider.Deciders;
+import dev.allot.scheduler.decider.PartOrder;
+import dev.allot.scheduler.decider.PartReport;
+import dev.allot.scheduler.decider.PassedOffer;
+import dev.allot.scheduler.decider.PoolPicture;
 import dev.allot.task.Offer;
 import dev.allot.task.Shape;
 import dev.allot.task.Standing;
 import dev.allot.task.TaskRef;
 import dev.allot.task.Urgency;
+import dev.allot.task.WorkerMessage;
 import dev.allot.testkit.ManualLoop;
 import dev.allot.view.Member;
 import java.util.ArrayDeque;
@@ -29,25 +34,27 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/** A scheduler that owns the only shard, with no pool around it. */
-public final class SchedulerRig implements Scheduler.Outbox {
+/** The owner of the only shard, which decides for every lane. Its workers answer nothing. */
+final class SchedulerRig implements DeciderMail {
+  private static final PeerId SELF = new PeerId(1);
+
   final ManualLoop loop = new ManualLoop();
   final Ledger ledger = new Ledger();
   final List<Grant> grants = new ArrayList<>();
   final LaneTree tree;
-  final Scheduler scheduler;
   int declined;
-  int passed;
-  boolean hasOtherOwners;
   boolean stopped;
 
   /** The backlogs throw at this call of theirs, counting down from now. */
   int callsUntilError = Integer.MAX_VALUE;
 
+  private final PoolPicture pool;
+  private final Deciders deciders;
+  private final BudgetedParts parts;
+  private final List<Team> teams = new ArrayList<>();
+  private final Deque<Runnable> mail = new ArrayDeque<>();
   private long claims;
 
   private static final class PlantedError extends RuntimeException {}
@@ -57,21 +64,24 @@ public final class SchedulerRig implements Scheduler.Outbox {
 
   SchedulerRig(Map<String, Lanes.Node> lanes, List<Member> members) {
     tree = LaneTree.of(new Lanes(lanes), 1);
-    scheduler = new Scheduler(loop, new SplittableRandom(1), tree, this::guarded);
-    scheduler.viewChanged(tree, members, List.of());
+    pool = new PoolPicture(tree, () -> true);
+    pool.follow(tree, new Ring(members, List.of()), List.of(SELF));
+    deciders = new Deciders(SELF, loop, new SplittableRandom(1), pool, this, () -> {});
+    parts = new BudgetedParts(pool, deciders, this, loop, this::guarded);
     ledger.merge(new Counter(Account.MINT, Account.root(0), Long.MAX_VALUE / 4));
   }
 
-  private <T> @Nullable T guarded(int shard, Supplier<@Nullable T> work) {
+  private void guarded(int shard, Runnable work) {
     try {
-      return stopped ? null : work.get();
+      if (!stopped) {
+        work.run();
+      }
     } catch (PlantedError _) {
       stopped = true;
-      return null;
     }
   }
 
-  public static List<Member> peers(int count, int slots) {
+  static List<Member> peers(int count, int slots) {
     return IntStream.rangeClosed(1, count)
         .mapToObj(
             i ->
@@ -86,59 +96,46 @@ public final class SchedulerRig implements Scheduler.Outbox {
         .toList();
   }
 
-  /** What gossip tells of a lane part with a backlog. */
-  static LanePartLoad load(
-      int lane,
-      float serving,
-      float held,
-      long demand,
-      List<ShapeDemand> special,
-      List<LanePartLoad.Want> wants,
-      @Nullable Obstacle obstacle) {
-    return new LanePartLoad(
-        lane,
-        serving,
-        0,
-        held,
-        held,
-        0,
-        -1,
-        0,
-        demand,
-        special,
-        2_000,
-        0,
-        null,
-        Long.MAX_VALUE,
-        0,
-        false,
-        false,
-        false,
-        false,
-        false,
-        obstacle,
-        wants);
-  }
-
+  /** Runs rounds until all mail is read. */
   void round(Offer... offers) {
-    scheduler.round(() -> List.of(offers), this);
+    List.of(offers).forEach(offer -> parts.offered(offer, -1));
+    do {
+      while (!mail.isEmpty()) {
+        mail.removeFirst().run();
+      }
+      parts.round();
+      deciders.round();
+    } while (!mail.isEmpty());
+  }
+
+  /** Has each lane report, and gossip tell of it at once. */
+  void tick() {
+    teams.forEach(team -> parts.tick(team.part, false));
+    round();
+    pool.hear(deciders.tick(), List.of());
+    deciders.gossipHeard();
+    round();
   }
 
   @Override
-  public void pass(int shard, Offer offer) {
-    if (!hasOtherOwners) {
-      throw new AssertionError("there is no other owner");
-    }
-    passed += offer.slots();
+  public void report(PeerId decider, PartReport report) {
+    mail.add(() -> deciders.hear(SELF, report));
   }
 
   @Override
-  public void decline(Offer offer, boolean poolFull) {
-    declined += offer.slots();
+  public void order(PartOrder order) {
+    mail.add(() -> parts.obey(SELF, order));
   }
 
   @Override
-  public void announce(int shard, LanePartLoad.Want want) {}
+  public void pass(PeerId decider, PassedOffer offer) {
+    mail.add(() -> deciders.place(offer));
+  }
+
+  @Override
+  public void tell(PeerId worker, WorkerMessage message) {
+    declined += message instanceof WorkerMessage.Declined back ? back.slots() : 0;
+  }
 
   private void called() {
     if (--callsUntilError == 0) {
@@ -151,34 +148,28 @@ public final class SchedulerRig implements Scheduler.Outbox {
     final int lane;
     final Purse purse;
     final Meter meter = new Meter(loop);
-    final ScheduledPart lanePart;
+    final BudgetedPart part;
     final Deque<String> tasks = new ArrayDeque<>();
     boolean near;
-    private final List<Refusal> refusals = new ArrayList<>();
+    private Runnable onChange = () -> {};
 
     Team(String path) {
       lane = requireNonNull(tree.open(path)).id();
       purse = new Purse(ledger, 0, lane);
       purse.follow(tree.lineage(lane));
-      lanePart = scheduler.add(0, lane, purse, meter, this, _ -> Long.MAX_VALUE);
+      part = parts.add(0, lane, purse, meter, this, _ -> Long.MAX_VALUE);
+      teams.add(this);
     }
 
     void add(int count, String prefix) {
       IntStream.range(0, count).forEach(i -> tasks.add(prefix + i));
-    }
-
-    @Nullable LanePartLoad tick() {
-      return scheduler.tick(lanePart, false);
+      onChange.run();
     }
 
     void finish(Grant grant) {
       purse.settle(Purse.DEPOSIT_MS, loop.nowMs() - grant.atMs());
       meter.close(grant.claim());
-    }
-
-    void refuse(Grant grant, Obstacle obstacle) {
-      finish(grant);
-      refusals.add(new Refusal(grant.worker(), Shape.PLAIN, obstacle));
+      onChange.run();
     }
 
     @Override
@@ -193,7 +184,9 @@ public final class SchedulerRig implements Scheduler.Outbox {
     }
 
     @Override
-    public void watch(Runnable onChange) {}
+    public void watch(Runnable watcher) {
+      onChange = watcher;
+    }
 
     @Override
     public boolean canFund() {
@@ -209,9 +202,7 @@ public final class SchedulerRig implements Scheduler.Outbox {
 
     @Override
     public List<Refusal> takeRefusals() {
-      List<Refusal> taken = List.copyOf(refusals);
-      refusals.clear();
-      return taken;
+      return List.of();
     }
 
     @Override

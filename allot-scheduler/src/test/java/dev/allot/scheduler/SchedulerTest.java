@@ -1,4 +1,4 @@
-package dev.allot.scheduler.classic;
+package dev.allot.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -6,8 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.allot.api.Lanes;
 import dev.allot.env.PeerId;
 import dev.allot.ledger.Account;
-import dev.allot.ledger.Purse;
-import dev.allot.task.Obstacle;
+import dev.allot.task.Occupancy;
 import dev.allot.task.Offer;
 import dev.allot.task.Urgency;
 import dev.allot.view.Member;
@@ -25,6 +24,7 @@ import org.junit.jupiter.api.Test;
 
 class SchedulerTest {
   private static final long STEP_MS = 50;
+  private static final long REQUEST_MS = 10_000;
   private static final int SLOTS = 60;
 
   @Test
@@ -33,12 +33,12 @@ class SchedulerTest {
       SchedulerRig rig =
           new SchedulerRig(Map.of("a", Lanes.Node.of(1)), SchedulerRig.peers(1, SLOTS));
       backlog(rig, Map.of(rig.new Team("a"), (double) SLOTS));
-      rig.callsUntilError = call;
+      rig.grants.clear(); rig.callsUntilError = call;
 
-      rig.round(offer(3));
+      rig.round(offer(8));
 
       assertThat(rig.stopped).as("call %d", call).isTrue();
-      assertThat(rig.grants.size() + rig.declined).isGreaterThanOrEqualTo(3);
+      assertThat(rig.grants.size() + rig.declined).isGreaterThanOrEqualTo(8);
     }
   }
 
@@ -58,14 +58,14 @@ class SchedulerTest {
     backlog(rig, rates);
     Map<SchedulerRig.Team, Long> servedMs = new HashMap<>();
     List<SchedulerRig.Grant> running = new ArrayList<>();
-    rig.round(offer(SLOTS));
+    rig.round(offer(SLOTS - rig.grants.size()));
     running.addAll(rig.grants);
 
     int checked = 0;
     for (int step = 1; step <= 1_000; step++) {
       rig.loop.runForMs(STEP_MS);
       running.forEach(grant -> servedMs.merge(grant.team(), STEP_MS, Long::sum));
-      rates.keySet().forEach(SchedulerRig.Team::tick);
+      rig.tick();
       SchedulerRig.Grant ended = running.remove(random.nextInt(running.size()));
       ended.team().finish(ended);
 
@@ -73,7 +73,7 @@ class SchedulerTest {
       rates.forEach(
           (team, rate) -> {
             long held = running.stream().filter(grant -> grant.team().equals(team)).count();
-            double askedMs = servedMs.getOrDefault(team, 0L) + (held + 0.5) * Purse.DEPOSIT_MS;
+            double askedMs = servedMs.getOrDefault(team, 0L) + (held + 0.5) * REQUEST_MS;
             deadlines.put(team, askedMs / rate);
           });
       int before = rig.grants.size();
@@ -82,7 +82,7 @@ class SchedulerTest {
 
       SchedulerRig.Grant grant = rig.grants.get(before);
       double deadline = deadlines.getOrDefault(grant.team(), Double.NaN);
-      double earlyMs = rig.loop.nowMs() + Purse.DEPOSIT_MS - deadline;
+      double earlyMs = rig.loop.nowMs() + REQUEST_MS - deadline;
       assertThat(deadline).isLessThan(Collections.min(deadlines.values()) + 50);
       if (Math.abs(earlyMs) > 50) {
         assertThat(grant.urgency().atLeast(Urgency.PAYS)).isEqualTo(earlyMs > 0);
@@ -98,18 +98,21 @@ class SchedulerTest {
     Lanes.Node group = new Lanes.Node(1, 200, null, null, children);
     SchedulerRig rig = new SchedulerRig(Map.of("g", group), SchedulerRig.peers(1, 400));
     SchedulerRig.Team x = rig.new Team("g/x");
-    int y = rig.new Team("g/y").lane;
+    SchedulerRig.Team y = rig.new Team("g/y");
     x.add(1_000, "k");
-    LanePartLoad slowed = SchedulerRig.load(x.lane, 0, 200, 400, List.of(), List.of(), null);
-    LanePartLoad waits = SchedulerRig.load(y, 0, 0, 400, List.of(), List.of(), Obstacle.CAP);
-    rig.scheduler.hear(Map.of(0, List.of(slowed, waits)), List.of());
+    rig.tick();
+    rig.round(offer(200));
+    y.add(1_000, "k");
+    rig.tick();
     rig.loop.runForMs(10_000);
-    x.tick();
+    rig.tick();
 
-    rig.scheduler.hear(Map.of(0, List.of(slowed)), List.of());
+    y.tasks.clear();
+    x.finish(rig.grants.getFirst());
+    rig.tick();
     rig.round(offer(1));
 
-    assertThat(rig.grants).isNotEmpty().noneMatch(grant -> Float.isNaN(grant.standing().weight()));
+    assertThat(rig.grants).hasSize(201).noneMatch(grant -> Float.isNaN(grant.standing().weight()));
   }
 
   @Test
@@ -122,18 +125,18 @@ class SchedulerTest {
     Map<SchedulerRig.Team, Double> rates =
         Map.of(x, 15.0, rig.new Team("team/y"), 30.0, rig.new Team("other"), 15.0);
     backlog(rig, rates);
-    rig.round(offer(SLOTS));
+    rig.round(offer(SLOTS - rig.grants.size()));
 
     for (int second = 0; second < 100; second++) {
       rig.loop.runForMs(1_000);
-      rates.keySet().forEach(SchedulerRig.Team::tick);
+      rig.tick();
     }
 
-    // Each has had its float, of 5 s, and then 100 s of its share.
+    // Each has had 100 s of its share.
     Account team = Account.of(Account.Kind.LANE, 0, rig.tree.get(x.lane).parent());
-    assertThat(passed(rig, Account.root(0), team)).isCloseTo(45 * 105_000L, withinPercentage(1));
+    assertThat(passed(rig, Account.root(0), team)).isCloseTo(45 * 100_000L, withinPercentage(1));
     assertThat(passed(rig, team, Account.of(Account.Kind.LANE, 0, x.lane)))
-        .isCloseTo(15 * 105_000L, withinPercentage(1));
+        .isCloseTo(15 * 100_000L, withinPercentage(1));
   }
 
   @Test
@@ -209,16 +212,10 @@ class SchedulerTest {
     return rig.grants.stream().map(SchedulerRig.Grant::worker).toList();
   }
 
-  /** Every team has plenty of tasks, and gossip says that each runs just its share. */
+  /** Every team has plenty of tasks, and gossip has told of them. */
   private static void backlog(SchedulerRig rig, Map<SchedulerRig.Team, Double> rates) {
-    List<LanePartLoad> loads = new ArrayList<>();
-    rates.forEach(
-        (team, rate) -> {
-          team.add(2_000, "k");
-          float slots = rate.floatValue();
-          loads.add(SchedulerRig.load(team.lane, slots, slots, SLOTS, List.of(), List.of(), null));
-        });
-    rig.scheduler.hear(Map.of(0, loads), List.of());
+    rates.keySet().forEach(team -> team.add(2_000, "k"));
+    rig.tick();
   }
 
   private static long passed(SchedulerRig rig, Account from, Account to) {
@@ -232,6 +229,15 @@ class SchedulerTest {
   }
 
   private static Offer offer(int slots) {
-    return new Offer(new PeerId(1), 1, slots, true, Long.MAX_VALUE, slots, Map.of(), 0, null);
+    return new Offer(
+        new PeerId(1),
+        1,
+        slots,
+        true,
+        Long.MAX_VALUE,
+        slots,
+        Map.of(),
+        0,
+        new Offer.Terms(-1, 0, new Occupancy(slots, List.of(), null)));
   }
 }

@@ -3,7 +3,9 @@ package dev.allot.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.allot.task.Bid;
 import dev.allot.task.Obstacle;
+import dev.allot.task.Shape;
 import dev.allot.task.Standing;
 import dev.allot.task.Urgency;
 import dev.allot.testkit.ManualLoop;
@@ -17,26 +19,26 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 /** A peer of 4 slots, 4,000 MB and two GPUs. */
-class RunQueueTest {
+class PeerRoomTest {
   private static final int SLOTS = 4;
   private static final long MEMORY_MB = 4_000;
   private static final Standing SURE = new Standing(Standing.OWED_IN_FULL, true, true);
 
   private final ManualLoop loop = new ManualLoop();
   private final Devices devices = devices();
-  private final RunQueue queue = new RunQueue(loop, SLOTS, () -> MEMORY_MB, devices);
+  private final PeerRoom room = new PeerRoom(loop, SLOTS, () -> MEMORY_MB, devices);
 
   @Test
   void aLenderStartsAtFullSpeedAndTheBorrowersShareWhatIsLeft() {
     List<FakeTenant> borrowers = fill(10);
     FakeTenant lender = lender();
 
-    assertThat(queue.admit(lender)).isNull();
+    assertThat(room.admit(lender)).isNull();
 
     assertThat(lender.speed).isEqualTo(1);
     assertThat(borrowers).allSatisfy(each -> assertThat(each.speed).isCloseTo(0.75, within(1e-4)));
-    queue.remove(lender);
-    queue.rebalance();
+    room.remove(lender);
+    room.rebalance();
     assertThat(borrowers).allMatch(each -> each.speed == 1);
   }
 
@@ -47,7 +49,7 @@ class RunQueueTest {
     borrowers.get(1).standing = borrowing(0.4f);
     borrowers.get(2).standing = borrowing(0.1f);
     borrowers.get(3).standing = borrowing(0.01f);
-    Stream.generate(() -> lender()).limit(3).forEach(queue::admit);
+    Stream.generate(() -> lender()).limit(3).forEach(room::admit);
 
     assertThat(borrowers.stream().mapToDouble(FakeTenant::speed).toArray())
         .containsExactly(new double[] {0.5933, 0.2967, 0.1, 0.01}, within(1e-3));
@@ -56,12 +58,12 @@ class RunQueueTest {
   @Test
   void lendersFillAPeerOnlyIfTheyInsist() {
     fill(10);
-    Stream.generate(() -> lender()).limit(3).forEach(queue::admit);
+    Stream.generate(() -> lender()).limit(3).forEach(room::admit);
     FakeTenant last = lender();
 
-    assertThat(queue.admit(last)).isEqualTo(Obstacle.SLOTS);
+    assertThat(room.admit(last)).isEqualTo(Obstacle.SLOTS);
     last.urgency = Urgency.INSISTS;
-    assertThat(queue.admit(last)).isNull();
+    assertThat(room.admit(last)).isNull();
   }
 
   @Test
@@ -69,30 +71,30 @@ class RunQueueTest {
     List<FakeTenant> borrowers = fill(10);
     List<FakeTenant> lenders = Stream.generate(() -> lender()).limit(SLOTS).toList();
     lenders.forEach(each -> each.urgency = Urgency.INSISTS);
-    lenders.forEach(queue::admit);
+    lenders.forEach(room::admit);
 
     FakeTenant next = lender();
     next.urgency = Urgency.INSISTS;
 
     loop.runForMs(130_000);
-    queue.rebalance();
+    room.rebalance();
     assertThat(lenders).allMatch(each -> each.speed == 1);
-    queue.remove(lenders.getFirst());
-    queue.rebalance();
+    room.remove(lenders.getFirst());
+    room.rebalance();
 
     // They have earned 3% of 4 slots for 100 s, and go on earning while they are paid.
     loop.runForMs(13_000);
-    assertThat(queue.admit(next)).isEqualTo(Obstacle.SLOTS);
+    assertThat(room.admit(next)).isEqualTo(Obstacle.SLOTS);
     assertThat(borrowers).allSatisfy(each -> assertThat(each.speed).isCloseTo(0.25, within(1e-4)));
     loop.runForMs(1_000);
-    assertThat(queue.admit(next)).isNull();
+    assertThat(room.admit(next)).isNull();
   }
 
   @Test
   void aLaneDoesNotSlowItself() {
     fill(10);
 
-    assertThat(queue.admit(new FakeTenant(1, 1, 750, SURE, Urgency.INSISTS)))
+    assertThat(room.admit(new FakeTenant(1, 1, 750, SURE, Urgency.CALLS)))
         .isEqualTo(Obstacle.SLOTS);
   }
 
@@ -100,20 +102,20 @@ class RunQueueTest {
   void lendersCountForTheirLimitsAndBorrowersForWhatTheyHold() {
     fill(500);
 
-    assertThat(queue.admit(lender())).isNull();
-    assertThat(queue.admit(lender())).isNull();
-    assertThat(queue.admit(lender())).isEqualTo(Obstacle.MEMORY);
+    assertThat(room.admit(lender())).isNull();
+    assertThat(room.admit(lender())).isNull();
+    assertThat(room.admit(lender())).isEqualTo(Obstacle.MEMORY);
   }
 
   @Test
   void borrowersThatKeepGrowingNeverReachIntoTheLendersMemory() {
     List<FakeTenant> borrowers = fill(100);
     List<FakeTenant> lenders = Stream.generate(() -> lender()).limit(3).toList();
-    lenders.forEach(queue::admit);
+    lenders.forEach(room::admit);
 
     for (int review = 0; review < 100; review++) {
       borrowers.forEach(each -> each.heldMb = each.ceilingMb);
-      queue.setCeilings();
+      room.setCeilings();
       assertThat(lenders).allMatch(each -> each.ceilingMb == each.limitMb);
     }
   }
@@ -121,17 +123,17 @@ class RunQueueTest {
   @Test
   void aBorrowerThatHasWaitedLongGetsMemoryThatLendersDoNotUse() {
     List<FakeTenant> borrowers = fill(400);
-    Stream.generate(() -> lender()).limit(3).forEach(queue::admit);
+    Stream.generate(() -> lender()).limit(3).forEach(room::admit);
     FakeTenant grown = borrowers.getFirst();
     grown.heldMb = grown.ceilingMb;
     grown.atCeilingForMs = 1_000;
-    queue.setCeilings();
+    room.setCeilings();
     assertThat(grown.ceilingMb).isLessThan(750);
-    assertThat(queue.admit(new FakeTenant(3, 1, 10, SURE, Urgency.INSISTS)))
+    assertThat(room.admit(new FakeTenant(3, 1, 10, SURE, Urgency.INSISTS)))
         .isEqualTo(Obstacle.MEMORY);
 
     grown.atCeilingForMs = 30_000;
-    queue.setCeilings();
+    room.setCeilings();
 
     assertThat(grown.ceilingMb).isEqualTo(750);
   }
@@ -142,56 +144,56 @@ class RunQueueTest {
     int started = 0;
     for (int lane = 2; lane < 30; lane++) {
       FakeTenant small = new FakeTenant(lane, 1, 750, borrowing(0.5f), Urgency.INSISTS);
-      started += queue.admit(small) == null ? 1 : 0;
+      started += room.admit(small) == null ? 1 : 0;
       small.heldMb = 200;
     }
 
     assertThat(started).isBetween(3, 6);
-    assertThat(queue.admit(new FakeTenant(99, 1, 750, SURE, Urgency.CALLS))).isNull();
-    assertThat(queue.admit(new FakeTenant(99, 1, 750, SURE, Urgency.CALLS))).isNull();
+    assertThat(room.admit(new FakeTenant(99, 1, 750, SURE, Urgency.CALLS))).isNull();
+    assertThat(room.admit(new FakeTenant(99, 1, 750, SURE, Urgency.CALLS))).isNull();
   }
 
   @Test
   void devicesThatComeFreeAreKeptForATaskThatNeedsSeveral() {
     FakeTenant first = needing(1, 1, Urgency.BORROWS);
-    queue.admit(first);
-    assertThat(queue.admit(needing(2, 2, Urgency.GATHERS))).isEqualTo(Obstacle.DEVICE);
-
-    assertThat(queue.admit(needing(1, 1, Urgency.CALLS))).isEqualTo(Obstacle.DEVICE);
-    queue.remove(first);
-    FakeTenant both = needing(2, 2, Urgency.GATHERS);
-    assertThat(queue.admit(both)).isNull();
+    room.admit(first);
+    assertThat(room.admit(needing(2, 2, Urgency.INSISTS))).isEqualTo(Obstacle.DEVICE);
+    reserveBothGpus();
+    assertThat(room.admit(needing(1, 1, Urgency.CALLS))).isEqualTo(Obstacle.SLOTS);
+    room.remove(first);
+    FakeTenant both = needing(2, 2, Urgency.INSISTS);
+    assertThat(room.admit(both)).isNull();
     assertThat(devices.of(both)).containsEntry("gpu", List.of("1", "0"));
   }
 
   @Test
   void aLaneWithinItsShareTakesWhatIsKeptOnlyIfNoOtherPeerHasRoom() {
-    queue.admit(needing(1, 1, Urgency.BORROWS));
-    queue.admit(needing(2, 2, Urgency.GATHERS));
+    room.admit(needing(1, 1, Urgency.BORROWS));
+    reserveBothGpus();
     FakeTenant modest = needing(3, 1, Urgency.CALLS);
     modest.standing = SURE;
 
-    assertThat(queue.admit(modest)).isEqualTo(Obstacle.DEVICE);
+    assertThat(room.admit(modest)).isEqualTo(Obstacle.SLOTS);
     modest.urgency = Urgency.INSISTS;
-    assertThat(queue.admit(modest)).isNull();
+    assertThat(room.admit(modest)).isNull();
   }
 
   @Test
   void aTaskThatMayUseAllTheMemoryStartsOnlyBesideTasksThatHoldNone() {
     FakeTenant borrower = new FakeTenant(1, 1, 750, borrowing(0.25f), Urgency.BORROWS);
     borrower.settled = () -> true;
-    queue.admit(borrower);
+    room.admit(borrower);
     FakeTenant whole = new FakeTenant(2, SLOTS, MEMORY_MB, SURE, Urgency.INSISTS);
 
     borrower.heldMb = 100;
-    assertThat(queue.admit(whole)).isEqualTo(Obstacle.MEMORY);
+    assertThat(room.admit(whole)).isEqualTo(Obstacle.MEMORY);
     borrower.heldMb = 0;
-    assertThat(queue.admit(whole)).isNull();
+    assertThat(room.admit(whole)).isNull();
   }
 
   @Test
   void aTaskThatMayUseAllTheMemoryStartsOnAnEmptyPeerThatHasLostSome() {
-    RunQueue peer = new RunQueue(loop, SLOTS, () -> MEMORY_MB - 10, devices());
+    PeerRoom peer = new PeerRoom(loop, SLOTS, () -> MEMORY_MB - 10, devices());
 
     assertThat(peer.admit(new FakeTenant(2, SLOTS, MEMORY_MB, SURE, Urgency.PAYS))).isNull();
   }
@@ -199,60 +201,56 @@ class RunQueueTest {
   @Test
   void briefTasksUseWhatIsKeptUntilTheTaskInTheWayEnds() {
     FakeTenant inTheWay = needing(1, 1, Urgency.BORROWS);
-    queue.admit(inTheWay);
-    queue.admit(needing(2, 2, Urgency.GATHERS));
+    inTheWay.standing = inTheWay.standing.usually(60_000);
+    room.admit(inTheWay);
+    reserveBothGpus();
 
     FakeTenant backfill = brief();
-    assertThat(queue.admit(backfill)).isNull();
-    queue.remove(inTheWay);
-    assertThat(queue.admit(brief())).isEqualTo(Obstacle.DEVICE);
-    queue.remove(backfill);
-    assertThat(queue.admit(needing(2, 2, Urgency.GATHERS))).isNull();
+    assertThat(room.admit(backfill)).isNull();
+    room.remove(inTheWay);
+    assertThat(room.admit(brief())).isEqualTo(Obstacle.SLOTS);
+    room.remove(backfill);
+    assertThat(room.admit(needing(2, 2, Urgency.INSISTS))).isNull();
   }
 
   @Test
-  void afterOneTaskThatWasWronglyTakenForBriefNoOtherUsesWhatIsKept() {
-    queue.admit(needing(1, 1, Urgency.BORROWS));
-    queue.admit(needing(2, 2, Urgency.GATHERS));
-    FakeTenant backfill = brief();
-    queue.admit(backfill);
+  void aTaskThatMayOutlastTheOneInTheWayDoesNotUseWhatIsKept() {
+    FakeTenant inTheWay = needing(1, 1, Urgency.BORROWS);
+    inTheWay.standing = inTheWay.standing.usually(60_000);
+    room.admit(inTheWay);
+    reserveBothGpus();
+    FakeTenant longer = brief();
+    longer.standing = longer.standing.usually(11_000);
 
-    for (int second = 0; second < 11; second++) {
-      loop.runForMs(1_000);
-      queue.admit(needing(2, 2, Urgency.GATHERS));
-    }
-    queue.remove(backfill);
-    queue.admit(needing(2, 2, Urgency.GATHERS));
-
-    assertThat(queue.admit(brief())).isEqualTo(Obstacle.DEVICE);
+    assertThat(room.admit(longer)).isEqualTo(Obstacle.SLOTS);
   }
 
   @Test
   void aSmallTaskOfALaneWithinItsShareKeepsNoWideGpuTaskOut() {
-    queue.admit(new FakeTenant(1, 1, 100, new Standing(4, false, true), Urgency.PAYS));
+    room.admit(new FakeTenant(1, 1, 100, new Standing(4, false, true), Urgency.PAYS));
 
     for (int gpu = 0; gpu < 2; gpu++) {
       FakeTenant half = new FakeTenant(2, SLOTS / 2, 100, borrowing(4), Urgency.INSISTS);
       half.devices = Map.of("gpu", 1);
-      assertThat(queue.admit(half)).isNull();
+      assertThat(room.admit(half)).isNull();
     }
   }
 
   @Test
   void nothingIsKeptForATaskWhoseOwnerHasStoppedAsking() {
-    queue.admit(needing(1, 1, Urgency.BORROWS));
-    queue.admit(needing(2, 2, Urgency.GATHERS));
+    room.admit(needing(1, 1, Urgency.BORROWS));
+    reserveBothGpus();
 
     loop.runForMs(2_000);
 
-    assertThat(queue.admit(needing(1, 1, Urgency.BORROWS))).isNull();
+    assertThat(room.admit(needing(1, 1, Urgency.BORROWS))).isNull();
   }
 
   /** Tasks take all the memory that they may, and end only once they have reached their limits. */
   @Property(seed = "1", tries = 300)
   void slotsAndMemoryAlwaysAddUpAndEveryTaskCanFinish(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    RunQueue peer = new RunQueue(loop, SLOTS, () -> MEMORY_MB, devices());
+    PeerRoom peer = new PeerRoom(loop, SLOTS, () -> MEMORY_MB, devices());
     List<FakeTenant> running = new ArrayList<>();
     for (int step = 0; step < 200 || !running.isEmpty(); step++) {
       assertThat(step).as("steps until all have ended").isLessThan(5_000);
@@ -291,12 +289,17 @@ class RunQueueTest {
     }
   }
 
+  private void reserveBothGpus() {
+    Shape shape = new Shape(1, List.of(), 100, false, Map.of("gpu", 2), null);
+    room.reserve(new Prospect(Bid.unasked(2, shape, true, 0), 1, 100));
+  }
+
   private List<FakeTenant> fill(long heldMb) {
     List<FakeTenant> borrowers =
         Stream.generate(() -> new FakeTenant(1, 1, 750, borrowing(0.25f), Urgency.BORROWS))
             .limit(SLOTS)
             .toList();
-    borrowers.forEach(each -> assertThat(queue.admit(each)).isNull());
+    borrowers.forEach(each -> assertThat(room.admit(each)).isNull());
     borrowers.forEach(each -> each.heldMb = heldMb);
     return borrowers;
   }
@@ -317,7 +320,7 @@ class RunQueueTest {
 
   private static FakeTenant brief() {
     FakeTenant task = needing(3, 1, Urgency.CALLS);
-    task.standing = new Standing(1, false, false, false, true, 0);
+    task.standing = task.standing.usually(1_000);
     return task;
   }
 
