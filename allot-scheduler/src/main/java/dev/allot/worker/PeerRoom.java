@@ -46,6 +46,12 @@ final class PeerRoom {
   /** A decider that is turned away asks again within this time. */
   private static final long ASKS_AGAIN_MS = 300;
 
+  /** New speeds take work for each task, so a peer rests a millisecond for so many tasks between. */
+  private static final int TASKS_A_MS = 25;
+
+  /** A peer of fewer slots sets speeds at once. A larger one slows one slot in so many ahead. */
+  private static final int LARGE = 64;
+
   private static final double ROUNDING = 1e-6;
 
   private final Loop loop;
@@ -69,7 +75,7 @@ final class PeerRoom {
   /** At least the sum of slots times speed. */
   private double givenSlots;
 
-  private boolean anySlowed;
+  private long restsUntilMs = Long.MIN_VALUE; private boolean rebalanceDue; private boolean anySlowed;
   private @Nullable Prospect awaited;
   private long awaitedUntilMs;
   private int keptFor = NO_LENDER;
@@ -159,8 +165,8 @@ final class PeerRoom {
 
   /** Gives a new task its speed, ceiling and devices, or answers why it has no room for it. */
   @Nullable Obstacle admit(Tenant task) {
-    Obstacle obstacle = obstacleTo(task);
-    if (obstacle != null) {
+    if (!task.urgency().atLeast(Urgency.CALLS) && task.slots() > freeSlots()) { return Obstacle.SLOTS; }
+Obstacle obstacle = obstacleTo(task); if (obstacle != null) {
       return obstacle;
     }
     // A decider has weighed the reservation, and whom the task would slow.
@@ -184,11 +190,11 @@ final class PeerRoom {
     banker.setCeilings();
     regraded(task);
     // A task that takes the place of one that has ended changes no other's speed.
-    if (givenSlots + task.slots() <= slots + ROUNDING && !(anySlowed && task.borrows())) {
-      givenSlots += task.slots();
-    } else {
-      rebalance(task.lane());
-    }
+    if (givenSlots + task.slots() <= slots + ROUNDING && (loop.nowMs() < restsUntilMs || !(anySlowed && task.borrows()))) { givenSlots += task.slots();
+    } else if (loop.nowMs() < restsUntilMs) {
+      rebalance(task.lane(), slots / LARGE);
+      rebalance();
+    } else { rebalance(task.lane(), 0); }
     return null;
   }
 
@@ -208,8 +214,7 @@ final class PeerRoom {
 
   /** Call it when a task is paused, or before it goes on. Then call {@link #rebalance}. */
   void pauseChanged(Tenant task, boolean paused) {
-    busySlots += paused ? -task.slots() : task.slots();
-    anySlowed = true;
+    busySlots += paused ? -task.slots() : task.slots(); anySlowed = true; restsUntilMs = Long.MIN_VALUE;
   }
 
   /** Call it when a task's standing has changed. Then call {@link #rebalance}. */
@@ -223,7 +228,12 @@ final class PeerRoom {
 
   /** Gives each task the speed that its standing calls for. */
   void rebalance() {
-    rebalance(NO_LENDER);
+    if (loop.nowMs() >= restsUntilMs) {
+      rebalance(NO_LENDER, 0);
+    } else if (!rebalanceDue) {
+      rebalanceDue = true;
+      loop.afterMs(restsUntilMs - loop.nowMs(), () -> { rebalanceDue = false; rebalance(); });
+    }
   }
 
   void setCeilings() {
@@ -287,7 +297,9 @@ int firmRoom() {
     if (!surelyFits && (task.firm() ? task.slots() : 1) > (trickles ? unfirmSlots() : firmRoom())) {
       return Obstacle.SLOTS;
     }
-    return banker.fits(task, other -> yieldsMemory(other, task)) ? null : Obstacle.MEMORY;
+    // Lanes that are due part of a slot could otherwise use up all the room for lenders.
+    boolean crowds = task.borrows() && freeSlots() < 0 && !banker.halfFree();
+    return !crowds && banker.fits(task, other -> yieldsMemory(other, task)) ? null : Obstacle.MEMORY;
   }
 
   private int unfirmSlots() {
@@ -317,9 +329,7 @@ int firmRoom() {
    * memory, as their lanes could not keep the peer.
    */
   private boolean fitsBeside(Tenant task) {
-    if (!task.urgency().atLeast(Urgency.CALLS)) {
-      return false;
-    }
+    
     double yielded = Math.max(0, freeSlots());
     long usualMs = task.standing().usualMs();
     boolean fleeting = task.firm() && usualMs > 0 && usualMs < FLEETING_MS;
@@ -421,12 +431,12 @@ int firmRoom() {
     return (before && !task.firm()) || growth.lendable(task);
   }
 
-  /** Tasks are slowed before others speed up, so that the sum holds at every step. */
-  private void rebalance(int lender) {
+  /** Tasks are slowed before others speed up, so that the sum holds at every step. It leaves {@code spare} slots for the rest of a burst of starts. */
+private void rebalance(int lender, int spare) {
     if (!anySlowed && busySlots <= slots) {
       return;
     }
-    double room = slots;
+    restsUntilMs = slots < LARGE ? Long.MIN_VALUE : loop.nowMs() + tasks.size() / TASKS_A_MS; double room = slots;
     List<Tenant> others = new ArrayList<>();
     Map<Tenant, Double> speeds = new LinkedHashMap<>();
     for (Tenant task : tasks) {
@@ -449,7 +459,7 @@ int firmRoom() {
       }
     }
     starvation.update(slots - (int) (room + ROUNDING), !others.isEmpty(), loop.nowMs());
-    double[] shared = Speeds.byWeight(others, Math.max(0, room));
+    double[] shared = Speeds.byWeight(others, Math.max(0, room - Math.min(spare, room / 2)));
     for (int i = 0; i < shared.length; i++) {
       speeds.put(others.get(i), shared[i]);
       room -= others.get(i).slots() * shared[i];

@@ -67,7 +67,7 @@ class SchedulerTest {
       running.forEach(grant -> servedMs.merge(grant.team(), STEP_MS, Long::sum));
       rig.tick();
       SchedulerRig.Grant ended = running.remove(random.nextInt(running.size()));
-      ended.team().finish(ended);
+      ended.team().finish(ended); rig.tick();
 
       Map<SchedulerRig.Team, Double> deadlines = new HashMap<>();
       rates.forEach(
@@ -85,7 +85,7 @@ class SchedulerTest {
       double earlyMs = rig.loop.nowMs() + REQUEST_MS - deadline;
       assertThat(deadline).isLessThan(Collections.min(deadlines.values()) + 50);
       if (Math.abs(earlyMs) > 50) {
-        assertThat(grant.urgency().atLeast(Urgency.PAYS)).isEqualTo(earlyMs > 0);
+        assertThat(grant.urgency().atLeast(Urgency.PAYS)).isEqualTo(earlyMs > 0 && grant.team().meter.claimedSlots() - 1 < rates.getOrDefault(grant.team(), 0.0));
         checked++;
       }
     }
@@ -238,6 +238,6 @@ class SchedulerTest {
         slots,
         Map.of(),
         0,
-        new Offer.Terms(-1, 0, new Occupancy(slots, List.of(), null)));
+        new Offer.Terms(-1, 0, 0, null, new Occupancy(slots, List.of(), null)));
   }
 }

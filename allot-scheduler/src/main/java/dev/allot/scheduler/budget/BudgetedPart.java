@@ -201,12 +201,10 @@ public final class BudgetedPart {
     for (int index = 0;
         index < lines.size() && calls.mayGoOn() && mayStartWithin(now.callSlots()); ) {
       Backlog.Line line = lines.get(index);
-      // Lanes that wake together on an idle pool would each take all of it from the others.
-      boolean maySlow =
-          pool.full() || meter.heldSlots() < Budgets.spare(sure(line.shape()), pool.settings(lane));
+      
       RingCalls.Target target =
           covered(line)
-              ? calls.find(line, maySlow, worker -> !shuns(line, worker), loop.nowMs())
+              ? calls.find(line, maySlow(line, now), worker -> !shuns(line, worker), loop.nowMs())
               : null;
       if (target == null) {
         index++;
@@ -216,6 +214,15 @@ public final class BudgetedPart {
         readLines();
       }
     }
+  }
+
+  private boolean maySlow(Backlog.Line line, PartOrder.Budget now) {
+    // It is short for lack of CPU, and to slow others would only take more of that.
+    if (meter.congested() && !(pool.anyOverDue() && meter.claimedSlots() < now.callSlots())) {
+      return false;
+    }
+    // Lanes that wake together on an idle pool would each take all of it from the others.
+    return pool.full() || meter.heldSlots() < Budgets.spare(sure(line.shape()), pool.settings(lane));
   }
 
   /** Its decider must hear of it before an offer that follows. */

@@ -75,8 +75,7 @@ public final class BudgetedParts {
 
   public void remove(BudgetedPart part) {
     parts.remove(new Key(part.shard(), part.lane()), part);
-    hungry.remove(part);
-    awaitingPermits.remove(part);
+    part.awaitingPermits().forEach(this::decline); hungry.remove(part); awaitingPermits.remove(part);
     changed.remove(part);
   }
 

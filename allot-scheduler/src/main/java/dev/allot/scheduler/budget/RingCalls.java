@@ -87,7 +87,7 @@ final class RingCalls {
                 && wanted.test(peer);
     double part =
         LOAD_BOUND * (meter.claimedSlots() + 1) / ring.fit(shape).slots()
-            + (line.near() ? 0.25 : 0);
+            + (line.near() ? 1.0 / Math.max(1, pool.settings(lane).shards().size()) : 0);
     Predicate<Member> even = open.and(peer -> meter.slotsAt(peer.id()) < part * peer.slots());
     calledUntilMs = nowMs + REFUSED_MS;
     boolean nearFirst = line.near() && maySlow && pool.full();
@@ -102,7 +102,7 @@ final class RingCalls {
     if (peer != null) {
       pool.vacancies().take(peer, 1);
       sent++;
-      return new Target(peer, pool.full() ? Urgency.CALLS : Urgency.PAYS);
+      return new Target(peer, pool.full() && maySlow ? Urgency.CALLS : Urgency.PAYS);
     }
     if (maySlow && !line.near() && !ownPlacesFull) {
       peer = walk(first, shape, each -> hasOwnPlace(each) && even.test(each));

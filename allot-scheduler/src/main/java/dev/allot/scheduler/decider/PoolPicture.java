@@ -59,7 +59,7 @@ public final class PoolPicture implements LaneReadings {
   private double driftMs;
   private double commonLagMs;
   private double stretch = 1;
-  private boolean anyFarAhead;
+  private boolean anyFarAhead; private boolean anyOverDue;
   private boolean anyEvictable;
   private @Nullable Vacancies vacancies;
 
@@ -115,7 +115,7 @@ public final class PoolPicture implements LaneReadings {
     heldUpLanes = heard.stream().filter(LaneReport::lacksRoom).count();
     anyEvictable = heard.stream().anyMatch(report -> report.evictable() != null);
     measureDrift();
-    measureStretch();
+    measureStretch(); anyOverDue = heard.stream().anyMatch(this::overDue);
     awaited.clear();
     for (LaneReport report : heard) {
       for (Bid bid : report.bids()) {
@@ -125,6 +125,10 @@ public final class PoolPicture implements LaneReadings {
       }
     }
     vacancies = null;
+  }
+
+  private boolean overDue(LaneReport report) {
+    return !report.congested() && report.serving() > due(report.lane()) * (1 + CLEARLY_MORE) + 1;
   }
 
   /** Divides what the congested lanes get in all. */
@@ -252,6 +256,11 @@ public final class PoolPicture implements LaneReadings {
   /** False while it may lack some busy lanes, and so overstate the others' dues. */
   public boolean complete() {
     return complete.getAsBoolean();
+  }
+
+  /** Whether a lane that does not lack CPU is clearly over its due. */
+  public boolean anyOverDue() {
+    return anyOverDue;
   }
 
   /** Whether the lanes ask for all the slots. */
