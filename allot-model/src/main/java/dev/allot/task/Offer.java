@@ -1,4 +1,5 @@
 package dev.allot.task;
+import org.jspecify.annotations.Nullable;
 
 import dev.allot.env.PeerId;
 import dev.allot.view.Member;

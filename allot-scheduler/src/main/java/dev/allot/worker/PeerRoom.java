@@ -46,7 +46,9 @@ final class PeerRoom {
   /** A decider that is turned away asks again within this time. */
   private static final long ASKS_AGAIN_MS = 300;
 
-  /** New speeds take work for each task, so a peer rests a millisecond for so many tasks between. */
+  /**
+   * New speeds take work for each task, so a peer rests a millisecond for so many tasks between.
+   */
   private static final int TASKS_A_MS = 25;
 
   /** A peer of fewer slots sets speeds at once. A larger one slows one slot in so many ahead. */
@@ -75,7 +77,9 @@ final class PeerRoom {
   /** At least the sum of slots times speed. */
   private double givenSlots;
 
-  private long restsUntilMs = Long.MIN_VALUE; private boolean rebalanceDue; private boolean anySlowed;
+  private long restsUntilMs = Long.MIN_VALUE;
+  private boolean rebalanceDue;
+  private boolean anySlowed;
   private @Nullable Prospect awaited;
   private long awaitedUntilMs;
   private int keptFor = NO_LENDER;
@@ -165,8 +169,11 @@ final class PeerRoom {
 
   /** Gives a new task its speed, ceiling and devices, or answers why it has no room for it. */
   @Nullable Obstacle admit(Tenant task) {
-    if (!task.urgency().atLeast(Urgency.CALLS) && task.slots() > freeSlots()) { return Obstacle.SLOTS; }
-Obstacle obstacle = obstacleTo(task); if (obstacle != null) {
+    if (!task.urgency().atLeast(Urgency.CALLS) && task.slots() > freeSlots()) {
+      return Obstacle.SLOTS;
+    }
+    Obstacle obstacle = obstacleTo(task);
+    if (obstacle != null) {
       return obstacle;
     }
     // A decider has weighed the reservation, and whom the task would slow.
@@ -190,11 +197,15 @@ Obstacle obstacle = obstacleTo(task); if (obstacle != null) {
     banker.setCeilings();
     regraded(task);
     // A task that takes the place of one that has ended changes no other's speed.
-    if (givenSlots + task.slots() <= slots + ROUNDING && (loop.nowMs() < restsUntilMs || !(anySlowed && task.borrows()))) { givenSlots += task.slots();
+    if (givenSlots + task.slots() <= slots + ROUNDING
+        && (loop.nowMs() < restsUntilMs || !(anySlowed && task.borrows()))) {
+      givenSlots += task.slots();
     } else if (loop.nowMs() < restsUntilMs) {
       rebalance(task.lane(), slots / LARGE);
       rebalance();
-    } else { rebalance(task.lane(), 0); }
+    } else {
+      rebalance(task.lane(), 0);
+    }
     return null;
   }
 
@@ -214,7 +225,9 @@ Obstacle obstacle = obstacleTo(task); if (obstacle != null) {
 
   /** Call it when a task is paused, or before it goes on. Then call {@link #rebalance}. */
   void pauseChanged(Tenant task, boolean paused) {
-    busySlots += paused ? -task.slots() : task.slots(); anySlowed = true; restsUntilMs = Long.MIN_VALUE;
+    busySlots += paused ? -task.slots() : task.slots();
+    anySlowed = true;
+    restsUntilMs = Long.MIN_VALUE;
   }
 
   /** Call it when a task's standing has changed. Then call {@link #rebalance}. */
@@ -232,7 +245,12 @@ Obstacle obstacle = obstacleTo(task); if (obstacle != null) {
       rebalance(NO_LENDER, 0);
     } else if (!rebalanceDue) {
       rebalanceDue = true;
-      loop.afterMs(restsUntilMs - loop.nowMs(), () -> { rebalanceDue = false; rebalance(); });
+      loop.afterMs(
+          restsUntilMs - loop.nowMs(),
+          () -> {
+            rebalanceDue = false;
+            rebalance();
+          });
     }
   }
 
@@ -255,15 +273,13 @@ Obstacle obstacle = obstacleTo(task); if (obstacle != null) {
     return slots - busySlots;
   }
 
-  
-
   /** What a task that can pay could have for its limit. It is at least {@code wantedMb} if so. */
-long memoryForPayerMb(long wantedMb) {
+  long memoryForPayerMb(long wantedMb) {
     return banker.roomForMb(wantedMb, growth::lendable);
   }
 
   /** The slots that it has for tasks that cannot be slowed. */
-int firmRoom() {
+  int firmRoom() {
     return unfirmSlots() - (starvation.due(loop.nowMs()) ? 1 : 0);
   }
 
@@ -299,7 +315,9 @@ int firmRoom() {
     }
     // Lanes that are due part of a slot could otherwise use up all the room for lenders.
     boolean crowds = task.borrows() && freeSlots() < 0 && !banker.halfFree();
-    return !crowds && banker.fits(task, other -> yieldsMemory(other, task)) ? null : Obstacle.MEMORY;
+    return !crowds && banker.fits(task, other -> yieldsMemory(other, task))
+        ? null
+        : Obstacle.MEMORY;
   }
 
   private int unfirmSlots() {
@@ -329,7 +347,7 @@ int firmRoom() {
    * memory, as their lanes could not keep the peer.
    */
   private boolean fitsBeside(Tenant task) {
-    
+
     double yielded = Math.max(0, freeSlots());
     long usualMs = task.standing().usualMs();
     boolean fleeting = task.firm() && usualMs > 0 && usualMs < FLEETING_MS;
@@ -431,12 +449,16 @@ int firmRoom() {
     return (before && !task.firm()) || growth.lendable(task);
   }
 
-  /** Tasks are slowed before others speed up, so that the sum holds at every step. It leaves {@code spare} slots for the rest of a burst of starts. */
-private void rebalance(int lender, int spare) {
+  /**
+   * Tasks are slowed before others speed up, so that the sum holds at every step. It leaves {@code
+   * spare} slots for the rest of a burst of starts.
+   */
+  private void rebalance(int lender, int spare) {
     if (!anySlowed && busySlots <= slots) {
       return;
     }
-    restsUntilMs = slots < LARGE ? Long.MIN_VALUE : loop.nowMs() + tasks.size() / TASKS_A_MS; double room = slots;
+    restsUntilMs = slots < LARGE ? Long.MIN_VALUE : loop.nowMs() + tasks.size() / TASKS_A_MS;
+    double room = slots;
     List<Tenant> others = new ArrayList<>();
     Map<Tenant, Double> speeds = new LinkedHashMap<>();
     for (Tenant task : tasks) {

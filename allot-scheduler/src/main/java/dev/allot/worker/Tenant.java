@@ -76,8 +76,6 @@ interface Tenant {
     return lane() == other.lane() && slots() == other.slots() && devices().equals(other.devices());
   }
 
-  
-
   default boolean borrows() {
     return !firm() && standing().weight() < 1;
   }

@@ -33,7 +33,8 @@ class SchedulerTest {
       SchedulerRig rig =
           new SchedulerRig(Map.of("a", Lanes.Node.of(1)), SchedulerRig.peers(1, SLOTS));
       backlog(rig, Map.of(rig.new Team("a"), (double) SLOTS));
-      rig.grants.clear(); rig.callsUntilError = call;
+      rig.grants.clear();
+      rig.callsUntilError = call;
 
       rig.round(offer(8));
 
@@ -67,7 +68,8 @@ class SchedulerTest {
       running.forEach(grant -> servedMs.merge(grant.team(), STEP_MS, Long::sum));
       rig.tick();
       SchedulerRig.Grant ended = running.remove(random.nextInt(running.size()));
-      ended.team().finish(ended); rig.tick();
+      ended.team().finish(ended);
+      rig.tick();
 
       Map<SchedulerRig.Team, Double> deadlines = new HashMap<>();
       rates.forEach(
@@ -85,7 +87,11 @@ class SchedulerTest {
       double earlyMs = rig.loop.nowMs() + REQUEST_MS - deadline;
       assertThat(deadline).isLessThan(Collections.min(deadlines.values()) + 50);
       if (Math.abs(earlyMs) > 50) {
-        assertThat(grant.urgency().atLeast(Urgency.PAYS)).isEqualTo(earlyMs > 0 && grant.team().meter.claimedSlots() - 1 < rates.getOrDefault(grant.team(), 0.0));
+        assertThat(grant.urgency().atLeast(Urgency.PAYS))
+            .isEqualTo(
+                earlyMs > 0
+                    && grant.team().meter.claimedSlots() - 1
+                        < rates.getOrDefault(grant.team(), 0.0));
         checked++;
       }
     }

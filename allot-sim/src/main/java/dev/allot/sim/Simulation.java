@@ -39,7 +39,6 @@ public final class Simulation {
   private List<TrafficMeter.Group> traffic = List.of();
 
   public Simulation(Workload workload) {
-    
 
     this.workload = workload;
     this.world = new World(workload.seed());

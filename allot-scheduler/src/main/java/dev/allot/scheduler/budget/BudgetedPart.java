@@ -201,7 +201,7 @@ public final class BudgetedPart {
     for (int index = 0;
         index < lines.size() && calls.mayGoOn() && mayStartWithin(now.callSlots()); ) {
       Backlog.Line line = lines.get(index);
-      
+
       RingCalls.Target target =
           covered(line)
               ? calls.find(line, maySlow(line, now), worker -> !shuns(line, worker), loop.nowMs())
@@ -222,7 +222,8 @@ public final class BudgetedPart {
       return false;
     }
     // Lanes that wake together on an idle pool would each take all of it from the others.
-    return pool.full() || meter.heldSlots() < Budgets.spare(sure(line.shape()), pool.settings(lane));
+    return pool.full()
+        || meter.heldSlots() < Budgets.spare(sure(line.shape()), pool.settings(lane));
   }
 
   /** Its decider must hear of it before an offer that follows. */

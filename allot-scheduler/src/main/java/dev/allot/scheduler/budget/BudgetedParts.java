@@ -75,7 +75,9 @@ public final class BudgetedParts {
 
   public void remove(BudgetedPart part) {
     parts.remove(new Key(part.shard(), part.lane()), part);
-    part.awaitingPermits().forEach(this::decline); hungry.remove(part); awaitingPermits.remove(part);
+    part.awaitingPermits().forEach(this::decline);
+    hungry.remove(part);
+    awaitingPermits.remove(part);
     changed.remove(part);
   }
 

@@ -59,7 +59,8 @@ public final class PoolPicture implements LaneReadings {
   private double driftMs;
   private double commonLagMs;
   private double stretch = 1;
-  private boolean anyFarAhead; private boolean anyOverDue;
+  private boolean anyFarAhead;
+  private boolean anyOverDue;
   private boolean anyEvictable;
   private @Nullable Vacancies vacancies;
 
@@ -115,7 +116,8 @@ public final class PoolPicture implements LaneReadings {
     heldUpLanes = heard.stream().filter(LaneReport::lacksRoom).count();
     anyEvictable = heard.stream().anyMatch(report -> report.evictable() != null);
     measureDrift();
-    measureStretch(); anyOverDue = heard.stream().anyMatch(this::overDue);
+    measureStretch();
+    anyOverDue = heard.stream().anyMatch(this::overDue);
     awaited.clear();
     for (LaneReport report : heard) {
       for (Bid bid : report.bids()) {

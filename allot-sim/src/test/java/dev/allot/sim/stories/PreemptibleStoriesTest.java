@@ -275,10 +275,6 @@ class PreemptibleStoriesTest {
 
   private static Stage stage(Lanes.Node batch, Workload.Group peers) {
     return new Stage(
-        new SimulatedPool(new World(1)),
-        4,
-        Map.of("batch", batch, "web", lane(3)),
-        _ -> {},
-        peers);
+        new SimulatedPool(new World(1)), 4, Map.of("batch", batch, "web", lane(3)), _ -> {}, peers);
   }
 }
