@@ -77,7 +77,7 @@ final class SchedulerRig implements DeciderMail {
         work.run();
       }
     } catch (PlantedError _) {
-      stopped = true;
+      stopped = true; mail.add(() -> teams.forEach(team -> parts.remove(team.part)));
     }
   }
 

@@ -66,7 +66,6 @@ class ClosedLoopSharesTest {
   }
 
   @Test
-  @ExpectedToFail("with a round trip of 80 ms, tasks of 100 ms fill only about 100 of 160 slots")
   void aDeepLaneGetsItsHalfOfThePoolThoughClaimsSpendLongInTransit() {
     assertThat(DELAYED.get()).allMatch(report -> served(report, "deep") > 80);
   }

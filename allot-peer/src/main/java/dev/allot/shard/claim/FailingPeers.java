@@ -124,7 +124,7 @@ public final class FailingPeers {
     int failures = streak.failures();
     double others = (double) (results - failures);
     double rate = (others - successes) / others;
-    return failures - streak.hearsay() > 1
+    return failures > streak.hearsay()
         && results * StrictMath.pow(rate, failures) < CHANCE_TO_BLAME;
   }
 

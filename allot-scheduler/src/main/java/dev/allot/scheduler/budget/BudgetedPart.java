@@ -218,7 +218,7 @@ public final class BudgetedPart {
 
   private boolean maySlow(Backlog.Line line, PartOrder.Budget now) {
     // It is short for lack of CPU, and to slow others would only take more of that.
-    if (meter.congested() && !(pool.anyOverDue() && meter.claimedSlots() < now.callSlots())) {
+    if (congested() && !(pool.anyOverDue() && meter.claimedSlots() < now.callSlots())) {
       return false;
     }
     // Lanes that wake together on an idle pool would each take all of it from the others.
@@ -443,11 +443,11 @@ public final class BudgetedPart {
   }
 
   private boolean paced() {
-    return owner.cpu.busy() && meter.congested() && meter.heldSlots() >= budget().pacedSlots();
+    return congested() && meter.heldSlots() >= budget().pacedSlots();
   }
 
   private boolean congested() {
-    return !lines.isEmpty() && meter.congested();
+    return meter.congested() && owner.cpu.busy();
   }
 
   private Standing standing(PartOrder.Budget now, Shape shape) {

@@ -41,11 +41,7 @@ public final class Budgets {
 
   /** A lane within its share may start all that it has, and its part of what is left. */
   static Slots ofModest(PartState part, double laneSpare, LaneSettings settings) {
-    long demand = 0;
-    for (PartReport.OfShape each : part.report.shapes()) {
-      demand += each.claimed() + each.tasks();
-    }
-    long slots = demand + spare(laneSpare, settings);
+    long slots = part.report.demand() + spare(laneSpare, settings);
     return new Slots(slots, slots);
   }
 
@@ -61,10 +57,15 @@ public final class Budgets {
     if (queue.usualMs == 0 || account.due / queue.usualMs < BUSY_STARTS_A_MS) {
       return new Slots(called, called);
     }
-    double taken =
-        (1 - DRIFT) * piece(account.target(), part, tally, ofWaiting)
+    // Its queues run dry between clients' batches, and the next batch must not wait for a budget.
+    if (part.report.waitingTasks() == 0) {
+      return new Slots(Math.round(Math.min(account.target() / tally.parts.size(), account.target() - tally.held + part.heldSlots())), 0);
+    }
+    double taken = (1 - DRIFT) * piece(account.target(), part, tally, ofWaiting)
             + DRIFT * account.target() * ofWaiting;
-    return new Slots(Math.max(called, Math.round(taken)), called);
+    // A congested shard gets no grants, so it may take all that its lane is short of.
+    double unused = part.report.congested() ? account.target() - tally.held + part.heldSlots() : 0;
+    return new Slots(Math.max(called, Math.round(Math.max(taken, unused))), called);
   }
 
   /** Whether a shard should hear of a new budget before its next is due. */

@@ -329,17 +329,14 @@ final class Decider {
     Budgets.Slots slots = Budgets.Slots.NONE;
     if (open && account.modest) {
       slots = Budgets.ofModest(part, order.spareSlots(), pool.settings(lane));
-    } else if (open
-        && waiting.size() == 1
-        && waiting.getFirst().fluid()
-        && tally.queues.size() == 1) {
-      slots = Budgets.ofBacklog(part, tally, waiting.getFirst(), account);
+    } else if (open && tally.queues.size() == 1 && tally.queues.getFirst().fluid()) {
+      slots = Budgets.ofBacklog(part, tally, tally.queues.getFirst(), account);
     }
     PartOrder.Budget budget =
         new PartOrder.Budget(
             slots.taken(),
             slots.called(),
-            (float) (starts.mostSlots() / tally.parts.size()),
+            (float) (starts.mostSlots() * (part.report.demand() + 1) / (tally.sum(PartReport::demand) + 1)),
             order.standing(0),
             waiting.stream().anyMatch(order::owed));
     long nowMs = loop.nowMs();

@@ -52,4 +52,7 @@ public record PartReport(
    */
   public record OfShape(
       Shape shape, long claimed, float held, long tasks, int priority, long point, long usualMs) {}
+
+/** Its claimed slots, and one for each task that could start. */
+long demand() { long demand = 0; for (OfShape each : shapes) { demand += each.claimed + each.tasks; } return demand; }
 }

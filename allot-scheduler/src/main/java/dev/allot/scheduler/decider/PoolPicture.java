@@ -116,7 +116,7 @@ public final class PoolPicture implements LaneReadings {
     heldUpLanes = heard.stream().filter(LaneReport::lacksRoom).count();
     anyEvictable = heard.stream().anyMatch(report -> report.evictable() != null);
     measureDrift();
-    measureStretch();
+    measureStretch(closedInUse);
     anyOverDue = heard.stream().anyMatch(this::overDue);
     awaited.clear();
     for (LaneReport report : heard) {
@@ -165,8 +165,7 @@ public final class PoolPicture implements LaneReadings {
   }
 
   /** Slowed tasks fill the slots that their widths leave over, and commands that wait need none. */
-  private void measureStretch() {
-    double beyond = 0;
+  private void measureStretch(double closedInUse) { double beyond = -closedInUse;
     double slots = Shares.ROUNDING;
     for (LaneReport report : heard) {
       beyond += report.surplus();

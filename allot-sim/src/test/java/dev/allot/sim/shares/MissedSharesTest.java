@@ -48,7 +48,6 @@ class MissedSharesTest {
   }
 
   @Test
-  @ExpectedToFail("K59: offers chase lanes that have gone to sleep")
   void lanesThatComeAndGoGetTheirSharesThoughGossipIsLate() {
     String workload =
         """

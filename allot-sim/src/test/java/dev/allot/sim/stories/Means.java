@@ -62,12 +62,18 @@ public enum Means {
   DEADLINE_ORDER {
     @Override
     void play() {
-      Stage stage = new Stage(1, Map.of("a", lane(7), "b", lane(1)), peers(4, 8, "gpu"));
-      stage.submit(4_000, sleep("a", 1_100, 0, 1, "gpu"));
-      stage.submit(4_000, sleep("b", 3_700, 0, 1, "gpu"));
-      stage.world.runForMs(100_000);
+      Stage together = new Stage(1, Map.of("a", lane(7), "b", lane(1)), peers(4, 8, "gpu"));
+      together.submit(4_000, sleep("a", 1_100, 0, 1, "gpu"));
+      together.submit(4_000, sleep("b", 3_700, 0, 1, "gpu"));
+      Stage lightFirst = new Stage(1, Map.of("a", lane(7), "b", lane(1)), peers(4, 8, "gpu"));
+      lightFirst.submit(4_000, sleep("b", 3_700, 0, 1, "gpu"));
+      lightFirst.world.runForMs(2_000);
+      lightFirst.submit(4_000, sleep("a", 1_100, 0, 1, "gpu"));
 
-      assertThat(stage.slotsUsed(80_000, "b")).isCloseTo(4, withinPercentage(5));
+      for (Stage stage : List.of(together, lightFirst)) {
+        stage.world.runForMs(100_000);
+        assertThat(stage.slotsUsed(80_000, "b")).isCloseTo(4, withinPercentage(5));
+      }
     }
   },
 

@@ -53,9 +53,7 @@ class MeansTest {
         Means.LOCAL_SHARE, "worker/Speeds", "multiple * weights[i]", "multiple"),
     OFFERS_IGNORE_DEADLINES(
         Means.DEADLINE_ORDER,
-        "scheduler/decider/Deciders",
-        "return own.lane() == first.lane()",
-        "return true"),
+        "scheduler/decider/FairOrder", "return (float) (deadlineMs +", "return 0 * (float) (deadlineMs +"),
     NOTHING_IS_ASKED_FOR_AHEAD(
         Means.TASKS_IN_HAND,
         "worker/OpenOffers",

@@ -60,7 +60,6 @@ class WaitingCommandsStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("shares-4: a lane that is due less than one task starts several as it wakes")
   void aLightLaneOfWideAndLongCommandsThatWaitGetsOnlyItsShare() {
     aLightLaneOfCommandsThatWaitGetsOnlyItsShare(60, 8, 2400);
   }
