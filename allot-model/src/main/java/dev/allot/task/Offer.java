@@ -1,10 +1,10 @@
 package dev.allot.task;
-import org.jspecify.annotations.Nullable;
 
 import dev.allot.env.PeerId;
 import dev.allot.view.Member;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's invitation to send it tasks. An owner uses it, passes it on or declines it at once. It

@@ -104,7 +104,7 @@ final class Offers {
   }
 
   void runEnded(long lengthMs) {
-    if (lengthMs < BRIEF_MS ) {
+    if (lengthMs < BRIEF_MS) {
       open.runEnded();
     }
     retryMs = SETTLE_MS;

@@ -77,7 +77,8 @@ final class SchedulerRig implements DeciderMail {
         work.run();
       }
     } catch (PlantedError _) {
-      stopped = true; mail.add(() -> teams.forEach(team -> parts.remove(team.part)));
+      stopped = true;
+      mail.add(() -> teams.forEach(team -> parts.remove(team.part)));
     }
   }
 

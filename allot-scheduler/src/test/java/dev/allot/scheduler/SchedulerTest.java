@@ -27,8 +27,8 @@ class SchedulerTest {
   private static final long REQUEST_MS = 10_000;
   private static final int SLOTS = 60;
 
-/** Lag counts as if each lane were due this much more. */
-private static final double COARSE_SLOTS = 0.12;
+  /** Lag counts as if each lane were due this much more. */
+  private static final double COARSE_SLOTS = 0.12;
 
   @Test
   void anErrorAtAnyStepOfARoundStopsOnlyItsShardAndLosesNoOfferedSlot() {
@@ -78,7 +78,12 @@ private static final double COARSE_SLOTS = 0.12;
       rates.forEach(
           (team, rate) -> {
             long held = running.stream().filter(grant -> grant.team().equals(team)).count();
-            double lagMs = rate * rig.loop.nowMs() - servedMs.getOrDefault(team, 0L); deadlines.put(team, rig.loop.nowMs() + (held + 0.5) * REQUEST_MS / rate - lagMs / (rate + COARSE_SLOTS));
+            double lagMs = rate * rig.loop.nowMs() - servedMs.getOrDefault(team, 0L);
+            deadlines.put(
+                team,
+                rig.loop.nowMs()
+                    + (held + 0.5) * REQUEST_MS / rate
+                    - lagMs / (rate + COARSE_SLOTS));
           });
       int before = rig.grants.size();
       rig.round(offer(1));

@@ -144,7 +144,10 @@ class PeerRoomTest {
     int started = 0;
     for (int lane = 2; lane < 30; lane++) {
       FakeTenant small = new FakeTenant(lane, 1, 750, borrowing(0.5f), Urgency.INSISTS);
-      room.setCeilings(); loop.runForMs(60_000); room.setCeilings(); started += room.admit(small) == null ? 1 : 0;
+      room.setCeilings();
+      loop.runForMs(60_000);
+      room.setCeilings();
+      started += room.admit(small) == null ? 1 : 0;
       small.heldMb = 200;
     }
 

@@ -59,9 +59,15 @@ public final class Budgets {
     }
     // Its queues run dry between clients' batches, and the next batch must not wait for a budget.
     if (part.report.waitingTasks() == 0) {
-      return new Slots(Math.round(Math.min(account.target() / tally.parts.size(), account.target() - tally.held + part.heldSlots())), 0);
+      return new Slots(
+          Math.round(
+              Math.min(
+                  account.target() / tally.parts.size(),
+                  account.target() - tally.held + part.heldSlots())),
+          0);
     }
-    double taken = (1 - DRIFT) * piece(account.target(), part, tally, ofWaiting)
+    double taken =
+        (1 - DRIFT) * piece(account.target(), part, tally, ofWaiting)
             + DRIFT * account.target() * ofWaiting;
     // A congested shard gets no grants, so it may take all that its lane is short of.
     double unused = part.report.congested() ? account.target() - tally.held + part.heldSlots() : 0;

@@ -336,7 +336,10 @@ final class Decider {
         new PartOrder.Budget(
             slots.taken(),
             slots.called(),
-            (float) (starts.mostSlots() * (part.report.demand() + 1) / (tally.sum(PartReport::demand) + 1)),
+            (float)
+                (starts.mostSlots()
+                    * (part.report.demand() + 1)
+                    / (tally.sum(PartReport::demand) + 1)),
             order.standing(0),
             waiting.stream().anyMatch(order::owed));
     long nowMs = loop.nowMs();

@@ -41,10 +41,11 @@ public final class Deciders {
   private final Map<Integer, CapFamily> families = new HashMap<>();
   private final Set<Decider> changed = new LinkedHashSet<>();
   private final BidBook bids = new BidBook();
-  /** The latest offer of each worker that was declined as no lane had a bid. */
-private final Map<PeerId, Long> unbid = new LinkedHashMap<>();
 
- private long serial;
+  /** The latest offer of each worker that was declined as no lane had a bid. */
+  private final Map<PeerId, Long> unbid = new LinkedHashMap<>();
+
+  private long serial;
   private long slotsInTick;
 
   public Deciders(
@@ -65,7 +66,9 @@ private final Map<PeerId, Long> unbid = new LinkedHashMap<>();
   /** Call it when the picture has a new view. */
   public void viewChanged(BiPredicate<PeerId, Integer> serves) {
     keepOnly(decider -> self.equals(pool.deciders().of(decider.lane)));
-    unbid.keySet().removeIf(worker -> pool.peer(worker) == null); for (Decider decider : lanes.values()) { for (PartState part : decider.order.tally.parts.values()) {
+    unbid.keySet().removeIf(worker -> pool.peer(worker) == null);
+    for (Decider decider : lanes.values()) {
+      for (PartState part : decider.order.tally.parts.values()) {
         part.doubted |= !serves.test(part.owner, part.shard);
       }
     }
@@ -82,9 +85,11 @@ private final Map<PeerId, Long> unbid = new LinkedHashMap<>();
     pool.reports().forEach(report -> bids.replace(report.lane(), report.bids()));
     if (!bids.isEmpty()) {
       // Told that tasks wait, they offer their slots again at once.
-      unbid.forEach((worker, offer) -> mail.tell(worker, new WorkerMessage.Declined(offer, 0, true)));
+      unbid.forEach(
+          (worker, offer) -> mail.tell(worker, new WorkerMessage.Declined(offer, 0, true)));
       unbid.clear();
-    } }
+    }
+  }
 
   /** A shard may know of the view that makes this peer its decider a moment before it does. */
   public void hear(PeerId owner, PartReport report) {
@@ -203,7 +208,11 @@ private final Map<PeerId, Long> unbid = new LinkedHashMap<>();
         visited = visit(first.lane(), fresh);
       }
     }
-    if (offer.slots() > 0) { if (bids.isEmpty() && worker != null) { unbid.put(offer.worker(), offer.serial()); } mail.tell(
+    if (offer.slots() > 0) {
+      if (bids.isEmpty() && worker != null) {
+        unbid.put(offer.worker(), offer.serial());
+      }
+      mail.tell(
           offer.worker(),
           new WorkerMessage.Declined(offer.serial(), offer.slots(), !bids.isEmpty()));
     }

@@ -73,7 +73,9 @@ final class LaneGauges {
         (long) tally.sum(PartReport::suspended),
         waitingTasks,
         stalled ? wallMs - movedAtMs : 0,
-        tally.congested(),
+        tally.congested()
+            ? tally.queues.stream().mapToLong(queue -> Math.max(1, queue.usualMs)).min().orElse(0)
+            : 0,
         (float) order.debt.owedMs(),
         tally.queues.stream().anyMatch(queue -> queue.tasks > 0 && order.barred(queue)),
         heldUpSinceMs <= wallMs - HELD_UP_AFTER_MS ? obstacle : null,

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param behindMs its lag, as time at its due
  * @param evensOut it has a backlog, and slowing can bring it level with other lanes
  * @param serving those that its tasks are given, as a mean over a few ticks
- * @param congested its claims spend much of their time in queues inside the peers
+ * @param congestedTaskMs the usual length of its tasks if a shard of it is congested, or else 0
  * @param debtMs what it has had on loans that could not be called, for its next decider
  * @param barred that debt keeps a task from starting
  * @param surplus those that it has lately used beyond its share of the slots; negative if fewer
@@ -41,7 +41,7 @@ public record LaneReport(
     long suspended,
     long waitingTasks,
     long stalledForMs,
-    boolean congested,
+    long congestedTaskMs,
     float debtMs,
     boolean barred,
     @Nullable Obstacle obstacle,
@@ -49,12 +49,16 @@ public record LaneReport(
 
   static final LaneReport NONE =
       new LaneReport(
-          0, 0, 0, List.of(), List.of(), 1, 0, false, 0, 0, 0, 0, List.of(), 0, 0, 0, false, 0,
-          false, null, null);
+          0, 0, 0, List.of(), List.of(), 1, 0, false, 0, 0, 0, 0, List.of(), 0, 0, 0, 0, 0, false,
+          null, null);
 
   /** Whether other tasks are what keeps it under its due. */
   boolean lacksRoom() {
     return obstacle != null && obstacle != Obstacle.STARTS;
+  }
+
+  boolean congested() {
+    return congestedTaskMs > 0;
   }
 
   double slowedPart() {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param slowed those that its running tasks have given up to others
  * @param lender the lane for which one of them was last slowed, or a negative number
  * @param inTheWay another lane has lately been turned away for what one of its tasks holds
- * @param congested its claims spend much of their time in queues inside the peers
+ * @param congested its owner is short of CPU, and its claims wait long inside the peers
  * @param lagMs the lane's balance in this shard's ledger, with what its workers still hold
  * @param endedAtWallMs when a task last ended; 0 if none has
  * @param avoid workers that have just given a claim back, or that its next task shuns
@@ -53,6 +53,12 @@ public record PartReport(
   public record OfShape(
       Shape shape, long claimed, float held, long tasks, int priority, long point, long usualMs) {}
 
-/** Its claimed slots, and one for each task that could start. */
-long demand() { long demand = 0; for (OfShape each : shapes) { demand += each.claimed + each.tasks; } return demand; }
+  /** Its claimed slots, and one for each task that could start. */
+  long demand() {
+    long demand = 0;
+    for (OfShape each : shapes) {
+      demand += each.claimed + each.tasks;
+    }
+    return demand;
+  }
 }

@@ -52,7 +52,7 @@ public final class PoolPicture implements LaneReadings {
   private LaneReport[] lanes;
   private Scarcity.Division dues;
   private Shares duesWithClosed;
-  private @Nullable Shares starts;
+  private double[] starts;
   private double[] entitlements;
   private long heldUpLanes;
   private double slotsMeanwhile;
@@ -110,7 +110,7 @@ public final class PoolPicture implements LaneReadings {
     double closedInUse = Math.clamp(inUse - slots, 0, (double) ring.closedSlots());
     duesWithClosed =
         closedInUse > 0 ? scarcity.divide(tree, demand, slots + closedInUse).shares : dues.shares;
-    starts = heard.stream().anyMatch(LaneReport::congested) ? divideStarts() : null;
+    starts = divideStarts();
     entitlements = new double[lanes.length];
     Arrays.fill(entitlements, Double.NaN);
     heldUpLanes = heard.stream().filter(LaneReport::lacksRoom).count();
@@ -133,15 +133,25 @@ public final class PoolPicture implements LaneReadings {
     return !report.congested() && report.serving() > due(report.lane()) * (1 + CLEARLY_MORE) + 1;
   }
 
-  /** Divides what the congested lanes get in all. */
-  private Shares divideStarts() {
-    double[] demand = new double[lanes.length];
-    double serving = 0;
-    for (int lane = 0; lane < lanes.length; lane++) {
-      demand[lane] = lanes[lane].congested() ? (double) lanes[lane].demand() : 0;
-      serving += lanes[lane].congested() ? lanes[lane].serving() : 0;
+  /**
+   * Divides the starts that the congested lanes get in all, and answers the slots that each fills
+   * with its part.
+   */
+  private double[] divideStarts() {
+    List<LaneReport> congested = Arrays.stream(lanes).filter(LaneReport::congested).toList();
+    double[] slots = new double[lanes.length];
+    // Starts count as the slots that the shortest tasks would fill, so that no cap binds too soon.
+    double unitMs =
+        (double) congested.stream().mapToLong(LaneReport::congestedTaskMs).min().orElse(1);
+    double started = 0;
+    for (LaneReport each : congested) {
+      slots[each.lane()] = each.demand() * unitMs / each.congestedTaskMs();
+      started += each.serving() * unitMs / each.congestedTaskMs();
     }
-    return new Shares(tree, demand, serving);
+    Shares shares = new Shares(tree, slots, started);
+    congested.forEach(
+        each -> slots[each.lane()] = shares.share(each.lane()) * each.congestedTaskMs() / unitMs);
+    return slots;
   }
 
   /** Lanes cannot all be repaid for slots that idled, and only that much of their lag is drift. */
@@ -165,7 +175,8 @@ public final class PoolPicture implements LaneReadings {
   }
 
   /** Slowed tasks fill the slots that their widths leave over, and commands that wait need none. */
-  private void measureStretch(double closedInUse) { double beyond = -closedInUse;
+  private void measureStretch(double closedInUse) {
+    double beyond = -closedInUse;
     double slots = Shares.ROUNDING;
     for (LaneReport report : heard) {
       beyond += report.surplus();
@@ -271,7 +282,7 @@ public final class PoolPicture implements LaneReadings {
 
   /** Its part of the slots that the peers' CPU lets congested lanes fill; 0 if it is not one. */
   double shareOfStarts(int lane) {
-    return starts != null && lane < lanes.length ? starts.share(lane) : 0;
+    return lane < lanes.length ? starts[lane] : 0;
   }
 
   /** Its part of the slots in use on peers that start nothing new, for usage reports. */

@@ -208,7 +208,7 @@ class DiskStoriesTest {
     assertThat(stage.world.nowMs() - askedAtMs).isLessThan(500);
     assertThat(job.running()).isZero();
     stage.world.runForMs(1_000);
-assertThat(stage.jobs("j").getFirst().cancelled()).as("in a second").isBetween(12L, 7_000L);
+    assertThat(stage.jobs("j").getFirst().cancelled()).as("in a second").isBetween(12L, 7_000L);
 
     stage.world.machines().forEach(Machine::crash);
     stage.world.machines().forEach(machine -> machine.disk().setRoom(Room.AMPLE));

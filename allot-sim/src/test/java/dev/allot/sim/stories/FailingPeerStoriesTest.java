@@ -27,7 +27,7 @@ class FailingPeerStoriesTest {
     List<String> ids = stage.submit(100, command(0, "sleep", "2"));
     stage.world.runForMs(10_000);
 
-assertThat(count(ids, Task.State.FAILED)).isBetween(1L, 10L);
+    assertThat(count(ids, Task.State.FAILED)).isBetween(1L, 10L);
     assertThat(count(ids, Task.State.SUCCEEDED)).isEqualTo(100 - count(ids, Task.State.FAILED));
     assertThat(blamed()).containsExactly(stage.pool.host(broken).machine().address().host());
   }

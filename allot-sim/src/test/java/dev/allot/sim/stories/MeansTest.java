@@ -53,7 +53,9 @@ class MeansTest {
         Means.LOCAL_SHARE, "worker/Speeds", "multiple * weights[i]", "multiple"),
     OFFERS_IGNORE_DEADLINES(
         Means.DEADLINE_ORDER,
-        "scheduler/decider/FairOrder", "return (float) (deadlineMs +", "return 0 * (float) (deadlineMs +"),
+        "scheduler/decider/FairOrder",
+        "return (float) (deadlineMs +",
+        "return 0 * (float) (deadlineMs +"),
     NOTHING_IS_ASKED_FOR_AHEAD(
         Means.TASKS_IN_HAND,
         "worker/OpenOffers",
