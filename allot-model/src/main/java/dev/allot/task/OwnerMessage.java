@@ -48,11 +48,9 @@ public sealed interface OwnerMessage extends Message {
    * A worker's word to its home.
    *
    * @param vacant its slots that are free, in place of any earlier count
-   * @param unwanted a full pool has declined them
    * @param trouble why it takes no tasks, if an operator should know
    */
-  record Spare(int vacant, boolean unwanted, List<Offer> offers, @Nullable String trouble)
-      implements OwnerMessage {
+  record Spare(int vacant, List<Offer> offers, @Nullable String trouble) implements OwnerMessage {
     /** The one trouble that a waiting task's explanation names too. */
     public static final String NO_CPU_CGROUP =
         "cannot slow commands, as it has no CPU cgroup, so a team that wants its share back there"

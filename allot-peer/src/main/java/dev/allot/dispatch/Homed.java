@@ -33,7 +33,7 @@ final class Homed {
     words.forEach(
         (worker, word) -> {
           if (word.spare().vacant() > 0) {
-            vacancies.add(new Vacancy(worker, word.spare().vacant(), word.spare().unwanted()));
+            vacancies.add(new Vacancy(worker, word.spare().vacant()));
           }
         });
     return vacancies;

@@ -23,12 +23,6 @@ import org.jspecify.annotations.Nullable;
  * last known paces give an estimate, which each word from a worker corrects.
  */
 public final class Meter {
-  /** A run that lasts longer than this outlasts what its lane can have saved up for it. */
-  private static final long LONG_MS = 2 * Purse.DEPOSIT_MS;
-
-  private static final long LONG_REMEMBERED_MS = 600_000;
-
-  private static final double STRANDED = 0.25;
 
   /** A gain that is learnt all at once is counted over about this time. */
   private static final double GAIN_SPREAD_MS = 5_000;
@@ -46,9 +40,6 @@ public final class Meter {
   private final TaskLengths lengths = new TaskLengths();
   private final EvictionMeter evictions = new EvictionMeter();
 
-  /** The slots at full speed at each worker, of all the lane parts that share the count. */
-  private Multiset<PeerId> ownersSlots = HashMultiset.create();
-
   private ObjLongConsumer<Shape> onClaimed = (_, _) -> {};
   private long runningSlots;
   private long suspendedSlots;
@@ -61,14 +52,10 @@ public final class Meter {
   /** What runs gained that ended before their workers had told of it. */
   private double untoldGainMs;
 
-  private double strandedSlots;
   private long allowanceMs;
   private double usedMs;
   private long meteredAtMs;
-  private long lastLongAtMs = Long.MIN_VALUE;
   private long endedAtWallMs;
-  private double servedInTickMs;
-  private double meanServingSlots;
 
   public Meter(Loop loop) {
     this.loop = loop;
@@ -165,7 +152,6 @@ public final class Meter {
             + (slowing == null ? 0 : slowing.lostMs())
             + outcome.suspendedMs() * run.slots;
     long claimedMs = (loop.nowMs() - run.openedAtMs) * run.slots;
-    lastLongAtMs = claimedMs > run.slots * LONG_MS ? loop.nowMs() : lastLongAtMs;
     endedAtWallMs = loop.wallMs();
     if (outcome.kind() == Outcome.Kind.PREEMPTED) {
       evictions.evicted(outcome.meteredMs());
@@ -178,10 +164,8 @@ public final class Meter {
       double gainMs = (double) outcome.meteredMs() - givenMs;
       if (gainMs > ROUNDED_MS) {
         untoldGainMs += gainMs;
-        servedInTickMs -= gainMs;
       }
     }
-    servedInTickMs += Math.min(0, outcome.meteredMs() - run.usedMs(loop.nowMs()));
   }
 
   public EvictionMeter evictions() {
@@ -221,23 +205,9 @@ public final class Meter {
     return pinnedSlots;
   }
 
-  /** The slots that its tasks would take at full speed, less the stranded and those in transit. */
+  /** The slots that its tasks would take at full speed, less those in transit. */
   public double heldSlots() {
-    return Math.max(0, runningSlots - strandedSlots) * transit.efficiency() + suspendedSlots;
-  }
-
-  /**
-   * Tasks do not move, so some are left behind firm ones with far less than their lane pays for.
-   * The lane must be free to make that up on other peers.
-   */
-  public void countStranded(double paidPart) {
-    strandedSlots = 0;
-    if (slowedSlots() > ROUNDING) {
-      for (Run run : runs.values()) {
-        boolean stranded = run.state == Run.State.RUNNING && run.speed < STRANDED * paidPart;
-        strandedSlots += stranded ? run.slots - run.givenSlots() - run.gainedSlots() : 0;
-      }
-    }
+    return Math.max(0, runningSlots) * transit.efficiency() + suspendedSlots;
   }
 
   /** What open runs have used, and will be charged if they end in a result. */
@@ -265,21 +235,6 @@ public final class Meter {
     return runs.values();
   }
 
-  /** Moves its runs into another count of the slots at each worker. */
-  public void countIn(Multiset<PeerId> slots) {
-    for (Run run : runs.values()) {
-      if (run.atFullSpeed()) {
-        ownersSlots.remove(run.worker, run.slots);
-        slots.add(run.worker, run.slots);
-      }
-    }
-    ownersSlots = slots;
-  }
-
-  public int ownersSlotsAt(PeerId worker) {
-    return ownersSlots.count(worker);
-  }
-
   public int slotsAt(PeerId worker) {
     return slotsByWorker.count(worker);
   }
@@ -293,16 +248,6 @@ public final class Meter {
   public double gainedSlots() {
     double slots = gainedSlots + untoldGainMs / GAIN_SPREAD_MS;
     return slots > ROUNDING ? slots : 0;
-  }
-
-  /** The part of that which its running commands gain now. */
-  public double gainingSlots() {
-    return Math.max(0, gainedSlots);
-  }
-
-  /** The mean slots of its claims; 0 if it has none. */
-  public double width() {
-    return (double) claimedSlots() / Math.max(1, runs.size());
   }
 
   /** The part of its running tasks' slots that they are not given. */
@@ -325,21 +270,8 @@ public final class Meter {
     return endedAtWallMs;
   }
 
-  /** Whether its next task may well be long, by those that it has run. */
-  public boolean runsLong() {
-    long nowMs = loop.nowMs();
-    return endedAtWallMs == 0
-        || lastLongAtMs > nowMs - LONG_REMEMBERED_MS
-        || (!runs.isEmpty() && runs.values().iterator().next().openedAtMs < nowMs - LONG_MS);
-  }
-
   public boolean inTheWay() {
     return runsInTheWay > 0;
-  }
-
-  /** The slots that were really given, as a mean over the last tick. */
-  public double meanServingSlots() {
-    return meanServingSlots;
   }
 
   public double efficiency() {
@@ -364,13 +296,6 @@ public final class Meter {
     transit.tick(elapsedMs, runningSlots > 0);
     untoldGainMs =
         untoldGainMs > ROUNDED_MS ? untoldGainMs * Math.max(0, 1 - elapsedMs / GAIN_SPREAD_MS) : 0;
-    if (elapsedMs > 0) {
-      // More transit may come to light in a tick than was metered in it, and is carried over.
-      meanServingSlots = Math.max(0, servedInTickMs) / elapsedMs;
-      servedInTickMs = runningSlots > 0 ? Math.min(0, servedInTickMs) : 0;
-    } else {
-      meanServingSlots = Math.max(0, givenSlots);
-    }
   }
 
   private Run run(long claim) {
@@ -402,16 +327,12 @@ public final class Meter {
       return;
     }
     runningSlots += slots;
-    if (run.atFullSpeed()) {
-      ownersSlots.setCount(run.worker, ownersSlots.count(run.worker) + slots);
-    }
   }
 
   private void advance() {
     long nowMs = loop.nowMs();
     long passedMs = nowMs - meteredAtMs;
     usedMs += (givenSlots + gainedSlots) * passedMs;
-    servedInTickMs += givenSlots * passedMs;
     transit.claimed((double) (runningSlots * passedMs));
     meteredAtMs = nowMs;
   }

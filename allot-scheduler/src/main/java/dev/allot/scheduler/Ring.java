@@ -39,11 +39,8 @@ public final class Ring {
    * @param slots all of theirs
    * @param width the fewest slots that it takes on any of them
    * @param scarce it does not fit them all, or needs devices
-   * @param scarcity how many times over each of its slots counts toward its lane's sure share, so
-   *     that all lanes' sure tasks of this kind would fit these peers
    */
-  public record Fit(
-      SlotSet usable, int peers, long slots, int width, boolean scarce, double scarcity) {
+  public record Fit(SlotSet usable, int peers, long slots, int width, boolean scarce) {
 
     public BitSet places() {
       return usable.places();
@@ -153,7 +150,6 @@ public final class Ring {
         count,
         fittingSlots,
         count == 0 ? shape.slots() : width,
-        count < peers.length || !shape.devices().isEmpty(),
-        count == 0 ? 1 : (double) slots / fittingSlots);
+        count < peers.length || !shape.devices().isEmpty());
   }
 }

@@ -7,7 +7,6 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -70,11 +69,6 @@ public final class Scarcity {
       return least(lane, shape, (due, held) -> due - held);
     }
 
-    /** The part of what such a lane holds of scarce things that it is due. */
-    public double paidPart(int lane, Shape shape) {
-      return least(lane, shape, (due, held) -> (due + 1) / Math.max(1, held));
-    }
-
     private double least(int lane, Shape shape, DoubleBinaryOperator ofDueAndHeld) {
       double least = Double.POSITIVE_INFINITY;
       for (Limit limit : limits) {
@@ -125,21 +119,6 @@ public final class Scarcity {
         }
       }
       return needed;
-    }
-
-    /** For each limit that leaves slots over, the lanes that it was the first to stop. */
-    public List<List<Integer>> boundByWidth() {
-      Set<Integer> stopped = new HashSet<>();
-      List<List<Integer>> bound = new ArrayList<>();
-      for (Limit limit : reached) {
-        List<Integer> lanes = new ArrayList<>(limit.lanes.keySet());
-        lanes.removeAll(stopped);
-        stopped.addAll(lanes);
-        if (!limit.resource.slots.even()) {
-          bound.add(lanes);
-        }
-      }
-      return bound;
     }
 
     /** Whether this peer has something that is scarce. */
@@ -214,20 +193,9 @@ public final class Scarcity {
 
   /** Takes the slots that each leaf could use in all, by lane id. */
   public Division divide(LaneTree tree, double[] demand, double capacity) {
-    return divide(tree, demand, capacity, new double[demand.length]);
-  }
 
-  /** The same, with each limit lowered by what is {@code withheld} for the lanes that it binds. */
-  public Division divide(LaneTree tree, double[] demand, double capacity, double[] withheld) {
     double[] asked = limits.isEmpty() ? demand : demand.clone();
-    List<Limit> open = new ArrayList<>();
-    for (Limit limit : limits) {
-      double less =
-          limit.lanes.values().stream().mapToDouble(each -> each.cost * withheld[each.lane]).sum();
-      // Other lanes run in the slots that are left over, and the lags must go on dividing the peer.
-      double supply = limit.resource.slots.even() ? lowered(limit.capacity, less) : limit.capacity;
-      open.add(new Limit(limit.resource, supply, limit.lanes));
-    }
+    List<Limit> open = new ArrayList<>(limits);
     List<Limit> reached = new ArrayList<>();
     while (true) {
       Shares shares = new Shares(tree, asked, capacity);
@@ -252,10 +220,6 @@ public final class Scarcity {
       open.remove(first);
       reached.add(first);
     }
-  }
-
-  public static double lowered(double capacity, double less) {
-    return Math.clamp(capacity - less, capacity / 2, 2 * capacity);
   }
 
   private static @Nullable Limit passed(List<Limit> open, Shares shares) {

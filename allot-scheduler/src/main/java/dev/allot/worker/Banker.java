@@ -68,11 +68,6 @@ final class Banker {
     return 2 * roomMb(_ -> true) >= memoryMb.getAsLong();
   }
 
-  /** What a task that can pay could have for its limit. It is at least {@code wantedMb} if so. */
-  long roomForPayerMb(long wantedMb) {
-    return roomForMb(wantedMb, Tenant::borrows);
-  }
-
   long roomForMb(long wantedMb, Predicate<Tenant> squeezable) {
     return limitsMb + wantedMb <= memoryMb.getAsLong()
         ? memoryMb.getAsLong() - limitsMb

@@ -37,7 +37,7 @@ final class Offers {
   private final OpenOffers open;
 
   private long retryMs = SETTLE_MS;
-  private boolean unwanted;
+
   private int toldVacant;
   private @Nullable String toldTrouble;
   private long toldHomeAtMs;
@@ -94,10 +94,10 @@ final class Offers {
 
   void receive(WorkerMessage.Declined declined) {
     open.close(declined.serial(), declined.slots());
-    unwanted = declined.poolFull();
+
     if (unoffered() != toldVacant) {
       settleSoon();
-    } else if (unwanted && toldVacant > 0 && retryMs < REMIND_MS / 4) {
+    } else if (declined.poolFull() && toldVacant > 0 && retryMs < REMIND_MS / 4) {
       retryMs *= 2;
       settleAfter(retryMs);
     }
@@ -164,8 +164,7 @@ final class Offers {
       toldTrouble = trouble;
       toldVacant = vacant;
       toldHomeAtMs = context.loop().nowMs();
-      router.send(
-          router.homeOf(context.self()), new OwnerMessage.Spare(vacant, unwanted, spare, trouble));
+      router.send(router.homeOf(context.self()), new OwnerMessage.Spare(vacant, spare, trouble));
     }
   }
 
