@@ -78,12 +78,13 @@ class SchedulerTest {
       rates.forEach(
           (team, rate) -> {
             long held = running.stream().filter(grant -> grant.team().equals(team)).count();
-            double lagMs = rate * rig.loop.nowMs() - servedMs.getOrDefault(team, 0L);
+            // Lag is measured against the mean due, which rises from half in a lane that has woken.
+double meanDue = rate * (1 - Math.exp(-rig.loop.nowMs() / (double) REQUEST_MS) / 2); double lagMs = rate * rig.loop.nowMs() - servedMs.getOrDefault(team, 0L);
             deadlines.put(
                 team,
                 rig.loop.nowMs()
                     + (held + 0.5) * REQUEST_MS / rate
-                    - lagMs / (rate + COARSE_SLOTS));
+                    - lagMs / (meanDue + COARSE_SLOTS));
           });
       int before = rig.grants.size();
       rig.round(offer(1));

@@ -336,10 +336,7 @@ final class Decider {
         new PartOrder.Budget(
             slots.taken(),
             slots.called(),
-            (float)
-                (starts.mostSlots()
-                    * (part.report.demand() + 1)
-                    / (tally.sum(PartReport::demand) + 1)),
+            starts.mostSlots(part, tally),
             order.standing(0),
             waiting.stream().anyMatch(order::owed));
     long nowMs = loop.nowMs();

@@ -149,8 +149,12 @@ public final class PoolPicture implements LaneReadings {
       started += each.serving() * unitMs / each.congestedTaskMs();
     }
     Shares shares = new Shares(tree, slots, started);
+    // A lane's part follows what it gets, so one with no rival would hold itself ever further back.
+    if (congested.stream().filter(each -> shares.shortOfDemand(each.lane())).count() < 2) {
+      return new double[lanes.length];
+    }
     congested.forEach(
-        each -> slots[each.lane()] = shares.share(each.lane()) * each.congestedTaskMs() / unitMs);
+        each -> slots[each.lane()] = shares.entitlement(each.lane()) * each.congestedTaskMs() / unitMs);
     return slots;
   }
 
