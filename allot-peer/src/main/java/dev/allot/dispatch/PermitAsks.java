@@ -1,4 +1,6 @@
 package dev.allot.dispatch;
+import dev.allot.env.PeerId;
+import java.util.stream.Stream;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Streams;
@@ -12,11 +14,11 @@ import dev.allot.routing.Router;
 import java.util.function.Predicate;
 
 /**
- * Asks other shards for permits without waiting for gossip. Several may answer one shard and none
- * another, so it asks again, ever more seldom, until gossip has told the same.
+ * Asks other shards for permits . Several may answer one shard and none
+ * another, so it asks again, ever more seldom.
  */
 final class PermitAsks {
-  static final long GOSSIP_TELLS_MS = 600;
+  private static final long LAST_AGAIN_MS = 600; private static final long ALL_ASKED_MS = 100;
 
   private static final long FIRST_AGAIN_MS = 25;
 
@@ -38,15 +40,13 @@ final class PermitAsks {
     if (last != null && loop.nowMs() < last.atMs + last.waitMs) {
       return;
     }
-    long waitMs = last == null ? FIRST_AGAIN_MS : Math.min(GOSSIP_TELLS_MS, 2 * last.waitMs);
+    long waitMs = last == null ? FIRST_AGAIN_MS : Math.min(LAST_AGAIN_MS, 2 * last.waitMs);
     asked.put(shard, limit.currency(), new Asked(loop.nowMs(), waitMs));
     loop.afterMs(waitMs, again);
     LaneTree tree = router.view().charter().lanes();
-    Streams.stream(
-            Traverser.<Lane>forTree(lane -> tree.children(lane.id())).breadthFirst(limit.lane()))
-        .flatMap(lane -> lane.shards().stream())
-        .map(router::ownerOf)
-        .distinct()
+    Stream<PeerId> likely = tree.leavesWithin(limit.lane().path()).stream().flatMap(lane -> lane.shards().stream()).map(router::ownerOf).distinct();
+    // Permits stay where they were when the lane's shards change, as it gets or loses children.
+    (waitMs < ALL_ASKED_MS ? likely : router.owners().stream())
         .forEach(owner -> router.send(owner, new DispatchMessage.AskForPermits(shard, want)));
   }
 
