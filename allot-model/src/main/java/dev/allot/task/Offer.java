@@ -74,7 +74,7 @@ public record Offer(
         firmSlots - (shape.slowable() ? 0 : taken),
         left,
         hops,
-         terms.less(taken, limitMb));
+        terms.less(taken, limitMb));
   }
 
   public Offer withSlots(int count) {

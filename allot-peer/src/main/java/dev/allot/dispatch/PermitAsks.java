@@ -1,24 +1,22 @@
 package dev.allot.dispatch;
-import dev.allot.env.PeerId;
-import java.util.stream.Stream;
 
 import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Streams;
 import com.google.common.collect.Table;
-import com.google.common.graph.Traverser;
 import dev.allot.env.Loop;
-import dev.allot.lane.Lane;
+import dev.allot.env.PeerId;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Currency;
 import dev.allot.routing.Router;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * Asks other shards for permits . Several may answer one shard and none
- * another, so it asks again, ever more seldom.
+ * Asks other shards for permits . Several may answer one shard and none another, so it asks again,
+ * ever more seldom.
  */
 final class PermitAsks {
-  private static final long LAST_AGAIN_MS = 600; private static final long ALL_ASKED_MS = 100;
+  private static final long LAST_AGAIN_MS = 600;
+  private static final long ALL_ASKED_MS = 100;
 
   private static final long FIRST_AGAIN_MS = 25;
 
@@ -44,7 +42,11 @@ final class PermitAsks {
     asked.put(shard, limit.currency(), new Asked(loop.nowMs(), waitMs));
     loop.afterMs(waitMs, again);
     LaneTree tree = router.view().charter().lanes();
-    Stream<PeerId> likely = tree.leavesWithin(limit.lane().path()).stream().flatMap(lane -> lane.shards().stream()).map(router::ownerOf).distinct();
+    Stream<PeerId> likely =
+        tree.leavesWithin(limit.lane().path()).stream()
+            .flatMap(lane -> lane.shards().stream())
+            .map(router::ownerOf)
+            .distinct();
     // Permits stay where they were when the lane's shards change, as it gets or loses children.
     (waitMs < ALL_ASKED_MS ? likely : router.owners().stream())
         .forEach(owner -> router.send(owner, new DispatchMessage.AskForPermits(shard, want)));

@@ -79,7 +79,8 @@ class SchedulerTest {
           (team, rate) -> {
             long held = running.stream().filter(grant -> grant.team().equals(team)).count();
             // Lag is measured against the mean due, which rises from half in a lane that has woken.
-double meanDue = rate * (1 - Math.exp(-rig.loop.nowMs() / (double) REQUEST_MS) / 2); double lagMs = rate * rig.loop.nowMs() - servedMs.getOrDefault(team, 0L);
+            double meanDue = rate * (1 - Math.exp(-rig.loop.nowMs() / (double) REQUEST_MS) / 2);
+            double lagMs = rate * rig.loop.nowMs() - servedMs.getOrDefault(team, 0L);
             deadlines.put(
                 team,
                 rig.loop.nowMs()

@@ -122,7 +122,7 @@ final class LaneAccount {
   /** {@code beyondShare} is the part of the new due that comes of the pool's surplus. */
   void set(LaneTally tally, double newDue, double beyondShare, boolean nowModest) {
     stretched = beyondShare;
-    
+
     usualDue =
         nowModest ? Math.max(usualDue, newDue / 2) : Math.clamp(usualDue, newDue / 2, newDue * 2);
     due = newDue;

@@ -154,7 +154,8 @@ public final class PoolPicture implements LaneReadings {
       return new double[lanes.length];
     }
     congested.forEach(
-        each -> slots[each.lane()] = shares.entitlement(each.lane()) * each.congestedTaskMs() / unitMs);
+        each ->
+            slots[each.lane()] = shares.entitlement(each.lane()) * each.congestedTaskMs() / unitMs);
     return slots;
   }
 

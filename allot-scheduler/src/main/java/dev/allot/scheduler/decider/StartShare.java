@@ -19,7 +19,9 @@ final class StartShare {
     mostSlots = leadMs > 0 ? share - leadMs / LEVELLED_MS : Double.POSITIVE_INFINITY;
   }
 
-  /** The most that a shard may hold while it is congested. Its demand may have grown since it told. */
+  /**
+   * The most that a shard may hold while it is congested. Its demand may have grown since it told.
+   */
   float mostSlots(PartState part, LaneTally tally) {
     double ofDemand = part.report.demand() / Math.max(1, tally.sum(PartReport::demand));
     return (float) (mostSlots * Math.max(ofDemand, 1.0 / tally.parts.size()));
