@@ -52,7 +52,7 @@ public final class Dispatcher {
     treasury = new Treasury(context.loop(), router, loadTable, transfers, propose);
     gossip = new Gossip(context, router, loadTable);
     homed = new Homed(context.loop());
-    limits = new Limits(router, loadTable, this::shard);
+    limits = new Limits(router, loadTable);
     Scheduling.Parts parts =
         new Scheduling.Parts(
             context, router, shards, loadTable, transfers, limits, this::scheduleRound);

@@ -24,7 +24,7 @@ final class Limits {
 
   private final Router router;
   private final LoadTable loadTable;
-  private final IntFunction<@Nullable Shard> ownShard;
+  
 
   /** The version of each lane's cap under which all running tasks were last seen to be covered. */
   private final Map<Integer, Long> settled = new HashMap<>();
@@ -34,10 +34,10 @@ final class Limits {
   private SureShares sureShares;
   private boolean anyCap;
 
-  Limits(Router router, LoadTable loadTable, IntFunction<@Nullable Shard> ownShard) {
+  Limits(Router router, LoadTable loadTable) {
     this.router = router;
     this.loadTable = loadTable;
-    this.ownShard = ownShard;
+    
     tree = router.view().charter().lanes();
     sureShares = new SureShares(tree, 0);
     follow(tree);

@@ -204,7 +204,7 @@ final class Scheduling {
   }
 
   /** A shard holds only the permits that it uses, so the lanes' gossip tells if a limit is full. */
-  /** The limit that keeps such a task from starting now. */
+  
   @Nullable Limit blocking(OwnedShard owned, int lane, Shape shape, int slots) {
     for (Limit limit : peer.limits().limitsOn(lane, shape.pinned())) {
       boolean hidden =

@@ -170,7 +170,7 @@ public final class Worker {
     if (bid != null) {
       receive(new WorkerMessage.Reserve(bid, true));
     }
-    if (!takesWork() || (bid != null && !(room.clearFor(bid)))) {
+    if (!takesWork() || (bid != null && !room.clearFor(bid))) {
       return;
     }
     LaneTree lanes = router.view().charter().lanes();
