@@ -5,12 +5,10 @@ import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Currency;
 import dev.allot.routing.Router;
 import dev.allot.scheduler.SureShares;
-import dev.allot.shard.Shard;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +22,6 @@ final class Limits {
 
   private final Router router;
   private final LoadTable loadTable;
-  
 
   /** The version of each lane's cap under which all running tasks were last seen to be covered. */
   private final Map<Integer, Long> settled = new HashMap<>();
@@ -37,7 +34,7 @@ final class Limits {
   Limits(Router router, LoadTable loadTable) {
     this.router = router;
     this.loadTable = loadTable;
-    
+
     tree = router.view().charter().lanes();
     sureShares = new SureShares(tree, 0);
     follow(tree);

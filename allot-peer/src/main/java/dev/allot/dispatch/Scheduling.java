@@ -204,7 +204,6 @@ final class Scheduling {
   }
 
   /** A shard holds only the permits that it uses, so the lanes' gossip tells if a limit is full. */
-  
   @Nullable Limit blocking(OwnedShard owned, int lane, Shape shape, int slots) {
     for (Limit limit : peer.limits().limitsOn(lane, shape.pinned())) {
       boolean hidden =
