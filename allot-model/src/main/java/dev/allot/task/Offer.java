@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param firmSlots the slots that the worker has for tasks that cannot be slowed
  * @param devices those that no task holds
  * @param hops how often owners have passed it on
- * @param terms null under the classic scheduler
  */
 public record Offer(
     PeerId worker,
@@ -27,7 +26,7 @@ public record Offer(
     int firmSlots,
     Map<String, Integer> devices,
     int hops,
-    @Nullable Terms terms) {
+    Terms terms) {
 
   /**
    * What deciders need to know of an offer.
@@ -75,7 +74,7 @@ public record Offer(
         firmSlots - (shape.slowable() ? 0 : taken),
         left,
         hops,
-        terms == null ? null : terms.less(taken, limitMb));
+        terms.less(taken, limitMb));
   }
 
   public Offer withSlots(int count) {

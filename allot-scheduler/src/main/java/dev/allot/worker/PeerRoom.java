@@ -28,7 +28,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A peer may have more tasks than slots. Those that cannot be slowed then run at full speed, and
  * so do those within their lanes' sure shares. The others share what is left by their weights.
  */
-final class PeerRoom implements SlotKeeper {
+final class PeerRoom {
+  static final int NO_LENDER = -1;
+
   /** A decider renews its reservation well within this time. */
   private static final long RESERVED_MS = 1_000;
 
@@ -43,6 +45,14 @@ final class PeerRoom implements SlotKeeper {
 
   /** A decider that is turned away asks again within this time. */
   private static final long ASKS_AGAIN_MS = 300;
+
+  /**
+   * New speeds take work for each task, so a peer rests a millisecond for so many tasks between.
+   */
+  private static final int TASKS_A_MS = 25;
+
+  /** A peer of fewer slots sets speeds at once. A larger one slows one slot in so many ahead. */
+  private static final int LARGE = 64;
 
   private static final double ROUNDING = 1e-6;
 
@@ -67,6 +77,8 @@ final class PeerRoom implements SlotKeeper {
   /** At least the sum of slots times speed. */
   private double givenSlots;
 
+  private long restsUntilMs = Long.MIN_VALUE;
+  private boolean rebalanceDue;
   private boolean anySlowed;
   private @Nullable Prospect awaited;
   private long awaitedUntilMs;
@@ -155,8 +167,11 @@ final class PeerRoom implements SlotKeeper {
     return held;
   }
 
-  @Override
-  public @Nullable Obstacle admit(Tenant task) {
+  /** Gives a new task its speed, ceiling and devices, or answers why it has no room for it. */
+  @Nullable Obstacle admit(Tenant task) {
+    if (!task.urgency().atLeast(Urgency.CALLS) && task.slots() > freeSlots()) {
+      return Obstacle.SLOTS;
+    }
     Obstacle obstacle = obstacleTo(task);
     if (obstacle != null) {
       return obstacle;
@@ -182,16 +197,20 @@ final class PeerRoom implements SlotKeeper {
     banker.setCeilings();
     regraded(task);
     // A task that takes the place of one that has ended changes no other's speed.
-    if (givenSlots + task.slots() <= slots + ROUNDING && !(anySlowed && task.borrows())) {
+    if (givenSlots + task.slots() <= slots + ROUNDING
+        && (loop.nowMs() < restsUntilMs || !(anySlowed && task.borrows()))) {
       givenSlots += task.slots();
+    } else if (loop.nowMs() < restsUntilMs) {
+      rebalance(task.lane(), slots / LARGE);
+      rebalance();
     } else {
-      rebalance(task.lane());
+      rebalance(task.lane(), 0);
     }
     return null;
   }
 
-  @Override
-  public void remove(Tenant task) {
+  /** The others keep their speeds until the next {@link #rebalance}, as a successor may be near. */
+  void remove(Tenant task) {
     if (tasks.remove(task)) {
       fullAtMs = busySlots >= slots || !Bid.brief(1 + task.doneMs()) ? loop.nowMs() : fullAtMs;
       busySlots -= task.paused() ? 0 : task.slots();
@@ -204,14 +223,15 @@ final class PeerRoom implements SlotKeeper {
     }
   }
 
-  @Override
-  public void pauseChanged(Tenant task, boolean paused) {
+  /** Call it when a task is paused, or before it goes on. Then call {@link #rebalance}. */
+  void pauseChanged(Tenant task, boolean paused) {
     busySlots += paused ? -task.slots() : task.slots();
     anySlowed = true;
+    restsUntilMs = Long.MIN_VALUE;
   }
 
-  @Override
-  public void regraded(Tenant task) {
+  /** Call it when a task's standing has changed. Then call {@link #rebalance}. */
+  void regraded(Tenant task) {
     if (task.firm() && tasks.contains(task)) {
       firmSlots += firm.add(task) ? task.slots() : 0;
     } else {
@@ -219,54 +239,55 @@ final class PeerRoom implements SlotKeeper {
     }
   }
 
-  @Override
-  public void rebalance() {
-    rebalance(NO_LENDER);
+  /** Gives each task the speed that its standing calls for. */
+  void rebalance() {
+    if (loop.nowMs() >= restsUntilMs) {
+      rebalance(NO_LENDER, 0);
+    } else if (!rebalanceDue) {
+      rebalanceDue = true;
+      loop.afterMs(
+          restsUntilMs - loop.nowMs(),
+          () -> {
+            rebalanceDue = false;
+            rebalance();
+          });
+    }
   }
 
-  @Override
-  public void setCeilings() {
+  void setCeilings() {
     tasks.forEach(growth::steady);
     banker.setCeilings();
   }
 
-  @Override
-  public boolean crowded() {
+  /** Whether speeds or ceilings depend on what the tasks do next. */
+  boolean crowded() {
     return anySlowed || banker.squeezes();
   }
 
-  @Override
-  public boolean waitsForMemory() {
+  boolean waitsForMemory() {
     return banker.anyWaits();
   }
 
-  @Override
-  public int freeSlots() {
+  /** Negative if it has more tasks than slots. */
+  int freeSlots() {
     return slots - busySlots;
   }
 
-  @Override
-  public int slotsForPayers(int freed) {
-    return freed;
-  }
-
-  @Override
-  public long memoryForPayerMb(long wantedMb) {
+  /** What a task that can pay could have for its limit. It is at least {@code wantedMb} if so. */
+  long memoryForPayerMb(long wantedMb) {
     return banker.roomForMb(wantedMb, growth::lendable);
   }
 
-  @Override
-  public int firmRoom() {
+  /** The slots that it has for tasks that cannot be slowed. */
+  int firmRoom() {
     return unfirmSlots() - (starvation.due(loop.nowMs()) ? 1 : 0);
   }
 
-  @Override
-  public Map<String, Integer> freeDevices() {
+  Map<String, Integer> freeDevices() {
     return devices.counts(Map.of());
   }
 
-  @Override
-  public Offer.Terms terms(@Nullable Tenant ended) {
+  Offer.Terms terms(@Nullable Tenant ended) {
     if (ended == null) {
       return new Offer.Terms(NO_LENDER, 0, loop.nowMs() - fullAtMs, waiter(), occupancy(false));
     }
@@ -292,7 +313,11 @@ final class PeerRoom implements SlotKeeper {
     if (!surelyFits && (task.firm() ? task.slots() : 1) > (trickles ? unfirmSlots() : firmRoom())) {
       return Obstacle.SLOTS;
     }
-    return banker.fits(task, other -> yieldsMemory(other, task)) ? null : Obstacle.MEMORY;
+    // Lanes that are due part of a slot could otherwise use up all the room for lenders.
+    boolean crowds = task.borrows() && freeSlots() < 0 && !banker.halfFree();
+    return !crowds && banker.fits(task, other -> yieldsMemory(other, task))
+        ? null
+        : Obstacle.MEMORY;
   }
 
   private int unfirmSlots() {
@@ -322,9 +347,7 @@ final class PeerRoom implements SlotKeeper {
    * memory, as their lanes could not keep the peer.
    */
   private boolean fitsBeside(Tenant task) {
-    if (!task.urgency().atLeast(Urgency.CALLS)) {
-      return false;
-    }
+
     double yielded = Math.max(0, freeSlots());
     long usualMs = task.standing().usualMs();
     boolean fleeting = task.firm() && usualMs > 0 && usualMs < FLEETING_MS;
@@ -426,11 +449,15 @@ final class PeerRoom implements SlotKeeper {
     return (before && !task.firm()) || growth.lendable(task);
   }
 
-  /** Tasks are slowed before others speed up, so that the sum holds at every step. */
-  private void rebalance(int lender) {
+  /**
+   * Tasks are slowed before others speed up, so that the sum holds at every step. It leaves {@code
+   * spare} slots for the rest of a burst of starts.
+   */
+  private void rebalance(int lender, int spare) {
     if (!anySlowed && busySlots <= slots) {
       return;
     }
+    restsUntilMs = slots < LARGE ? Long.MIN_VALUE : loop.nowMs() + tasks.size() / TASKS_A_MS;
     double room = slots;
     List<Tenant> others = new ArrayList<>();
     Map<Tenant, Double> speeds = new LinkedHashMap<>();
@@ -454,7 +481,7 @@ final class PeerRoom implements SlotKeeper {
       }
     }
     starvation.update(slots - (int) (room + ROUNDING), !others.isEmpty(), loop.nowMs());
-    double[] shared = Speeds.byWeight(others, Math.max(0, room));
+    double[] shared = Speeds.byWeight(others, Math.max(0, room - Math.min(spare, room / 2)));
     for (int i = 0; i < shared.length; i++) {
       speeds.put(others.get(i), shared[i]);
       room -= others.get(i).slots() * shared[i];

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shares of teams that send a task only when they have read a result, so that delay costs them. */
 class ClosedLoopSharesTest {
@@ -66,7 +65,6 @@ class ClosedLoopSharesTest {
   }
 
   @Test
-  @ExpectedToFail("with a round trip of 80 ms, tasks of 100 ms fill only about 100 of 160 slots")
   void aDeepLaneGetsItsHalfOfThePoolThoughClaimsSpendLongInTransit() {
     assertThat(DELAYED.get()).allMatch(report -> served(report, "deep") > 80);
   }

@@ -26,6 +26,13 @@ public final class CheckIns {
   private static final long NEW_LINK_SILENT_AFTER_MS = 3000;
 
   private static final long RETRY_STAND_IN_MS = 5000;
+
+  /**
+   * If a worker's first two stand-ins are silent too, the voters are likely overloaded, and every
+   * further handshake adds to that. So it tries one more only this often.
+   */
+  private static final long WIDEN_EVERY_MS = 20_000;
+
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private final Self self;
@@ -34,6 +41,7 @@ public final class CheckIns {
   private final Map<PeerId, Link> links = new LinkedHashMap<>();
   private List<Member> ranked = List.of();
   private long warmAtMs = NEVER;
+  private long answeredAtMs;
 
   private static final class Link {
     long sentAtMs = NEVER;
@@ -43,7 +51,7 @@ public final class CheckIns {
 
     // What the last check-in said.
     boolean hears;
-    boolean follows;
+    PeerId briefer = PeerId.ANY;
   }
 
   public CheckIns(Self self, LocalHealth health, VoterLiveness liveness) {
@@ -58,6 +66,7 @@ public final class CheckIns {
     }
     if (warmAtMs == NEVER) {
       warmAtMs = self.nowMs() + Heartbeats.WARM_UP_MS;
+      answeredAtMs = self.nowMs();
     }
     ranked = self.view().watchers().rankedBy(self.id());
     links.keySet().retainAll(ranked.stream().map(Member::id).toList());
@@ -66,26 +75,36 @@ public final class CheckIns {
 
   public void tick() {
     int hopeful = 0;
-    boolean followed = false;
+    long standInsLeft = Watchers.PER_WORKER + (self.nowMs() - answeredAtMs) / WIDEN_EVERY_MS;
+    PeerId briefer = briefer();
     for (int rank = 0; rank < ranked.size(); rank++) {
       Member watcher = ranked.get(rank);
       boolean usual = rank < Watchers.PER_WORKER;
       boolean trusted = watcher.state() != Member.State.SUSPECT;
-      if (!usual && (hopeful >= Watchers.PER_WORKER || !trusted)) {
+      boolean wanted = trusted && hopeful < Watchers.PER_WORKER;
+      if (!usual && !(wanted && (standInsLeft-- > 0 || answeredBy(watcher.id())))) {
         links.remove(watcher.id());
         continue;
       }
       Link link = links.computeIfAbsent(watcher.id(), _ -> new Link());
       boolean silent = silent(link);
-      boolean follows = !followed && trusted && heard(link);
-      followed |= follows;
+
       hopeful += silent ? 0 : 1;
-      if (follows != link.follows
+      if (!briefer.equals(link.briefer)
           || heard(link) != link.hears
           || self.nowMs() - link.sentAtMs >= gapMs(link, usual) - Heartbeats.TICK_MS / 2) {
-        checkIn(watcher, link, follows);
+        checkIn(watcher, link, briefer);
       }
     }
+  }
+
+  private PeerId briefer() {
+    for (Member watcher : ranked) {
+      if (watcher.state() != Member.State.SUSPECT && answeredBy(watcher.id())) {
+        return watcher.id();
+      }
+    }
+    return PeerId.ANY;
   }
 
   private long gapMs(Link link, boolean usual) {
@@ -106,16 +125,16 @@ public final class CheckIns {
     return link.everAnswered && !silent(link);
   }
 
-  private void checkIn(Member watcher, Link link, boolean follows) {
+  private void checkIn(Member watcher, Link link, PeerId briefer) {
     long now = self.nowMs();
     link.sentAtMs = now;
     link.hears = heard(link);
-    link.follows = follows;
+    link.briefer = briefer;
     if (link.unansweredSinceMs == NEVER) {
       link.unansweredSinceMs = now;
     }
     long nextInMs = Math.max(PERIOD_MS + health.allowanceMs(), warmAtMs - now);
-    CheckIn checkIn = new CheckIn(self.epoch(), now, nextInMs, link.hears, follows, self.address());
+    CheckIn checkIn = new CheckIn(self.epoch(), now, nextInMs, link.hears, briefer, self.address());
     // If all the voters have restarted, only a successor can tell this worker so.
     self.send(watcher.address(), silent(link) ? PeerId.ANY : watcher.id(), checkIn);
   }
@@ -133,6 +152,7 @@ public final class CheckIns {
     if (answer.epoch() <= self.epoch()) {
       liveness.heardOfMajority(answer.echoMs() - answer.majorityAgeMs());
     }
+    answeredAtMs = now;
     link.everAnswered = true;
     link.refused = false;
     link.unansweredSinceMs = NEVER;
@@ -158,7 +178,6 @@ public final class CheckIns {
 
   /** Whether some watcher that the pool trusts answers. */
   public boolean steady() {
-    return links.keySet().stream()
-        .anyMatch(voter -> answeredBy(voter) && self.view().trusts(voter));
+    return !briefer().equals(PeerId.ANY);
   }
 }

@@ -1,7 +1,5 @@
 package dev.allot.scheduler.budget;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.ledger.Purse;
@@ -184,7 +182,7 @@ public final class BudgetedPart {
           || (line.near() && mayStartWithin(now.callSlots()))
           || !left.holds(line.shape(), worker)
           || line.shape().slotsOn(worker) > 1
-          || !requireNonNull(offer.terms()).occupancy().admits(bid, worker)
+          || !offer.terms().occupancy().admits(bid, worker)
           || (pool.dues().contested(place) && !pool.dues().prefers(line.shape(), place))
           || shuns(line, worker)) {
         break;
@@ -203,12 +201,10 @@ public final class BudgetedPart {
     for (int index = 0;
         index < lines.size() && calls.mayGoOn() && mayStartWithin(now.callSlots()); ) {
       Backlog.Line line = lines.get(index);
-      // Lanes that wake together on an idle pool would each take all of it from the others.
-      boolean maySlow =
-          pool.full() || meter.heldSlots() < Budgets.spare(sure(line.shape()), pool.settings(lane));
+
       RingCalls.Target target =
           covered(line)
-              ? calls.find(line, maySlow, worker -> !shuns(line, worker), loop.nowMs())
+              ? calls.find(line, maySlow(line, now), worker -> !shuns(line, worker), loop.nowMs())
               : null;
       if (target == null) {
         index++;
@@ -218,6 +214,16 @@ public final class BudgetedPart {
         readLines();
       }
     }
+  }
+
+  private boolean maySlow(Backlog.Line line, PartOrder.Budget now) {
+    // It is short for lack of CPU, and to slow others would only take more of that.
+    if (congested() && !(pool.anyOverDue() && meter.claimedSlots() < now.callSlots())) {
+      return false;
+    }
+    // Lanes that wake together on an idle pool would each take all of it from the others.
+    return pool.full()
+        || meter.heldSlots() < Budgets.spare(sure(line.shape()), pool.settings(lane));
   }
 
   /** Its decider must hear of it before an offer that follows. */
@@ -258,7 +264,7 @@ public final class BudgetedPart {
             .evictions()
             .repay(pool.due(lane) * (double) (nowMs - tickedAtMs), pool.wastedMs(lane));
     tickedAtMs = nowMs;
-    purse.holdFloat(0);
+
     boolean active = meter.claimedSlots() > 0 || backlog.waitingTasks() > 0 || !pending.isEmpty();
     boolean toldActive = told != null && (!told.shapes().isEmpty() || told.waitingTasks() > 0);
     if (!active && !toldActive && !repays && Math.abs(lagMs()) < NO_LAG_MS) {
@@ -437,11 +443,11 @@ public final class BudgetedPart {
   }
 
   private boolean paced() {
-    return owner.cpu.busy() && meter.congested() && meter.heldSlots() >= budget().pacedSlots();
+    return congested() && meter.heldSlots() >= budget().pacedSlots();
   }
 
   private boolean congested() {
-    return !lines.isEmpty() && meter.congested();
+    return meter.congested() && owner.cpu.busy();
   }
 
   private Standing standing(PartOrder.Budget now, Shape shape) {
@@ -454,7 +460,7 @@ public final class BudgetedPart {
   }
 
   private long lagMs() {
-    return purse.balanceMs() + meter.unspentMs() - purse.floatMs();
+    return purse.balanceMs() + meter.unspentMs();
   }
 
   /** Keeps those that some peer fits and the cap admits. The others are no demand. */

@@ -14,7 +14,6 @@ import dev.allot.scheduler.Vacancy;
 import dev.allot.task.Bid;
 import dev.allot.task.Obstacle;
 import dev.allot.view.Member;
-import dev.allot.view.View;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -53,7 +52,7 @@ public final class PoolPicture implements LaneReadings {
   private LaneReport[] lanes;
   private Scarcity.Division dues;
   private Shares duesWithClosed;
-  private @Nullable Shares starts;
+  private double[] starts;
   private double[] entitlements;
   private long heldUpLanes;
   private double slotsMeanwhile;
@@ -61,6 +60,7 @@ public final class PoolPicture implements LaneReadings {
   private double commonLagMs;
   private double stretch = 1;
   private boolean anyFarAhead;
+  private boolean anyOverDue;
   private boolean anyEvictable;
   private @Nullable Vacancies vacancies;
 
@@ -73,9 +73,9 @@ public final class PoolPicture implements LaneReadings {
   }
 
   /** {@code candidates} are the peers that may decide. */
-  public void follow(View view, List<PeerId> candidates) {
-    tree = view.charter().lanes();
-    ring = new Ring(view.members(), view.shards().sidelined());
+  public void follow(LaneTree newTree, Ring newRing, List<PeerId> candidates) {
+    tree = newTree;
+    ring = newRing;
     deciders = deciders.follows(tree, candidates) ? deciders : new DeciderRing(tree, candidates);
     sureBySlots.clear();
     settings.clear();
@@ -110,13 +110,14 @@ public final class PoolPicture implements LaneReadings {
     double closedInUse = Math.clamp(inUse - slots, 0, (double) ring.closedSlots());
     duesWithClosed =
         closedInUse > 0 ? scarcity.divide(tree, demand, slots + closedInUse).shares : dues.shares;
-    starts = heard.stream().anyMatch(LaneReport::congested) ? divideStarts() : null;
+    starts = divideStarts();
     entitlements = new double[lanes.length];
     Arrays.fill(entitlements, Double.NaN);
     heldUpLanes = heard.stream().filter(LaneReport::lacksRoom).count();
     anyEvictable = heard.stream().anyMatch(report -> report.evictable() != null);
     measureDrift();
-    measureStretch();
+    measureStretch(closedInUse);
+    anyOverDue = heard.stream().anyMatch(this::overDue);
     awaited.clear();
     for (LaneReport report : heard) {
       for (Bid bid : report.bids()) {
@@ -128,15 +129,34 @@ public final class PoolPicture implements LaneReadings {
     vacancies = null;
   }
 
-  /** Divides what the congested lanes get in all. */
-  private Shares divideStarts() {
-    double[] demand = new double[lanes.length];
-    double serving = 0;
-    for (int lane = 0; lane < lanes.length; lane++) {
-      demand[lane] = lanes[lane].congested() ? (double) lanes[lane].demand() : 0;
-      serving += lanes[lane].congested() ? lanes[lane].serving() : 0;
+  private boolean overDue(LaneReport report) {
+    return !report.congested() && report.serving() > due(report.lane()) * (1 + CLEARLY_MORE) + 1;
+  }
+
+  /**
+   * Divides the starts that the congested lanes get in all, and answers the slots that each fills
+   * with its part.
+   */
+  private double[] divideStarts() {
+    List<LaneReport> congested = Arrays.stream(lanes).filter(LaneReport::congested).toList();
+    double[] slots = new double[lanes.length];
+    // Starts count as the slots that the shortest tasks would fill, so that no cap binds too soon.
+    double unitMs =
+        (double) congested.stream().mapToLong(LaneReport::congestedTaskMs).min().orElse(1);
+    double started = 0;
+    for (LaneReport each : congested) {
+      slots[each.lane()] = each.demand() * unitMs / each.congestedTaskMs();
+      started += each.serving() * unitMs / each.congestedTaskMs();
     }
-    return new Shares(tree, demand, serving);
+    Shares shares = new Shares(tree, slots, started);
+    // A lane's part follows what it gets, so one with no rival would hold itself ever further back.
+    if (congested.stream().filter(each -> shares.shortOfDemand(each.lane())).count() < 2) {
+      return new double[lanes.length];
+    }
+    congested.forEach(
+        each ->
+            slots[each.lane()] = shares.entitlement(each.lane()) * each.congestedTaskMs() / unitMs);
+    return slots;
   }
 
   /** Lanes cannot all be repaid for slots that idled, and only that much of their lag is drift. */
@@ -160,8 +180,8 @@ public final class PoolPicture implements LaneReadings {
   }
 
   /** Slowed tasks fill the slots that their widths leave over, and commands that wait need none. */
-  private void measureStretch() {
-    double beyond = 0;
+  private void measureStretch(double closedInUse) {
+    double beyond = -closedInUse;
     double slots = Shares.ROUNDING;
     for (LaneReport report : heard) {
       beyond += report.surplus();
@@ -255,6 +275,11 @@ public final class PoolPicture implements LaneReadings {
     return complete.getAsBoolean();
   }
 
+  /** Whether a lane that does not lack CPU is clearly over its due. */
+  public boolean anyOverDue() {
+    return anyOverDue;
+  }
+
   /** Whether the lanes ask for all the slots. */
   public boolean full() {
     return dues.shares.usable(Lane.ROOT) >= ring.slots();
@@ -262,7 +287,7 @@ public final class PoolPicture implements LaneReadings {
 
   /** Its part of the slots that the peers' CPU lets congested lanes fill; 0 if it is not one. */
   double shareOfStarts(int lane) {
-    return starts != null && lane < lanes.length ? starts.share(lane) : 0;
+    return lane < lanes.length ? starts[lane] : 0;
   }
 
   /** Its part of the slots in use on peers that start nothing new, for usage reports. */

@@ -13,7 +13,6 @@ import dev.allot.api.Result;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Usage;
-import dev.allot.env.SchedulerKind;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.World;
@@ -83,6 +82,21 @@ class PreemptibleStoriesTest {
     stage.world.runForMs(20_000);
     assertThat(stage.runs(run -> run.toMs() < Long.MAX_VALUE)).hasSize(8);
     assertThat(stage.runs(_ -> true)).hasSize(96 + 1);
+  }
+
+  @Test
+  void anExclusiveTaskEvictsTheLaneThatBorrowsAndNotTheYoungestTask() {
+    Stage stage = stage(lane(1), peers(3, 4, "gpu"));
+    stage.forceLanes(
+        Map.of("batch", lane(1).withPreemptible(true), "opt", lane(1), "web", lane(6)));
+    stage.submit(2, gpu("batch", "sleep", 100).slots(4).build());
+    stage.world.runForMs(4_000);
+    List<String> opt = stage.submit(1, gpu("opt", "sleep", 100).slots(4).preemptible(true).build());
+    stage.world.runForMs(6_000);
+    List<String> web = stage.submit(1, gpu("web", "sleep", 60).exclusive(true).build());
+    stage.world.runForMs(2_000);
+    assertThat(stage.states(web)).containsOnly(Task.State.RUNNING);
+    assertThat(stage.states(opt)).containsOnly(Task.State.RUNNING);
   }
 
   @Test
@@ -261,10 +275,6 @@ class PreemptibleStoriesTest {
 
   private static Stage stage(Lanes.Node batch, Workload.Group peers) {
     return new Stage(
-        new SimulatedPool(new World(1), SchedulerKind.DECIDER),
-        4,
-        Map.of("batch", batch, "web", lane(3)),
-        _ -> {},
-        peers);
+        new SimulatedPool(new World(1)), 4, Map.of("batch", batch, "web", lane(3)), _ -> {}, peers);
   }
 }
