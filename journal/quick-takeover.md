@@ -35,6 +35,8 @@ With everything, in the worst of three seeds, which are also those that were tra
 
 Regions 80 ms apart moved no owner, and the healthy p99 stayed at 9 ms.
 
+In one run of six real peers on three shared cores, a cut-off zone gave a p99 of 627 ms in the first 5 s, and a longest wait of 778. That was not traced.
+
 ## What failed
 
 - **Believing one sentinel.** One that lost packets passed over 48 healthy peers. Now two must agree.
