@@ -183,11 +183,10 @@ final class FairOrder {
       if (queue == asker) {
         break;
       }
-      if (queue.tasks > 0
-          && withinPinnedLimit(queue)
-          && !barred(queue)
-          && owed(queue)
-          && (asker != null || deadlineInCapsMs(queue) < deadlineMs)) {
+      if (queue.tasks > 0 && withinPinnedLimit(queue) && !barred(queue) && owed(queue)) {
+        if (asker == null && deadlineInCapsMs(queue) >= deadlineMs) {
+          break; // Those behind it wait for it, and it may wait for the asker.
+        }
         boolean lacks = caps().room(lane) < queue.width();
         kept =
             Math.max(
