@@ -93,10 +93,10 @@ class HostChangesTest extends RunnerCase {
       String wait = "echo; until [ -e $1/go ]; do sleep 0.01; done";
       TestRunner.Started task = peer.start(TestRunner.shell("a", wait, work));
       TestRunner.await(() -> !peer.printed(task).isEmpty());
-      TestRunner.onHost(
-          "cd /var/tmp; find . -type f -delete; mount -o remount,nr_inodes=500 /var/tmp; seq 500 | xargs touch");
+      // A full disk would not do, since the spare cells that the launch discards make room on it.
+      TestRunner.onHost("find /var/tmp -type f -delete; mount -o bind,ro /var/tmp /var/tmp");
       String fault = peer.run(TestRunner.shell("b", "true")).peerFault();
-      TestRunner.onHost("rm /var/tmp/[0-9]*; touch $1/go", work);
+      TestRunner.onHost("umount -l /var/tmp; touch $1/go", work);
       return (fault == null ? "ran, " : "refused, ") + task.exit().join().code();
     }
   }

@@ -6,13 +6,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
 import dev.allot.exec.Folders;
+import dev.allot.exec.OnQuietHost;
 import dev.allot.exec.RunnerCase;
 import dev.allot.exec.TaskLimits;
 import dev.allot.exec.TestRunner;
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.account.TaskUsers;
-import dev.allot.exec.isolation.HiddenPaths;
-import dev.allot.exec.isolation.ResolvedPath;
 import dev.allot.exec.limit.Cgroup;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,9 +22,9 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
+import org.junit.jupiter.api.extension.ExtendWith;
 
+@ExtendWith(OnQuietHost.class)
 class ForkServerTest extends RunnerCase {
   /** Prints how many tasks it has had. It runs their input itself, so they can break its rules. */
   private static final String SERVER =
@@ -47,33 +46,12 @@ class ForkServerTest extends RunnerCase {
 
   private final String mark = UUID.randomUUID().toString();
 
-  private List<?> hiddenAtFirst = List.of();
-
-  /** Every cell is rightly replaced when another peer on this host lists or drops a secret. */
-  @RegisterExtension
-  final TestExecutionExceptionHandler unlessDisturbed =
-      (_, failure) -> {
-        assumeTrue(hiddenOnHost().equals(hiddenAtFirst), "another peer came or went meanwhile");
-        throw failure;
-      };
-
-  private List<?> hiddenOnHost() throws IOException {
-    try (var hidden = new HiddenPaths(List.of())) {
-      return hidden.current().stream()
-          .map(ResolvedPath::target)
-          .filter(path -> !path.startsWith(folder) && Files.exists(path))
-          .sorted()
-          .toList();
-    }
-  }
-
   @BeforeEach
   void assumeServers() throws IOException {
     assumeTrue(TaskUser.PEER_IS_ROOT && Files.exists(Path.of("/usr/bin/python3")));
     for (String controller : List.of(Cgroup.UNIFIED, "memory", "pids")) {
       assumeCgroup(controller);
     }
-    hiddenAtFirst = hiddenOnHost();
   }
 
   private TaskRequest.Builder task(String lane, String code) {
@@ -206,7 +184,8 @@ class ForkServerTest extends RunnerCase {
   void theLaneThatHoldsMostGivesItsMemoryToATaskThatMayNeedIt() throws Exception {
     peer.close();
     var limits = new TaskLimits(500, null, null);
-    peer = new TestRunner(folder.resolve("pool/small"), means(), TaskUsers.DEFAULT, limits);
+    Path small = folder.resolve("pool/small");
+    peer = OnQuietHost.settled(new TestRunner(small, means(), TaskUsers.DEFAULT, limits));
     assertThat(printed(task("a", "").memoryMb(200))).isEqualTo("1");
     assertThat(printed(task("b", "held = b'x' * 150_000_000").memoryMb(200))).isEqualTo("1");
     assertThat(servers()).hasSize(2);
