@@ -485,6 +485,17 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Charges"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/demand:
+    get:
+      operationId: demand
+      summary: The waiting tasks that more machines would let start. It needs a token for the whole pool.
+      responses:
+        "200":
+          description: The tasks, counted by what each needs of a peer.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Demand"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/waits:
     get:
       operationId: waits
@@ -654,6 +665,11 @@ paths:
     post:
       operationId: drain
       summary: The answering peer finishes its tasks, waits until peers that stay hold its data, leaves and exits.
+      parameters:
+        - name: within
+          in: query
+          description: The peer is gone after this time, such as `30s`. It stops the tasks that would take longer.
+          schema: {type: string}
       responses:
         "200": {$ref: "#/components/responses/Notice"}
         default: {$ref: "#/components/responses/Failure"}
@@ -1252,6 +1268,24 @@ components:
         read_only: {type: boolean}
         expires_at_ms: {type: integer}
         account: {type: string, description: The Unix account that its tasks run under.}
+    Demand:
+      type: object
+      required: [shapes]
+      properties:
+        shapes: {type: array, items: {$ref: "#/components/schemas/Demand.OfShape"}}
+        unreachable_shards: {type: array, items: {type: integer}}
+    Demand.OfShape:
+      type: object
+      required: [slots, memory_mb, exclusive, tasks, fits]
+      properties:
+        slots: {type: integer}
+        memory_mb: {type: integer, description: It is 0 if each takes what comes with its slots.}
+        needs: {type: array, items: {type: string}}
+        devices: {type: object, additionalProperties: {type: integer}}
+        account: {type: string}
+        exclusive: {type: boolean}
+        tasks: {type: integer}
+        fits: {type: boolean, description: Whether some peer that takes tasks could run one if it were idle.}
     Waits:
       type: object
       required: [lanes]

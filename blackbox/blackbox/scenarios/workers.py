@@ -8,6 +8,8 @@ from blackbox.timing import now, wait_until
 STABLE = 3
 FIRST_TASK_S = 5
 ACCEPT_S = 1
+# Shorter than some of the tasks.
+NOTICE_S = 3
 
 
 def _found(stage: Stage) -> tuple[list[Peer], list[Peer]]:
@@ -95,4 +97,19 @@ def workers_leave(stage: Stage) -> None:
         worker.terminate()
     for worker in workers:
         stage.pool.await_exit(worker)
+    _require_no_trace(stage, stable)
+
+
+@scenario(peers=5)
+def workers_get_notice(stage: Stage) -> None:
+    """A worker that is drained within a time is gone by then, and its long tasks move."""
+    stable, workers = _found(stage)
+    stage.pool.heal()
+    stage.wait(3)
+    since = now()
+    for worker in workers:
+        stage.pool.drain(worker, within_s=NOTICE_S)
+    for worker in workers:
+        stage.pool.await_exit(worker)
+    stage.limit("recovery", "the workers were gone after", now() - since, NOTICE_S)
     _require_no_trace(stage, stable)

@@ -409,6 +409,10 @@ class Client:
     def ledger(self) -> Json:
         return self._get("/v1/ledger")
 
+    def demand(self) -> Json:
+        """What waits only for machines, by shape. It needs a token for the whole pool."""
+        return self._get("/v1/demand")
+
     def status(self) -> Json:
         """A figure that is unknown, as a shard is out of reach, has no key. It is not 0."""
         return self._get("/v1/status")

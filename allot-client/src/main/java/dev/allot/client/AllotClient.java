@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiException;
 import dev.allot.api.Charges;
+import dev.allot.api.Demand;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
@@ -439,6 +440,11 @@ public final class AllotClient {
 
   public LedgerReport ledger() {
     return failover.send(Call.get("/v1/ledger")).as(LedgerReport.class);
+  }
+
+  /** What waits only for machines. It needs a token for the whole pool. */
+  public Demand demand() {
+    return failover.send(Call.get("/v1/demand")).as(Demand.class);
   }
 
   public PoolStatus status() {

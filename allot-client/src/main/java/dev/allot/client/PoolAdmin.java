@@ -134,9 +134,16 @@ public final class PoolAdmin {
    * Asks a peer to leave. The client must have that peer's URL alone, so that no other is asked.
    */
   public void drain() {
+    drain(null);
+  }
+
+  /** With a limit, the peer stops the tasks that would outlast it, and they run again elsewhere. */
+  public void drain(@Nullable Duration within) {
     if (!failover.hasOnePeer()) {
       throw new IllegalStateException("drain needs the URL of one peer, the one that is to leave");
     }
-    failover.send(Call.post("/v1/drain", Map.of()));
+    failover.send(
+        Call.post("/v1/drain", Map.of())
+            .with("within", within == null ? null : within.toMillis() + "ms"));
   }
 }

@@ -5,11 +5,15 @@ import dev.allot.node.loop.NettyLoop;
 import dev.allot.peer.Peer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** How a peer process comes to its end. Any thread may start it. */
 final class Departure {
   /** Time for the last messages and replies to leave. */
   private static final long LINGER_MS = 100;
+
+  /** Time for that, and for the process to end. */
+  private static final long EXIT_MS = 1_000;
 
   private final Peer peer;
   private final NettyLoop loop;
@@ -23,14 +27,22 @@ final class Departure {
     this.log = log;
   }
 
-  /** Lets running tasks finish, however long they take. */
-  void drain() {
+  /**
+   * Lets running tasks finish. With a limit, it also stops as on SIGTERM, just in time to be gone
+   * by then.
+   */
+  void drain(@Nullable Duration limit, Duration grace) {
     loop.execute(
         () -> {
           if (!draining) {
             draining = true;
             log.say("draining: finishing tasks and handing over duties");
             peer.drain(this::end);
+          }
+          if (limit != null) {
+            long leftMs = limit.toMillis() - Math.min(EXIT_MS, limit.toMillis() / 2);
+            long stopMs = Math.min(leftMs, grace.toMillis());
+            loop.afterMs(leftMs - stopMs, () -> within(Duration.ofMillis(stopMs)));
           }
         });
   }

@@ -148,7 +148,7 @@ public final class Node implements AutoCloseable {
                 metrics,
                 snapshot::ready,
                 snapshot::ownerHint,
-                leaving::drain,
+                limit -> leaving.drain(limit, config.grace()),
                 () -> keys.key().ids(),
                 () -> keys.key().acceptedOperatorTokens()));
     routes.addAll(Page.routes());

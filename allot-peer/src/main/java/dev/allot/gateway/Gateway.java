@@ -2,6 +2,7 @@ package dev.allot.gateway;
 
 import dev.allot.api.ApiException;
 import dev.allot.api.Charges;
+import dev.allot.api.Demand;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
@@ -44,6 +45,7 @@ import dev.allot.gateway.lane.RevisionWatch;
 import dev.allot.gateway.lane.TokenCalls;
 import dev.allot.gateway.pool.Auditor;
 import dev.allot.gateway.pool.ChargeReader;
+import dev.allot.gateway.pool.DemandReader;
 import dev.allot.gateway.pool.PeerCalls;
 import dev.allot.gateway.pool.StatusReader;
 import dev.allot.gateway.pool.UsageReader;
@@ -72,6 +74,7 @@ public final class Gateway {
   private final Router router;
   private final Loop loop;
   private final FreshViews fresh;
+  private final WholeViews whole;
   private final Submitter submitter;
   private final KeyConflicts conflicts;
   private final TaskCalls tasks;
@@ -87,6 +90,7 @@ public final class Gateway {
   private final Auditor auditor;
   private final UsageReader usage;
   private final WaitsReader waits;
+  private final DemandReader demand;
   private final StatusReader status;
   private final PeerCalls peers;
   private final CharterEditor editor;
@@ -104,7 +108,7 @@ public final class Gateway {
     this.router = router;
     loop = context.loop();
     fresh = new FreshViews(context.loop(), router, membership);
-    WholeViews whole = new WholeViews(context, router, rpc);
+    whole = new WholeViews(context, router, rpc);
     conflicts = new KeyConflicts(rpc, fresh);
     tasks = new TaskCalls(context.loop(), router, rpc);
     feed = new FeedReader(context.loop(), router, rpc, fresh);
@@ -124,6 +128,7 @@ public final class Gateway {
     changer = new JobChanger(rpc, jobs);
     auditor = new Auditor(context.loop(), router, rpc, fresh);
     usage = new UsageReader(context.loop(), router, rpc);
+    demand = new DemandReader(context.loop(), router, rpc);
     waits = new WaitsReader(context.loop(), router, rpc);
     editor = new CharterEditor(context, membership, fresh, router.view());
     peers = new PeerCalls(context.loop(), router, whole, membership, editor);
@@ -260,6 +265,10 @@ public final class Gateway {
 
   public void usage(long sinceMs, int steps, Reply<Usage> reply) {
     usage.read(sinceMs, steps, reply);
+  }
+
+  public void demand(Reply<Demand> reply) {
+    whole.then(reply, view -> demand.read(view, reply));
   }
 
   public void waits(Reply<Waits> reply) {

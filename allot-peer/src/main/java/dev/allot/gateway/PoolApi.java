@@ -1,6 +1,7 @@
 package dev.allot.gateway;
 
 import dev.allot.api.Charges;
+import dev.allot.api.Demand;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
@@ -116,6 +117,8 @@ public interface PoolApi {
   void usage(long sinceMs, int steps, Reply<Usage> reply);
 
   void waits(Reply<Waits> reply);
+
+  void demand(Reply<Demand> reply);
 
   /** Sends no message, so that every peer of a large pool can be asked often. */
   void readings(Reply<PeerReadings> reply);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Maps;
 import dev.allot.api.ApiError;
 import dev.allot.api.Charges;
+import dev.allot.api.Demand;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
@@ -240,9 +241,18 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
+  public void demand(Reply<Demand> reply) {
+    ifWholePool(reply, () -> pool.demand(reply));
+  }
+
+  @Override
   public void readings(Reply<PeerReadings> reply) {
+    ifWholePool(reply, () -> pool.readings(reply));
+  }
+
+  private void ifWholePool(Reply<?> reply, Runnable call) {
     if (subtree.isEmpty()) {
-      pool.readings(reply);
+      call.run();
     } else {
       forbid(
           reply,

@@ -112,14 +112,15 @@ public final class Peer implements Network.Listener {
 
   /**
    * Ends within this time, and stops its tasks toward the end. They run again elsewhere once it has
-   * been removed. If the pool cannot work without it, it serves until no task runs anywhere.
+   * been removed. If the pool cannot work without it, it serves until no task runs anywhere. Of
+   * several calls, the earliest end counts.
    */
   public void stop(long graceMs, Consumer<Exit> then) {
-    if (lull != null) {
-      return;
+    boolean isLeaving = draining || lull != null;
+    if (lull == null) {
+      lull = new Lull(world.loop(), api);
+      onExit = then;
     }
-    lull = new Lull(world.loop(), api);
-    onExit = then;
     Duties duties = present.duties();
     if (duties == null) {
       present.removed();
@@ -131,7 +132,7 @@ public final class Peer implements Network.Listener {
     readersUntilMs = world.loop().nowMs() + workMs;
     duties.worker.abandonTasks(workMs);
     world.loop().afterMs(graceMs, () -> exit(Exit.OUT_OF_TIME));
-    if (!draining) {
+    if (!isLeaving) {
       prepareToLeave(present);
     }
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.Charges;
+import dev.allot.api.Demand;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
@@ -256,6 +257,11 @@ final class PeerApi implements PoolApi {
   @Override
   public void usage(long sinceMs, int steps, Reply<Usage> reply) {
     serve(reply, (gateway, once) -> gateway.usage(sinceMs, steps, once));
+  }
+
+  @Override
+  public void demand(Reply<Demand> reply) {
+    serve(reply, Gateway::demand);
   }
 
   @Override

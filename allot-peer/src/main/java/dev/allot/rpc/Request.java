@@ -78,6 +78,9 @@ public sealed interface Request {
   /** Answered with {@link Response.Waited}. */
   record RecentWaits() implements Request {}
 
+  /** Answered with {@link Response.Demanded}. */
+  record ReadDemand() implements Request {}
+
   /** Answered with {@link Response.LanesCounted}. */
   record CountLanes() implements Request {}
 

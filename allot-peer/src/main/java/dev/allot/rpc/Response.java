@@ -23,6 +23,7 @@ import dev.allot.shard.result.FeedPart;
 import dev.allot.shard.result.ListedPart;
 import dev.allot.shard.upgrade.OldRows;
 import dev.allot.shard.usage.LaneCount;
+import dev.allot.shard.usage.LaneDemand;
 import dev.allot.shard.usage.LaneUsage;
 import dev.allot.shard.usage.LaneWaits;
 import dev.allot.view.AgreedView;
@@ -120,6 +121,8 @@ public sealed interface Response {
   record Used(int firstStep, List<LaneUsage> lanes) implements Response {}
 
   /** Leaves out lanes in which nothing has lately started. */
+  record Demanded(List<LaneDemand> lanes) implements Response {}
+
   record Waited(List<LaneWaits> lanes) implements Response {}
 
   /** Leaves out lanes that have no task here. */

@@ -261,6 +261,7 @@ public final class RpcServer {
               audit -> reply.accept(new Response.Audited(audit, dispatcher.silentShards())));
       case Request.UsageBetween usage ->
           reply.accept(new Response.Used(usage.firstStep(), shard.usageBetween(usage.wallMs())));
+      case Request.ReadDemand _ -> reply.accept(new Response.Demanded(shard.metrics().demand()));
       case Request.RecentWaits _ ->
           reply.accept(new Response.Waited(shard.metrics().recentWaits()));
       case Request.ReadWork(int most) ->

@@ -8,11 +8,14 @@ import dev.allot.ledger.Currency;
 import dev.allot.ledger.Ledger;
 import dev.allot.meter.Meter;
 import dev.allot.shard.claim.Claim;
+import dev.allot.shard.queue.LaneQueues;
 import dev.allot.shard.queue.QueueWork;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.usage.LaneCount;
+import dev.allot.shard.usage.LaneDemand;
 import dev.allot.shard.usage.LaneWaits;
 import dev.allot.shard.usage.StartWaits;
+import dev.allot.task.Shape;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -62,6 +65,39 @@ public final class ShardMetrics {
       }
     }
     return counts;
+  }
+
+  /** Leaves out lanes that have no task here. */
+  public List<LaneDemand> demand() {
+    return state.laneParts.values().stream()
+        .filter(part -> part.waitingTasks() + part.meter().claimedSlots() > 0)
+        .map(ShardMetrics::demandOf)
+        .toList();
+  }
+
+  private static LaneDemand demandOf(LanePart part) {
+    Map<Shape, Long> unlimited = new LinkedHashMap<>();
+    for (LaneQueues.OfShape group : part.waiting().shapes()) {
+      long parked = part.waiting().parked().startableTasks(group.shape());
+      unlimited.merge(group.shape().inLaneOf(part.team().account()), parked, Long::sum);
+    }
+    Map<String, Integer> runningByJob = new LinkedHashMap<>();
+    List<LaneDemand.Ready> ready = new ArrayList<>();
+    for (TaskQueue queue : part.waiting().all()) {
+      if (queue.limit == null) {
+        unlimited.merge(part.shapeOf(queue), queue.ready(), Long::sum);
+      } else {
+        // Its permits do not tell, as it asks for none while no peer fits it.
+        String job = queue.key().job();
+        runningByJob.put(job, queue.limit.inUse);
+        ready.add(
+            new LaneDemand.Ready(
+                part.shapeOf(queue), queue.ready(), job, queue.key().maxRunning()));
+      }
+    }
+    unlimited.forEach((shape, tasks) -> ready.add(new LaneDemand.Ready(shape, tasks, null, 0)));
+    ready.removeIf(line -> line.tasks() == 0);
+    return new LaneDemand(part.lane(), part.meter().claimedSlots(), runningByJob, ready);
   }
 
   /** The queues that have unfinished tasks, up to {@code most} of them. */

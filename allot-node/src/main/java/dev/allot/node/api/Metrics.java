@@ -1,5 +1,6 @@
 package dev.allot.node.api;
 
+import dev.allot.api.Demand;
 import dev.allot.gateway.pool.PeerReadings;
 import dev.allot.node.http.ApiResponse;
 import dev.allot.node.http.HttpServer;
@@ -19,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -64,17 +66,17 @@ public final class Metrics implements HttpServer.Observer {
     latency.labelValues(route).observe(nanos / 1e9);
   }
 
-  ApiResponse page(PeerReadings peer) {
+  ApiResponse page(PeerReadings peer, Optional<Demand> demand) {
     return new ApiResponse(
         HttpResponseStatus.OK.code(),
         PrometheusTextFormatWriter.CONTENT_TYPE,
-        () -> render(peer),
+        () -> render(peer, demand),
         SERIES_PER_LANE * peer.shards().stream().mapToInt(shard -> shard.lanes().size()).sum(),
         Map.of());
   }
 
-  private byte[] render(PeerReadings peer) {
-    List<MetricSnapshot> all = new ArrayList<>(PoolMetrics.of(peer));
+  private byte[] render(PeerReadings peer, Optional<Demand> demand) {
+    List<MetricSnapshot> all = new ArrayList<>(PoolMetrics.of(peer, demand));
     all.add(requests.collect());
     all.add(latency.collect());
     readings.forEach(reading -> all.add(reading.get()));

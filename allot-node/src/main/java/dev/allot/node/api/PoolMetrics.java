@@ -2,7 +2,9 @@ package dev.allot.node.api;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Joiner;
 import com.google.common.collect.Maps;
+import dev.allot.api.Demand;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.gateway.pool.PeerReadings;
@@ -24,6 +26,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 
@@ -60,8 +63,18 @@ final class PoolMetrics {
     addTroubles(peer.hearsay().troubles());
   }
 
-  static List<MetricSnapshot> of(PeerReadings peer) {
-    return new PoolMetrics(peer).metrics;
+  static List<MetricSnapshot> of(PeerReadings peer, Optional<Demand> demand) {
+    var all = new PoolMetrics(peer);
+    demand.ifPresent(all::addDemand);
+    return all.metrics;
+  }
+
+  /** The plain shape is there even at 0, so that no demand differs from no answer. */
+  private void addDemand(Demand demand) {
+    Map<Labels, Long> tasks = new LinkedHashMap<>();
+    tasks.put(labelsOf(new Demand.OfShape(1, 0, List.of(), Map.of(), null, false, 0, true)), 0L);
+    demand.shapes().forEach(shape -> tasks.merge(labelsOf(shape), shape.tasks(), Long::sum));
+    gauge("allot_demand_tasks", "Tasks that wait only for machines.", tasks, Long::doubleValue);
   }
 
   private void addPeer(Map<Labels, PeerReadings> peer) {
@@ -108,6 +121,16 @@ final class PoolMetrics {
           .forEach(shard -> placed.put(shard.add("lane", leaf.path()), leaf));
     }
     gauge("allot_lane_shards", "How many shards hold the lane.", placed, l -> l.shards().size());
+  }
+
+  private static Labels labelsOf(Demand.OfShape shape) {
+    return Labels.EMPTY
+        .add("slots", String.valueOf(shape.slots()))
+        .add("memory_mb", String.valueOf(shape.memoryMb()))
+        .add("needs", String.join(",", shape.needs()))
+        .add("devices", Joiner.on(",").withKeyValueSeparator("=").join(shape.devices()))
+        .add("exclusive", String.valueOf(shape.exclusive()))
+        .add("fits", String.valueOf(shape.fits()));
   }
 
   private static Labels labelsOf(int shard) {

@@ -2,6 +2,7 @@ package dev.allot.node.api;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Demand;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Peers;
@@ -15,9 +16,11 @@ import dev.allot.node.http.ApiResponse;
 import dev.allot.node.http.Route;
 import dev.allot.node.http.Tokens;
 import dev.allot.view.ShardTable;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Founding, inspecting and repairing the pool. */
@@ -39,12 +42,12 @@ final class PoolRoutes {
 
   private record Notice(String message) {}
 
-  private final Runnable drain;
+  private final Consumer<@Nullable Duration> drain;
 
   /** Kept between tries: one that timed out may still found the pool, with this token. */
   private @Nullable String foundingToken;
 
-  PoolRoutes(Runnable drain) {
+  PoolRoutes(Consumer<@Nullable Duration> drain) {
     this.drain = drain;
   }
 
@@ -69,6 +72,7 @@ final class PoolRoutes {
         Route.get(
             "/v1/status", Access.TEAM, in -> in.pool().json(PoolApi::status, PoolStatus::lanes)),
         Route.get("/v1/usage", Access.TEAM, PoolRoutes::usage).withQuery("since", "steps"),
+        Route.get("/v1/demand", Access.TEAM, in -> in.pool().json(PoolApi::demand, Demand::shapes)),
         Route.get("/v1/waits", Access.TEAM, in -> in.pool().json(PoolApi::waits, Waits::lanes)),
         Route.post("/v1/init", Access.OPERATOR, this::found).withQuery("shards"),
         Route.post("/v1/recover", Access.ADMIN, PoolRoutes::recover),
@@ -77,7 +81,7 @@ final class PoolRoutes {
         Route.post("/v1/uncordon", Access.ADMIN, in -> cordon(in, false))
             .withQuery(Revisions.PARAMETER),
         Route.post("/v1/forget", Access.ADMIN, PoolRoutes::forget).withQuery(Revisions.PARAMETER),
-        Route.post("/v1/drain", Access.ADMIN, this::drain));
+        Route.post("/v1/drain", Access.ADMIN, this::drain).withQuery("within"));
   }
 
   private static Lanes lanesOf(ApiRequest request) {
@@ -162,6 +166,8 @@ final class PoolRoutes {
   }
 
   private CompletableFuture<ApiResponse> drain(ApiRequest request) {
+    Duration within =
+        request.query("within") == null ? null : Duration.ofMillis(request.durationMs("within", 0));
     var notice =
         new Notice(
             "draining; the peer exits once its tasks have finished. GET /v1/tasks?state=running&host=HOST lists them");
@@ -169,7 +175,7 @@ final class PoolRoutes {
         .pool()
         .change(
             (_, reply) -> {
-              drain.run();
+              drain.accept(within);
               reply.ok(ApiResponse.json(notice));
             });
   }

@@ -2,17 +2,24 @@ package dev.allot.node.api;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
+import dev.allot.api.Demand;
 import dev.allot.gateway.PoolApi;
+import dev.allot.gateway.pool.PeerReadings;
 import dev.allot.node.http.Access;
+import dev.allot.node.http.ApiRequest;
 import dev.allot.node.http.ApiResponse;
 import dev.allot.node.http.Route;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +36,7 @@ public final class Routes {
       Metrics metrics,
       BooleanSupplier ready,
       BiFunction<String, String, @Nullable String> ownerHint,
-      Runnable drain,
+      Consumer<@Nullable Duration> drain,
       Supplier<List<String>> keyIds,
       Supplier<List<String>> poolSecrets) {
     Secrets secrets = new Secrets(poolSecrets);
@@ -49,8 +56,25 @@ public final class Routes {
         Route.get(
             "/metrics",
             Access.TEAM,
-            in -> in.pool().call(PoolApi::readings).thenApply(metrics::page)));
+            in ->
+                in.pool()
+                    .call(PoolApi::readings)
+                    .thenCompose(
+                        peer ->
+                            demandFor(peer, in).thenApply(demand -> metrics.page(peer, demand)))));
     return routes;
+  }
+
+  /** One peer exports the pool's demand. A slow shard must not cost it its other metrics. */
+  private static CompletableFuture<Optional<Demand>> demandFor(PeerReadings peer, ApiRequest in) {
+    if (peer.shards().stream().noneMatch(shard -> shard.shard() == 0)) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return in.pool()
+        .call(PoolApi::demand)
+        .thenApply(demand -> Optional.of(demand).filter(_ -> demand.unreachableShards().isEmpty()))
+        .orTimeout(2, TimeUnit.SECONDS)
+        .exceptionally(_ -> Optional.empty());
   }
 
   /** The header lets a benchmark measure how far machines' clocks are apart. */

@@ -2,6 +2,7 @@ package dev.allot.node.api;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.Charges;
+import dev.allot.api.Demand;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
@@ -313,6 +314,13 @@ final class CannedPool implements PoolApi {
             1,
             List.of(new Usage.Lane("a", List.of(2L), List.of(3L), false, List.of(0L))),
             List.of()));
+  }
+
+  @Override
+  public void demand(Reply<Demand> reply) {
+    var wide =
+        new Demand.OfShape(8, 1024, List.of("ssd"), Map.of("gpu", 2), "ann", false, 3, false);
+    reply.ok(new Demand(List.of(wide), List.of()));
   }
 
   @Override

@@ -54,7 +54,7 @@ final class TestServer implements AutoCloseable {
             metrics,
             ready::get,
             (_, _) -> null,
-            () -> draining.set(true),
+            _ -> draining.set(true),
             () -> List.of("k1"),
             () -> List.of("secret"));
     var served = Stream.concat(routes.stream(), Page.routes().stream()).toList();

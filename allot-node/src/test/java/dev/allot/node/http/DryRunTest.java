@@ -15,7 +15,7 @@ class DryRunTest {
   void itGoesAllTheWayOfAnAcceptedJob() {
     List<String> logged = new ArrayList<>();
     List<Route> routes =
-        Routes.all(new Metrics(), () -> true, (_, _) -> null, () -> {}, List::of, List::of);
+        Routes.all(new Metrics(), () -> true, (_, _) -> null, _ -> {}, List::of, List::of);
 
     String reply = DryRun.submitJobs(routes, new Log(logged::add));
 

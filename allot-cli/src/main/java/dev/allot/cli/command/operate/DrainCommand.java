@@ -13,11 +13,13 @@ import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import dev.allot.gateway.pool.PeerNames;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -30,6 +32,13 @@ public final class DrainCommand extends Subcommand {
       description =
           "Its host, id, address or URL, as `allot peers` shows. Default: the one at --url.")
   @Nullable String name;
+
+  @Option(
+      names = "--within",
+      paramLabel = "TIME",
+      description =
+          "Be gone by then. Tasks that would take longer are stopped, and run again elsewhere.")
+  @Nullable Duration within;
 
   @Mixin final ConnectionOptions connection = new ConnectionOptions();
   @Mixin final OperatorKey key = new OperatorKey();
@@ -56,12 +65,16 @@ public final class DrainCommand extends Subcommand {
   /** Its tasks are listed first, as a peer that has none is gone at once. */
   private void drain(AllotClient client, PoolStatus status, String shownAs) {
     List<Task> running = runningOn(client, status);
-    client.admin().drain();
+    client.admin().drain(within);
     err().println(Text.printable(shownAs) + " is draining. Its process ends once it has left.");
     if (running == null) {
       err().println("Its tasks cannot be listed now; see `allot status`.");
     } else if (!running.isEmpty()) {
-      err().println("It waits for " + Text.count(running.size(), "task") + ":");
+      err()
+          .println(
+              (within == null ? "It waits for " : "Until its time is up, it waits for ")
+                  + Text.count(running.size(), "task")
+                  + ":");
       new TaskTable().print(running, out());
     }
   }
