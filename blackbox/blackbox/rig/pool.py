@@ -86,10 +86,11 @@ class Pool:
         self.start(*peers)
         wait_until(lambda: all(self.client.get(p.url, "/healthz").status == 200 for p in peers), 60)
 
-    def drain(self, peer: Peer) -> None:
+    def drain(self, peer: Peer, within_s: int | None = None) -> None:
         peer.may_exit = True
         self._recorder.mark("drain", host=peer.host)
-        drain = self.allot("drain", "--url", peer.url)
+        limit = [] if within_s is None else ["--within", f"{within_s}s"]
+        drain = self.allot("drain", "--url", peer.url, *limit)
         if drain.returncode:
             raise StuckError(f"allot drain: {drain.stderr}")
 

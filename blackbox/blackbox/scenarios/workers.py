@@ -106,10 +106,9 @@ def workers_get_notice(stage: Stage) -> None:
     stable, workers = _found(stage)
     stage.pool.heal()
     stage.wait(3)
-    since = now()
     for worker in workers:
         stage.pool.drain(worker, within_s=NOTICE_S)
-    for worker in workers:
+        since = now()
         stage.pool.await_exit(worker)
-    stage.limit("recovery", "the workers were gone after", now() - since, NOTICE_S)
+        stage.limit("recovery", "the worker was gone after", now() - since, NOTICE_S)
     _require_no_trace(stage, stable)
