@@ -1,6 +1,6 @@
 # One decider for each lane
 
-The scheduler that is on trial beside the classic one. [Deciders](../docs/internals/deciders.md) describes it as built. This file says why it is so, what was tried, and what is left. Every figure is simulated, from one run for each seed, unless it says otherwise.
+How the scheduler was first built, beside the classic one that it has since [replaced](switching-to-deciders.md). The figures and next steps here are of that time. [Deciders](../docs/internals/deciders.md) describes it as built. This file says why it is so, what was tried, and what is left. Every figure is simulated, from one run for each seed, unless it says otherwise.
 
 ## The problem
 

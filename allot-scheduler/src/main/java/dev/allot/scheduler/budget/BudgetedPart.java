@@ -255,7 +255,7 @@ public final class BudgetedPart {
     }
   }
 
-  /** Answers whether it has any task. */
+  /** Answers whether the next round has anything to do for it. */
   boolean tick(boolean topUps) {
     long nowMs = loop.nowMs();
     meter.tick(nowMs - tickedAtMs);
@@ -282,8 +282,7 @@ public final class BudgetedPart {
             || told.congested() != congested()
             || told.waitingTasks() != backlog.waitingTasks()
             || Math.abs(told.serving() - meter.servingSlots()) > 0.02 * Math.min(1, told.serving())
-            || !sameCounts(shapes());
-    return true;
+            || !sameCounts(shapes()); return mustReport || hungry() || !avoid.isEmpty();
   }
 
   private boolean toldOfWaiting() {

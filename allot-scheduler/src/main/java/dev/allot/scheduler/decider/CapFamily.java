@@ -1,4 +1,8 @@
 package dev.allot.scheduler.decider;
+import com.google.common.collect.Comparators;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 
 import dev.allot.lane.Lane;
 import java.util.ArrayList;
@@ -6,7 +10,17 @@ import java.util.List;
 
 /** The lanes under one highest cap, whose deciders share a peer; or one lane that has no cap. */
 final class CapFamily {
+  /** Only so many lanes decide again at each change. The others do so once in each tick. */
+  private static final int MOST_CONTENDERS = 8;
+
   final List<Decider> members = new ArrayList<>(1);
+
+  /** The slots of each lane's claims, as it last counted them, and their sums under each cap. */
+  private final Map<Integer, Long> claimedByLane = new HashMap<>();
+
+  private final Map<Integer, Long> claimedInCap = new HashMap<>();
+  private List<Decider> contenders = members;
+
 
   private final PoolPicture pool;
 
@@ -14,29 +28,52 @@ final class CapFamily {
     this.pool = pool;
   }
 
+  void add(Decider member) {
+    members.add(member);
+    counted(member.order);
+  }
+
+  void counted(FairOrder order) {
+    long more = order.claimedSlots() - claimedByLane.getOrDefault(order.lane, 0L);
+    if (more != 0 && pool.settings(order.lane).capped()) {
+      claimedByLane.put(order.lane, order.claimedSlots());
+      pool.tree().capsOn(order.lane).forEach(cap -> claimedInCap.merge(cap.id(), more, Long::sum));
+    }
+  }
+
+  /** Finds the lanes whose turns come first. */
+  List<Decider> findContenders() {
+    contenders = members.size() <= MOST_CONTENDERS ? members
+        : members.stream().collect(Comparators.least(MOST_CONTENDERS, Comparator.comparingDouble(each -> each.order.turnInCapsMs)));
+    return contenders;
+  }
+
   /** The slots that the lane's caps leave. */
   long room(int lane) {
     long room = Long.MAX_VALUE;
     for (Lane capped : pool.tree().capsOn(lane)) {
-      long left = capped.cap();
-      for (Decider each : members) {
-        left -= under(each.order, capped) ? each.order.claimedSlots() : 0;
-      }
-      room = Math.min(room, left);
+      room = Math.min(room, left(capped));
     }
     return room;
+  }
+
+  /** Whether a cap below the highest would stop such a task, whatever that one leaves. */
+  boolean stoppedBelow(int lane, int width) {
+    return pool.tree().capsOn(lane).stream().anyMatch(cap -> cap.id() != pool.deciders().familyOf(lane) && left(cap) < width);
+  }
+
+  private long left(Lane capped) {
+    return capped.cap() - claimedInCap.getOrDefault(capped.id(), 0L);
   }
 
   /** The same, less what earlier deadlines under them are owed. */
   long room(FairOrder order, ShapeQueue queue, float deadlineMs) {
     long room = Long.MAX_VALUE;
     for (Lane capped : pool.tree().capsOn(order.lane)) {
-      long left = capped.cap();
-      for (Decider each : members) {
-        if (under(each.order, capped)) {
-          left -=
-              each.order.claimedSlots()
-                  + each.order.keptInCaps(deadlineMs, each.order == order ? queue : null);
+      long left = left(capped) - order.keptInCaps(deadlineMs, queue);
+      for (Decider each : contenders) {
+        if (left > 0 && each.order != order && under(each.order, capped)) {
+          left -= each.order.keptInCaps(deadlineMs, null);
         }
       }
       room = Math.min(room, left);
@@ -52,11 +89,14 @@ final class CapFamily {
     double own = order.overInCap();
     double over = 0;
     double unusable = 0;
+    order.lastOverInCap = own;
+    if (own <= 0) { return 0; }
+    contenders.forEach(each -> each.order.lastOverInCap = each.order.overInCap());
     for (Decider each : members) {
-      over += Math.max(0, each.order.overInCap());
-      unusable += Math.max(0, -each.order.overInCap());
+      over += Math.max(0, each.order.lastOverInCap);
+      unusable += Math.max(0, -each.order.lastOverInCap);
     }
-    return own <= 0 ? 0 : own * Math.min(1, unusable / Math.max(over, own));
+    return own * Math.min(1, unusable / Math.max(over, own));
   }
 
   private boolean under(FairOrder order, Lane capped) {

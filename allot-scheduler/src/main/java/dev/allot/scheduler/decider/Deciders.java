@@ -100,10 +100,10 @@ public final class Deciders {
     if (decider == null) {
       decider = new Decider(report.lane(), this, pool, loop);
       lanes.put(decider.lane, decider);
-      familyOf(decider.lane).members.add(decider);
+      familyOf(decider.lane).add(decider);
     }
     decider.hear(owner, report);
-    changed.addAll(familyOf(decider.lane).members);
+    changed.addAll(familyOf(decider.lane).findContenders());
   }
 
   public void hear(PeerId worker, OwnerMessage.Price price) {
@@ -289,7 +289,7 @@ public final class Deciders {
   /** Puts the exact bids of a lane, and of those that share a cap with it, in the book. */
   private @Nullable Decider visit(int lane, Map<Integer, List<Bid>> fresh) {
     note(fresh, lane, List.of());
-    List<Decider> family = familyOf(lane).members;
+    List<Decider> family = familyOf(lane).findContenders();
     family.forEach(each -> each.order.count());
     family.forEach(each -> note(fresh, each.lane, each.order.bids()));
     changed.addAll(family);
@@ -309,6 +309,6 @@ public final class Deciders {
     lanes.values().removeIf(which.negate());
     changed.removeIf(decider -> lanes.get(decider.lane) != decider);
     families.clear();
-    lanes.values().forEach(decider -> familyOf(decider.lane).members.add(decider));
+    lanes.values().forEach(decider -> familyOf(decider.lane).add(decider)); families.values().forEach(CapFamily::findContenders);
   }
 }
