@@ -282,7 +282,8 @@ public final class BudgetedPart {
             || told.congested() != congested()
             || told.waitingTasks() != backlog.waitingTasks()
             || Math.abs(told.serving() - meter.servingSlots()) > 0.02 * Math.min(1, told.serving())
-            || !sameCounts(shapes()); return mustReport || hungry() || !avoid.isEmpty();
+            || !sameCounts(shapes());
+    return mustReport || hungry() || !avoid.isEmpty();
   }
 
   private boolean toldOfWaiting() {

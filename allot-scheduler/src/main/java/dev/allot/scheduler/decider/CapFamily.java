@@ -1,12 +1,12 @@
 package dev.allot.scheduler.decider;
-import com.google.common.collect.Comparators;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
 
+import com.google.common.collect.Comparators;
 import dev.allot.lane.Lane;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The lanes under one highest cap, whose deciders share a peer; or one lane that has no cap. */
 final class CapFamily {
@@ -20,7 +20,6 @@ final class CapFamily {
 
   private final Map<Integer, Long> claimedInCap = new HashMap<>();
   private List<Decider> contenders = members;
-
 
   private final PoolPicture pool;
 
@@ -43,8 +42,14 @@ final class CapFamily {
 
   /** Finds the lanes whose turns come first. */
   List<Decider> findContenders() {
-    contenders = members.size() <= MOST_CONTENDERS ? members
-        : members.stream().collect(Comparators.least(MOST_CONTENDERS, Comparator.comparingDouble(each -> each.order.turnInCapsMs)));
+    contenders =
+        members.size() <= MOST_CONTENDERS
+            ? members
+            : members.stream()
+                .collect(
+                    Comparators.least(
+                        MOST_CONTENDERS,
+                        Comparator.comparingDouble(each -> each.order.turnInCapsMs)));
     return contenders;
   }
 
@@ -59,7 +64,8 @@ final class CapFamily {
 
   /** Whether a cap below the highest would stop such a task, whatever that one leaves. */
   boolean stoppedBelow(int lane, int width) {
-    return pool.tree().capsOn(lane).stream().anyMatch(cap -> cap.id() != pool.deciders().familyOf(lane) && left(cap) < width);
+    return pool.tree().capsOn(lane).stream()
+        .anyMatch(cap -> cap.id() != pool.deciders().familyOf(lane) && left(cap) < width);
   }
 
   private long left(Lane capped) {
@@ -90,7 +96,9 @@ final class CapFamily {
     double over = 0;
     double unusable = 0;
     order.lastOverInCap = own;
-    if (own <= 0) { return 0; }
+    if (own <= 0) {
+      return 0;
+    }
     contenders.forEach(each -> each.order.lastOverInCap = each.order.overInCap());
     for (Decider each : members) {
       over += Math.max(0, each.order.lastOverInCap);

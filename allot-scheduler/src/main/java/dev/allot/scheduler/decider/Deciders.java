@@ -309,6 +309,7 @@ public final class Deciders {
     lanes.values().removeIf(which.negate());
     changed.removeIf(decider -> lanes.get(decider.lane) != decider);
     families.clear();
-    lanes.values().forEach(decider -> familyOf(decider.lane).add(decider)); families.values().forEach(CapFamily::findContenders);
+    lanes.values().forEach(decider -> familyOf(decider.lane).add(decider));
+    families.values().forEach(CapFamily::findContenders);
   }
 }

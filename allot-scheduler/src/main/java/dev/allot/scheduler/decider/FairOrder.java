@@ -50,6 +50,7 @@ final class FairOrder {
   final LaneDebt debt;
   private final long takesOverUntilMs;
   private LaneSettings settings = LaneSettings.UNKNOWN;
+
   /** Its earliest deadline under its caps, as last counted. */
   float turnInCapsMs = Float.POSITIVE_INFINITY;
 
@@ -94,7 +95,10 @@ final class FairOrder {
     long nowMs = loop.nowMs();
     account.advance(tally, driftMs(), memory(), nowMs);
     settings = pool.settings(lane);
-    tally.count(pool.ring(), settings, nowMs); if (settings.capped()) { caps().counted(this); }
+    tally.count(pool.ring(), settings, nowMs);
+    if (settings.capped()) {
+      caps().counted(this);
+    }
     if (demand == 0 && !tally.queues.isEmpty()) {
       wokeAtMs = nowMs;
       onWaking.run();
@@ -136,9 +140,13 @@ final class FairOrder {
         ownDue + (settings.capped() ? caps().inherited(this) : 0),
         modest ? 0 : Math.max(0, ownDue - entitlement),
         modest);
- turnInCapsMs = Float.POSITIVE_INFINITY;
+    turnInCapsMs = Float.POSITIVE_INFINITY;
     for (ShapeQueue queue : tally.queues) {
-      if (settings.capped() && queue.grantable && withinPinnedLimit(queue) && !barred(queue) && !caps().stoppedBelow(lane, queue.width())) {
+      if (settings.capped()
+          && queue.grantable
+          && withinPinnedLimit(queue)
+          && !barred(queue)
+          && !caps().stoppedBelow(lane, queue.width())) {
         turnInCapsMs = Math.min(turnInCapsMs, deadlineInCapsMs(queue));
       }
     }

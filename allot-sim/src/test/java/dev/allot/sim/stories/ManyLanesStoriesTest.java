@@ -35,8 +35,12 @@ class ManyLanesStoriesTest {
   private static long bytesUnderOneCap(int count) {
     Map<String, Lanes.Node> children = new TreeMap<>();
     IntStream.range(0, count).forEach(number -> children.put("t" + number, Stage.lane(1)));
-    Stage stage = new Stage(4, Map.of("g", new Lanes.Node(1, 128, null, null, children)), peers(3, 60));
-    stage.submit(IntStream.range(0, 3_200).mapToObj(i -> sleep("g/t" + i % count, 500 + i % 499).withKey("k" + i)).toList());
+    Stage stage =
+        new Stage(4, Map.of("g", new Lanes.Node(1, 128, null, null, children)), peers(3, 60));
+    stage.submit(
+        IntStream.range(0, 3_200)
+            .mapToObj(i -> sleep("g/t" + i % count, 500 + i % 499).withKey("k" + i))
+            .toList());
     stage.world.runForMs(2_000);
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long bytes = threads.getCurrentThreadAllocatedBytes();
