@@ -42,9 +42,10 @@ public final class Scancel implements SlurmProgram {
   }
 
   @Override
-  public int run(SlurmOptions options) {
+  public int run(SlurmOptions typed) {
+    SlurmOptions options = withinOwnJobs(typed);
     List<SlurmJobId> ids = SlurmJobId.parseAll(options.operands());
-    boolean filtered = FILTERS.stream().anyMatch(options::has);
+    boolean filtered = FILTERS.stream().anyMatch(typed::has);
     if (ids.isEmpty() && (!filtered || !options.operands().isEmpty())) {
       throw new SlurmError("No job identification provided");
     }
@@ -89,6 +90,13 @@ public final class Scancel implements SlurmProgram {
             var _ = caller.client().cancel(job.task());
           }
         });
+  }
+
+  /** People type {@code scancel -t PENDING}, and count on Slurm to spare their colleagues' jobs. */
+  private static SlurmOptions withinOwnJobs(SlurmOptions typed) {
+    return typed.operands().isEmpty() && !typed.has("user")
+        ? typed.over(List.of(new SlurmOptions.Setting("me", "")))
+        : typed;
   }
 
   private void cancelJob(String lane, String job) {

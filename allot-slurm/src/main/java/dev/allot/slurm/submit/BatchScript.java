@@ -3,6 +3,7 @@ package dev.allot.slurm.submit;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.allot.slurm.common.ShellText;
 import dev.allot.slurm.common.SlurmError;
 import dev.allot.slurm.common.SlurmOptions;
 import dev.allot.slurm.common.SlurmSyntax;
@@ -17,7 +18,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A job's script. Its bytes pass unchanged, but for the marks of a Windows editor. */
+/** A job's script. It is kept as bytes, less the marks of a Windows editor. */
 final class BatchScript {
   /** What can travel with a task. */
   static final int MAX_BYTES = 256 << 10;
@@ -28,6 +29,9 @@ final class BatchScript {
   /** In order: blanks, a comment, a quoted text, an escaped character, plain text, a lone quote. */
   private static final Pattern TOKEN =
       Pattern.compile("(?s)(\\h+|#.*)|\"([^\"]*)\"|'([^']*)'|\\\\(.?)|([^\\h#\"'\\\\]+)|.");
+
+  private static final Pattern LOGIN_SHELL =
+      Pattern.compile(".*[/ ](ba|da|k|z)?sh (.* )?(--login|-[a-z]*l[a-z]*)( .*)?");
 
   /** A character for each byte. */
   private final String raw;
@@ -60,6 +64,30 @@ final class BatchScript {
     return raw.getBytes(ISO_8859_1);
   }
 
+  /**
+   * A login shell's profile may replace PATH, as Debian's does. The folder is then put back on the
+   * line of the first command, so that the header and the lines' numbers stay as they are.
+   */
+  byte[] bytesKeepingOnPath(String folder) {
+    if (!LOGIN_SHELL.matcher(String.join(" ", interpreter())).matches()) {
+      return bytes();
+    }
+    String code =
+        "case :$PATH: in *:%1$s:*) ;; *) PATH=%1$s:$PATH ;; esac; "
+            .formatted(ShellText.quoted(new String(folder.getBytes(UTF_8), ISO_8859_1)));
+    String[] lines = raw.split("\n", -1);
+    IntStream.range(0, lines.length)
+        .filter(at -> isCommand(lines[at]))
+        .findFirst()
+        // A script that sends itself again has the code already.
+        .ifPresent(at -> lines[at] = code + lines[at].replace(code, ""));
+    return String.join("\n", lines).getBytes(ISO_8859_1);
+  }
+
+  private static boolean isCommand(String line) {
+    return !line.isBlank() && !line.strip().startsWith("#");
+  }
+
   private Stream<String> lines() {
     return new String(bytes(), UTF_8).lines();
   }
@@ -74,7 +102,7 @@ final class BatchScript {
     List<String> words = new ArrayList<>();
     boolean inHeader = true;
     for (String line : lines().toList()) {
-      inHeader &= line.isBlank() || line.strip().startsWith("#");
+      inHeader &= !isCommand(line);
       if (inHeader && line.startsWith(DIRECTIVE)) {
         words.addAll(wordsOf(line));
       } else if (inHeader

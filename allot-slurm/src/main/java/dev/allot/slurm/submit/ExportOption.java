@@ -4,6 +4,7 @@ import dev.allot.slurm.common.SlurmCaller;
 import dev.allot.slurm.common.SlurmOptions;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -15,6 +16,10 @@ final class ExportOption {
       Pattern.compile(
           "_|SHLVL|PWD|OLDPWD|HOSTNAME|ALLOT_(TASK_.*|JOB_ID|ITEM|LANE|ATTEMPT|SLOTS|DEVICES_.*|SLURM_.*)"
               + "|SLURM_((JOB|ARRAY|STEP|MEM_PER|CPUS|GPUS|NTASKS).*|NPROCS|RESTART_COUNT|OPEN_MODE)");
+
+  /** Without these, {@code ~} would be a scratch folder, and the job could not reach its pool. */
+  private static final Set<String> ALWAYS_PASSED =
+      Set.of("HOME", "USER", "LOGNAME", "SHELL", "ALLOT_URL", "ALLOT_TOKEN", "ALLOT_CA");
 
   private static final String DEFAULT_PATH = "/usr/local/bin:/usr/bin:/bin";
 
@@ -42,7 +47,8 @@ final class ExportOption {
         .environment()
         .forEach(
             (name, value) -> {
-              if (!(all || entries.contains(name)) || NOT_PASSED.matcher(name).matches()) {
+              boolean wanted = all || entries.contains(name) || ALWAYS_PASSED.contains(name);
+              if (!wanted || NOT_PASSED.matcher(name).matches()) {
                 return;
               }
               if ((name + value).contains("\uFFFD")) {

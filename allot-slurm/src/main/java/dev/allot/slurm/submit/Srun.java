@@ -14,6 +14,7 @@ import dev.allot.slurm.common.SlurmOptions;
 import dev.allot.slurm.common.SlurmProgram;
 import dev.allot.slurm.common.SlurmSyntax;
 import dev.allot.slurm.common.SlurmTag;
+import dev.allot.slurm.common.SlurmTimes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,6 +49,15 @@ public final class Srun implements SlurmProgram {
     }
     if (!options.value("mpi").orElse("none").equals("none")) {
       throw SlurmError.unsupported("--mpi", "start an MPI program with mpirun");
+    }
+    if (options.operands().contains(":")) {
+      throw SlurmError.unsupported("':' between programs", "give each its own srun");
+    }
+    if (!options.value("wait").orElse("0").equals("0")) {
+      warn("--wait is ignored: a step lasts until its last rank ends");
+    }
+    if (options.has("signal") && caller.variable("SLURM_JOB_ID").isPresent()) {
+      throw SlurmError.unsupported("--signal for a step", "give it to sbatch");
     }
     Optional<String> ownJob =
         caller
@@ -109,11 +119,11 @@ public final class Srun implements SlurmProgram {
         .orElse(0);
   }
 
-  /** A job of its own has had its folder and variables from the pool already. */
+  /** A job of its own has had its folder, variables and time limit from the pool already. */
   private String stepCode(SlurmOptions options, boolean inJob) throws IOException {
     JobSize size = JobSize.of(options);
     String settings =
-        "allot_ranks=%d allot_cpus=%d allot_gpus=%d allot_gpus_each=%d allot_overlap=%b allot_label=%b allot_stop_all=%b\n"
+        "allot_ranks=%d allot_cpus=%d allot_gpus=%d allot_gpus_each=%d allot_overlap=%b allot_label=%b allot_stop_all=%b allot_seconds=%d\n"
             .formatted(
                 size.tasks(),
                 size.cpus(),
@@ -121,7 +131,8 @@ public final class Srun implements SlurmProgram {
                 options.has("gpus-per-task") ? size.gpus() / size.tasks() : 0,
                 options.has("overlap"),
                 options.has("label"),
-                !options.value("kill-on-bad-exit").orElse("0").equals("0"));
+                !options.value("kill-on-bad-exit").orElse("0").equals("0"),
+ inJob ? 60 * options.value("time").map(SlurmTimes::limitMinutes).orElse(0L) : 0);
     return settings
         + "allot_enter() {\n:\n"
         + (inJob ? surroundings(options) : "")

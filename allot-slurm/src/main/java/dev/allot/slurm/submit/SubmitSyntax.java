@@ -98,6 +98,9 @@ final class SubmitSyntax {
       reasonIn(IGNORED, name)
           .ifPresent(reason -> warn.accept("--" + name + " is ignored: " + reason));
     }
+    if (options.value("kill-on-invalid-dep").orElse("").equalsIgnoreCase("no")) {
+      warn.accept("--kill-on-invalid-dep=no is ignored: a job that can never start is cancelled");
+    }
   }
 
   private static Optional<String> reasonIn(Map<String, String> table, String name) {

@@ -113,11 +113,13 @@ done
 
 # The shell's own notices of killed ranks are hidden, as srun gives its own.
 exec {allot_errors}>&2 2>/dev/null
-allot_highest=0
+allot_highest=0 allot_polls=$allot_stop_all
+allot_deadline=$((SECONDS + allot_seconds)) allot_signal=TERM
+((allot_seconds == 0)) || allot_polls=true
 while ((${#allot_running[@]})); do
   for allot_rank in "${!allot_running[@]}"; do
     allot_pid=${allot_running[allot_rank]}
-    $allot_stop_all || wait "$allot_pid"
+    $allot_polls || wait "$allot_pid"
     kill -0 "$allot_pid" && continue
     wait "$allot_pid"
     allot_code=$?
@@ -127,7 +129,12 @@ while ((${#allot_running[@]})); do
     ((allot_code < allot_highest)) || allot_highest=$allot_code
     ! $allot_stop_all || kill -TERM "${allot_running[@]}"
   done
-  ! $allot_stop_all || command -p sleep 0.1
+  if ((allot_seconds && SECONDS > allot_deadline && ${#allot_running[@]})); then
+    echo "srun: error: *** STEP $SLURM_JOB_ID.$allot_id CANCELLED DUE TO TIME LIMIT ***" >&$allot_errors
+    kill -$allot_signal "${allot_running[@]}"
+    allot_deadline=$((SECONDS + 30)) allot_signal=KILL
+  fi
+  ! $allot_polls || command -p sleep 0.1
 done
 [[ -z $allot_feeder ]] || kill "$allot_feeder"
 ((${#allot_labellers[@]} == 0)) || wait "${allot_labellers[@]}"

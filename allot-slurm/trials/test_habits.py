@@ -1,0 +1,41 @@
+"""What Slurm's users count on without asking for it."""
+
+from slurm_pool import SlurmTestCase
+
+
+class Habits(SlurmTestCase):
+    up_options = "--peers 3 --slots 4 -- --device gpu=4,5"
+
+    def test_a_filter_of_scancel_spares_colleagues(self) -> None:
+        printed = self.ok("""
+            for name in ann bob; do USER=$name sbatch -QH -J train --wrap true; done
+            scancel -t PENDING
+            squeue -ho %u -n train
+            scancel -u bob
+            squeue -ho %u -n train""")
+        self.assertEqual(printed, "bob\n")
+
+    def test_a_clean_environment_still_has_its_home_and_its_pool(self) -> None:
+        self.ok("""sbatch -W --export=A=1 -o out \
+            --wrap 'echo ~ $USER $A $SBATCH_ACCOUNT; squeue -ho %t -j $SLURM_JOB_ID'""")
+        self.assertEqual(self.ok("cat out"), f"{self.env['HOME']} ann 1\nR\n")
+
+    def test_a_login_shell_finds_our_commands(self) -> None:
+        (self.work / "s").write_text("#!/bin/bash -l\n#SBATCH -o out\necho $LINENO; type -P srun")
+        self.assertEqual(self.ok("HOME=$PWD sbatch -QW s; cat out"), f"3\n{self.folder}/bin/srun\n")
+
+    def test_a_step_ends_at_its_own_time_limit(self) -> None:
+        """The shortest limit is a minute, so the step's code is given a shorter one."""
+        (self.work / "s").write_text("""#!/bin/bash
+            set -- -t 1 sleep 20
+            code=$(allot slurm srun "$@")
+            (eval "${code/allot_seconds=60/allot_seconds=1}")
+            echo "code $?"
+        """)
+        self.assertRegex(self.ok("sbatch -QW -o out s; cat out"), "(?s)TIME LIMIT.*code 143\n$")
+
+    def test_nothing_is_dropped_in_silence(self) -> None:
+        self.assertIn("not supported", self.fails("srun -n1 echo a : -n1 echo b"))
+        self.assertIn("--wait is ignored", self.ok("srun --wait 5 true 2>&1"))
+        warned = self.ok("sbatch --test-only --kill-on-invalid-dep=no --wrap true 2>&1")
+        self.assertIn("--kill-on-invalid-dep=no is ignored", warned)
