@@ -96,9 +96,11 @@ public final class Sbatch implements SlurmProgram {
             + ShellText.words(script.interpreter())
             + " \"$allot_script\" \"$@\"\n";
     byte[] bytes =
-        caller.variable(SlurmCaller.SHIMS_VARIABLE).map(script::bytesKeepingOnPath).orElseGet(script::bytes);
-    List<TaskRequest> tasks =
-        job.tasks(code, typed.operands().stream().skip(1).toList(), bytes);
+        caller
+            .variable(SlurmCaller.SHIMS_VARIABLE)
+            .map(script::bytesKeepingOnPath)
+            .orElseGet(script::bytes);
+    List<TaskRequest> tasks = job.tasks(code, typed.operands().stream().skip(1).toList(), bytes);
     if (options.has("test-only")) {
       warnings.forEach(caller::say);
       caller.say("sbatch: the job would go to lane " + tasks.getFirst().lane());
