@@ -131,7 +131,7 @@ public final class Gateway {
     demand = new DemandReader(context.loop(), router, rpc);
     waits = new WaitsReader(context.loop(), router, rpc);
     editor = new CharterEditor(context, membership, fresh, router.view());
-    peers = new PeerCalls(context.loop(), router, whole, membership, editor);
+    peers = new PeerCalls(context.loop(), whole, membership, editor);
     status = new StatusReader(context, router, rpc, whole, peers);
     reaper = new LaneReaper(context, router, rpc, editor);
     spreader = new LaneSpreader(context, router, ownShards, editor);

@@ -9,8 +9,12 @@ import java.util.List;
 
 /** The replication of a worker-only peer, which never opens a store. */
 public final class NoReplicas implements Replication {
+  private boolean admitted;
+
   @Override
-  public void viewChanged(View view) {}
+  public void viewChanged(View view) {
+    admitted = true;
+  }
 
   @Override
   public void receive(PeerId from, ReplicationMessage message) {}
@@ -20,7 +24,7 @@ public final class NoReplicas implements Replication {
 
   @Override
   public boolean caughtUp() {
-    return true;
+    return admitted;
   }
 
   @Override

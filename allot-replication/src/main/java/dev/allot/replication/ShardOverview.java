@@ -79,7 +79,7 @@ public record ShardOverview(View view) {
   }
 
   /** One sentence for each cause, however many shards share it. */
-  List<String> waitingFor() {
+  public List<String> waitingFor() {
     Map<String, List<String>> shardsByCause = new LinkedHashMap<>();
     for (int shard = 0; shard < view.shards().count(); shard++) {
       String cause = cause(view.shards().set(shard));

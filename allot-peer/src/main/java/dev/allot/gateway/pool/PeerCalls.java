@@ -9,7 +9,6 @@ import dev.allot.gateway.WholeViews;
 import dev.allot.gateway.lane.CharterEditor;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.membership.Membership;
-import dev.allot.routing.Router;
 import dev.allot.view.Charter;
 import dev.allot.view.Member;
 import dev.allot.view.Revision;
@@ -24,15 +23,13 @@ import java.util.stream.Stream;
 /** Lists peers, cordons them, and forgets their disks. */
 public final class PeerCalls {
   private final Loop loop;
-  private final Router router;
   private final WholeViews whole;
   private final Membership membership;
   private final CharterEditor editor;
 
   public PeerCalls(
-      Loop loop, Router router, WholeViews whole, Membership membership, CharterEditor editor) {
+      Loop loop, WholeViews whole, Membership membership, CharterEditor editor) {
     this.loop = loop;
-    this.router = router;
     this.whole = whole;
     this.membership = membership;
     this.editor = editor;
@@ -66,18 +63,18 @@ public final class PeerCalls {
   /** Declares a disk lost. Nothing then waits for it, and its peer's cordon and listing end. */
   public void forget(String name, Precondition condition, Reply<Boolean> reply) {
     editor.change(
-        condition.guard(CharterEditor.Edit.of(charter -> forgetting(lostDisk(name), charter))),
+        condition.guard((charter, revision) -> whole.then(revision, view -> revision.ok(forgetting(view, name, charter)))),
         reply.mapping(_ -> true));
   }
 
-  private Revision forgetting(long disk, Charter charter) {
+  private static Revision forgetting(View view, String name, Charter charter) {
+    long disk = lostDisk(view, name);
     return Revision.forgetting(
-        new Revision.LostDisk(disk, router.view().epoch()),
+        new Revision.LostDisk(disk, view.epoch()),
         charter.cordons().stream().filter(cordon -> cordon.disk() != disk).toList());
   }
 
-  private long lostDisk(String name) {
-    View view = router.view();
+  private static long lostDisk(View view, String name) {
     Stream<Long> ofPeers =
         Stream.concat(known(view), view.stoppedVoters().stream()).map(Member::disk);
     Stream<Long> ofSeats =

@@ -10,6 +10,7 @@ import dev.allot.env.PeerId;
 import dev.allot.env.Room;
 import dev.allot.gateway.WholeViews;
 import dev.allot.lane.Lane;
+import dev.allot.replication.ShardOverview;
 import dev.allot.routing.Router;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
@@ -74,7 +75,7 @@ public final class StatusReader {
                                 all.running(),
                                 lanes,
                                 shardsOf(view, serving),
-                                waitingFor,
+                                Stream.concat(waitingFor.stream(), beyondExcerpt(view)).toList(),
                                 all.suspended(),
                                 // Dues come by gossip, and so must the use beside them.
                                 PoolStatus.Borrower.among(heard),
@@ -93,6 +94,17 @@ public final class StatusReader {
   /** A worker that is cut off must still say so, by the few members that it knows. */
   private void withWidestView(Consumer<View> then) {
     whole.get(Reply.of(then, _ -> then.accept(router.view())));
+  }
+
+  /** What is stuck that a stable peer knows by itself, and a worker only from a borrowed view. */
+  private Stream<String> beyondExcerpt(View widest) {
+    if (widest.isExcerpt()) {
+      return Stream.of(
+          "This peer is worker-only, and just now knows only part of the pool. Ask a stable peer.");
+    }
+    return router.view().isExcerpt()
+        ? new ShardOverview(widest).waitingFor().stream()
+        : Stream.empty();
   }
 
   private static List<String> risksOf(View view) {
