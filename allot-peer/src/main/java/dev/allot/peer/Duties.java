@@ -109,7 +109,12 @@ final class Duties {
       case WorkerMessage.Reserve reserve -> worker.receive(reserve);
       case WorkerMessage.Evict evict -> worker.receive(evict);
       case WorkerMessage.Declined declined -> worker.receive(declined);
-      case CallMessage.Answer answer -> keeper.receive(from, answer);
+      case CallMessage.Answer answer -> {
+        if (answer.response() instanceof Response.NotServed refusal) {
+          membership.heardOf(refusal.epoch(), from);
+        }
+        keeper.receive(from, answer);
+      }
       case CallMessage.ReadFeed read -> answer(() -> rpcServer.receive(from, read));
       case CallMessage.ReadOutput read -> answer(() -> rpcServer.receive(from, read));
       case CallMessage.SignalRun call ->

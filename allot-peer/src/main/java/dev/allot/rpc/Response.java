@@ -33,8 +33,17 @@ import org.jspecify.annotations.Nullable;
 /** The answers to calls. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface Response {
-  /** This attempt did nothing, and never will. */
-  record NotServed(String reason) implements Response {
+  /**
+   * This attempt did nothing, and never will.
+   *
+   * @param epoch that of a view which the caller should fetch if it is behind, or 0. A worker-only
+   *     peer is not otherwise told of every view.
+   */
+  record NotServed(String reason, long epoch) implements Response {
+    public NotServed(String reason) {
+      this(reason, 0);
+    }
+
     static NotServed tooFewReplicas(int shard) {
       return new NotServed(
           "fewer than 3 replicas of shard "

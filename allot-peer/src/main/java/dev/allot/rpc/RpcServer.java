@@ -76,7 +76,7 @@ public final class RpcServer {
       if (obstacle == null) {
         shard.guarded(() -> serve(shard, from, call, reply));
       } else {
-        reply.accept(new Response.NotServed(obstacle));
+        reply.accept(new Response.NotServed(obstacle, router.view().epoch()));
       }
     }
   }

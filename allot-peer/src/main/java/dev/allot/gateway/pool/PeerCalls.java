@@ -27,8 +27,7 @@ public final class PeerCalls {
   private final Membership membership;
   private final CharterEditor editor;
 
-  public PeerCalls(
-      Loop loop, WholeViews whole, Membership membership, CharterEditor editor) {
+  public PeerCalls(Loop loop, WholeViews whole, Membership membership, CharterEditor editor) {
     this.loop = loop;
     this.whole = whole;
     this.membership = membership;
@@ -63,7 +62,9 @@ public final class PeerCalls {
   /** Declares a disk lost. Nothing then waits for it, and its peer's cordon and listing end. */
   public void forget(String name, Precondition condition, Reply<Boolean> reply) {
     editor.change(
-        condition.guard((charter, revision) -> whole.then(revision, view -> revision.ok(forgetting(view, name, charter)))),
+        condition.guard(
+            (charter, revision) ->
+                whole.then(revision, view -> revision.ok(forgetting(view, name, charter)))),
         reply.mapping(_ -> true));
   }
 

@@ -11,50 +11,39 @@ import dev.allot.api.ApiError;
 import dev.allot.api.Peers;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskBatch;
-import dev.allot.api.TaskRequest;
+import dev.allot.replication.ReplicationMessage;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.view.Member;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A worker-only peer has only an excerpt of the view, and skips the epochs that leave it alone. */
 class CallsThroughWorkersTest {
   private final Stage stage =
-      new Stage(64, Map.of("a", lane(1)), peers(5, 2), peers(2, 2).asWorkerOnly());
+      new Stage(1, Map.of("a", lane(1)), peers(5, 2), peers(2, 2).asWorkerOnly());
   private final SimulatedHost worker = stage.pool.host(5);
   private final SimulatedHost otherWorker = stage.pool.host(6);
 
   @Test
-  void jobsAreAcceptedByAShardThatOpenedInASkippedEpoch() {
-    stage.pool.stableHosts().forEach(host -> host.machine().disk().setSyncDelayMs(30));
-    for (SimulatedHost host : stage.pool.stableHosts()) {
-      host.machine().crash();
-      long epoch = epochAt(worker);
-      stage.world.runUntil(() -> epochAt(worker) > epoch, 5000);
-      stage.pool.start(stage.pool.add(worker.group()));
-      stage.world.runForMs(2000);
-      assertAcceptsJobs("without-" + host.name());
-      stage.pool.start(host);
-      stage.world.runForMs(20_000);
-      assertAcceptsJobs("with-" + host.name());
-    }
-  }
+  void aJobIsAcceptedByAShardThatOpenedInASkippedEpoch() {
+    long slowUntilMs = stage.world.nowMs() + 1500;
+    stage
+        .world
+        .network()
+        .lose(
+            sent -> sent.body() instanceof ReplicationMessage && stage.world.nowMs() < slowUntilMs);
+    SimulatedHost owner = stage.replicas(0).getFirst();
+    owner.machine().crash();
+    stage.pool.start(owner);
+    stage.world.runForMs(800);
+    stage.pool.start(stage.pool.add(worker.group()));
+    stage.world.runForMs(20_000);
 
-  private static long epochAt(SimulatedHost host) {
-    return requireNonNull(requireNonNull(host.peer()).view()).epoch();
-  }
-
-  private void assertAcceptsJobs(String prefix) {
-    List<TaskRequest> tasks =
-        IntStream.range(0, 20)
-            .mapToObj(number -> prefix + "-" + number)
-            .map(name -> inJob("a", name).withKey(name))
-            .toList();
-    List<Submission> answers =
-        stage.call(worker, (api, reply) -> api.submit(TaskBatch.of(tasks), null, reply));
-    assertThat(answers).allMatch(answer -> answer.status() == Submission.Status.ACCEPTED);
+    TaskBatch job = TaskBatch.of(List.of(inJob("a", "job").withKey("key")));
+    assertThat(stage.<List<Submission>>call(worker, (api, reply) -> api.submit(job, null, reply)))
+        .singleElement()
+        .matches(answer -> answer.status() == Submission.Status.ACCEPTED);
   }
 
   @Test
@@ -91,9 +80,14 @@ class CallsThroughWorkersTest {
   }
 
   private String restartWithoutADisk() {
-    String disk = diskOf(stage.pool.host(4));
+    SimulatedHost lost =
+        stage.replicas(0).stream()
+            .filter(host -> !host.equals(stage.pool.host(0)))
+            .toList()
+            .getFirst();
+    String disk = diskOf(lost);
     stage.pool.stableHosts().forEach(host -> host.machine().crash());
-    stage.pool.stableHosts().subList(0, 4).forEach(stage.pool::start);
+    stage.pool.stableHosts().stream().filter(host -> !host.equals(lost)).forEach(stage.pool::start);
     stage.world.runForMs(60_000);
     return disk;
   }
