@@ -28,8 +28,8 @@ _LINGER_S = 2
 _CHUNK_S = 0.2
 _CHUNK_PER_START = 8
 _LONGEST_CHUNK_S = 5.0
-# With one more of the largest size, these still fit the output that a peer keeps.
-_CHUNK_OUTCOME_BYTES = 250_000
+# Printed twice, and with one more of the largest size, these fit the output that a peer keeps.
+_CHUNK_OUTCOME_BYTES = 140_000
 # Each call's copy of its globals refers to itself, so only a collection frees it.
 _GARBAGE_BYTES = 1_000_000
 
@@ -92,19 +92,21 @@ def _raised(error: BaseException, text: str, definitions: list[type]) -> _Outcom
 class _Cutoff:
     """Ends a chunk early, so that its other calls need not wait behind a long one.
 
-    When its time is up, it prints how many calls have begun. The caller sends the rest again.
+    When its time is up, it prints the outcomes before the last call that has begun. The caller
+    need not wait for those either, and sends the calls after that one again.
     """
 
     def __init__(self, reply: BinaryIO) -> None:
         self._reply = reply
         self._lock = threading.Lock()
         self._begun = 0
+        self._earlier: list[_Outcome] = []
         self._timer: threading.Timer | None = None
         self._is_over = False
         self._began_at = time.monotonic()
         self._seconds = _CHUNK_S
 
-    def admits_another(self) -> bool:
+    def admits_another(self, outcomes: list[_Outcome]) -> bool:
         if not self._begun:
             start_s = time.process_time()
             self._seconds = min(max(_CHUNK_S, _CHUNK_PER_START * start_s), _LONGEST_CHUNK_S)
@@ -112,13 +114,17 @@ class _Cutoff:
             self._timer = _after(self._seconds, self._close)
             return True
         with self._lock:
-            self._begun += not self._is_over
+            if not self._is_over:
+                self._begun += 1
+                self._earlier.append(outcomes[-1])
             return not self._is_over
 
     def _close(self) -> None:
         with self._lock:
             self._is_over = True
-            os.write(self._reply.fileno(), b"%d;" % self._begun)
+        text = binascii.b2a_base64(_pack_outcomes(self._earlier, 0, None), newline=False) + b";"
+        while text:
+            text = text[os.write(self._reply.fileno(), text) :]
 
     def end(self) -> int:
         """Returns how many such calls would surely fit a chunk."""
@@ -146,7 +152,7 @@ def _call_each(items: list[memoryview], cutoff: _Cutoff | None) -> list[_Outcome
             failure, value = _not_loaded(error)
         if not items:
             call.release()
-        if cutoff and not cutoff.admits_another():
+        if cutoff and not cutoff.admits_another(outcomes):
             break
         if loaded:
             failure, value = _call(*loaded)
@@ -205,9 +211,14 @@ def serve(version: str, key: str, parcel: bytes, stem: str | None) -> int:
 
 
 def _after(seconds: float, function: Any, *args: object) -> threading.Timer:
+    import _signal  # type: ignore[import-not-found]
+
     timer = threading.Timer(seconds, function, args)
     timer.daemon = True
+    # Or else its thread would take a signal that the call blocks.
+    mask = _signal.pthread_sigmask(_signal.SIG_SETMASK, _signal.valid_signals())
     timer.start()
+    _signal.pthread_sigmask(_signal.SIG_SETMASK, mask)
     return timer
 
 

@@ -158,6 +158,13 @@ class Caller:
         return str(self._folder / key.replace("/", "_")) if self._folder else None
 
 
+def early_outcomes(task_id: str, printed: bytes, calls: Sequence[PickledCall]) -> list[Outcome]:
+    """Those that a chunk printed when its time was up."""
+    _, *items = _parcel.unpack(base64.b64decode(printed), None)
+    each = zip(items[::2], items[1::2], (call.head.definitions for call in calls), strict=False)
+    return [_load(f"task {task_id}", *one) for one in each]
+
+
 def _own_import_path() -> str:
     """Where this program finds modules besides its Python's own, such as the script's folder."""
     folders = (Path(entry).absolute() for entry in sys.path)

@@ -11,6 +11,7 @@ import gc
 import marshal
 import os
 import pickle
+import site
 import struct
 import sys
 import threading
@@ -22,6 +23,7 @@ from allot._callee import serve
 
 _PR_SET_DUMPABLE = 4
 _PR_SET_CHILD_SUBREAPER = 36
+_KEYCTL_DESCRIBE, _KEYCTL_READ, _SESSION_KEYRING = 6, 11, -3
 _STREAMS = 3
 _RESTARTED = b"ALLOT_SERVER_RESTARTED_NS"
 # A file that changed this shortly before the interpreter began may be newer than what it read.
@@ -67,17 +69,28 @@ def _stamp(path: str | bytes) -> tuple[int, int]:
     return status.st_ino, status.st_ctime_ns
 
 
+class _Misses(dict[str, Any]):
+    """As the last finder, it learns of each module that was looked for in vain, and where."""
+
+    def find_spec(self, name: str, path: Any = None, _target: object = None) -> None:
+        self[name] = path or ()
+
+
 class _Sources:
     """The files that this interpreter has loaded, and the folders where it looked for them."""
 
-    def __init__(self, began_ns: int) -> None:
+    def __init__(self, began_ns: int, misses: _Misses) -> None:
         modules = [vars(each) for each in list(sys.modules.values()) if hasattr(each, "__dict__")]
         self._names = {name.partition(".")[0] for name in sys.modules}
-        self._names |= {"sitecustomize", "usercustomize"}
-        self._folders = {each or ".": _stamp(each or ".") for each in sys.path}
+        self._names |= {"sitecustomize", "usercustomize", *(n.rpartition(".")[2] for n in misses)}
+        folders = set(sys.path).union(*misses.values())
+        if site.ENABLE_USER_SITE:
+            # It is not on the path until the first `pip install --user` has made it.
+            folders.add(site.getusersitepackages())
+        self._folders = {each or ".": _stamp(each or ".") for each in folders}
         self._entries = {folder: self._list(folder) for folder in self._folders}
         files = {sys.executable, f"{sys.prefix}/pyvenv.cfg", *(m.get("__file__") for m in modules)}
-        files |= {getattr(module.get("__loader__"), "archive", None) for module in modules}
+        files |= {getattr(finder, "archive", None) for finder in sys.path_importer_cache.values()}
         files |= {f"{f}/{n}" for f in self._entries for n in self._entries[f] if n.endswith(".pth")}
         self._files = b"\0".join(os.fsencode(file) for file in files if isinstance(file, str))
         self._stamps = self._stamp_files()
@@ -128,13 +141,15 @@ class _Server:
         self._socket = _socket.socket(fileno=connection)
         self._control_bytes = _socket.CMSG_SPACE(4 * _STREAMS)
         os.set_inheritable(connection, False)
+        sys.meta_path.append(misses := _Misses())
         for name in modules:
             try:
                 __import__(name)
             except Exception:
                 traceback.print_exc()
         _flush()
-        self._sources = _Sources(began_ns)
+        sys.meta_path.remove(misses)
+        self._sources = _Sources(began_ns, misses)
         self.libc = ctypes.PyDLL(None)
         self.libc.fflush(None)
         self.libc.prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
@@ -142,8 +157,24 @@ class _Server:
         self.libc.prctl(_PR_SET_DUMPABLE, 0, 0, 0, 0)
         # A signal to all of the task's processes is for the call alone.
         _signal.pthread_sigmask(_signal.SIG_SETMASK, _signal.valid_signals())
+        self._buffer = ctypes.create_string_buffer(256)
+        self._keyctl, self._ioprio_get = (250, 252) if os.uname().machine == "x86_64" else (219, 31)
+        self._first_inheritance = self._inheritance()
         # A collection in a child would copy each page that it looks at.
         gc.freeze()
+
+    def _inheritance(self) -> list[object]:
+        """What the next call would get from the kernel, and an earlier one may change."""
+        found: list[object] = [os.sched_getaffinity(0), os.sched_getscheduler(0), os.nice(0)]
+        found.append(self.libc.syscall(self._ioprio_get, 1, 0))
+        for query in _KEYCTL_DESCRIBE, _KEYCTL_READ:
+            size = self.libc.syscall(self._keyctl, query, _SESSION_KEYRING, self._buffer, 256)
+            found += size, self._buffer[:size]
+        for name in "self/limits", "sysvipc/msg", "sysvipc/sem", "sysvipc/shm":
+            with contextlib.suppress(OSError):
+                found.append(os.read(file := os.open(f"/proc/{name}", os.O_RDONLY), 2048))
+                os.close(file)
+        return found
 
     def fork(self) -> bool:
         """Returns False in the child, and True in the server once the child's task has ended."""
@@ -168,7 +199,7 @@ class _Server:
                 signal.signal(-code, signal.SIG_DFL)
             os.kill(os.getpid(), -code)
             signal.pthread_sigmask(signal.SIG_UNBLOCK, [-code])
-        if code < 0 or _has_children():
+        if code < 0 or _has_children() or self._inheritance() != self._first_inheritance:
             os._exit(code)
         while signal.sigtimedwait(signal.sigpending(), 0):
             pass

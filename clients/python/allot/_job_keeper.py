@@ -22,11 +22,14 @@ class JobKeeper:
         job: str,
         lock: threading.Condition,
         is_hurried: Callable[[], bool],
+        on_open: Callable[[], None],
     ) -> None:
         self._client = client
         self._lane = lane
         self._job = job
         self._is_hurried = is_hurried
+        self._lock = lock
+        self._on_open = on_open
         self._has_failed = False
         self._must_abandon = False
         self._wants_open = False
@@ -37,7 +40,11 @@ class JobKeeper:
     @property
     def is_behind(self) -> bool:
         """Whether the pool may take the job for whole, though it is not."""
-        return self._must_abandon or (self._wants_open and self._open_part is None)
+        return self._must_abandon or self.is_opening
+
+    @property
+    def is_opening(self) -> bool:
+        return self._wants_open and self._open_part is None
 
     def fail(self) -> None:
         """The pool will never have one of the calls, so no follower of the job may run."""
@@ -73,7 +80,9 @@ class JobKeeper:
 
     def _open(self) -> None:
         self._declare(part := secrets.token_hex(8), last=False)
-        self._open_part = part
+        with self._lock:
+            self._open_part = part
+            self._on_open()
 
     def _declare(self, part: str, *, last: bool) -> None:
         verb = "closed" if last else "kept open"

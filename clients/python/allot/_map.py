@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from allot._call_pickle import PickledCall, RowPickler
-from allot._caller import ChunkOutcome, unpicklable
+from allot._caller import ChunkOutcome, Outcome, early_outcomes, unpicklable
 from allot._tracker import TaskFuture, Tracker
 from allot.client import Client
 from allot.model import AllotError
@@ -35,6 +35,13 @@ class _Chunk:
     calls: list[PickledCall]
     count: int
     rest: list["_Chunk"] = field(default_factory=list)
+    # The outcomes before a long call, which come while that runs.
+    early: list[Outcome] = field(default_factory=list)
+    has_news: threading.Event = field(default_factory=threading.Event)
+
+    def __post_init__(self) -> None:
+        has_news = self.has_news
+        self.future.add_done_callback(lambda _: has_news.set())
 
 
 class Map:
@@ -149,31 +156,45 @@ class Map:
 
     def _look_at(self, chunk: _Chunk, task_id: str) -> None:
         with suppress(AllotError):
-            begun, said, _ = self._client._piece(task_id, None, "stdout", 0).data.partition(b";")
+            text, said, _ = self._client._piece(task_id, None, "stdout", 0).data.partition(b";")
+            # Loading may import, so it holds no lock.
+            early = early_outcomes(task_id, text, chunk.calls) if said else []
             with self._lock:
-                if said and begun.isdigit() and chunk in self._watched and not self._cancelled:
+                if said and chunk in self._watched and not self._cancelled:
                     self._watched.remove(chunk)
-                    self._hand_on(chunk, int(begun), int(begun) // 2)
+                    self._hand_on(chunk, begun := len(early) + 1, begun // 2)
+                    chunk.early = early
+                    chunk.has_news.set()
 
     def _values(self, deadline: float | None) -> Iterator[Any]:
         try:
-            while self._unread:
-                chunk = self._unread.popleft()
-                outcome = chunk.future.result(deadline and deadline - time.monotonic())
-                self._finish(chunk)
-                if len(outcome.each) < chunk.count:
-                    raise AllotError("task_failed", "the rest of a chunk could not be sent")
-                self._unread.extendleft(reversed(chunk.rest))
-                for value, error in outcome.each[: chunk.count]:
-                    if error is not None:
-                        raise error
-                    yield value
+            for value, error in self._outcomes(deadline):
+                if error is not None:
+                    raise error
+                yield value
         finally:
             with self._lock:
                 self._cancelled = True
                 unfinished = list(self._unfinished)
             for chunk in unfinished:
                 chunk.future.cancel()
+
+    def _outcomes(self, deadline: float | None) -> Iterator[Outcome]:
+        # A later attempt can stop sooner, and so hand on calls whose outcomes came early.
+        given = start = 0
+        while self._unread:
+            chunk = self._unread.popleft()
+            chunk.has_news.wait(deadline and deadline - time.monotonic())
+            yield from (new := chunk.early[given - start :])
+            given += len(new)
+            outcome = chunk.future.result(deadline and deadline - time.monotonic())
+            self._finish(chunk)
+            if len(outcome.each) < chunk.count:
+                raise AllotError("task_failed", "the rest of a chunk could not be sent")
+            self._unread.extendleft(reversed(chunk.rest))
+            yield from (new := outcome.each[given - start : chunk.count])
+            given += len(new)
+            start += chunk.count
 
 
 def _split(calls: list[PickledCall], most: int) -> Iterator[list[PickledCall]]:

@@ -100,7 +100,9 @@ class Tracker:
         self._settling = threading.RLock()
         self._lock = lock = threading.Condition()
         self._sender = Crew(lock, self._take_batch, self._send)
-        self._keeper = JobKeeper(self._hasty, lane, job, lock, lambda: self._cancels_all)
+        self._keeper = JobKeeper(
+            self._hasty, lane, job, lock, lambda: self._cancels_all, self._sender.wake
+        )
         self._collector = Crew(lock, lambda: bool(self._open), self._collect)
         self._waiter = Crew(lock, lambda: first_of(self._lone), self._await_lone)
         self._fetchers = Crew(lock, lambda: first_of(self._to_fetch), self._finish, _FETCH_THREADS)
@@ -227,7 +229,8 @@ class Tracker:
             self._caller.clean_up(entry.call, entry.result.attempts if entry.result else 0)
 
     def _take_batch(self) -> list[_Entry]:
-        return list(islice(self._unsent.values(), _BATCH))
+        # If the program died with chunks in a closed job, that would succeed without their rests.
+        return [] if self._keeper.is_opening else list(islice(self._unsent.values(), _BATCH))
 
     def _send(self, batch: list[_Entry]) -> bool:
         """Returns False if the pool cannot take them all now."""

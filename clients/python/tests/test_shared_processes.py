@@ -1,22 +1,27 @@
 """Calls that share a warm interpreter, or a chunk of a `map`, still have nothing of each other."""
 
+import ctypes
 import dataclasses
 import importlib.util
 import itertools
 import os
+import platform
 import random
+import resource
 import signal
 import subprocess
 import sys
 import tempfile
 import time
 import unittest
+import zipfile
 from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
-from allot import AllotError, Executor, Result, TaskRequest
+from allot import AllotError, Client, Executor, Result, TaskRequest
 from tests.local_pool import PoolTestCase
 from tests.test_executor import PATIENCE_S, id_of, wait_until
 
@@ -95,6 +100,65 @@ class WarmInterpreterTest(SharingTestCase):
             self.assertEqual(task_id, id_of(future))
             draws.add(drawn)
         self.assertEqual(len(draws), 8)
+
+    def test_what_a_call_does_to_its_interpreter_reaches_no_later_one(self) -> None:
+        x86 = platform.machine() == "x86_64"
+        add_key, keyctl, set_io, get_io = (248, 250, 251, 252) if x86 else (217, 219, 30, 31)
+
+        def syscall(*arguments: Any) -> Any:
+            return ctypes.CDLL(None).syscall(*arguments)
+
+        def look() -> Any:
+            turns = os.sched_getaffinity(0), os.sched_getscheduler(0), syscall(get_io, 1, 0)
+            key = syscall(keyctl, 10, -3, b"user", b"left", 0)
+            queues = Path("/proc/sysvipc/msg").read_text()
+            return turns, key, queues, resource.getrlimit(resource.RLIMIT_NOFILE)
+
+        changes: dict[str, Any] = {
+            "ulimit": lambda: resource.prlimit(os.getppid(), resource.RLIMIT_NOFILE, (4, 4)),
+            "cores": lambda: os.sched_setaffinity(os.getppid(), [min(os.sched_getaffinity(0))]),
+            "policy": lambda: os.sched_setscheduler(os.getppid(), os.SCHED_IDLE, os.sched_param(0)),
+            "disk": lambda: syscall(set_io, 1, os.getppid(), 3 << 13),
+            "key": lambda: syscall(add_key, b"user", b"left", b"x", 1, -3),
+            "queue": lambda: ctypes.CDLL(None).msgget(77, 0o1600),
+            "kill": lambda: os.kill(os.getppid(), signal.SIGKILL),
+        }
+        for name, change in changes.items():
+            with self.subTest(name):
+                executor = self.warm(env={"CHANGE": name})
+                before = executor.submit(look).result(PATIENCE_S)
+                error = executor.submit(change).exception(PATIENCE_S)
+                self.assertEqual(error is not None, name == "kill", error)
+                after = [executor.submit(look).result(PATIENCE_S) for _ in range(8)]
+                self.assertEqual(after, [before] * 8)
+
+    def test_a_module_that_was_missing_is_found_once_it_is_there(self) -> None:
+        def read() -> list[int]:
+            return [__import__(name).version for name in ("package", "plain", "zipped")]
+
+        def write_zip(version: int) -> None:
+            with zipfile.ZipFile(self.scratch / "code.zip", "w") as archive:
+                archive.writestr("zipped.py", f"version = {version}" + " " * version)
+
+        optional = "try:\n from {} import version\nexcept ImportError:\n version = 0"
+        (self.scratch / "package").mkdir(0o755)
+        (self.scratch / "package/__init__.py").write_text(optional.format(".inner"))
+        (self.scratch / "plain.py").write_text(optional.format("outer"))
+        write_zip(0)
+        path = f"{self.scratch}:{self.scratch}/code.zip"
+        env = {"PYTHONPATH": path, "PYTHONDONTWRITEBYTECODE": "1"}
+        executor = self.warm(env=env, preload=["package", "plain"])
+        for step, name in enumerate(["package/inner.py", "outer.py", None], 1):
+            time.sleep(2.1)
+            for _ in range(8):
+                executor.submit(read).result(PATIENCE_S)
+            if name:
+                (self.scratch / name).write_text("version = 10")
+            else:
+                write_zip(10)
+            with self.subTest(name):
+                found = [executor.submit(read).result(PATIENCE_S) for _ in range(4)]
+                self.assertEqual([each[step - 1] for each in found], [10] * 4)
 
     def test_a_module_that_has_changed_is_loaded_anew(self) -> None:
         def read() -> list[int]:
@@ -241,6 +305,55 @@ class ChunksTest(SharingTestCase):
         executor.shutdown(wait=False)
         self.assertEqual(list(values), list(range(320)))
         self.assertEqual(self.client.output(str(sent.id)), b"320\n")
+
+    def test_the_values_before_a_long_call_do_not_wait_for_it(self) -> None:
+        def nap(number: int) -> int:
+            time.sleep(600 * (number == 2))
+            return number
+
+        values = self.executor().map(nap, range(100), timeout=PATIENCE_S)
+        self.assertEqual(list(itertools.islice(values, 2)), [0, 1])
+
+    def test_no_value_comes_twice_if_a_later_attempt_stops_sooner(self) -> None:
+        def nap(folder: Path, number: int) -> int:
+            again = (folder / str(number)).exists()
+            (folder / str(number)).touch()
+            time.sleep({(3, False): 600, (0, True): 1}.get((number, again), 0))
+            return number
+
+        executor = self.executor(requeueable=True)
+        values = executor.map(partial(nap, self.scratch), range(160), timeout=PATIENCE_S)
+        first = list(itertools.islice(values, 3))
+        wait_until(lambda: len([*self.scratch.iterdir()]) == 160)
+        wait_until(lambda: self.client.jobs(job=executor.job)[0].unfinished == 1)
+        [task] = self.client.tasks(job=executor.job, state="running")
+        self.client.requeue(task.id)
+        self.assertEqual([*first, *values], list(range(160)))
+
+    def test_a_signal_that_a_call_blocks_waits_for_it(self) -> None:
+        def catch(number: int) -> int:
+            signal.pthread_sigmask(signal.SIG_BLOCK, [number])
+            os.kill(os.getpid(), number)
+            return signal.sigwait([number])
+
+        numbers = [int(signal.SIGUSR1)] * 40
+        self.assertEqual(list(self.executor().map(catch, numbers)), numbers)
+
+    def test_no_chunk_is_stored_before_its_job_is_open(self) -> None:
+        """Or else the job would succeed without the chunks' rests, if the program died."""
+        declare, stored = Client._declare_part, []
+
+        def slowly(client: Client, *arguments: Any, last: bool) -> None:
+            if not last:
+                time.sleep(1)
+                stored.append(self.tasks_of(executor))
+            declare(client, *arguments, last=last)
+
+        executor = self.executor()
+        with mock.patch.object(Client, "_declare_part", slowly):
+            self.assertEqual(list(executor.map(abs, range(40))), list(range(40)))
+            executor.shutdown()
+        self.assertEqual(stored, [0])
 
     def test_a_map_that_is_dropped_cancels_its_calls_and_their_followers(self) -> None:
         executor = self.executor()
