@@ -74,6 +74,6 @@ Three peers and the commands of a checkout shared two cores of a host whose load
 
 Sending the 20,000 took 11 s, as each element carries its own copy of the script and variables. Running the 1,000 took 21 s. Listings read every waiting element only to fold them into one line, so that is where the headroom is: a shard could answer for a whole queue at once.
 
-## The outage trial has not passed whole
+## The outage trial did not pass at first
 
-It kills every peer for 45 s. In one run submitit, Parsl and Snakemake gave the right answer, and batchtools an error. Dask failed an assertion of its own while closing its cluster, probably over a job whose `sbatch` had failed, and the trial now passes over that. In the next run, beside a second pool on the overloaded host, one tool's job had not begun after 120 s, before any peer was killed. We do not know which or why. The trial now says which.
+It kills every peer for 45 s. In one run submitit, Parsl and Snakemake gave the right answer, and batchtools an error. Dask failed an assertion of its own while closing its cluster, probably over a job whose `sbatch` had failed, and the trial now passes over that. In the next run, beside a second pool on the overloaded host, one tool's job had not begun after 120 s, before any peer was killed. [A later trial](trying-slurm.md) found the likely cause.

@@ -103,7 +103,7 @@ def with_parsl() -> str | None:
         max_workers_per_node=1,
         heartbeat_period=5,
         heartbeat_threshold=30,
-        # By default, Parsl gives up for good if one sbatch takes 10 s, as it can on a busy host.
+        # By default, Parsl gives up for good if sbatch takes over 10 s, as it can on a busy host.
         provider=SlurmProvider(
             walltime=f"00:{MINUTES:02}:00", launcher=SrunLauncher(), cmd_timeout=120
         ),
