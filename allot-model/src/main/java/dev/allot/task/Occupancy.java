@@ -28,11 +28,11 @@ public record Occupancy(float idleSlots, List<Tenancy> slowable, @Nullable Reser
    * @param clearsInMs a guess at when it will fit
    * @param spareMb the memory that it will leave to tasks which can be slowed
    */
-  public record Reserved(Bid bid, long clearsInMs, long spareMb) {
+  public record Reserved(Bid bid, long clearsInMs, long spareMb, int spareSlots) {
     /** Other tasks may backfill the room if they will make way, or should end in time. */
     public boolean admits(Bid other, long limitMb) {
       return isFor(other)
-          || (!other.firm() && other.owed() && clearsInMs != 0 && limitMb <= spareMb)
+          || ((!other.firm() || (other.width() <= spareSlots && other.shape().devices().isEmpty())) && other.owed() && clearsInMs != 0 && limitMb <= spareMb)
           || (other.brief() && 2 * other.usualMs() < clearsInMs);
     }
 
@@ -48,7 +48,7 @@ public record Occupancy(float idleSlots, List<Tenancy> slowable, @Nullable Reser
         slowable,
         reserved == null
             ? null
-            : new Reserved(reserved.bid, reserved.clearsInMs, reserved.spareMb - memoryMb));
+            : new Reserved(reserved.bid, reserved.clearsInMs, reserved.spareMb - memoryMb, reserved.spareSlots - (memoryMb > 0 ? slots : 0)));
   }
 
   /** Whether no reservation keeps such a task out. */

@@ -27,6 +27,7 @@ public final class Ring {
   private final long[] points;
   private final Member[] peers;
   private final long slots;
+  private final int fewestExtras;
   private final long closedSlots;
   private final Set<PeerId> slow;
   private final Map<PeerId, Integer> places = new HashMap<>();
@@ -62,6 +63,7 @@ public final class Ring {
       places.put(peers[place].id(), place);
     }
     slots = Arrays.stream(peers).mapToLong(Member::slots).sum();
+    fewestExtras = Arrays.stream(peers).mapToInt(Ring::extras).min().orElse(0);
     closedSlots = members.stream().mapToLong(Member::slots).sum() - slots;
     slow =
         sidelined.size() <= ShardTable.mostSidelined(peers.length)
@@ -127,6 +129,15 @@ public final class Ring {
     return fits.computeIfAbsent(shape, this::measure);
   }
 
+  /** Whether the peer has something that not all have, and that such a task can do without. */
+  public boolean wastedOn(Shape shape, Member peer) {
+    return extras(peer) > Math.max(fewestExtras, shape.labels().size() + shape.devices().size());
+  }
+
+  private static int extras(Member peer) {
+    return peer.labels().size() + peer.devices().size();
+  }
+
   private Fit measure(Shape shape) {
     BitSet fitting = new BitSet();
     Map<SlotSet.Packing, BitSet> uneven = new LinkedHashMap<>();
@@ -137,9 +148,9 @@ public final class Ring {
         fitting.set(place);
         fittingSlots += peers[place].slots();
         width = Math.min(width, shape.slotsOn(peers[place]));
-        SlotSet.Packing packing =
-            new SlotSet.Packing(shape.slotsOn(peers[place]), peers[place].slots());
-        if (packing.leftOver() > 0) {
+        int here = shape.slotsOn(peers[place]);
+        if (peers[place].slots() % here > 0) {
+          SlotSet.Packing packing = SlotSet.Packing.of(here, peers[place].slots());
           uneven.computeIfAbsent(packing, _ -> new BitSet()).set(place);
         }
       }

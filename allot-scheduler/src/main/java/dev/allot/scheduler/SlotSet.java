@@ -13,23 +13,23 @@ import java.util.Map;
  * @param uneven the places at which slots are left over, by what fills the others
  */
 public record SlotSet(BitSet places, Map<Packing, BitSet> uneven) {
-  /** Tasks of one width on a peer of so many slots. */
-  public record Packing(int width, int slots) {
-    int leftOver() {
-      return slots % width;
+  /** Tasks of these widths on a peer of so many slots, and the fewest that they can leave over. */
+  public record Packing(BitSet widths, int slots, int leftOver) {
+    static Packing of(int width, int slots) {
+      BitSet widths = new BitSet();
+      widths.set(width);
+      return new Packing(widths, slots, slots % width);
     }
 
-    /** A width that fills at least as much of the peer as any mix of the two. */
     Packing with(Packing other) {
-      if (other.outfills(width)) {
-        return other;
+      BitSet all = (BitSet) widths.clone();
+      all.or(other.widths);
+      BitSet sums = new BitSet();
+      for (int sum = 0; sum <= slots; sum = sums.nextSetBit(sum + 1)) {
+        int before = sum;
+        all.stream().forEach(width -> sums.set(before + width));
       }
-      return outfills(other.width) ? this : new Packing(IntMath.gcd(width, other.width), slots);
-    }
-
-    /** Whether a task of that width leaves no room for these or for its like, and fills no more. */
-    private boolean outfills(int lone) {
-      return lone + Math.min(lone, width) > slots && lone <= slots - leftOver();
+      return new Packing(all, slots, slots - sums.previousSetBit(slots));
     }
   }
 
@@ -47,16 +47,20 @@ public record SlotSet(BitSet places, Map<Packing, BitSet> uneven) {
   }
 
   public long count(Ring ring) {
-    long count = places.stream().mapToLong(place -> ring.at(place).slots()).sum();
+    return places.stream().mapToLong(place -> ring.at(place).slots()).sum() - leftOver();
+  }
+
+  private long leftOver() {
+    long count = 0;
     for (Map.Entry<Packing, BitSet> each : uneven.entrySet()) {
-      count -= (long) each.getKey().leftOver() * each.getValue().cardinality();
+      count += (long) each.getKey().leftOver() * each.getValue().cardinality();
     }
     return count;
   }
 
   /** Whether its tasks, mixed with the other's, fill no slot that those alone could not. */
   public boolean within(SlotSet other) {
-    return without(places, other.places).isEmpty() && (other.even() || union(other).equals(other));
+    return without(places, other.places).isEmpty() && (other.even() || union(other).leftOver() == other.leftOver());
   }
 
   public SlotSet union(SlotSet other) {

@@ -1,4 +1,5 @@
 package dev.allot.worker;
+import dev.allot.task.X;
 
 import com.google.common.base.Functions;
 import com.google.common.collect.Maps;
@@ -121,12 +122,17 @@ final class Banker {
     long roomMb = memoryMb.getAsLong();
     for (Tenant task : tasks) {
       boolean squeezed = task.settled() && squeezable.test(task) && !overdue.contains(task);
-      roomMb -= squeezed ? withHeadroomMb(task) : task.limitMb();
+      roomMb -= squeezed ? squeezedMb(task) : task.limitMb();
     }
     return roomMb;
   }
 
   /** What a task counts for if it is squeezed. */
+  static long squeezedMb(Tenant task) {
+    long heldMb = task.heldMb();
+    return X.on("head") ? Math.min(task.limitMb(), heldMb + heldMb / HEADROOM_PARTS) : withHeadroomMb(task);
+  }
+
   static long withHeadroomMb(Tenant task) {
     return Math.min(task.limitMb(), task.heldMb() + task.limitMb() / HEADROOM_PARTS);
   }

@@ -1,4 +1,5 @@
 package dev.allot.worker;
+import dev.allot.task.X;
 
 import dev.allot.env.Loop;
 import dev.allot.task.Bid;
@@ -66,6 +67,9 @@ final class PeerRoom {
   private final Clearing clearing;
   private final Set<Tenant> tasks = new LinkedHashSet<>();
 
+  /** Those that came while room was being gathered, and so should be the last to leave. */
+  private final Set<Tenant> latecomers = new LinkedHashSet<>();
+
   /** Those of the tasks that have not been paused. */
   private int busySlots;
 
@@ -82,6 +86,8 @@ final class PeerRoom {
   private boolean anySlowed;
   private @Nullable Prospect awaited;
   private long awaitedUntilMs;
+  private @Nullable Prospect gatheredFor;
+  private long lingersMs;
   private int keptFor = NO_LENDER;
   private long keptUntilMs;
 
@@ -152,6 +158,9 @@ final class PeerRoom {
       return;
     }
     if (before == null || before.lane() == task.lane() || task.bid().overrules(before.bid())) {
+      if (before == null) {
+ latecomers.clear();
+}
       awaited = task;
       awaitedUntilMs = loop.nowMs() + RESERVED_MS;
     }
@@ -189,6 +198,13 @@ final class PeerRoom {
     busySlots += task.slots();
     devices.add(task);
     banker.add(task);
+    if (awaited != null) {
+ latecomers.add(task);
+}
+    if (awaited() != null && awaited.alike(task) && awaited.bid().blocked()) {
+      gatheredFor = awaited;
+      lingersMs = Math.max(lingersMs, (long) Math.min(X.v("ling", 0) * 1000, awaited.bid().gatheringMs() / X.v("ldiv", 2)));
+    }
     if (awaited != null
         && awaited.alike(task)
         && (awaited.bid().slots() <= task.slots() || forecast(awaited).clearsInMs() < 0)) {
@@ -216,6 +232,7 @@ final class PeerRoom {
       busySlots -= task.paused() ? 0 : task.slots();
       givenSlots -= task.paused() ? 0 : task.slots() * task.speed();
       firmSlots -= firm.remove(task) ? task.slots() : 0;
+      latecomers.remove(task);
       banker.remove(task);
       growth.forget(task);
       clearing.ended(task);
@@ -295,6 +312,12 @@ final class PeerRoom {
     if (keeps) {
       keptFor = ended.lane();
       keptUntilMs = loop.nowMs() + KEPT_MS;
+      if (gatheredFor != null && gatheredFor.alike(ended) && (awaited() == null || !awaited.bid().blocked()) && lingersMs > 0) {
+        Bid b = gatheredFor.bid();
+        awaited = new Prospect(new Bid(b.lane(), b.shape(), -10_000, 0, b.width(), b.width(), b.firm(), false, b.usualMs()), gatheredFor.slots(), gatheredFor.limitMb());
+        awaitedUntilMs = loop.nowMs() + lingersMs;
+        latecomers.clear();
+      }
     }
     return new Offer.Terms(
         ended.lane(), keeps ? ended.slots() : 0, 0, waiter(), occupancy(anySlowed));
@@ -380,13 +403,16 @@ final class PeerRoom {
       return null;
     }
     if (clearing.isFor(task.lane(), tasks)) {
-      return new Occupancy.Reserved(task.bid(), 0, 0);
+      return new Occupancy.Reserved(task.bid(), 0, 0, 0);
     }
     long spareMb = memoryMb.getAsLong() - task.limitMb();
+    int spareSlots = X.on("leaves") ? slots - task.slots() : 0;
     for (Tenant other : tasks) {
-      spareMb -= other.firm() && !other.alike(task) ? 0 : countedMb(other, task);
+      boolean stays = other.alike(task) || (X.on("leaves") && latecomers.contains(other));
+      spareMb -= stays || !other.firm() ? countedMb(other, task) : 0;
+      spareSlots -= stays && other.firm() ? other.slots() : 0;
     }
-    return new Occupancy.Reserved(task.bid(), forecast(task).clearsInMs(), spareMb);
+    return new Occupancy.Reserved(task.bid(), forecast(task).clearsInMs(), spareMb, spareSlots);
   }
 
   private Occupancy occupancy(boolean withTenants) {
@@ -425,7 +451,7 @@ final class PeerRoom {
   }
 
   private static long leastMb(Tenant task) {
-    return task.firm() || !task.settled() ? task.limitMb() : Banker.withHeadroomMb(task);
+    return task.firm() || !task.settled() ? task.limitMb() : Banker.squeezedMb(task);
   }
 
   private RoomForecast forecast(Tenant awaited) {
@@ -440,7 +466,7 @@ final class PeerRoom {
 
   private long countedMb(Tenant task, Tenant newcomer) {
     boolean squeezed = task.settled() && yieldsMemory(task, newcomer);
-    return squeezed ? Banker.withHeadroomMb(task) : task.limitMb();
+    return squeezed ? Banker.squeezedMb(task) : task.limitMb();
   }
 
   /** Such a task counts only for what it holds, and may have to wait if it grows. */

@@ -184,7 +184,7 @@ public final class BudgetedPart {
           || line.shape().slotsOn(worker) > 1
           || !offer.terms().occupancy().admits(bid, worker)
           || (pool.dues().contested(place) && !pool.dues().prefers(line.shape(), place))
-          || shuns(line, worker)) {
+          || awaitsNews(line, worker) || shuns(line, worker)) {
         break;
       }
       line.grant(
@@ -204,7 +204,7 @@ public final class BudgetedPart {
 
       RingCalls.Target target =
           covered(line)
-              ? calls.find(line, maySlow(line, now), worker -> !shuns(line, worker), loop.nowMs())
+              ? calls.find(line, maySlow(line, now), worker -> !shuns(line, worker) && !awaitsNews(line, worker), loop.nowMs())
               : null;
       if (target == null) {
         index++;
@@ -481,6 +481,13 @@ public final class BudgetedPart {
 
   private boolean covered(Shape shape) {
     return Budgets.cover(shape, pool.ring().fit(shape), pool.settings(lane));
+  }
+
+  /** A lane that needs the peer may have woken with this one. */
+  private boolean awaitsNews(Backlog.Line line, Member worker) {
+    return loop.nowMs() - wokeAtMs < PoolPicture.NEWS_MS
+        && meter.claimedSlots() + line.tasks() > Budgets.spare(sure(line.shape()), pool.settings(lane))
+        && pool.ring().wastedOn(line.shape(), worker);
   }
 
   private boolean shuns(Backlog.Line line, Member worker) {

@@ -1,4 +1,5 @@
 package dev.allot.scheduler.budget;
+import dev.allot.task.X;
 
 import dev.allot.env.PeerId;
 import dev.allot.meter.Meter;
@@ -37,6 +38,7 @@ final class RingCalls {
   private final Map<PeerId, Long> refusedUntilMs = new HashMap<>();
   private long calledUntilMs = Long.MIN_VALUE;
   private int sent;
+  private int lastPlace;
   private int refusals;
   private boolean ownPlacesFull;
 
@@ -95,12 +97,14 @@ final class RingCalls {
     if (!nearFirst) {
       // A labelled peer is kept for those who need it.
       Predicate<Member> unlabelled = each -> each.labels().isEmpty() || !shape.labels().isEmpty();
-      peer = pool.vacancies().find(first, shape, even.and(unlabelled));
+      boolean packs = X.on("pack") && !line.near() && sent > 0;
+      peer = pool.vacancies().find(packs ? lastPlace % ring.size() : first, shape, (packs ? open : even).and(unlabelled));
       peer = peer != null ? peer : pool.vacancies().find(first, shape, open.and(unlabelled));
       peer = peer != null ? peer : pool.vacancies().find(first, shape, open);
     }
     if (peer != null) {
       pool.vacancies().take(peer, 1);
+ lastPlace = ring.placeOf(peer.id());
       sent++;
       return new Target(peer, pool.full() && maySlow ? Urgency.CALLS : Urgency.PAYS);
     }

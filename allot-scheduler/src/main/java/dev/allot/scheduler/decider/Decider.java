@@ -1,4 +1,5 @@
 package dev.allot.scheduler.decider;
+import dev.allot.task.X;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -106,6 +107,9 @@ final class Decider {
       if (queue.search.answered(PRICES_AWAITED_MS, loop.nowMs())) {
         usePrices(queue, queue.search.end());
       }
+      if (X.on("rs") && order.presses(queue) && loop.nowMs() - queue.search.renewedAtMs > 400) {
+        reserve(queue, queue.search.reserved.stream().limit(order.peersWanted(queue)).toList());
+      }
       if (!order.presses(queue)) {
         queue.search.reset();
         reserve(queue, List.of());
@@ -162,12 +166,20 @@ final class Decider {
           && queue.shape.slotsOn(worker) <= terms.keptSlots()
           && !avoids(queue, worker.id())
           && order.mayStart(queue)
+ && !pool.dues().excludes(queue.shape, pool.ring().placeOf(worker.id()))
           && order.keeps(queue, rival == null ? null : rival.bid())) {
         if (!holds(offer, order.bid(queue), worker)) {
           return reserveFreed(queue, offer);
         }
+        List<PeerId> reserved = List.copyOf(queue.search.reserved);
         grant(queue, worker, offer.serial(), Urgency.INSISTS, shard);
+        if (X.on("rs") && reserved.contains(worker.id())) {
+          reserve(queue, reserved);
+        }
         return offer.less(queue.shape, worker);
+      }
+      if (X.on("ling") && queue.tasks > 0 && rival != null && !rival.bid().blocked() && rival.isFor(order.bid(queue))) {
+        peer.mail.tell(worker.id(), new WorkerMessage.Reserve(rival.bid(), false));
       }
     }
     return offer;
@@ -276,6 +288,7 @@ final class Decider {
       }
     }
     workers.forEach(worker -> peer.mail.tell(worker, new WorkerMessage.Reserve(bid, true)));
+    queue.search.renewedAtMs = loop.nowMs();
     queue.search.reserved.clear();
     queue.search.reserved.addAll(workers);
   }
@@ -360,6 +373,9 @@ final class Decider {
 
   /** Whether no shard would send such a task there now. */
   private boolean avoids(ShapeQueue queue, PeerId worker) {
+    if (order.awaitsNews(queue, pool.peer(worker))) {
+      return true;
+    }
     for (PartState part : tally.parts.values()) {
       if (part.takesGrants(queue) && !part.avoids(worker, loop.nowMs())) {
         return false;

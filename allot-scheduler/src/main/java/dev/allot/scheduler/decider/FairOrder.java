@@ -1,4 +1,5 @@
 package dev.allot.scheduler.decider;
+import dev.allot.task.X;
 
 import dev.allot.env.Loop;
 import dev.allot.scheduler.LaneSettings;
@@ -6,6 +7,7 @@ import dev.allot.scheduler.Scarcity;
 import dev.allot.task.Bid;
 import dev.allot.task.Obstacle;
 import dev.allot.task.Standing;
+import dev.allot.view.Member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -211,7 +213,7 @@ final class FairOrder {
             Math.max(
                 kept,
                 lacks || queue.search.obstacle() == null || queue.search.reserves()
-                    ? queue.width()
+                    ? queue.width() * (X.on("capk") && asker == null ? Math.clamp((long) ((account.due - tally.held) / queue.width()), 1, queue.tasks) : 1)
                     : 0);
       }
     }
@@ -349,6 +351,17 @@ final class FairOrder {
         && roomInCaps(queue) >= queue.width();
   }
 
+  /**
+   * Lanes that wake together each think themselves alone. Until they could have heard of each
+   * other, none borrows what it could not give back.
+   */
+  boolean awaitsNews(ShapeQueue queue, @Nullable Member peer) {
+    return loop.nowMs() - wokeAtMs < PoolPicture.NEWS_MS
+        && tally.claimed > 0
+        && demand > account.sure
+        && ((!queue.fluid() && tally.claimed + queue.width() > account.sure) || (peer != null && pool.ring().wastedOn(queue.shape, peer)));
+  }
+
   boolean barred(ShapeQueue queue) {
     return debt.bars(account.used(), queue.width(), account.due);
   }
@@ -393,7 +406,7 @@ final class FairOrder {
           return LaneAccount.Memory.LONG;
         }
         memory =
-            queue.width() > Math.min(1, account.due) ? LaneAccount.Memory.LONG_IF_AHEAD : memory;
+            queue.width() > 1 || (account.due < 1 && queue.brief()) ? LaneAccount.Memory.LONG_IF_AHEAD : memory;
       }
     }
     return memory;
@@ -411,7 +424,7 @@ final class FairOrder {
         lane,
         queue.shape,
         deadlineMs(queue),
-        queue.search.reserves() ? (float) (loop.nowMs() - queue.search.reservingSinceMs) : 0,
+        queue.search.reserves() && (!X.on("mod") || hasLittleElse() || fitsInDue(queue) || queue.first) ? (float) (loop.nowMs() - queue.search.reservingSinceMs) : 0,
         queue.width(),
         Math.clamp(
             Math.min(Math.round(wanted), queue.tasks * queue.width()),
@@ -430,6 +443,14 @@ final class FairOrder {
   /** Gathering idles slots, so it is done on no more peers than the lane is short of. */
   long peersWanted(ShapeQueue queue) {
     long lacking = (long) Math.ceil((account.due - tally.served) / queue.width() - NEARLY);
+    if (X.on("part2") && tally.queues.stream().anyMatch(other -> other.tasks > 0 && other.priority >= queue.priority && queue.outweighs(other) && other.fit.peers() >= queue.fit.peers())) {
+      // Its narrower tasks can fill the rest of its due at no cost.
+      if (!lacksItsPart(queue)) {
+        return 0;
+      }
+      lacking = Math.min(lacking, (long) ((account.due / tally.queues.size() - queue.held) / queue.width()));
+    }
+    if (X.on("noup") && !queue.first && !account.modest && !fitsInDue(queue) && account.latelyShort < X.v("noup", 0) && tally.claimed > 0) return 0;
     return Math.min(Math.min(queue.tasks, roomInCaps(queue) / queue.width()), Math.max(1, lacking));
   }
 

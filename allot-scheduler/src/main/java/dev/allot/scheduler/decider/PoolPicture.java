@@ -33,7 +33,7 @@ public final class PoolPicture implements LaneReadings {
   private static final double MOST_STRETCH = 1.8;
 
   /** In this time every owner has heard that a lane waits. */
-  private static final long NEWS_MS = 600;
+  public static final long NEWS_MS = 600;
 
   private static final double FAR_AHEAD_MS = 2_500;
 
@@ -97,13 +97,13 @@ public final class PoolPicture implements LaneReadings {
     for (LaneReport report : heard) {
       if (report.lane() < lanes.length) {
         lanes[report.lane()] = report;
-        demand[report.lane()] = (double) report.demand();
+        demand[report.lane()] = (double) (report.demand() - pinnedBeyondLimit(report));
         if (!report.special().isEmpty()) {
           special.put(report.lane(), report.special());
         }
       }
     }
-    Scarcity scarcity = new Scarcity(ring, special, lane -> (long) demand[lane], sureShares());
+    Scarcity scarcity = new Scarcity(ring, special, lane -> lanes[lane].demand(), sureShares());
     double slots = (double) ring.slots();
     dues = scarcity.divide(tree, demand, slots);
     double inUse = heard.stream().mapToDouble(LaneReport::serving).sum();
@@ -127,6 +127,19 @@ public final class PoolPicture implements LaneReadings {
       }
     }
     vacancies = null;
+  }
+
+  /** Each shape keeps to the limit on tasks that are never slowed, but they all share it. */
+  private long pinnedBeyondLimit(LaneReport report) {
+    long all = 0;
+    long limit = sureShares().pinnedSlots(report.lane());
+    for (ShapeDemand part : report.special()) {
+      if (part.shape().pinned()) {
+        all += part.slots();
+        limit = Math.max(limit, part.slots());
+      }
+    }
+    return Math.max(0, all - limit);
   }
 
   private boolean overDue(LaneReport report) {
@@ -170,6 +183,8 @@ public final class PoolPicture implements LaneReadings {
       if (report.evensOut()) {
         lagMs += report.behindMs() * due(report.lane());
         slots += due(report.lane());
+      }
+      if (report.evensOut() || (report.slowed() > Shares.ROUNDING && backlogged(report.lane()))) {
         earliestMs = Math.min(earliestMs, report.behindMs());
       }
     }
@@ -347,6 +362,11 @@ public final class PoolPicture implements LaneReadings {
         && (awaited.get(place) || (!bid.modest() && idleMs < NEWS_MS))
         && !bid.brief()
         && dues.excludes(bid.shape(), place);
+  }
+
+  /** Whether the lane's backlog may run out, and leave it within its sure share. */
+  boolean nearlySure(int lane) {
+    return of(lane).demand() <= 2 * sureShares().of(lane);
   }
 
   public boolean backlogged(int lane) {

@@ -1,4 +1,5 @@
 package dev.allot.scheduler.decider;
+import dev.allot.task.X;
 
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.Shares;
@@ -85,6 +86,7 @@ final class Prices {
         bid.firm() || bid.modest()
             ? width
             : Math.clamp(account.target() - account.used(), least, width);
+    need = X.on("need1") && !bid.firm() && account.behindMs() > LaneAccount.BOUND_MS / 2 ? Math.min(1, need) : need;
     double level =
         bid.modest()
             ? Double.NEGATIVE_INFINITY
@@ -95,6 +97,9 @@ final class Prices {
         supply + occupancy.slowable().stream().mapToDouble(Occupancy.Tenancy::givenSlots).sum();
     boolean stops = bid.firm() && unfirm < width + 0.5 && !occupancy.slowable().isEmpty();
     double surplus = stops ? -LAST_RESORT * peer.slots() : 0;
+    if (X.on("soon") && !bid.blocked() && (bid.firm() || pool.nearlySure(bid.lane())) && width + occupancy.slowable().stream().filter(each -> pool.nearlySure(each.lane())).mapToInt(Occupancy.Tenancy::slots).sum() > unfirm + 0.01) {
+      return -1;
+    }
     for (Occupancy.Tenancy tenants : occupancy.slowable()) {
       double given = tenants.givenSlots();
       double slowed = Math.max(0, tenants.slots() - given);
@@ -119,6 +124,7 @@ final class Prices {
         }
         surplus -= 2 * tenants.widest() + (shuts ? LAST_RESORT * peer.slots() : 0);
       }
+      surplus += X.on("far") && other.behindMs() < pool.commonLagMs() - 5000 ? peer.slots() : 0;
       boolean modest = !pool.backlogged(tenants.lane());
       // Its own count may not have this peer's latest speeds yet.
       double fill = Math.max(other.fill(), given / due - other.behindMs() / LaneAccount.REPAID_MS);
@@ -150,8 +156,9 @@ final class Prices {
   /** The peers that should clear soonest, of those that no earlier deadline has reserved. */
   List<PeerId> toReserve(List<RoomSearch.Quote> quotes, long count) {
     return quotes.stream()
-        .filter(quote -> quote.price().obstacle() != null || bid.firm())
+        .filter(quote -> quote.price().obstacle() != null || bid.firm() || (X.on("rs") && queue.search.reserved.contains(quote.peer().id())))
         .filter(quote -> quote.price().clearsInMs() >= 0 && mayOverrule(quote))
+.filter(quote -> !pool.keptFrom(bid, pool.ring().placeOf(quote.peer().id()), 0))
         .sorted(Comparator.comparingDouble(this::waitMs))
         .limit(Math.min(count, queue.search.reserved.size() + 1L + quotes.size() / ASKED_FOR_EACH))
         .map(quote -> quote.peer().id())
@@ -163,7 +170,7 @@ final class Prices {
     double waitMs = (double) quote.price().clearsInMs();
     return queue.search.reserved.contains(quote.peer().id())
         ? -1 / (1 + waitMs)
-        : waitMs * (needed(quote.peer()) ? 4 : 1);
+        : needed(quote.peer()) ? 4 * waitMs + (X.on("nadd") ? 120_000 : 0) : waitMs;
   }
 
   double worth(RoomSearch.Quote quote) {
@@ -181,7 +188,7 @@ final class Prices {
     if (worth < 0) {
       return Double.NEGATIVE_INFINITY;
     }
-    worth -= labelled(quote.peer()) ? NEEDED / 2 : 0;
+    worth -= pool.ring().wastedOn(queue.shape, quote.peer()) ? NEEDED / 2 : 0;
     return worth - (needed(quote.peer()) ? NEEDED : 0) - (admitted ? 0 : 2 * FREE);
   }
 
@@ -189,12 +196,6 @@ final class Prices {
     Occupancy.Reserved reserved = quote.price().occupancy().reserved();
 
     return reserved == null || reserved.isFor(bid) || bid.overrules(reserved.bid());
-  }
-
-  /** Whether the peer has something that other tasks may come to need, and this one does not. */
-  private boolean labelled(Member peer) {
-    return peer.labels().size() + peer.devices().size()
-        > queue.shape.labels().size() + queue.shape.devices().size();
   }
 
   private boolean needed(Member peer) {

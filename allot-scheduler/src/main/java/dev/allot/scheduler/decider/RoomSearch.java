@@ -32,6 +32,7 @@ final class RoomSearch {
   final Set<PeerId> reserved = new LinkedHashSet<>();
 
   long reservingSinceMs;
+  long renewedAtMs;
 
   /** Until then it is owed the room that one of its tasks has freed. */
   long keptUntilMs;
