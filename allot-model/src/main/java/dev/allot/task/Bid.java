@@ -47,8 +47,13 @@ public record Bid(
         && deadlineMs < other.deadlineMs
         && (width > other.width
             || (modest()
-                ? other.gatheringMs <= PATIENT_MS
+                ? !other.overdue()
                 : deadlineMs < other.deadlineMs - CLEARLY_MS));
+  }
+
+  /** Whether it has gathered room for so long that others must stop passing it. */
+  public boolean overdue() {
+    return gatheringMs > PATIENT_MS;
   }
 
   /** The same, once a peer has had no room for it. */

@@ -26,14 +26,20 @@ public record Occupancy(float idleSlots, List<Tenancy> slowable, @Nullable Reser
    * Room that is being gathered for a bid.
    *
    * @param clearsInMs a guess at when it will fit
-   * @param spareMb the memory that it will leave to tasks which can be slowed
+   * @param spareMb the memory that it will leave to other tasks
+   * @param spareSlots those that it will leave to tasks which cannot be slowed
    */
   public record Reserved(Bid bid, long clearsInMs, long spareMb, int spareSlots) {
+    /** Where tasks take longer on average, some take many times as long. */
+    private static final long BACKFILLS_MS = 4_000;
+
     /** Other tasks may backfill the room if they will make way, or should end in time. */
     public boolean admits(Bid other, long limitMb) {
+      boolean leavesSlots = !other.firm() || (other.width() <= spareSlots && other.shape().devices().isEmpty());
+      long lengthMs = other.usualMs();
       return isFor(other)
-          || ((!other.firm() || (other.width() <= spareSlots && other.shape().devices().isEmpty())) && other.owed() && clearsInMs != 0 && limitMb <= spareMb)
-          || (other.brief() && 2 * other.usualMs() < clearsInMs);
+          || (leavesSlots && limitMb <= spareMb && other.owed() && clearsInMs != 0)
+          || (lengthMs > 0 && lengthMs < BACKFILLS_MS && 2 * lengthMs < clearsInMs);
     }
 
     public boolean isFor(Bid other) {

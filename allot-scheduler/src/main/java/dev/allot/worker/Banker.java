@@ -1,5 +1,4 @@
 package dev.allot.worker;
-import dev.allot.task.X;
 
 import com.google.common.base.Functions;
 import com.google.common.collect.Maps;
@@ -130,10 +129,10 @@ final class Banker {
   /** What a task counts for if it is squeezed. */
   static long squeezedMb(Tenant task) {
     long heldMb = task.heldMb();
-    return X.on("head") ? Math.min(task.limitMb(), heldMb + heldMb / HEADROOM_PARTS) : withHeadroomMb(task);
+    return Math.min(task.limitMb(), heldMb + heldMb / HEADROOM_PARTS);
   }
 
-  static long withHeadroomMb(Tenant task) {
+  private  static long withHeadroomMb(Tenant task) {
     return Math.min(task.limitMb(), task.heldMb() + task.limitMb() / HEADROOM_PARTS);
   }
 

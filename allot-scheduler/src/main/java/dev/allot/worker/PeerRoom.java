@@ -1,5 +1,4 @@
 package dev.allot.worker;
-import dev.allot.task.X;
 
 import dev.allot.env.Loop;
 import dev.allot.task.Bid;
@@ -86,8 +85,6 @@ final class PeerRoom {
   private boolean anySlowed;
   private @Nullable Prospect awaited;
   private long awaitedUntilMs;
-  private @Nullable Prospect gatheredFor;
-  private long lingersMs;
   private int keptFor = NO_LENDER;
   private long keptUntilMs;
 
@@ -201,10 +198,6 @@ final class PeerRoom {
     if (awaited != null) {
  latecomers.add(task);
 }
-    if (awaited() != null && awaited.alike(task) && awaited.bid().blocked()) {
-      gatheredFor = awaited;
-      lingersMs = Math.max(lingersMs, (long) Math.min(X.v("ling", 0) * 1000, awaited.bid().gatheringMs() / X.v("ldiv", 2)));
-    }
     if (awaited != null
         && awaited.alike(task)
         && (awaited.bid().slots() <= task.slots() || forecast(awaited).clearsInMs() < 0)) {
@@ -312,12 +305,6 @@ final class PeerRoom {
     if (keeps) {
       keptFor = ended.lane();
       keptUntilMs = loop.nowMs() + KEPT_MS;
-      if (gatheredFor != null && gatheredFor.alike(ended) && (awaited() == null || !awaited.bid().blocked()) && lingersMs > 0) {
-        Bid b = gatheredFor.bid();
-        awaited = new Prospect(new Bid(b.lane(), b.shape(), -10_000, 0, b.width(), b.width(), b.firm(), false, b.usualMs()), gatheredFor.slots(), gatheredFor.limitMb());
-        awaitedUntilMs = loop.nowMs() + lingersMs;
-        latecomers.clear();
-      }
     }
     return new Offer.Terms(
         ended.lane(), keeps ? ended.slots() : 0, 0, waiter(), occupancy(anySlowed));
@@ -406,9 +393,9 @@ final class PeerRoom {
       return new Occupancy.Reserved(task.bid(), 0, 0, 0);
     }
     long spareMb = memoryMb.getAsLong() - task.limitMb();
-    int spareSlots = X.on("leaves") ? slots - task.slots() : 0;
+    int spareSlots = slots - task.slots();
     for (Tenant other : tasks) {
-      boolean stays = other.alike(task) || (X.on("leaves") && latecomers.contains(other));
+      boolean stays = other.alike(task) || latecomers.contains(other);
       spareMb -= stays || !other.firm() ? countedMb(other, task) : 0;
       spareSlots -= stays && other.firm() ? other.slots() : 0;
     }

@@ -1,5 +1,4 @@
 package dev.allot.scheduler.budget;
-import dev.allot.task.X;
 
 import dev.allot.env.PeerId;
 import dev.allot.meter.Meter;
@@ -30,6 +29,9 @@ final class RingCalls {
 
   /** Once so many more come back than stay in a tick, the decider asks for prices in its place. */
   private static final int MOST_REFUSALS = 2;
+
+  /** On fewer peers, shards that do not see each other's calls would fill the same ones. */
+  private static final int PACKS_FROM_PEERS = 32;
 
   private final PoolPicture pool;
   private final Meter meter;
@@ -97,7 +99,8 @@ final class RingCalls {
     if (!nearFirst) {
       // A labelled peer is kept for those who need it.
       Predicate<Member> unlabelled = each -> each.labels().isEmpty() || !shape.labels().isEmpty();
-      boolean packs = X.on("pack") && !line.near() && sent > 0;
+      // A batch fills one peer after another, which leaves whole peers for wide tasks.
+      boolean packs = !line.near() && sent > 0 && ring.size() >= PACKS_FROM_PEERS && line.tasks() >= ring.at(first).slots();
       peer = pool.vacancies().find(packs ? lastPlace % ring.size() : first, shape, (packs ? open : even).and(unlabelled));
       peer = peer != null ? peer : pool.vacancies().find(first, shape, open.and(unlabelled));
       peer = peer != null ? peer : pool.vacancies().find(first, shape, open);

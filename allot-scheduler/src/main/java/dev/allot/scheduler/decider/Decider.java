@@ -1,5 +1,4 @@
 package dev.allot.scheduler.decider;
-import dev.allot.task.X;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -38,6 +37,7 @@ final class Decider {
   private static final long TURN_MS = 2_000;
 
   private static final long BUDGET_RENEWED_MS = 1_000;
+  private static final long RESERVATION_RENEWED_MS = 400;
   private static final long KEPT_MS = 1_000;
 
   final int lane;
@@ -107,7 +107,7 @@ final class Decider {
       if (queue.search.answered(PRICES_AWAITED_MS, loop.nowMs())) {
         usePrices(queue, queue.search.end());
       }
-      if (X.on("rs") && order.presses(queue) && loop.nowMs() - queue.search.renewedAtMs > 400) {
+      if (queue.search.reserves() && order.presses(queue) && loop.nowMs() - queue.search.renewedAtMs > RESERVATION_RENEWED_MS) {
         reserve(queue, queue.search.reserved.stream().limit(order.peersWanted(queue)).toList());
       }
       if (!order.presses(queue)) {
@@ -173,13 +173,10 @@ final class Decider {
         }
         List<PeerId> reserved = List.copyOf(queue.search.reserved);
         grant(queue, worker, offer.serial(), Urgency.INSISTS, shard);
-        if (X.on("rs") && reserved.contains(worker.id())) {
+        if (reserved.contains(worker.id())) {
           reserve(queue, reserved);
         }
         return offer.less(queue.shape, worker);
-      }
-      if (X.on("ling") && queue.tasks > 0 && rival != null && !rival.bid().blocked() && rival.isFor(order.bid(queue))) {
-        peer.mail.tell(worker.id(), new WorkerMessage.Reserve(rival.bid(), false));
       }
     }
     return offer;

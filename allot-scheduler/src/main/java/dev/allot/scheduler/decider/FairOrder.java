@@ -1,5 +1,4 @@
 package dev.allot.scheduler.decider;
-import dev.allot.task.X;
 
 import dev.allot.env.Loop;
 import dev.allot.scheduler.LaneSettings;
@@ -38,6 +37,12 @@ final class FairOrder {
 
   /** Room within a lane's due goes only to a deadline that is earlier by this much. */
   private static final float KEEPS_DUE_MS = 6_000;
+
+  /** A lane that has lately been short by less gathers no room to round its due up. */
+  private static final double WORTH_GATHERING = 0.04;
+
+  /** Keeps a deadline within its class. */
+  private static final double MOST_FILL = 100;
 
   static final int SHAPES_TOLD = 4;
 
@@ -136,7 +141,7 @@ final class FairOrder {
       entitlement = Math.min(entitlement, Math.max(account.sure, tally.served));
     }
     boolean modest = asked <= Math.max(entitlement, account.sure) * (1 + Scarcity.PRECISION);
-    ownDue = modest ? (double) demand : Math.min((double) demand, entitlement * pool.stretch(lane));
+    ownDue = modest ? (double) demand : Math.min((double) demand, entitlement * (tally.slowable() ? pool.stretch(lane) : 1));
     account.set(
         tally,
         ownDue + (settings.capped() ? caps().inherited(this) : 0),
@@ -208,12 +213,13 @@ final class FairOrder {
         if (asker == null && deadlineInCapsMs(queue) >= deadlineMs) {
           break; // Those behind it wait for it, and it may wait for the asker.
         }
+        long tasksDue = (long) ((account.due - tally.held) / queue.width());
         boolean lacks = caps().room(lane) < queue.width();
         kept =
             Math.max(
                 kept,
                 lacks || queue.search.obstacle() == null || queue.search.reserves()
-                    ? queue.width() * (X.on("capk") && asker == null ? Math.clamp((long) ((account.due - tally.held) / queue.width()), 1, queue.tasks) : 1)
+                    ? queue.width() * (asker == null ? Math.clamp(tasksDue, 1, queue.tasks) : 1)
                     : 0);
       }
     }
@@ -283,10 +289,16 @@ final class FairOrder {
     if (rival == null || rival.lane() == lane) {
       return keeps(queue) && (rival == null || rival.width() <= queue.width());
     }
-    float marginMs = fitsInDue(queue) ? KEEPS_DUE_MS : Bid.CLEARLY_MS;
-    return keeps(queue)
-        && (deadlineMs(queue) < rival.deadlineMs() + marginMs
-            || (rival.width() < queue.width() && hasLittleElse()));
+    return keeps(queue) && deadlineMs(queue) < rival.deadlineMs() + marginMs(queue, rival);
+  }
+
+  /** A rival's deadline must be earlier by this much, the more so the harder the room is to regain. */
+  private float marginMs(ShapeQueue queue, Bid rival) {
+    if (rival.width() < queue.width() && hasLittleElse()) {
+      // Lag that it has no room to make up would shut the rival out for ever.
+      return (float) (LaneAccount.REPAID_MS - account.boundedMs());
+    }
+    return rival.overdue() ? 0 : fitsInDue(queue) ? KEEPS_DUE_MS : Bid.CLEARLY_MS;
   }
 
   private boolean hasLittleElse() {
@@ -309,34 +321,23 @@ final class FairOrder {
 
   /** Lag that all lanes have is left out, or each would slow the others without end. */
   private boolean shortOfOthers() {
+    boolean isTheMean = 2 * account.due > pool.ring().slots() && pool.anyFarAhead();
     double fill =
-        account.fill(Math.min(1, account.due) / 2, account.boundedMs() - pool.commonLagMs());
+        account.fill(Math.min(1, account.due) / 2, account.boundedMs() - (isTheMean ? 0 : pool.commonLagMs()));
     return fill < (pool.anyFarAhead() ? 1 : 1 - PATIENCE);
   }
 
   private float deadlineMs(ShapeQueue queue) {
     boolean owed = owed(queue);
-    double fill = halfwayFill(queue.width()) + overshoot(queue);
+    double fill = halfwayFill(queue.width());
     fill -= !queue.fluid() || queue.search.obstacle() != null ? account.starved() : 0;
     if (!owed) {
       // Loans go first to tasks that will give them back.
-      fill += queue.slowable || queue.brief() ? 0 : 1;
+      fill += queue.slowable || queue.brief() ? 0 : MOST_FILL / 2;
       fill += (account.boundedMs() - account.behindMs()) / LaneAccount.REPAID_MS;
     }
-    double deadlineMs = Math.clamp(fill - 1, -100, 100) * LaneAccount.REPAID_MS;
+    double deadlineMs = Math.clamp(fill - 1, -MOST_FILL, MOST_FILL) * LaneAccount.REPAID_MS;
     return (float) (deadlineMs + (modest(queue) ? -Bid.CLASS_MS : owed ? 0 : Bid.CLASS_MS));
-  }
-
-  /** As in EEVDF, a longer request has a later deadline. Only what passes the due counts. */
-  private double overshoot(ShapeQueue queue) {
-    if (queue.fluid() || (tally.claimed == 0 && account.behindMs() >= 0)) {
-      return 0;
-    }
-    double over = Math.max(0, tally.served + queue.width() - account.due);
-    long lengthMs = queue.usualMs == 0 ? loop.nowMs() - wokeAtMs : queue.usualMs;
-    return over
-        / Math.max(account.due, queue.width())
-        * Math.min(1, lengthMs / LaneAccount.LATELY_MS);
   }
 
   /** Narrow tasks of any lane under a cap would pass a wide one for ever. */
@@ -414,7 +415,15 @@ final class FairOrder {
 
   /** Whether the shape has less than an equal part of the lane's due. Turns cost idle slots. */
   boolean lacksItsPart(ShapeQueue queue) {
-    return queue.claimed == 0 || (queue.held + queue.width()) * tally.queues.size() <= account.due;
+    return queue.claimed == 0 || queue.held + queue.width() <= partOfDue();
+  }
+
+  private double partOfDue() {
+    return account.due / tally.queues.size();
+  }
+
+  private boolean roundsUp(ShapeQueue queue) {
+    return !queue.first && !account.modest && !fitsInDue(queue);
   }
 
   Bid bid(ShapeQueue queue) {
@@ -424,7 +433,7 @@ final class FairOrder {
         lane,
         queue.shape,
         deadlineMs(queue),
-        queue.search.reserves() && (!X.on("mod") || hasLittleElse() || fitsInDue(queue) || queue.first) ? (float) (loop.nowMs() - queue.search.reservingSinceMs) : 0,
+        queue.search.reserves() && (hasLittleElse() || !roundsUp(queue)) ? (float) (loop.nowMs() - queue.search.reservingSinceMs) : 0,
         queue.width(),
         Math.clamp(
             Math.min(Math.round(wanted), queue.tasks * queue.width()),
@@ -443,14 +452,16 @@ final class FairOrder {
   /** Gathering idles slots, so it is done on no more peers than the lane is short of. */
   long peersWanted(ShapeQueue queue) {
     long lacking = (long) Math.ceil((account.due - tally.served) / queue.width() - NEARLY);
-    if (X.on("part2") && tally.queues.stream().anyMatch(other -> other.tasks > 0 && other.priority >= queue.priority && queue.outweighs(other) && other.fit.peers() >= queue.fit.peers())) {
+    if (tally.queues.stream().anyMatch(other -> other.canStandInFor(queue))) {
       // Its narrower tasks can fill the rest of its due at no cost.
       if (!lacksItsPart(queue)) {
         return 0;
       }
-      lacking = Math.min(lacking, (long) ((account.due / tally.queues.size() - queue.held) / queue.width()));
+      lacking = Math.min(lacking, (long) ((partOfDue() - queue.held) / queue.width()));
     }
-    if (X.on("noup") && !queue.first && !account.modest && !fitsInDue(queue) && account.latelyShort < X.v("noup", 0) && tally.claimed > 0) return 0;
+    if (roundsUp(queue) && tally.claimed > 0 && account.latelyShort < WORTH_GATHERING) {
+      return 0;
+    }
     return Math.min(Math.min(queue.tasks, roomInCaps(queue) / queue.width()), Math.max(1, lacking));
   }
 

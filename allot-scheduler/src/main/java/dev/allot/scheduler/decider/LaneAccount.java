@@ -37,7 +37,7 @@ final class LaneAccount {
   static final double DRIFT_FADES_MS = 10_000;
 
   /** What a lane has gone without counts in the order of lanes for about this long. */
-  static final double LATELY_MS = 300_000;
+  private static final double LATELY_MS = 300_000;
 
   /** What it had beyond its due is set against that only up to this part. */
   private static final double MOST_LATELY_OVER = 0.2;
@@ -146,11 +146,10 @@ final class LaneAccount {
   }
 
   /**
-   * The slots that it has lately used beyond its share. Reports count a new task at full speed, and
-   * charges leap when a shard is first heard, so the lesser is right.
+   * The slots that it has lately used beyond its share. Charges are exact, but leap when a shard is first heard. So they count only as far as the reported speeds roughly agree.
    */
   double surplus() {
-    return Math.min(reportedSurplus, chargedSurplus);
+    return Math.min(chargedSurplus, reportedSurplus + Math.abs(reportedSurplus) / 2);
   }
 
   double lagMs() {

@@ -30,7 +30,7 @@ public final class PoolPicture implements LaneReadings {
   private static final double CLEARLY_MORE = 0.1;
 
   /** A width leaves under half of a peer over. */
-  private static final double MOST_STRETCH = 1.8;
+  private static final double MOST_STRETCH = 1.9;
 
   /** In this time every owner has heard that a lane waits. */
   public static final long NEWS_MS = 600;

@@ -1,5 +1,4 @@
 package dev.allot.scheduler.decider;
-import dev.allot.task.X;
 
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.Shares;
@@ -27,14 +26,20 @@ final class Prices {
 
   private static final double WELL_SHORT = 0.15;
 
+  /** A lane this far ahead of the others has tasks that nothing slows. */
+  private static final double UNSLOWED_MS = 5_000;
+
+  /** A reservation moves only to a peer that should clear in this part of the time, and sooner still. */
+  private static final double MOVES_AT = 0.3;
+
+  private static final double MOVE_COSTS_MS = 10_000;
+  private static final double NEEDED_COSTS_MS = 120_000;
+
   /** Places whose worth differs by less are of one kind. */
   static final double ALIKE = 25;
 
   /** A peer that others need counts for less than all but a free slot. */
   private static final double NEEDED = 100;
-
-  /** A reservation stays, so only the best of this many peers gets one. */
-  private static final int ASKED_FOR_EACH = 24;
 
   private final PoolPicture pool;
   private final ShapeQueue queue;
@@ -82,11 +87,9 @@ final class Prices {
     int width = queue.shape.slotsOn(peer);
     long limitMb = queue.shape.limitMb(peer.memoryMb(), peer.slots());
     double least = Math.min(Math.min(account.due, 1) / 2, width);
-    double need =
-        bid.firm() || bid.modest()
-            ? width
-            : Math.clamp(account.target() - account.used(), least, width);
-    need = X.on("need1") && !bid.firm() && account.behindMs() > LaneAccount.BOUND_MS / 2 ? Math.min(1, need) : need;
+    // A lane that is far behind takes what it can get, and gains speed as other tasks end.
+    int most = account.behindMs() > LaneAccount.BOUND_MS / 2 ? 1 : width;
+    double need = bid.firm() || (bid.modest() && most == width) ? width : Math.clamp(Math.min(account.target(), account.due) - account.used(), least, most);
     double level =
         bid.modest()
             ? Double.NEGATIVE_INFINITY
@@ -97,9 +100,6 @@ final class Prices {
         supply + occupancy.slowable().stream().mapToDouble(Occupancy.Tenancy::givenSlots).sum();
     boolean stops = bid.firm() && unfirm < width + 0.5 && !occupancy.slowable().isEmpty();
     double surplus = stops ? -LAST_RESORT * peer.slots() : 0;
-    if (X.on("soon") && !bid.blocked() && (bid.firm() || pool.nearlySure(bid.lane())) && width + occupancy.slowable().stream().filter(each -> pool.nearlySure(each.lane())).mapToInt(Occupancy.Tenancy::slots).sum() > unfirm + 0.01) {
-      return -1;
-    }
     for (Occupancy.Tenancy tenants : occupancy.slowable()) {
       double given = tenants.givenSlots();
       double slowed = Math.max(0, tenants.slots() - given);
@@ -124,7 +124,7 @@ final class Prices {
         }
         surplus -= 2 * tenants.widest() + (shuts ? LAST_RESORT * peer.slots() : 0);
       }
-      surplus += X.on("far") && other.behindMs() < pool.commonLagMs() - 5000 ? peer.slots() : 0;
+      surplus += other.behindMs() < pool.commonLagMs() - UNSLOWED_MS ? peer.slots() : 0;
       boolean modest = !pool.backlogged(tenants.lane());
       // Its own count may not have this peer's latest speeds yet.
       double fill = Math.max(other.fill(), given / due - other.behindMs() / LaneAccount.REPAID_MS);
@@ -153,14 +153,14 @@ final class Prices {
     return !queue.slowable && !bid.brief() && !makesUp && !wellShort;
   }
 
-  /** The peers that should clear soonest, of those that no earlier deadline has reserved. */
+  /** The peers that should clear soonest, of those that no earlier deadline has reserved. Each search adds only its best. */
   List<PeerId> toReserve(List<RoomSearch.Quote> quotes, long count) {
     return quotes.stream()
-        .filter(quote -> quote.price().obstacle() != null || bid.firm() || (X.on("rs") && queue.search.reserved.contains(quote.peer().id())))
+        .filter(quote -> quote.price().obstacle() != null || bid.firm() || reserves(quote))
         .filter(quote -> quote.price().clearsInMs() >= 0 && mayOverrule(quote))
 .filter(quote -> !pool.keptFrom(bid, pool.ring().placeOf(quote.peer().id()), 0))
         .sorted(Comparator.comparingDouble(this::waitMs))
-        .limit(Math.min(count, queue.search.reserved.size() + 1L + quotes.size() / ASKED_FOR_EACH))
+        .limit(Math.min(count, queue.search.reserved.size() + 1L))
         .map(quote -> quote.peer().id())
         .toList();
   }
@@ -168,9 +168,12 @@ final class Prices {
   private double waitMs(RoomSearch.Quote quote) {
     // To move a reservation on a guess would throw away the room that it has gathered.
     double waitMs = (double) quote.price().clearsInMs();
-    return queue.search.reserved.contains(quote.peer().id())
-        ? -1 / (1 + waitMs)
-        : needed(quote.peer()) ? 4 * waitMs + (X.on("nadd") ? 120_000 : 0) : waitMs;
+    double costMs = needed(quote.peer()) ? 4 * waitMs + NEEDED_COSTS_MS : waitMs;
+    return reserves(quote) ? MOVES_AT * costMs - MOVE_COSTS_MS : costMs;
+  }
+
+  private boolean reserves(RoomSearch.Quote quote) {
+    return queue.search.reserved.contains(quote.peer().id());
   }
 
   double worth(RoomSearch.Quote quote) {

@@ -67,11 +67,16 @@ final class ShapeQueue {
     return slowable && width() == 1;
   }
 
+  boolean canStandInFor(ShapeQueue wider) {
+    return tasks > 0 && priority >= wider.priority && wider.outweighs(this) && fit.peers() >= wider.fit.peers();
+  }
+
   boolean brief() {
     return Bid.brief(usualMs);
   }
 
   long demand() {
-    return claimed + Math.min(tasks * width(), fit.slots());
+    // One more than there are shows that scarce slots run short.
+    return claimed + Math.min(tasks * width(), fit.slots() + (fit.scarce() ? 1 : 0));
   }
 }

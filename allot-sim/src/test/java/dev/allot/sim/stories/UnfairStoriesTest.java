@@ -99,7 +99,6 @@ class UnfairStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("each of a waking lane's shards rounds its part of the sure share up")
   void aGpuLaneThatWakesLeavesTheLastSlotToALaneThatIsDueIt() {
     Map<String, Lanes.Node> lanes = Map.of("train", lane(11), "eval", lane(1));
     for (int seed = 1; seed <= 8; seed++) {
