@@ -46,9 +46,7 @@ public record Bid(
     return lane != other.lane
         && deadlineMs < other.deadlineMs
         && (width > other.width
-            || (modest()
-                ? !other.overdue()
-                : deadlineMs < other.deadlineMs - CLEARLY_MS));
+            || (modest() ? !other.overdue() : deadlineMs < other.deadlineMs - CLEARLY_MS));
   }
 
   /** Whether it has gathered room for so long that others must stop passing it. */

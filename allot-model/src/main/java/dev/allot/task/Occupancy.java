@@ -35,7 +35,8 @@ public record Occupancy(float idleSlots, List<Tenancy> slowable, @Nullable Reser
 
     /** Other tasks may backfill the room if they will make way, or should end in time. */
     public boolean admits(Bid other, long limitMb) {
-      boolean leavesSlots = !other.firm() || (other.width() <= spareSlots && other.shape().devices().isEmpty());
+      boolean leavesSlots =
+          !other.firm() || (other.width() <= spareSlots && other.shape().devices().isEmpty());
       long lengthMs = other.usualMs();
       return isFor(other)
           || (leavesSlots && limitMb <= spareMb && other.owed() && clearsInMs != 0)
@@ -54,7 +55,11 @@ public record Occupancy(float idleSlots, List<Tenancy> slowable, @Nullable Reser
         slowable,
         reserved == null
             ? null
-            : new Reserved(reserved.bid, reserved.clearsInMs, reserved.spareMb - memoryMb, reserved.spareSlots - (memoryMb > 0 ? slots : 0)));
+            : new Reserved(
+                reserved.bid,
+                reserved.clearsInMs,
+                reserved.spareMb - memoryMb,
+                reserved.spareSlots - (memoryMb > 0 ? slots : 0)));
   }
 
   /** Whether no reservation keeps such a task out. */

@@ -1,6 +1,5 @@
 package dev.allot.scheduler;
 
-import com.google.common.math.IntMath;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -60,7 +59,8 @@ public record SlotSet(BitSet places, Map<Packing, BitSet> uneven) {
 
   /** Whether its tasks, mixed with the other's, fill no slot that those alone could not. */
   public boolean within(SlotSet other) {
-    return without(places, other.places).isEmpty() && (other.even() || union(other).leftOver() == other.leftOver());
+    return without(places, other.places).isEmpty()
+        && (other.even() || union(other).leftOver() == other.leftOver());
   }
 
   public SlotSet union(SlotSet other) {

@@ -132,7 +132,7 @@ final class Banker {
     return Math.min(task.limitMb(), heldMb + heldMb / HEADROOM_PARTS);
   }
 
-  private  static long withHeadroomMb(Tenant task) {
+  private static long withHeadroomMb(Tenant task) {
     return Math.min(task.limitMb(), task.heldMb() + task.limitMb() / HEADROOM_PARTS);
   }
 

@@ -156,8 +156,8 @@ final class PeerRoom {
     }
     if (before == null || before.lane() == task.lane() || task.bid().overrules(before.bid())) {
       if (before == null) {
- latecomers.clear();
-}
+        latecomers.clear();
+      }
       awaited = task;
       awaitedUntilMs = loop.nowMs() + RESERVED_MS;
     }
@@ -196,8 +196,8 @@ final class PeerRoom {
     devices.add(task);
     banker.add(task);
     if (awaited != null) {
- latecomers.add(task);
-}
+      latecomers.add(task);
+    }
     if (awaited != null
         && awaited.alike(task)
         && (awaited.bid().slots() <= task.slots() || forecast(awaited).clearsInMs() < 0)) {

@@ -184,7 +184,8 @@ public final class BudgetedPart {
           || line.shape().slotsOn(worker) > 1
           || !offer.terms().occupancy().admits(bid, worker)
           || (pool.dues().contested(place) && !pool.dues().prefers(line.shape(), place))
-          || awaitsNews(line, worker) || shuns(line, worker)) {
+          || awaitsNews(line, worker)
+          || shuns(line, worker)) {
         break;
       }
       line.grant(
@@ -204,7 +205,11 @@ public final class BudgetedPart {
 
       RingCalls.Target target =
           covered(line)
-              ? calls.find(line, maySlow(line, now), worker -> !shuns(line, worker) && !awaitsNews(line, worker), loop.nowMs())
+              ? calls.find(
+                  line,
+                  maySlow(line, now),
+                  worker -> !shuns(line, worker) && !awaitsNews(line, worker),
+                  loop.nowMs())
               : null;
       if (target == null) {
         index++;
@@ -486,7 +491,8 @@ public final class BudgetedPart {
   /** A lane that needs the peer may have woken with this one. */
   private boolean awaitsNews(Backlog.Line line, Member worker) {
     return loop.nowMs() - wokeAtMs < PoolPicture.NEWS_MS
-        && meter.claimedSlots() + line.tasks() > Budgets.spare(sure(line.shape()), pool.settings(lane))
+        && meter.claimedSlots() + line.tasks()
+            > Budgets.spare(sure(line.shape()), pool.settings(lane))
         && pool.ring().wastedOn(line.shape(), worker);
   }
 

@@ -100,14 +100,23 @@ final class RingCalls {
       // A labelled peer is kept for those who need it.
       Predicate<Member> unlabelled = each -> each.labels().isEmpty() || !shape.labels().isEmpty();
       // A batch fills one peer after another, which leaves whole peers for wide tasks.
-      boolean packs = !line.near() && sent > 0 && ring.size() >= PACKS_FROM_PEERS && line.tasks() >= ring.at(first).slots();
-      peer = pool.vacancies().find(packs ? lastPlace % ring.size() : first, shape, (packs ? open : even).and(unlabelled));
+      boolean packs =
+          !line.near()
+              && sent > 0
+              && ring.size() >= PACKS_FROM_PEERS
+              && line.tasks() >= ring.at(first).slots();
+      peer =
+          pool.vacancies()
+              .find(
+                  packs ? lastPlace % ring.size() : first,
+                  shape,
+                  (packs ? open : even).and(unlabelled));
       peer = peer != null ? peer : pool.vacancies().find(first, shape, open.and(unlabelled));
       peer = peer != null ? peer : pool.vacancies().find(first, shape, open);
     }
     if (peer != null) {
       pool.vacancies().take(peer, 1);
- lastPlace = ring.placeOf(peer.id());
+      lastPlace = ring.placeOf(peer.id());
       sent++;
       return new Target(peer, pool.full() && maySlow ? Urgency.CALLS : Urgency.PAYS);
     }

@@ -107,7 +107,9 @@ final class Decider {
       if (queue.search.answered(PRICES_AWAITED_MS, loop.nowMs())) {
         usePrices(queue, queue.search.end());
       }
-      if (queue.search.reserves() && order.presses(queue) && loop.nowMs() - queue.search.renewedAtMs > RESERVATION_RENEWED_MS) {
+      if (queue.search.reserves()
+          && order.presses(queue)
+          && loop.nowMs() - queue.search.renewedAtMs > RESERVATION_RENEWED_MS) {
         reserve(queue, queue.search.reserved.stream().limit(order.peersWanted(queue)).toList());
       }
       if (!order.presses(queue)) {
@@ -166,7 +168,7 @@ final class Decider {
           && queue.shape.slotsOn(worker) <= terms.keptSlots()
           && !avoids(queue, worker.id())
           && order.mayStart(queue)
- && !pool.dues().excludes(queue.shape, pool.ring().placeOf(worker.id()))
+          && !pool.dues().excludes(queue.shape, pool.ring().placeOf(worker.id()))
           && order.keeps(queue, rival == null ? null : rival.bid())) {
         if (!holds(offer, order.bid(queue), worker)) {
           return reserveFreed(queue, offer);

@@ -141,7 +141,10 @@ final class FairOrder {
       entitlement = Math.min(entitlement, Math.max(account.sure, tally.served));
     }
     boolean modest = asked <= Math.max(entitlement, account.sure) * (1 + Scarcity.PRECISION);
-    ownDue = modest ? (double) demand : Math.min((double) demand, entitlement * (tally.slowable() ? pool.stretch(lane) : 1));
+    ownDue =
+        modest
+            ? (double) demand
+            : Math.min((double) demand, entitlement * (tally.slowable() ? pool.stretch(lane) : 1));
     account.set(
         tally,
         ownDue + (settings.capped() ? caps().inherited(this) : 0),
@@ -292,7 +295,9 @@ final class FairOrder {
     return keeps(queue) && deadlineMs(queue) < rival.deadlineMs() + marginMs(queue, rival);
   }
 
-  /** A rival's deadline must be earlier by this much, the more so the harder the room is to regain. */
+  /**
+   * A rival's deadline must be earlier by this much, the more so the harder the room is to regain.
+   */
   private float marginMs(ShapeQueue queue, Bid rival) {
     if (rival.width() < queue.width() && hasLittleElse()) {
       // Lag that it has no room to make up would shut the rival out for ever.
@@ -323,7 +328,9 @@ final class FairOrder {
   private boolean shortOfOthers() {
     boolean isTheMean = 2 * account.due > pool.ring().slots() && pool.anyFarAhead();
     double fill =
-        account.fill(Math.min(1, account.due) / 2, account.boundedMs() - (isTheMean ? 0 : pool.commonLagMs()));
+        account.fill(
+            Math.min(1, account.due) / 2,
+            account.boundedMs() - (isTheMean ? 0 : pool.commonLagMs()));
     return fill < (pool.anyFarAhead() ? 1 : 1 - PATIENCE);
   }
 
@@ -360,7 +367,8 @@ final class FairOrder {
     return loop.nowMs() - wokeAtMs < PoolPicture.NEWS_MS
         && tally.claimed > 0
         && demand > account.sure
-        && ((!queue.fluid() && tally.claimed + queue.width() > account.sure) || (peer != null && pool.ring().wastedOn(queue.shape, peer)));
+        && ((!queue.fluid() && tally.claimed + queue.width() > account.sure)
+            || (peer != null && pool.ring().wastedOn(queue.shape, peer)));
   }
 
   boolean barred(ShapeQueue queue) {
@@ -407,7 +415,9 @@ final class FairOrder {
           return LaneAccount.Memory.LONG;
         }
         memory =
-            queue.width() > 1 || (account.due < 1 && queue.brief()) ? LaneAccount.Memory.LONG_IF_AHEAD : memory;
+            queue.width() > 1 || (account.due < 1 && queue.brief())
+                ? LaneAccount.Memory.LONG_IF_AHEAD
+                : memory;
       }
     }
     return memory;
@@ -433,7 +443,9 @@ final class FairOrder {
         lane,
         queue.shape,
         deadlineMs(queue),
-        queue.search.reserves() && (hasLittleElse() || !roundsUp(queue)) ? (float) (loop.nowMs() - queue.search.reservingSinceMs) : 0,
+        queue.search.reserves() && (hasLittleElse() || !roundsUp(queue))
+            ? (float) (loop.nowMs() - queue.search.reservingSinceMs)
+            : 0,
         queue.width(),
         Math.clamp(
             Math.min(Math.round(wanted), queue.tasks * queue.width()),

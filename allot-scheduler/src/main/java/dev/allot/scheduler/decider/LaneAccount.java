@@ -146,7 +146,8 @@ final class LaneAccount {
   }
 
   /**
-   * The slots that it has lately used beyond its share. Charges are exact, but leap when a shard is first heard. So they count only as far as the reported speeds roughly agree.
+   * The slots that it has lately used beyond its share. Charges are exact, but leap when a shard is
+   * first heard. So they count only as far as the reported speeds roughly agree.
    */
   double surplus() {
     return Math.min(chargedSurplus, reportedSurplus + Math.abs(reportedSurplus) / 2);

@@ -29,7 +29,10 @@ final class Prices {
   /** A lane this far ahead of the others has tasks that nothing slows. */
   private static final double UNSLOWED_MS = 5_000;
 
-  /** A reservation moves only to a peer that should clear in this part of the time, and sooner still. */
+  /**
+   * A reservation moves only to a peer that should clear in this part of the time, and sooner
+   * still.
+   */
   private static final double MOVES_AT = 0.3;
 
   private static final double MOVE_COSTS_MS = 10_000;
@@ -89,7 +92,10 @@ final class Prices {
     double least = Math.min(Math.min(account.due, 1) / 2, width);
     // A lane that is far behind takes what it can get, and gains speed as other tasks end.
     int most = account.behindMs() > LaneAccount.BOUND_MS / 2 ? 1 : width;
-    double need = bid.firm() || (bid.modest() && most == width) ? width : Math.clamp(Math.min(account.target(), account.due) - account.used(), least, most);
+    double need =
+        bid.firm() || (bid.modest() && most == width)
+            ? width
+            : Math.clamp(Math.min(account.target(), account.due) - account.used(), least, most);
     double level =
         bid.modest()
             ? Double.NEGATIVE_INFINITY
@@ -153,12 +159,15 @@ final class Prices {
     return !queue.slowable && !bid.brief() && !makesUp && !wellShort;
   }
 
-  /** The peers that should clear soonest, of those that no earlier deadline has reserved. Each search adds only its best. */
+  /**
+   * The peers that should clear soonest, of those that no earlier deadline has reserved. Each
+   * search adds only its best.
+   */
   List<PeerId> toReserve(List<RoomSearch.Quote> quotes, long count) {
     return quotes.stream()
         .filter(quote -> quote.price().obstacle() != null || bid.firm() || reserves(quote))
         .filter(quote -> quote.price().clearsInMs() >= 0 && mayOverrule(quote))
-.filter(quote -> !pool.keptFrom(bid, pool.ring().placeOf(quote.peer().id()), 0))
+        .filter(quote -> !pool.keptFrom(bid, pool.ring().placeOf(quote.peer().id()), 0))
         .sorted(Comparator.comparingDouble(this::waitMs))
         .limit(Math.min(count, queue.search.reserved.size() + 1L))
         .map(quote -> quote.peer().id())

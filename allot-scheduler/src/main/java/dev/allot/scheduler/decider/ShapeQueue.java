@@ -68,7 +68,10 @@ final class ShapeQueue {
   }
 
   boolean canStandInFor(ShapeQueue wider) {
-    return tasks > 0 && priority >= wider.priority && wider.outweighs(this) && fit.peers() >= wider.fit.peers();
+    return tasks > 0
+        && priority >= wider.priority
+        && wider.outweighs(this)
+        && fit.peers() >= wider.fit.peers();
   }
 
   boolean brief() {

@@ -15,7 +15,12 @@ import org.junit.jupiter.api.Test;
 class WholeTaskStoriesTest {
   @Test
   void aWideLaneGivesUpTheGpuPeersThatItBorrowed() {
-    Stage stage = new Stage(4, Map.of("wide", lane(3), "gpu", lane(3), "plain", lane(1)), peers(3, 8), peers(1, 8, "gpu"));
+    Stage stage =
+        new Stage(
+            4,
+            Map.of("wide", lane(3), "gpu", lane(3), "plain", lane(1)),
+            peers(3, 8),
+            peers(1, 8, "gpu"));
     stage.submit(24, sleep("plain", 600_000).toBuilder().memoryMb(4_096).build());
     stage.world.runForMs(2_000);
     stage.submit(100, sleep("wide", 11_000, 0, 8).toBuilder().suspend(false).build());
@@ -28,7 +33,8 @@ class WholeTaskStoriesTest {
 
   @Test
   void twoLanesThatCannotShareAPeerTakeTurnsOnIt() {
-    Stage stage = new Stage(4, Map.of("three", lane(3), "two", lane(1)), peers(3, 1), peers(1, 4, "gpu"));
+    Stage stage =
+        new Stage(4, Map.of("three", lane(3), "two", lane(1)), peers(3, 1), peers(1, 4, "gpu"));
     stage.submit(100, sleep("three", 10_000, 0, 3, "gpu"));
     stage.world.runForMs(2_000);
     stage.submit(100, sleep("two", 10_000, 0, 2, "gpu"));
@@ -51,7 +57,8 @@ class WholeTaskStoriesTest {
 
   @Test
   void aLightLaneIsDueTheSlotsThatNoMixOfWidthsCanFill() {
-    Stage stage = new Stage(4, Map.of("six", lane(20), "seven", lane(20), "one", lane(1)), peers(4, 16));
+    Stage stage =
+        new Stage(4, Map.of("six", lane(20), "seven", lane(20), "one", lane(1)), peers(4, 16));
     stage.submit(400, sleep("six", 5_000, 0, 6));
     stage.submit(400, sleep("seven", 7_000, 0, 7));
     stage.submit(1_000, sleep("one", 2_000));
