@@ -53,6 +53,19 @@ The simulator's CPU for 60 s of `busy-lanes-4` was 41 s, and for `busy-lanes-100
 
 Under one cap, each start made every lane decide again, and each decision read all the others twice over. Now claims are summed as they change, and only the eight earliest lanes decide again between ticks. Families of up to eight behave as before.
 
+## A borrower that grows
+
+`game-growth` passed under the classic scheduler, and failed after the switch. The deciders did not lend the memory of a borrower that would reach its limit within 120 s, as it would only be paused. So a team that came first with growing tasks kept the pool.
+
+| Memory is lent unless the limit is this near | The gamer is over by | Longest pause | Verdict |
+| --- | --- | --- | --- |
+| 120 s | 47% | 11 s | fails |
+| 45 s | 28% | 15 s | fails |
+| 20 s, chosen | 22% | 30 s | passes |
+| Classic | 41% | 30 s | passes |
+
+My first guess was that the gamer's lag was being forgiven as drift. Stopping that gained one point, and I took it out again. The random seeds were tuned at 120 s.
+
 ## Smaller faults
 
 - A trickle's reported due was 5% high. An idle shard acknowledged no order, so its decider took the allowance to be lost, and sent it again.

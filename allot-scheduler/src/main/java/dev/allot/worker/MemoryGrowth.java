@@ -9,7 +9,7 @@ final class MemoryGrowth {
   private static final long STEADY_AFTER_MS = 200;
 
   /** A borrower that would reach its limit sooner than this would only be paused. */
-  private static final long SLOW_GROWTH_MS = 120_000;
+  private static final long SLOW_GROWTH_MS = 20_000;
 
   private final Loop loop;
   private final Map<Tenant, Peak> peaks = new HashMap<>();
