@@ -70,6 +70,18 @@ class WorkerWatchTest {
   }
 
   @Test
+  void workersStayMembersWhenAllStablePeersMove() {
+    List<PeerId> ids = pool.ids(workers);
+    stable.forEach(Machine::crash);
+    stable.forEach(machine -> pool.world.swapAddresses(machine, pool.world.addMachine()));
+    stable.forEach(machine -> pool.start(machine, stable.stream().map(Machine::address).toList()));
+    pool.world.runForMs(30_000);
+
+    assertThat(workers).allMatch(this::inTouch);
+    assertThat(ids).allMatch(pool.latest()::trusts);
+  }
+
+  @Test
   void aWorkerThatCrashesIsSuspectedAtOnce() {
     List<PeerId> ids = pool.ids(List.of(worker));
     worker.crash();

@@ -6,6 +6,7 @@ import dev.allot.membership.Alarm;
 import dev.allot.membership.MembershipMessage.CheckIn;
 import dev.allot.membership.MembershipMessage.CheckedIn;
 import dev.allot.membership.MembershipMessage.Dismissed;
+import dev.allot.membership.MembershipMessage.NewerView;
 import dev.allot.membership.Petition;
 import dev.allot.membership.Petition.Attendance;
 import dev.allot.membership.Self;
@@ -14,6 +15,7 @@ import dev.allot.view.Decree;
 import dev.allot.view.Member;
 import dev.allot.view.Watchers;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,6 +40,11 @@ public final class Wards {
   /** A new owner has shards to open, and must not spend its first milliseconds on sending news. */
   private static final int BRIEFINGS_PER_MS = 32;
 
+  /** Each call may open a link, and the workers may be silent only because this peer is swamped. */
+  private static final int CALLS_PER_REPORT = 16;
+
+  private static final long CALL_AGAIN_MS = 10_000;
+
   private final Self self;
   private final LocalHealth health;
   private final VoterLiveness liveness;
@@ -55,6 +62,7 @@ public final class Wards {
     boolean refused;
     PeerId briefer = PeerId.ANY;
     long dueAtMs;
+    long nextCallAtMs = Long.MIN_VALUE;
     long toldEpoch;
     @Nullable Address heardAt;
   }
@@ -192,8 +200,27 @@ public final class Wards {
     return ward.refused || lateMs > MISSING_AFTER_MS + health.patienceMs();
   }
 
+  /** If all the voters have moved, a worker has no address at which to check in. */
+  private void callThoseNeverHeard() {
+    wards.entrySet().stream()
+        .filter(entry -> entry.getValue().heardAt == null && missing(entry.getValue()))
+        .filter(entry -> self.nowMs() >= entry.getValue().nextCallAtMs)
+        .sorted(Comparator.comparingLong(entry -> entry.getValue().nextCallAtMs))
+        .limit(CALLS_PER_REPORT)
+        .forEach(entry -> call(entry.getKey(), entry.getValue()));
+  }
+
+  private void call(PeerId id, Ward ward) {
+    ward.nextCallAtMs = self.nowMs() + CALL_AGAIN_MS;
+    Member worker = self.view().member(id);
+    if (worker != null) {
+      self.send(worker.address(), id, new NewerView(self.epoch(), self.address()));
+    }
+  }
+
   private void report() {
     wards.values().removeIf(ward -> !ward.answeredFor && missing(ward));
+    callThoseNeverHeard();
     List<PeerId> missing = new ArrayList<>();
     List<PeerId> refused = new ArrayList<>();
     List<PeerId> visiting = new ArrayList<>();

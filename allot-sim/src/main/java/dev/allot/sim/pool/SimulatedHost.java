@@ -33,6 +33,7 @@ public final class SimulatedHost {
   private final Set<Reply<?>> openCalls = new LinkedHashSet<>();
   private Map<String, List<String>> devices;
   private @Nullable Peer peer;
+  private List<Address> join = List.of();
   private @Nullable String ownName;
   private NodeId node;
   private @Nullable Address advertised;
@@ -101,7 +102,13 @@ public final class SimulatedHost {
     return peer != null && peer.ready();
   }
 
+  /** The `--join` of its latest start. */
+  public List<Address> join() {
+    return join;
+  }
+
   void start(List<Address> join) {
+    this.join = join;
     PeerConfig config =
         new PeerConfig(
             requireNonNullElse(advertised, machine.address()),

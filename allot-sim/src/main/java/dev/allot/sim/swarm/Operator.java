@@ -8,6 +8,7 @@ import dev.allot.api.LedgerReport;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.api.Task;
+import dev.allot.env.Address;
 import dev.allot.gateway.PoolApi;
 import dev.allot.sim.check.Promise;
 import dev.allot.sim.check.ViewCheck;
@@ -17,6 +18,7 @@ import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.View;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -81,6 +83,25 @@ final class Operator {
                       .filter(requireNonNull(set.waiting())::contains))
           .distinct()
           .forEach(disk -> forget(member, disk));
+    }
+  }
+
+  /** As the manual says, restarts the workers outside the pool whose `--join` leads nowhere. */
+  void redirectWorkers() {
+    List<Address> doors =
+        pool.hosts().stream()
+            .filter(host -> !host.group().workerOnly() || host.ready())
+            .map(host -> host.machine().address())
+            .toList();
+    for (SimulatedHost host : pool.hosts()) {
+      if (host.group().workerOnly()
+          && host.machine().running()
+          && views.latest().member(requireNonNull(host.peer()).id()) == null
+          && Collections.disjoint(host.join(), doors)) {
+        log.accept("operator: gave " + host + " a new --join");
+        host.machine().crash();
+        pool.start(host);
+      }
     }
   }
 
