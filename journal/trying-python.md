@@ -23,7 +23,7 @@ The tests are in `test_shared_processes.py`, and each failed before its mend.
 
 ## What held
 
-- Served tasks kept their own time limits, signals, cancels, CPU figures under slowing, and lanes' identities. 150 cancels at random moments spoiled no later call. Nor did a call that killed its server, which fails only itself. Idle servers were gone after 68 s, and 3 s after their peers were killed. 5 MB that a served task printed while every peer was paused came whole.
+- Served tasks kept their own time limits, signals, cancels, CPU figures under slowing, and lanes' identities. Four that were evicted got SIGTERM, ran again and paid only for that run. 150 cancels at random moments spoiled no later call. Nor did a call that killed its server, which fails only itself. Idle servers were gone after 68 s, and 3 s after their peers were killed. 5 MB that a served task printed while every peer was paused came whole.
 - Twelve of 14 kinds of `map` gave the values and exceptions of `ProcessPoolExecutor`. One was the signal above, and one counts threads. Timeouts and shutdowns cancelled all tasks, and no follower of a killed program started.
 - After the mends, 2,400 chunked calls were right through 4 kills and 3 pauses, and no `at_most_once` call ran twice.
 - 71 runs of `submit --wait` gave 6.8 GiB of random bytes with the right checksums, through 17 pauses, 9 drains and 3 kills. They wrote to files, pipes and slow pipes, some with a retry that printed other bytes. `job logs` of 60 uneven tasks was exact, also with a peer paused.
