@@ -1,6 +1,6 @@
 # Trying the Slurm front end
 
-A tester, a model that wrote none of it, used [the front end](slurm-front-end.md) on pools of three and five real peers. They shared one host, whose load was 90 to 200 on 32 cores. Nineteen small scenarios ran both there and under Debian's Slurm 22.05.8, and their output was compared.
+A tester, a model that wrote none of it, used [the front end](slurm-front-end.md) on pools of three and five real peers. They shared one host, whose load was 90 to 200 on 32 cores. Twenty-one small scenarios ran both there and under Debian's Slurm 22.05.8, and their output was compared.
 
 ## What was wrong
 
@@ -30,7 +30,18 @@ We also suspected that a job inherits its sender's GPUs. It inherits the variabl
 - **`--exclusive` on a full pool**, behind 600 jobs of 3 to 7 s, began within about 8 s from the same lane, and at once from another. For a moment it then ran beside the jobs that it slowed, so it does not promise an empty machine.
 - **GPUs**, which were only names, went to one job at a time.
 
-Conda, Lmod and `mpirun` were not tried.
+A login script with Windows line ends, `--export=NONE` and `micromamba activate` ran. Conda itself, Lmod and `mpirun` were not tried.
+
+## What stays open
+
+The faults were repeated after the mends, with the deciders, on starved cores. All 91 jobs and elements completed once, and 19 listings were whole. But **two of five failed calls of `sbatch` had a job that ran**. One had warned of that. The other said that its job was cancelled, though it had completed ten seconds before. Only that message was mended, with no test. `sbatch` should look its job up, and succeed if all of it is there.
+
+`.ci/check-slurm` passed whole in 2 minutes at a load of about 150. The outage trial passed twice, and the dead peer's once. On a later commit, at a load of about 190, the quick check failed twice:
+
+- With 25 peers on eight shared cores, round trips took up to 14 s. Three tests could not submit for want of three replicas, and Dask gave no answer.
+- In the next run, a test's `srun` lost its peer, which the pool had removed.
+
+We did not separate the load from the commits in between, which include quicker takeovers.
 
 ## The trials that were changed after they failed
 

@@ -323,7 +323,7 @@ final class SlurmSubmission {
   private String withdraw(TaskRequest task) {
     try {
       var _ = caller.client().cancelJob(task.lane(), requireNonNull(task.job()));
-      return "; what was stored of it is cancelled";
+      return "; it is cancelled, but may have run already, so see sacct before you send it again";
     } catch (ApiException _) {
       return "; some of it may still run, so use `allot job cancel " + task.job() + "`";
     }
