@@ -72,3 +72,19 @@ My first guess was that the gamer's lag was being forgiven as drift. Stopping th
 - Lanes that woke together started 82 tasks on 80 slots, as the first shard to report was given the whole lane's share.
 - A slot that was offered before any bid was known idled for a second.
 - Fault seed 21 stalled a capped lane, whose grants never got permits. Shards asked only the lane's present shards. They now ask all owners at the third try. Seed 1389, which had once stalled, passes, but its run has changed, so its cause stays unknown.
+
+## Against the targets
+
+These ran within minutes of the switch, before the last changes to the rules.
+
+| Target | Result |
+| --- | --- |
+| Stale demand within 5% | Met: `stale-demand` has no violation, and its worst lane is 1.5% off. |
+| 27,600 slots taken back in 5 s | Met in `take-back`, where the longest start wait of any watched lane is 22 ms. That file does not reproduce the 18 s of 0.6.0, so the run on 400 crowded peers above says more. |
+| Twice the CPU with 1,000 lanes | Missed: 2.3 times in the simulator, and not measured on real peers. A lane that only waits still costs a report and a budget each second. |
+| `short-tasks` within a tenth | Met for the rate. On 32 idle cores the medians of three runs were 84,400 a second, and 90,000 for 0.6.0. |
+| `drawn-mix` agrees on real peers | Missed. Seed 1 failed twice, on crowded cores: a lane due 4 slots had 1.9 and 1.6. It was not traced, nor run under the classic scheduler. |
+
+**Shares in `short-tasks` got worse.** In those three runs the worst lane was 21 to 27% off, against 2 to 5%. The cause is not known. The suspects are the changes that `BusyOwnersTest` led to, which all loosen the pacing, and that a pace reaches a shard once a second and not four times. `short-of-cpu` has only two congested lanes, and does not show it.
+
+Of the other files in `workloads/`, 27 ran to their ends with no violation, and `game-growth` passes since its mend. `own-mix` is 5.5% off by the stricter reading. `game-short`, `grabber` and `grabber-memory` were stopped for lack of CPU, and the rest were not run.
