@@ -50,8 +50,8 @@ def _attempts_begun(history: History, task: Json) -> int:
     return len(attempts)
 
 
-def _evicted(history: History, task: Json) -> set[int]:
-    """The attempts of a preemptible command that say they were told to end."""
+def _terminated(history: History, task: Json) -> set[int]:
+    """The attempts of a preemptible command that say they were told to end, for any cause."""
     if not history.request(task).get("preemptible"):
         return set()
     return {e.attempt for e in history.effects if e.id == task["id"] and e.phase == "term"}
@@ -62,14 +62,18 @@ def second_start_needs_loss(history: History) -> Iterator[str]:
         request = history.request(task)
         lacked_file = history.lacked_file.get(task["key"], set())
         retried = retries_used(request) or min(len(lacked_file), request.get("retries", 0))
-        evicted = _evicted(history, task)
-        extra = _attempts_begun(history, task) - 1 - retried - len(evicted)
+        terminated = _terminated(history, task)
+        evictions = min(len(terminated), task["result"].get("evictions", 0))
+        extra = _attempts_begun(history, task) - 1 - retried - evictions
         if extra > 0 and extra > (losses := _losses_in_life(history, task)):
             yield f"{task['attempts']} attempts, with {losses} crashes or removals: {task}"
         if not retries_used(request):
             for start, again in itertools.pairwise(history.starts.get(task["key"], [])):
-                excused = start.attempt in lacked_file | evicted
-                if not excused and not _was_lost(history, start, again):
+                if start.attempt in lacked_file or _was_lost(history, start, again):
+                    continue
+                if start.attempt in terminated and evictions > 0:
+                    evictions -= 1
+                else:
                     yield (
                         f"task {task['id']} started on {start.host} at {history.when(start.at)}, "
                         f"which neither crashed nor was removed, and on {again.host} "

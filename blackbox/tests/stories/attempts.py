@@ -26,10 +26,11 @@ def rerun_after_removal(s: Sample) -> None:
     s.run(2, "a", 51, 52, attempt=2)
 
 
-def _rerun_after_sigterm(s: Sample, preemptible: bool) -> None:
+def _rerun_after_sigterm(s: Sample, preemptible: bool, evictions: int = 1) -> None:
     s.effect("start", 2, 1, "peer1", 8)
     s.effect("term", 2, 1, "peer1", 9)
-    s.run(2, "a", 10, 11, attempt=2, preemptible=preemptible)
+    task = s.run(2, "a", 10, 11, attempt=2, preemptible=preemptible)
+    task["result"]["evictions"] = evictions
 
 
 @allowed
@@ -40,6 +41,11 @@ def rerun_after_eviction(s: Sample) -> None:
 @breaks("second_start_needs_loss")
 def evicted_without_opting_in(s: Sample) -> None:
     _rerun_after_sigterm(s, preemptible=False)
+
+
+@breaks("second_start_needs_loss")
+def rerun_after_a_sigterm_that_was_no_eviction(s: Sample) -> None:
+    _rerun_after_sigterm(s, preemptible=True, evictions=0)
 
 
 @breaks("second_start_needs_loss")

@@ -59,6 +59,11 @@ final class ResultCheck {
         "%s was evicted %s times",
         story,
         result.evictions());
+    ONE_RESULT.require(
+        stopped.stream().filter(run -> run.takenForEvicted).count()
+            <= Objects.requireNonNullElse(result.evictions(), 0),
+        "%s started again after a stop that its result does not count as an eviction",
+        story);
     boolean byItself =
         (state == Task.State.SUCCEEDED || state == Task.State.FAILED)
             && !Objects.equals(result.exitCode(), TIME_LIMIT_EXIT_CODE);

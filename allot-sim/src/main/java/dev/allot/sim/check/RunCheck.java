@@ -59,8 +59,11 @@ public final class RunCheck implements Observer {
     checkPlacement(machine, story);
     for (TaskStory.Run other : story.runs) {
       ONE_RESULT.require(other.attempt != attempt, "%s starts again as %s", story, run);
+      TaskStory.Run earlier = other.attempt < attempt ? other : run;
+      boolean excused = mayBeRepeated(story.request(), earlier);
+      earlier.takenForEvicted |= !excused;
       ONE_RESULT.require(
-          mayBeRepeated(story.request(), other.attempt < attempt ? other : run),
+          excused || (earlier.stopped && Boolean.TRUE.equals(story.request().preemptible())),
           "%s starts again as %s, with no crash or removal",
           story,
           run);
@@ -174,9 +177,6 @@ public final class RunCheck implements Observer {
   }
 
   private boolean mayBeRepeated(TaskRequest request, TaskStory.Run earlier) {
-    if (Boolean.TRUE.equals(request.preemptible()) && earlier.stopped) {
-      return true;
-    }
     if (request.retries() != null && earlier.endMicros >= 0) {
       return true;
     }

@@ -101,6 +101,9 @@ public final class TaskStory {
     /** It was told to end before it had ended by itself. */
     boolean stopped;
 
+    /** It was repeated, and only an eviction can excuse that. */
+    boolean takenForEvicted;
+
     Run(TaskStory story, PeerId peer, int attempt, TaskRequest request, long startMicros) {
       this.story = story;
       this.peer = peer;

@@ -37,6 +37,11 @@ public class EvictionSwarmTest {
         "case PREEMPTED -> claim.evicted();",
         "case PREEMPTED -> null;",
         Promise.ONE_RESULT),
+    REPEAT_WITHOUT_COUNTING_AN_EVICTION(
+        "shard/claim/Retries",
+        "case PREEMPTED -> claim.evicted();",
+        "case PREEMPTED -> claim.blameless();",
+        Promise.ONE_RESULT),
     BELIEVE_EXIT_CODE_0(
         "worker/TaskRun",
         "process != null && !exit.killed()",
