@@ -1,5 +1,6 @@
 package dev.allot.task;
 
+import java.util.Map;
 import dev.allot.view.Member;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,11 @@ public record Occupancy(float idleSlots, List<Tenancy> slowable, @Nullable Reser
       return isFor(other)
           || (leavesSlots && limitMb <= spareMb && other.owed() && clearsInMs != 0)
           || (lengthMs > 0 && lengthMs < BACKFILLS_MS && 2 * lengthMs < clearsInMs);
+    }
+
+    /** Whether such a task takes nothing that the bid needs. */
+    public boolean leaves(int slots, long limitMb, Map<String, Integer> devices) {
+      return slots <= spareSlots && limitMb <= spareMb && devices.isEmpty();
     }
 
     public boolean isFor(Bid other) {

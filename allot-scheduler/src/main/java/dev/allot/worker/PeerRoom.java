@@ -1,5 +1,6 @@
 package dev.allot.worker;
 
+import static java.util.Objects.requireNonNull;
 import dev.allot.env.Loop;
 import dev.allot.task.Bid;
 import dev.allot.task.Clearance;
@@ -314,7 +315,8 @@ final class PeerRoom {
     if (!devices.admit(task, Map.of())) {
       return Obstacle.DEVICE;
     }
-    if (clearedFrom(task.lane())) {
+    if (clearedFrom(task.lane())
+        && !requireNonNull(reserved()).leaves(task.slots(), task.limitMb(), task.devices())) {
       return Obstacle.SLOTS;
     }
     boolean surelyFits = task.slots() <= freeSlots() && !anySlowed && !banker.squeezes();
@@ -390,7 +392,7 @@ final class PeerRoom {
       return null;
     }
     if (clearing.isFor(task.lane(), tasks)) {
-      return new Occupancy.Reserved(task.bid(), 0, 0, 0);
+      return Clearing.reserved(task, tasks, freeSlots(), memoryMb.getAsLong(), freeDevices());
     }
     long spareMb = memoryMb.getAsLong() - task.limitMb();
     int spareSlots = slots - task.slots();
