@@ -1,5 +1,9 @@
 package dev.allot.scheduler.decider;
 
+import java.util.stream.Stream;
+import dev.allot.env.PeerId;
+import dev.allot.view.Member;
+import java.util.function.Predicate;
 import dev.allot.lane.Lane;
 import dev.allot.meter.EvictionMeter;
 import dev.allot.task.Obstacle;
@@ -44,14 +48,26 @@ final class Shedding {
     overSinceMs = Math.min(overSinceMs, nowMs);
     if (nowMs - overSinceMs >= PATIENCE_MS) {
       overSinceMs = nowMs;
-      shed(Math.min(lane.serving(), order.tally.served) - due, nowMs);
+      Predicate<PeerId> helps = fillsWantedCap() ? _ -> true : this::wantedByOthers;
+      shed(Math.min(lane.serving(), order.tally.served) - due, helps, nowMs);
     }
   }
 
   private boolean outrunsSlowing(double due) {
     return order.tally.sum(PartReport::gained) > (TOLERATED - 1) * due
-        && pool.reports().stream()
-            .anyMatch(other -> other.lane() != order.lane && pool.backlogged(other.lane()));
+        && rivals().findAny().isPresent();
+  }
+
+  private Stream<LaneReport> rivals() {
+    return pool.reports().stream()
+        .filter(other -> other.lane() != order.lane && pool.backlogged(other.lane()));
+  }
+
+  /** On any other peer, the lane would at once borrow the slot again. */
+  private boolean wantedByOthers(PeerId worker) {
+    Member peer = pool.peer(worker);
+    return peer != null
+        && rivals().flatMap(other -> other.bids().stream()).anyMatch(bid -> bid.shape().fits(peer));
   }
 
   private boolean fillsWantedCap() {
@@ -70,7 +86,7 @@ final class Shedding {
     return false;
   }
 
-  private void shed(double excess, long nowMs) {
+  private void shed(double excess, Predicate<PeerId> helps, long nowMs) {
     List<EvictionMeter.Placed> runs = new ArrayList<>();
     for (PartState part : order.tally.parts.values()) {
       if (part.report.evictions() != null) {
@@ -83,6 +99,7 @@ final class Shedding {
       Victim victim = run.victim();
       // A lane that fell under its due would only start the task again.
       if (victim.slots() <= TOLERATED * left
+          && helps.test(run.worker())
           && victims.mayGo(victim, List.of(), EvictionBudget.Need.LAST_RESORT)) {
         left -= victim.slots();
         victims.evicted(victim, nowMs);
