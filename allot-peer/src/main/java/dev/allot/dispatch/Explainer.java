@@ -195,7 +195,7 @@ final class Explainer {
           "Shard %d has spent its allowance, and waits for the pool to mint more.",
           owned.shard.id());
     }
-    Explanation obstacle = explainObstacle(lane, ahead);
+    Explanation obstacle = explainObstacle(lane, shape, ahead);
     return obstacle != null
         ? obstacle
         : explainPlaceInLine(scheduler.owed(owned, lanePart), lane, ahead, shape);
@@ -229,8 +229,8 @@ final class Explainer {
     return view.members().stream().anyMatch(peer -> peer.slots() > 0 && shape.fits(peer));
   }
 
-  private @Nullable Explanation explainObstacle(Lane lane, long ahead) {
-    Obstacle obstacle = load.obstacle(lane.id());
+  private @Nullable Explanation explainObstacle(Lane lane, Shape shape, long ahead) {
+    Obstacle obstacle = load.obstacle(lane.id(), shape);
     if (obstacle == null || obstacle == Obstacle.CAP) {
       return null;
     }

@@ -1,5 +1,6 @@
 package dev.allot.scheduler;
 
+import dev.allot.task.Shape;
 import dev.allot.lane.Lane;
 import dev.allot.task.Obstacle;
 import java.util.List;
@@ -36,6 +37,9 @@ public interface LaneReadings {
 
   /** What keeps the lane under its due, if that is known. */
   @Nullable Obstacle obstacle(int lane);
+
+  /** The same for its tasks of one shape, which may lack something else, or nothing. */
+  @Nullable Obstacle obstacle(int lane, Shape shape);
 
   /** For how long its tasks have filled its due, with others waiting, and none has ended; or 0. */
   long stalledForMs(int lane);

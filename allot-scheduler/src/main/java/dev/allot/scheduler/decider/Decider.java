@@ -203,15 +203,18 @@ final class Decider {
 
   LaneReport report() {
     List<ShapeDemand> special = new ArrayList<>(0);
-    Obstacle obstacle = null;
+    List<LaneReport.Blocked> blocked = new ArrayList<>(0);
     for (ShapeQueue queue : tally.queues) {
       boolean even = !queue.fit.scarce() && queue.fit.usable().even() && !queue.shape.pinned();
       if (!even && special.size() < FairOrder.SHAPES_TOLD) {
         special.add(new ShapeDemand(queue.shape, order.demandOf(queue), queue.claimed));
       }
-      obstacle = obstacle == null ? order.obstacleTo(queue) : obstacle;
+      Obstacle obstacle = blocked.size() < FairOrder.SHAPES_TOLD ? order.obstacleTo(queue) : null;
+      if (obstacle != null) {
+        blocked.add(new LaneReport.Blocked(queue.shape, obstacle));
+      }
     }
-    return gauges.report(order, special, obstacle, loop);
+    return gauges.report(order, special, blocked, loop);
   }
 
   private void askPrices(ShapeQueue queue) {

@@ -28,7 +28,7 @@ final class LaneGauges {
 
   /** Call it once in each tick. */
   LaneReport report(
-      FairOrder order, List<ShapeDemand> special, @Nullable Obstacle obstacle, Loop loop) {
+      FairOrder order, List<ShapeDemand> special, List<LaneReport.Blocked> blocked, Loop loop) {
     LaneTally tally = order.tally;
     LaneAccount account = order.account;
     long wallMs = loop.wallMs();
@@ -37,7 +37,7 @@ final class LaneGauges {
     serving = waitingTasks > 0 ? given + STEADIED * (serving - given) : given;
     double slowed = tally.sum(PartReport::slowed);
     slowedSinceMs = Math.round(slowed) == 0 ? 0 : slowedSinceMs == 0 ? wallMs : slowedSinceMs;
-    boolean heldUp = obstacle != null && tally.served < account.due * (1 - OFF);
+    boolean heldUp = !blocked.isEmpty() && tally.served < account.due * (1 - OFF);
     heldUpSinceMs = heldUp ? Math.min(heldUpSinceMs, wallMs) : Long.MAX_VALUE;
     Set<Integer> lenders = new TreeSet<>();
     movedAtMs = movedAtMs == 0 || tally.claimed == 0 ? wallMs : movedAtMs;
@@ -51,7 +51,7 @@ final class LaneGauges {
         !account.modest
             && tally.slowable()
             && (account.behindMs() < LaneAccount.BOUND_MS * (1 - OFF)
-                || (obstacle == null && tally.queues.stream().anyMatch(queue -> queue.tasks > 0)));
+                || (blocked.isEmpty() && tally.queues.stream().anyMatch(queue -> queue.tasks > 0)));
     boolean stalled =
         tally.held >= account.due * (1 - OFF)
             && tally.queues.stream().anyMatch(queue -> queue.tasks > 0)
@@ -78,7 +78,7 @@ final class LaneGauges {
             : 0,
         (float) order.debt.owedMs(),
         tally.queues.stream().anyMatch(queue -> queue.tasks > 0 && order.barred(queue)),
-        heldUpSinceMs <= wallMs - HELD_UP_AFTER_MS ? obstacle : null,
+        heldUpSinceMs <= wallMs - HELD_UP_AFTER_MS ? blocked : List.of(),
         evictions.report(tally, account.due, loop.nowMs()));
   }
 }

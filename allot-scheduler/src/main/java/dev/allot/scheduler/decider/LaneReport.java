@@ -1,5 +1,6 @@
 package dev.allot.scheduler.decider;
 
+import dev.allot.task.Shape;
 import dev.allot.scheduler.ShapeDemand;
 import dev.allot.scheduler.Shares;
 import dev.allot.task.Bid;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param debtMs what it has had on loans that could not be called, for its next decider
  * @param barred that debt keeps a task from starting
  * @param surplus those that it has lately used beyond its share of the slots; negative if fewer
- * @param obstacle null unless it is under its due, and cannot start its next task
+ * @param blocked the first shapes that cannot start, if it is under its due
  * @param evictable null unless it has preemptible runs, or has lately lost some
  */
 public record LaneReport(
@@ -44,17 +45,25 @@ public record LaneReport(
     long congestedTaskMs,
     float debtMs,
     boolean barred,
-    @Nullable Obstacle obstacle,
+    List<Blocked> blocked,
     @Nullable Evictable evictable) {
 
   static final LaneReport NONE =
       new LaneReport(
           0, 0, 0, List.of(), List.of(), 1, 0, false, 0, 0, 0, 0, List.of(), 0, 0, 0, 0, 0, false,
-          null, null);
+          List.of(), null);
+
+  /** What keeps tasks of one shape from starting. */
+  public record Blocked(Shape shape, Obstacle obstacle) {}
+
+  /** Null unless it is under its due, and cannot start its next task. */
+  public @Nullable Obstacle obstacle() {
+    return blocked.isEmpty() ? null : blocked.getFirst().obstacle();
+  }
 
   /** Whether other tasks are what keeps it under its due. */
   boolean lacksRoom() {
-    return obstacle != null && obstacle != Obstacle.STARTS;
+    return obstacle() != null && obstacle() != Obstacle.STARTS;
   }
 
   boolean congested() {

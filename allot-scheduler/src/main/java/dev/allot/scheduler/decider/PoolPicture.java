@@ -1,5 +1,6 @@
 package dev.allot.scheduler.decider;
 
+import dev.allot.task.Shape;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -429,6 +430,15 @@ public final class PoolPicture implements LaneReadings {
   @Override
   public @Nullable Obstacle obstacle(int lane) {
     return of(lane).obstacle();
+  }
+
+  @Override
+  public @Nullable Obstacle obstacle(int lane, Shape shape) {
+    return of(lane).blocked().stream()
+        .filter(each -> each.shape().equals(shape))
+        .map(LaneReport.Blocked::obstacle)
+        .findFirst()
+        .orElse(null);
   }
 
   @Override

@@ -55,7 +55,7 @@ class GossipStoriesTest {
     var report =
         new LaneReport(
             lane, 1, 1, List.of(), List.of(), 1, 0, false, serving, 0, 0, 0, List.of(), 0, 0, 0, 0,
-            0, false, null, null);
+            0, false, List.of(), null);
     return new DispatchMessage.LoadReport(
         Long.MAX_VALUE, List.of(load), List.of(), List.of(), List.of(report));
   }
