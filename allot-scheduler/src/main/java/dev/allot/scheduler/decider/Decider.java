@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class Decider {
   private static final long PRICES_AWAITED_MS = 25;
 
+  /** Shapes that ask together are all told of the same room. Blocked ones do not count. */
+  private static final int SEARCHES_AT_ONCE = 8;
+
   /** A claim takes about this long to reach its worker, whose prices are wrong until then. */
   private static final long CLAIM_ARRIVES_MS = 10;
 
@@ -103,7 +106,12 @@ final class Decider {
   /** Asks for room, uses the prices that have come, and renews its shards' budgets. */
   void decide() {
     order.count();
+    long searches = tally.queues.stream().filter(queue -> queue.search.hopeful()).count();
     for (ShapeQueue queue : List.copyOf(tally.queues)) {
+      if (searches >= SEARCHES_AT_ONCE && queue.search.idle()) {
+        continue;
+      }
+      searches -= queue.search.hopeful() ? 1 : 0;
       if (queue.search.answered(PRICES_AWAITED_MS, loop.nowMs())) {
         usePrices(queue, queue.search.end());
       }
@@ -118,6 +126,7 @@ final class Decider {
       } else if (queue.search.mayAsk(queue.fit) && loop.nowMs() >= askAgainAtMs) {
         askPrices(queue);
       }
+      searches += queue.search.hopeful() ? 1 : 0;
     }
     // The first shards to report would be given the whole lane's share.
     if (!order.waking()) {

@@ -208,6 +208,7 @@ final class FairOrder {
   /** The slots under caps that its owed tasks, of an earlier deadline than this, must be left. */
   long keptInCaps(float deadlineMs, @Nullable ShapeQueue asker) {
     long kept = 0;
+    long room = caps().room(lane);
     for (ShapeQueue queue : tally.queues) {
       if (queue == asker) {
         break;
@@ -217,7 +218,7 @@ final class FairOrder {
           break; // Those behind it wait for it, and it may wait for the asker.
         }
         long tasksDue = (long) ((account.due - tally.held) / queue.width());
-        boolean lacks = caps().room(lane) < queue.width();
+        boolean lacks = room < queue.width();
         kept =
             Math.max(
                 kept,
@@ -356,6 +357,7 @@ final class FairOrder {
     return queue.grantable
         && withinPinnedLimit(queue)
         && !barred(queue)
+        && (!settings.capped() || caps().room(lane) >= queue.width())
         && roomInCaps(queue) >= queue.width();
   }
 

@@ -1,5 +1,6 @@
 package dev.allot.scheduler.decider;
 
+import java.util.HashMap;
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.LaneSettings;
 import dev.allot.scheduler.Ring;
@@ -19,6 +20,8 @@ final class LaneTally {
 
   /** In the order of their turns. */
   final List<ShapeQueue> queues = new ArrayList<>();
+
+  private final Map<Shape, ShapeQueue> byShape = new HashMap<>();
 
   /** The slots that its tasks are given, or use all the same. */
   double served;
@@ -67,7 +70,9 @@ final class LaneTally {
             served += grant.slots();
           });
     }
-    queues.removeIf(queue -> queue.tasks + queue.claimed == 0 && !queue.search.reserves());
+    if (queues.removeIf(ShapeQueue::unused)) {
+      byShape.values().removeIf(ShapeQueue::unused);
+    }
     held = 0;
     claimed = 0;
     pinnedClaimed = 0;
@@ -126,14 +131,13 @@ final class LaneTally {
   }
 
   private ShapeQueue queueOf(Shape shape, Ring ring, long nowMs) {
-    for (ShapeQueue queue : queues) {
-      if (queue.shape.equals(shape)) {
-        return queue;
-      }
+    ShapeQueue queue = byShape.get(shape);
+    if (queue == null) {
+      queue = new ShapeQueue(shape, ring.fit(shape));
+      queue.waitsSinceMs = nowMs;
+      queues.add(queue);
+      byShape.put(shape, queue);
     }
-    ShapeQueue queue = new ShapeQueue(shape, ring.fit(shape));
-    queue.waitsSinceMs = nowMs;
-    queues.add(queue);
     return queue;
   }
 }

@@ -34,6 +34,7 @@ final class PartState {
   private final Deque<Sent> unobeyed = new ArrayDeque<>();
 
   private final Map<PeerId, Long> avoidedUntilMs = new HashMap<>();
+  private final Map<Shape, PartReport.OfShape> byShape = new HashMap<>();
 
   private record Sent(PartOrder order, long atMs) {}
 
@@ -43,7 +44,7 @@ final class PartState {
     this.report = report;
     heardAtMs = nowMs;
     servedAtMs = nowMs;
-    noteAvoided();
+    readReport();
   }
 
   /** Answers false for a report that a later one has overtaken. */
@@ -60,11 +61,13 @@ final class PartState {
     report = next;
     heardAtMs = nowMs;
     unobeyed.removeIf(sent -> sent.order.serial() <= next.obeyed());
-    noteAvoided();
+    readReport();
     return true;
   }
 
-  private void noteAvoided() {
+  private void readReport() {
+    byShape.clear();
+    report.shapes().forEach(each -> byShape.put(each.shape(), each));
     report.avoid().forEach(worker -> avoidedUntilMs.put(worker, heardAtMs + AVOIDED_MS));
   }
 
@@ -96,12 +99,7 @@ final class PartState {
   }
 
   PartReport.@Nullable OfShape of(Shape shape) {
-    for (PartReport.OfShape each : report.shapes()) {
-      if (each.shape().equals(shape)) {
-        return each;
-      }
-    }
-    return null;
+    return byShape.get(shape);
   }
 
   /** Those that could start, and have not been granted. */

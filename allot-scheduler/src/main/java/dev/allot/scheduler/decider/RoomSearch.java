@@ -71,6 +71,15 @@ final class RoomSearch {
     return open;
   }
 
+  /** Whether it awaits prices, and has not been turned away yet. */
+  boolean hopeful() {
+    return open && obstacle == null;
+  }
+
+  boolean idle() {
+    return !open && obstacle == null && !reserves();
+  }
+
   boolean mayAsk(Ring.Fit fit) {
     return !open && roundsInVain < ROUNDS_AT_ONCE && seen < fit.peers();
   }

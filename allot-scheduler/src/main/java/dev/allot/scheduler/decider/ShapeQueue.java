@@ -48,6 +48,10 @@ final class ShapeQueue {
     this.fit = fit;
   }
 
+  boolean unused() {
+    return tasks + claimed == 0 && !search.reserves();
+  }
+
   int width() {
     return fit.width();
   }
