@@ -29,8 +29,9 @@ public record Occupancy(float idleSlots, List<Tenancy> slowable, @Nullable Reser
    * @param clearsInMs a guess at when it will fit
    * @param spareMb the memory that it will leave to other tasks
    * @param spareSlots those that it will leave to tasks which cannot be slowed
+   * @param backfills brief tasks may still use the room
    */
-  public record Reserved(Bid bid, long clearsInMs, long spareMb, int spareSlots) {
+  public record Reserved(Bid bid, long clearsInMs, long spareMb, int spareSlots, boolean backfills) {
     /** Where tasks take longer on average, some take many times as long. */
     private static final long BACKFILLS_MS = 4_000;
 
@@ -41,7 +42,7 @@ public record Occupancy(float idleSlots, List<Tenancy> slowable, @Nullable Reser
       long lengthMs = other.usualMs();
       return isFor(other)
           || (leavesSlots && limitMb <= spareMb && other.owed() && clearsInMs != 0)
-          || (lengthMs > 0 && lengthMs < BACKFILLS_MS && 2 * lengthMs < clearsInMs);
+          || (backfills && lengthMs > 0 && lengthMs < BACKFILLS_MS && 2 * lengthMs < clearsInMs);
     }
 
     /** Whether such a task takes nothing that the bid needs. */
@@ -65,7 +66,7 @@ public record Occupancy(float idleSlots, List<Tenancy> slowable, @Nullable Reser
                 reserved.bid,
                 reserved.clearsInMs,
                 reserved.spareMb - memoryMb,
-                reserved.spareSlots - (memoryMb > 0 ? slots : 0)));
+                reserved.spareSlots - (memoryMb > 0 ? slots : 0), reserved.backfills));
   }
 
   /** Whether no reservation keeps such a task out. */

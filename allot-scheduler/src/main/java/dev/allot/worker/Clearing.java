@@ -64,7 +64,7 @@ final class Clearing {
         awaited.bid(),
         spareSlots > 0 ? 1 : 0,
         spareMb - coming * awaited.limitMb(),
-        spareSlots);
+        spareSlots, /* backfills= */ false);
   }
 
   private static boolean leaves(Tenant task) {

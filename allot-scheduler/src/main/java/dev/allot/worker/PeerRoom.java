@@ -70,6 +70,9 @@ final class PeerRoom {
   /** Those that came while room was being gathered, and so should be the last to leave. */
   private final Set<Tenant> latecomers = new LinkedHashSet<>();
 
+  /** One of them was taken for brief, and proved long. Each such task would let more in. */
+  private boolean misjudged;
+
   /** Those of the tasks that have not been paused. */
   private int busySlots;
 
@@ -158,6 +161,7 @@ final class PeerRoom {
     if (before == null || before.lane() == task.lane() || task.bid().overrules(before.bid())) {
       if (before == null) {
         latecomers.clear();
+        misjudged = false;
       }
       awaited = task;
       awaitedUntilMs = loop.nowMs() + RESERVED_MS;
@@ -226,7 +230,7 @@ final class PeerRoom {
       busySlots -= task.paused() ? 0 : task.slots();
       givenSlots -= task.paused() ? 0 : task.slots() * task.speed();
       firmSlots -= firm.remove(task) ? task.slots() : 0;
-      latecomers.remove(task);
+      misjudged |= latecomers.remove(task) && overran(task);
       banker.remove(task);
       growth.forget(task);
       clearing.ended(task);
@@ -401,7 +405,13 @@ final class PeerRoom {
       spareMb -= stays || !other.firm() ? countedMb(other, task) : 0;
       spareSlots -= stays && other.firm() ? other.slots() : 0;
     }
-    return new Occupancy.Reserved(task.bid(), forecast(task).clearsInMs(), spareMb, spareSlots);
+    boolean backfills = !misjudged && latecomers.stream().noneMatch(PeerRoom::overran);
+    return new Occupancy.Reserved(task.bid(), forecast(task).clearsInMs(), spareMb, spareSlots, backfills);
+  }
+
+  private static boolean overran(Tenant task) {
+    long usualMs = task.standing().usualMs();
+    return Bid.brief(usualMs) && !Bid.brief(1 + task.doneMs()) && task.doneMs() > 2 * usualMs;
   }
 
   private Occupancy occupancy(boolean withTenants) {

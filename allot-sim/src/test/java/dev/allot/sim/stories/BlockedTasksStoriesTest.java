@@ -5,6 +5,8 @@ import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.sleep;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
+import java.util.Random;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.allot.api.Explanation;
 import dev.allot.api.Lanes;
@@ -57,6 +59,23 @@ class BlockedTasksStoriesTest {
         gpus("a", 1_000, 2).slots(4).suspend(false),
         sleep("a", 1_000).toBuilder().suspend(false).build(),
         5);
+  }
+
+  @Test
+  void longTasksAmongBriefOnesDoNotBackfillAPeerForEver() {
+    Stage stage =
+        new Stage(4, Map.of("a", lane(7), "other", lane(1)), peers(3, 4), peers(1, 8, "gpu"));
+    Random random = new Random(1);
+    stage.submit(
+        IntStream.range(0, 5_000)
+            .mapToObj(i -> sleep("other", random.nextInt(20) == 0 ? 60_000 : 1_000, 0, 1, "gpu").withKey("m" + i))
+            .toList());
+    stage.world.runForMs(100_000);
+    List<String> wide = stage.submit(1, sleep("a", 1_000, 0, 8, "gpu"));
+    // The first wrong guess shows after 10 s, and the last lasts for another minute.
+    stage.world.runForMs(90_000);
+
+    assertThat(stage.states(wide)).containsOnly(Task.State.SUCCEEDED);
   }
 
   @Test
