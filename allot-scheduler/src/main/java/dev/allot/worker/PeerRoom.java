@@ -353,7 +353,8 @@ final class PeerRoom {
     if (reserved == null || (reserved.bid().lane() == task.lane() && task.slots() > 1)) {
       return false;
     }
-    Bid bid = Bid.unasked(task.lane(), Shape.PLAIN, task.firm(), task.standing().usualMs());
+    Shape shape = new Shape(task.slots(), List.of(), 0, false, task.devices(), null);
+    Bid bid = Bid.unasked(task.lane(), shape, task.firm(), task.standing().usualMs());
     return !reserved.admits(bid, task.limitMb());
   }
 
