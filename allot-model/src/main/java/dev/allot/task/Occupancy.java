@@ -1,8 +1,8 @@
 package dev.allot.task;
 
-import java.util.Map;
 import dev.allot.view.Member;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,8 @@ public record Occupancy(float idleSlots, List<Tenancy> slowable, @Nullable Reser
    * @param spareSlots those that it will leave to tasks which cannot be slowed
    * @param backfills brief tasks may still use the room
    */
-  public record Reserved(Bid bid, long clearsInMs, long spareMb, int spareSlots, boolean backfills) {
+  public record Reserved(
+      Bid bid, long clearsInMs, long spareMb, int spareSlots, boolean backfills) {
     /** Where tasks take longer on average, some take many times as long. */
     private static final long BACKFILLS_MS = 4_000;
 
@@ -66,7 +67,8 @@ public record Occupancy(float idleSlots, List<Tenancy> slowable, @Nullable Reser
                 reserved.bid,
                 reserved.clearsInMs,
                 reserved.spareMb - memoryMb,
-                reserved.spareSlots - (memoryMb > 0 ? slots : 0), reserved.backfills));
+                reserved.spareSlots - (memoryMb > 0 ? slots : 0),
+                reserved.backfills));
   }
 
   /** Whether no reservation keeps such a task out. */

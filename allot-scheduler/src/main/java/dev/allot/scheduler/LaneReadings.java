@@ -1,8 +1,8 @@
 package dev.allot.scheduler;
 
-import dev.allot.task.Shape;
 import dev.allot.lane.Lane;
 import dev.allot.task.Obstacle;
+import dev.allot.task.Shape;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

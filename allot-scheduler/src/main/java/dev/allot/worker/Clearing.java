@@ -1,11 +1,11 @@
 package dev.allot.worker;
 
-import dev.allot.task.Occupancy;
-import java.util.TreeMap;
-import java.util.Map;
 import dev.allot.env.Loop;
+import dev.allot.task.Occupancy;
 import dev.allot.task.Preemption;
 import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The lane for which a peer's runs are being evicted. If others could backfill or take over that
@@ -64,7 +64,8 @@ final class Clearing {
         awaited.bid(),
         spareSlots > 0 ? 1 : 0,
         spareMb - coming * awaited.limitMb(),
-        spareSlots, /* backfills= */ false);
+        spareSlots,
+        /* backfills= */ false);
   }
 
   private static boolean leaves(Tenant task) {

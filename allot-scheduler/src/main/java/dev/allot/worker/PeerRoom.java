@@ -1,6 +1,7 @@
 package dev.allot.worker;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.allot.env.Loop;
 import dev.allot.task.Bid;
 import dev.allot.task.Clearance;
@@ -407,7 +408,8 @@ final class PeerRoom {
       spareSlots -= stays && other.firm() ? other.slots() : 0;
     }
     boolean backfills = !misjudged && latecomers.stream().noneMatch(PeerRoom::overran);
-    return new Occupancy.Reserved(task.bid(), forecast(task).clearsInMs(), spareMb, spareSlots, backfills);
+    return new Occupancy.Reserved(
+        task.bid(), forecast(task).clearsInMs(), spareMb, spareSlots, backfills);
   }
 
   private static boolean overran(Tenant task) {

@@ -4,11 +4,9 @@ import dev.allot.env.Loop;
 import dev.allot.scheduler.LaneReadings;
 import dev.allot.scheduler.ShapeDemand;
 import dev.allot.scheduler.Shares;
-import dev.allot.task.Obstacle;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /** Steadies a lane's figures for gossip, as users read them too. */
 final class LaneGauges {

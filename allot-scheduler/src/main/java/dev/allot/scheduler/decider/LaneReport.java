@@ -1,10 +1,10 @@
 package dev.allot.scheduler.decider;
 
-import dev.allot.task.Shape;
 import dev.allot.scheduler.ShapeDemand;
 import dev.allot.scheduler.Shares;
 import dev.allot.task.Bid;
 import dev.allot.task.Obstacle;
+import dev.allot.task.Shape;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

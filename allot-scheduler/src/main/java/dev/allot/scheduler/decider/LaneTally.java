@@ -1,11 +1,11 @@
 package dev.allot.scheduler.decider;
 
-import java.util.HashMap;
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.LaneSettings;
 import dev.allot.scheduler.Ring;
 import dev.allot.task.Shape;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,6 +1,5 @@
 package dev.allot.scheduler.decider;
 
-import dev.allot.task.Shape;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -14,6 +13,7 @@ import dev.allot.scheduler.SureShares;
 import dev.allot.scheduler.Vacancy;
 import dev.allot.task.Bid;
 import dev.allot.task.Obstacle;
+import dev.allot.task.Shape;
 import dev.allot.view.Member;
 import java.util.Arrays;
 import java.util.BitSet;

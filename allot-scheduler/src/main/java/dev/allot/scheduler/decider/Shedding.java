@@ -1,17 +1,17 @@
 package dev.allot.scheduler.decider;
 
-import java.util.stream.Stream;
 import dev.allot.env.PeerId;
-import dev.allot.view.Member;
-import java.util.function.Predicate;
 import dev.allot.lane.Lane;
 import dev.allot.meter.EvictionMeter;
 import dev.allot.task.Obstacle;
 import dev.allot.task.Victim;
 import dev.allot.task.WorkerMessage;
+import dev.allot.view.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Evicts a lane's own preemptible runs down to its due, where slowing cannot bring it there: its

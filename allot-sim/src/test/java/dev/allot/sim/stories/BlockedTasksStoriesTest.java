@@ -5,9 +5,6 @@ import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.sleep;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
-import java.util.Random;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.allot.api.Explanation;
 import dev.allot.api.Lanes;
 import dev.allot.api.Task;
@@ -15,9 +12,10 @@ import dev.allot.api.TaskRequest;
 import dev.allot.workload.format.Workload;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task that must wait for long keeps nothing from tasks that could run meanwhile. */
 class BlockedTasksStoriesTest {
@@ -68,7 +66,10 @@ class BlockedTasksStoriesTest {
     Random random = new Random(1);
     stage.submit(
         IntStream.range(0, 5_000)
-            .mapToObj(i -> sleep("other", random.nextInt(20) == 0 ? 60_000 : 1_000, 0, 1, "gpu").withKey("m" + i))
+            .mapToObj(
+                i ->
+                    sleep("other", random.nextInt(20) == 0 ? 60_000 : 1_000, 0, 1, "gpu")
+                        .withKey("m" + i))
             .toList());
     stage.world.runForMs(100_000);
     List<String> wide = stage.submit(1, sleep("a", 1_000, 0, 8, "gpu"));

@@ -31,7 +31,8 @@ class ManyShapesStoriesTest {
         });
     stage.submit(
         IntStream.range(0, tasks)
-            .mapToObj(i -> sleep("a", 200 + i).toBuilder().memoryMb(20 + i).build().withKey("k" + i))
+            .mapToObj(
+                i -> sleep("a", 200 + i).toBuilder().memoryMb(20 + i).build().withKey("k" + i))
             .toList());
     stage.world.runForMs(8_000);
 
