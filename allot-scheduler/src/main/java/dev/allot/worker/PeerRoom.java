@@ -1,5 +1,7 @@
 package dev.allot.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.env.Loop;
 import dev.allot.task.Bid;
 import dev.allot.task.Clearance;
@@ -68,6 +70,9 @@ final class PeerRoom {
 
   /** Those that came while room was being gathered, and so should be the last to leave. */
   private final Set<Tenant> latecomers = new LinkedHashSet<>();
+
+  /** One of them was taken for brief, and proved long. Each such task would let more in. */
+  private boolean misjudged;
 
   /** Those of the tasks that have not been paused. */
   private int busySlots;
@@ -157,6 +162,7 @@ final class PeerRoom {
     if (before == null || before.lane() == task.lane() || task.bid().overrules(before.bid())) {
       if (before == null) {
         latecomers.clear();
+        misjudged = false;
       }
       awaited = task;
       awaitedUntilMs = loop.nowMs() + RESERVED_MS;
@@ -225,7 +231,7 @@ final class PeerRoom {
       busySlots -= task.paused() ? 0 : task.slots();
       givenSlots -= task.paused() ? 0 : task.slots() * task.speed();
       firmSlots -= firm.remove(task) ? task.slots() : 0;
-      latecomers.remove(task);
+      misjudged |= latecomers.remove(task) && overran(task);
       banker.remove(task);
       growth.forget(task);
       clearing.ended(task);
@@ -314,7 +320,8 @@ final class PeerRoom {
     if (!devices.admit(task, Map.of())) {
       return Obstacle.DEVICE;
     }
-    if (clearedFrom(task.lane())) {
+    if (clearedFrom(task.lane())
+        && !requireNonNull(reserved()).leaves(task.slots(), task.limitMb(), task.devices())) {
       return Obstacle.SLOTS;
     }
     boolean surelyFits = task.slots() <= freeSlots() && !anySlowed && !banker.squeezes();
@@ -347,7 +354,8 @@ final class PeerRoom {
     if (reserved == null || (reserved.bid().lane() == task.lane() && task.slots() > 1)) {
       return false;
     }
-    Bid bid = Bid.unasked(task.lane(), Shape.PLAIN, task.firm(), task.standing().usualMs());
+    Shape shape = new Shape(task.slots(), List.of(), 0, false, task.devices(), null);
+    Bid bid = Bid.unasked(task.lane(), shape, task.firm(), task.standing().usualMs());
     return !reserved.admits(bid, task.limitMb());
   }
 
@@ -390,7 +398,7 @@ final class PeerRoom {
       return null;
     }
     if (clearing.isFor(task.lane(), tasks)) {
-      return new Occupancy.Reserved(task.bid(), 0, 0, 0);
+      return Clearing.reserved(task, tasks, freeSlots(), memoryMb.getAsLong(), freeDevices());
     }
     long spareMb = memoryMb.getAsLong() - task.limitMb();
     int spareSlots = slots - task.slots();
@@ -399,7 +407,14 @@ final class PeerRoom {
       spareMb -= stays || !other.firm() ? countedMb(other, task) : 0;
       spareSlots -= stays && other.firm() ? other.slots() : 0;
     }
-    return new Occupancy.Reserved(task.bid(), forecast(task).clearsInMs(), spareMb, spareSlots);
+    boolean backfills = !misjudged && latecomers.stream().noneMatch(PeerRoom::overran);
+    return new Occupancy.Reserved(
+        task.bid(), forecast(task).clearsInMs(), spareMb, spareSlots, backfills);
+  }
+
+  private static boolean overran(Tenant task) {
+    long usualMs = task.standing().usualMs();
+    return Bid.brief(usualMs) && !Bid.brief(1 + task.doneMs()) && task.doneMs() > 2 * usualMs;
   }
 
   private Occupancy occupancy(boolean withTenants) {

@@ -4,11 +4,9 @@ import dev.allot.env.Loop;
 import dev.allot.scheduler.LaneReadings;
 import dev.allot.scheduler.ShapeDemand;
 import dev.allot.scheduler.Shares;
-import dev.allot.task.Obstacle;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /** Steadies a lane's figures for gossip, as users read them too. */
 final class LaneGauges {
@@ -28,7 +26,7 @@ final class LaneGauges {
 
   /** Call it once in each tick. */
   LaneReport report(
-      FairOrder order, List<ShapeDemand> special, @Nullable Obstacle obstacle, Loop loop) {
+      FairOrder order, List<ShapeDemand> special, List<LaneReport.Blocked> blocked, Loop loop) {
     LaneTally tally = order.tally;
     LaneAccount account = order.account;
     long wallMs = loop.wallMs();
@@ -37,7 +35,7 @@ final class LaneGauges {
     serving = waitingTasks > 0 ? given + STEADIED * (serving - given) : given;
     double slowed = tally.sum(PartReport::slowed);
     slowedSinceMs = Math.round(slowed) == 0 ? 0 : slowedSinceMs == 0 ? wallMs : slowedSinceMs;
-    boolean heldUp = obstacle != null && tally.served < account.due * (1 - OFF);
+    boolean heldUp = !blocked.isEmpty() && tally.served < account.due * (1 - OFF);
     heldUpSinceMs = heldUp ? Math.min(heldUpSinceMs, wallMs) : Long.MAX_VALUE;
     Set<Integer> lenders = new TreeSet<>();
     movedAtMs = movedAtMs == 0 || tally.claimed == 0 ? wallMs : movedAtMs;
@@ -51,7 +49,7 @@ final class LaneGauges {
         !account.modest
             && tally.slowable()
             && (account.behindMs() < LaneAccount.BOUND_MS * (1 - OFF)
-                || (obstacle == null && tally.queues.stream().anyMatch(queue -> queue.tasks > 0)));
+                || (blocked.isEmpty() && tally.queues.stream().anyMatch(queue -> queue.tasks > 0)));
     boolean stalled =
         tally.held >= account.due * (1 - OFF)
             && tally.queues.stream().anyMatch(queue -> queue.tasks > 0)
@@ -78,7 +76,7 @@ final class LaneGauges {
             : 0,
         (float) order.debt.owedMs(),
         tally.queues.stream().anyMatch(queue -> queue.tasks > 0 && order.barred(queue)),
-        heldUpSinceMs <= wallMs - HELD_UP_AFTER_MS ? obstacle : null,
+        heldUpSinceMs <= wallMs - HELD_UP_AFTER_MS ? blocked : List.of(),
         evictions.report(tally, account.due, loop.nowMs()));
   }
 }

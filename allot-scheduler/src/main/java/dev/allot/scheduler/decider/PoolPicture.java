@@ -13,6 +13,7 @@ import dev.allot.scheduler.SureShares;
 import dev.allot.scheduler.Vacancy;
 import dev.allot.task.Bid;
 import dev.allot.task.Obstacle;
+import dev.allot.task.Shape;
 import dev.allot.view.Member;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -429,6 +430,15 @@ public final class PoolPicture implements LaneReadings {
   @Override
   public @Nullable Obstacle obstacle(int lane) {
     return of(lane).obstacle();
+  }
+
+  @Override
+  public @Nullable Obstacle obstacle(int lane, Shape shape) {
+    return of(lane).blocked().stream()
+        .filter(each -> each.shape().equals(shape))
+        .map(LaneReport.Blocked::obstacle)
+        .findFirst()
+        .orElse(null);
   }
 
   @Override
