@@ -21,6 +21,9 @@ public final class CpuShare {
 
   private static final double TOLERANCE = 1.05;
 
+  /** A task that is awake is looked at this often. */
+  static final long USUAL_SPAN_MS = 100;
+
   private final int slots;
   private final double cores;
   private boolean preferred = true;
@@ -31,6 +34,7 @@ public final class CpuShare {
   private double lag;
 
   private boolean slowedInSpan;
+  private boolean wasAsleep;
   private double lostSeconds;
   private double keptSeconds;
 
@@ -88,11 +92,22 @@ public final class CpuShare {
     if (slowedInSpan || speed < 1) {
       // One glance stands for the whole span, so errors of both signs must be left to cancel.
       double progress = cpuSeconds / Math.clamp(runnable, 1, slots);
-      double lost = (runnable > 0 ? seconds : 0) - Math.min(progress, seconds + NOISE_SECONDS);
+      double wanted = runnable > 0 ? awakeSeconds(seconds, progress) : 0;
+      double lost = wanted - Math.min(progress, seconds + NOISE_SECONDS);
       lostSeconds = Math.max(lostSeconds + lost, keptSeconds - MEMORY_SECONDS);
       keptSeconds = Math.max(keptSeconds, lostSeconds);
     }
     slowedInSpan = false;
+    wasAsleep = runnable == 0 && cpuSeconds == 0;
+  }
+
+  /**
+   * A sleeper is seldom looked at, and on average woke halfway through the span. Half a usual span
+   * will be missed when it goes back to sleep.
+   */
+  private double awakeSeconds(double seconds, double progress) {
+    double guess = Math.max(progress, (seconds + USUAL_SPAN_MS / 1e3) / 2);
+    return wasAsleep ? Math.min(seconds, guess) : seconds;
   }
 
   /** A spell of slowing may be over by the next look. */

@@ -11,7 +11,7 @@ public final class CpuWatch {
   /** A task has its full weight this long. The period doubles, so brief tasks are seen too. */
   private static final long FIRST_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  private static final long USUAL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long USUAL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(CpuShare.USUAL_SPAN_MS);
   private static final long LONGEST_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int REST_PER_LOOK = 50;
 

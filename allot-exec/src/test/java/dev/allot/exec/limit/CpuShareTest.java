@@ -101,6 +101,14 @@ class CpuShareTest {
   }
 
   @Test
+  void aLongSleepIsNotAllTakenForWaitingWhenItsEndIsSeen() {
+    CpuShare share = after(new CpuShare(1, 1), 0, 0, 0.3);
+    share.observe(0.8, 0, 1, 0.3);
+
+    assertThat(share.keptFromCpuMs()).isEqualTo(450);
+  }
+
+  @Test
   void aTaskThatWorksInBurstsAndNeverWaitsGainsLittleTime() {
     assertThat(keptMsInTenMinutesOfBursts()).isLessThan(30_000);
   }
