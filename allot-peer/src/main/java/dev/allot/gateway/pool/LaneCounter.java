@@ -39,12 +39,16 @@ final class LaneCounter {
     this.rpc = rpc;
   }
 
+  /** The lanes' figures, scaled to the slots that the pool has when they are reported. */
+  interface Counted {
+    List<PoolStatus.Lane> within(int slots);
+  }
+
   /** Brings the figures that were heard up to date, and leaves unknown lanes as they are. */
   void recount(
       List<PoolStatus.Lane> heard,
       Set<Integer> serving,
-      int slots,
-      Consumer<List<PoolStatus.Lane>> then) {
+      Consumer<Counted> then) {
     List<Lane> leaves =
         router.view().charter().lanes().leavesWithin("").stream()
             .filter(leaf -> serving.containsAll(leaf.shards()))
@@ -52,7 +56,10 @@ final class LaneCounter {
     Map<Integer, LaneCount> counts = new HashMap<>();
     Set<Integer> answered = new HashSet<>();
     Countdown end =
-        new Countdown(1, () -> then.accept(merge(heard, byPath(leaves, answered, counts), slots)));
+        new Countdown(1, () -> {
+          Map<String, LaneCount> inTime = byPath(leaves, answered, counts);
+          then.accept(slots -> merge(heard, inTime, slots));
+        });
     Loop.Timer late = loop.afterMs(TIMEOUT_MS, end::done);
     new Gather<>(
             rpc,

@@ -47,10 +47,6 @@ public final class StatusReader {
   }
 
   public void status(boolean ready, List<String> waitingFor, Reply<PoolStatus> reply) {
-    withWidestView(view -> status(view.slots(), ready, waitingFor, reply));
-  }
-
-  private void status(int slots, boolean ready, List<String> waitingFor, Reply<PoolStatus> reply) {
     hear(
         loads -> {
           Set<Integer> serving = Set.copyOf(loads.serving());
@@ -58,11 +54,11 @@ public final class StatusReader {
           counter.recount(
               heard,
               serving,
-              slots,
-              lanes ->
+              counted ->
                   withWidestView(
                       view -> {
                         PeerList list = peers.listOf(view);
+                        List<PoolStatus.Lane> lanes = counted.within(view.slots());
                         PoolStatus.Lane all = PoolStatus.Lane.sum("", lanes);
                         reply.ok(
                             new PoolStatus(
