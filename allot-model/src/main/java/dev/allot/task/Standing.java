@@ -7,9 +7,10 @@ package dev.allot.task;
  *     lane is owed more than it runs.
  * @param firm it runs at full speed, as its lane is within its sure share or is never slowed
  * @param modest its lane asks for no more than its share, and so goes before those with backlogs
+ * @param paysFloor its lane's share pays for the {@link #FLOOR} of all its tasks, whatever its lag
  * @param usualMs how long such tasks of its lane have lately taken; 0 if that is not known
  */
-public record Standing(float weight, boolean firm, boolean modest, long usualMs) {
+public record Standing(float weight, boolean firm, boolean modest, boolean paysFloor, long usualMs) {
   public static final float LEAST_WEIGHT = 0.001f;
   public static final float MOST_WEIGHT = 4;
 
@@ -20,16 +21,16 @@ public record Standing(float weight, boolean firm, boolean modest, long usualMs)
   public static final float FLOOR = 0.1f;
 
   public Standing(float weight, boolean firm, boolean modest) {
-    this(weight, firm, modest, 0);
+    this(weight, firm, modest, weight >= FLOOR, 0);
   }
 
   /** The same, for a task that is due its slots whatever its lane's other tasks get. */
   public Standing owed() {
-    return new Standing(Math.max(weight, MOST_WEIGHT), firm, modest, usualMs);
+    return new Standing(Math.max(weight, MOST_WEIGHT), firm, modest, paysFloor, usualMs);
   }
 
   public Standing usually(long ms) {
-    return new Standing(weight, firm, modest, ms);
+    return new Standing(weight, firm, modest, paysFloor, ms);
   }
 
   public double paidPart() {
@@ -37,6 +38,6 @@ public record Standing(float weight, boolean firm, boolean modest, long usualMs)
   }
 
   public double floor() {
-    return Math.min(FLOOR, weight);
+    return paysFloor ? FLOOR : Math.min(FLOOR, weight);
   }
 }

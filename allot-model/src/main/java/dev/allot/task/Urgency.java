@@ -8,7 +8,9 @@ public enum Urgency {
   PAYS,
   /** It starts beside any tasks that can be slowed, as its lane should not wait for one to end. */
   CALLS,
-  /** Its decider has weighed whom it slows. It may take the borrowers' floor. */
+  /** Its decider has weighed whom it slows, and expects them to keep some speed. */
+  WEIGHED,
+  /** Its decider has found no better place. It may leave the borrowers no speed. */
   INSISTS;
 
   public boolean atLeast(Urgency other) {

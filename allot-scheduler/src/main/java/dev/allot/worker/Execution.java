@@ -108,6 +108,11 @@ final class Execution implements Tenant {
   }
 
   @Override
+  public boolean hardToPlace() {
+    return slots() > 1 || !shape.labels().isEmpty();
+  }
+
+  @Override
   public boolean pausable() {
     return !shape.pinned() && assignment.team().maySlow();
   }

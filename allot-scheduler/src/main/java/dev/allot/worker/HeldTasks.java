@@ -67,7 +67,7 @@ final class HeldTasks {
         - switch (execution.urgency()) {
           case BORROWS -> 0;
           case PAYS -> HEAD_START_MS;
-          case CALLS, INSISTS -> HOLD_MS;
+          case CALLS, WEIGHED, INSISTS -> HOLD_MS;
         };
   }
 }

@@ -177,11 +177,14 @@ final class PeerRoom {
       return obstacle;
     }
     // A decider has weighed the reservation, and whom the task would slow.
-    boolean decided = task.urgency().atLeast(Urgency.INSISTS);
+    boolean decided = task.urgency().atLeast(Urgency.WEIGHED);
     if (!decided && !task.invited() && (keptFrom(task) || reservedFrom(task))) {
       return Obstacle.SLOTS;
     }
     if (!decided && task.slots() > freeSlots() && !fitsBeside(task)) {
+      return Obstacle.SLOTS;
+    }
+    if (task.urgency() == Urgency.WEIGHED && stopsOthers(task)) {
       return Obstacle.SLOTS;
     }
     keptFor = task.invited() ? NO_LENDER : keptFor;
@@ -318,6 +321,10 @@ final class PeerRoom {
     return !crowds && banker.fits(task, other -> yieldsMemory(other, task))
         ? null
         : Obstacle.MEMORY;
+  }
+
+  private boolean stopsOthers(Tenant task) {
+    return task.firm() && task.slots() > freeSlots() && task.slots() >= unfirmSlots();
   }
 
   private int unfirmSlots() {

@@ -19,13 +19,14 @@ final class Speeds {
     double[] weights = new double[count];
     double[] floors = new double[count];
     double floorPart = floorPart(tasks);
+    boolean floorsHold = tasks.stream().noneMatch(Speeds::needsThePeer);
     double allFloors = 0;
     double high = 0;
     for (int i = 0; i < count; i++) {
       Tenant task = tasks.get(i);
       slots[i] = task.slots();
       weights[i] = task.standing().weight();
-      floors[i] = task.standing().floor() * floorPart;
+      floors[i] = floorsHold && task.standing().paysFloor() ? Standing.FLOOR : Math.min(Standing.FLOOR, weights[i]) * floorPart;
       allFloors += slots[i] * floors[i];
       high = Math.max(high, 2 / weights[i]);
     }
@@ -52,7 +53,13 @@ final class Speeds {
     return speeds;
   }
 
-  /** Floors give way to a lane that is far behind, which may have no other peer to go to. */
+  /** Its lane is far behind, and may have no other peer to go to. */
+  private static boolean needsThePeer(Tenant task) {
+    float weight = task.standing().weight();
+    return weight > Standing.MOST_WEIGHT && weight < Standing.OWED_IN_FULL && task.hardToPlace();
+  }
+
+  /** Floors that need not hold give way to a lane that is far behind. */
   private static double floorPart(List<? extends Tenant> tasks) {
     double heaviest = Standing.MOST_WEIGHT;
     for (Tenant task : tasks) {

@@ -17,6 +17,11 @@ interface Tenant {
 
   Map<String, Integer> devices();
 
+  /** Whether it is wide or needs something of this peer, so that few others could take it. */
+  default boolean hardToPlace() {
+    return slots() > 1;
+  }
+
   /** False if it is firm whatever its standing. */
   boolean slowable();
 

@@ -56,11 +56,24 @@ class PeerRoomTest {
   }
 
   @Test
+  void aFloorThatItsLanePaysForOutlastsAnyLag() {
+    List<FakeTenant> borrowers = fill(10);
+    borrowers.forEach(each -> each.standing = new Standing(0.002f, false, false, true, 0));
+    for (int count = 0; count < SLOTS; count++) {
+      assertThat(room.admit(new FakeTenant(2, 1, 100, borrowing(50), Urgency.INSISTS))).isNull();
+    }
+
+    assertThat(borrowers).allSatisfy(each -> assertThat(each.speed).isCloseTo(0.1, within(1e-4)));
+  }
+
+  @Test
   void lendersFillAPeerOnlyIfTheyInsist() {
     fill(10);
     Stream.generate(() -> lender()).limit(3).forEach(room::admit);
     FakeTenant last = lender();
 
+    assertThat(room.admit(last)).isEqualTo(Obstacle.SLOTS);
+    last.urgency = Urgency.WEIGHED;
     assertThat(room.admit(last)).isEqualTo(Obstacle.SLOTS);
     last.urgency = Urgency.INSISTS;
     assertThat(room.admit(last)).isNull();
@@ -267,7 +280,7 @@ class PeerRoomTest {
               Math.min(SLOTS, slots),
               random.nextLong(100, 1_000) * Math.min(SLOTS, slots),
               standing,
-              List.of(Urgency.values()).get(random.nextInt(4)));
+              List.of(Urgency.values()).get(random.nextInt(Urgency.values().length)));
       if (step < 200 && peer.admit(task) == null) {
         running.add(task);
       }

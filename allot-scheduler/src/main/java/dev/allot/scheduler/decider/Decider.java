@@ -103,7 +103,7 @@ final class Decider {
   void decide() {
     order.count();
     for (ShapeQueue queue : List.copyOf(tally.queues)) {
-      if (queue.search.answered(PRICES_AWAITED_MS, loop.nowMs())) {
+      if (queue.search.answered(PRICES_AWAITED_MS, quotes -> prices(queue).bestStops(quotes), loop.nowMs())) {
         usePrices(queue, queue.search.end());
       }
       if (!order.presses(queue)) {
@@ -213,13 +213,17 @@ final class Decider {
     peer.decideAgain(this, PRICES_AWAITED_MS);
   }
 
+  private Prices prices(ShapeQueue queue) {
+    return new Prices(pool, queue, account, order.bid(queue));
+  }
+
   private void usePrices(ShapeQueue queue, List<RoomSearch.Quote> quotes) {
 
     double least = Double.NEGATIVE_INFINITY;
     while (order.presses(queue)) {
       quotes.removeIf(quote -> avoids(queue, quote.peer().id()));
       quotes.removeIf(quote -> queue.shape.slotsOn(quote.peer()) > order.roomInCaps(queue));
-      Prices prices = new Prices(pool, queue, account, order.bid(queue));
+      Prices prices = prices(queue);
       RoomSearch.Quote best = prices.best(quotes);
       if (best == null && least == Double.NEGATIVE_INFINITY) {
         boolean lastRound = queue.search.exhausted(queue.fit);

@@ -424,7 +424,7 @@ final class FairOrder {
 
   Standing standing(double more) {
     return new Standing(
-        account.weight(more), !settings.maySlow() || demand <= account.sure, account.modest);
+        account.weight(more), !settings.maySlow() || demand <= account.sure, account.modest, account.paysFloor(more), 0);
   }
 
   /** Gathering idles slots, so it is done on no more peers than the lane is short of. */

@@ -1,5 +1,6 @@
 package dev.allot.scheduler.decider;
 
+import dev.allot.scheduler.Shares;
 import dev.allot.task.Standing;
 
 /**
@@ -204,6 +205,10 @@ final class LaneAccount {
     double credit = StrictMath.exp(WEIGHT_BY_LAG * boundedMs() / BOUND_MS);
     double paid = Math.min(1, due / Math.max(held + more, LEAST_DUE));
     return (float) Math.max(WEIGHT_AT_DUE * paid * credit, Standing.LEAST_WEIGHT);
+  }
+
+  boolean paysFloor(double more) {
+    return due >= Standing.FLOOR * (held + more) - Shares.ROUNDING;
   }
 
   /** What to delegate to a shard, so that it holds an equal part of the lag. */

@@ -66,7 +66,31 @@ final class Prices {
   /** A worker checks for itself that a slot is still free. */
   Urgency urgency(RoomSearch.Quote quote) {
     boolean plain = free(quote) && quote.price().occupancy().reserved() == null;
-    return plain ? Urgency.PAYS : Urgency.INSISTS;
+    return plain ? Urgency.PAYS : hasChoice() && !stops(quote) ? Urgency.WEIGHED : Urgency.INSISTS;
+  }
+
+  /** Whether the best of these would stop other tasks, which a later price may spare. */
+  boolean bestStops(List<RoomSearch.Quote> quotes) {
+    RoomSearch.Quote best = hasChoice() ? best(quotes) : null;
+    return best != null && stops(best);
+  }
+
+  /** A wide task may have to fill a peer wherever it goes. */
+  private boolean hasChoice() {
+    return bid.firm() && !queue.wide();
+  }
+
+  private boolean stops(RoomSearch.Quote quote) {
+    return !free(quote) && stops(quote.peer(), quote.price().occupancy());
+  }
+
+  private boolean stops(Member peer, Occupancy occupancy) {
+    double unfirm =
+        occupancy.idleSlots()
+            + occupancy.slowable().stream().mapToDouble(Occupancy.Tenancy::givenSlots).sum();
+    return bid.firm()
+        && unfirm < queue.shape.slotsOn(peer) + 0.5
+        && !occupancy.slowable().isEmpty();
   }
 
   private boolean free(RoomSearch.Quote quote) {
@@ -91,9 +115,7 @@ final class Prices {
             : account.fill(Math.min(need, account.due) / 2)
                 - (queue.fluid() ? 0 : account.starved());
     double supply = occupancy.idleSlots();
-    double unfirm =
-        supply + occupancy.slowable().stream().mapToDouble(Occupancy.Tenancy::givenSlots).sum();
-    boolean stops = bid.firm() && unfirm < width + 0.5 && !occupancy.slowable().isEmpty();
+    boolean stops = stops(peer, occupancy);
     double surplus = stops ? -LAST_RESORT * peer.slots() : 0;
     for (Occupancy.Tenancy tenants : occupancy.slowable()) {
       double given = tenants.givenSlots();
@@ -182,6 +204,7 @@ final class Prices {
       return Double.NEGATIVE_INFINITY;
     }
     worth -= labelled(quote.peer()) ? NEEDED / 2 : 0;
+    worth -= hasChoice() && stops(quote) ? ALIKE : 0;
     return worth - (needed(quote.peer()) ? NEEDED : 0) - (admitted ? 0 : 2 * FREE);
   }
 

@@ -123,11 +123,14 @@ final class RoomSearch {
     return true;
   }
 
-  /** A silent peer holds the others up only for a moment, and a round is given up in the end. */
-  boolean answered(long patienceMs, long nowMs) {
+  /**
+   * A silent peer holds the others up only for a moment, unless their prices are poor. A round is
+   * given up in the end.
+   */
+  boolean answered(long patienceMs, Predicate<List<Quote>> poor, long nowMs) {
     long waitedMs = nowMs - askedAtMs;
     return open
-        && (unanswered.isEmpty() || waitedMs >= (quotes.isEmpty() ? 20 * patienceMs : patienceMs));
+        && (unanswered.isEmpty() || waitedMs >= 20 * patienceMs || (waitedMs >= patienceMs && !quotes.isEmpty() && !poor.test(quotes)));
   }
 
   List<Quote> end() {

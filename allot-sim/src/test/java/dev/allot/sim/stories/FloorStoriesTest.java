@@ -1,0 +1,42 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static dev.allot.sim.stories.Stage.sleep;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.allot.testkit.World;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A borrower keeps a tenth of its slots while its lane's share pays for that. */
+class FloorStoriesTest {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40, 150})
+  void aLenderFillsNoPeerWhileASlowOneHasRoom(int delayMs) {
+    for (int seed = 1; seed <= 6; seed++) {
+      Stage stage =
+          new Stage(
+              new World(seed),
+              8,
+              Map.of("lender", lane(3), "borrower", lane(1)),
+              _ -> {},
+              peers(3, 4));
+      stage.submit(12, sleep("borrower", 600_000));
+      stage.world.runForMs(3000);
+      stage.world.network().setSlowSender(stage.pool.host(2).machine(), delayMs, 0);
+
+      // Tasks that cannot be slowed are all placed by the decider.
+      stage.submit(9, sleep("lender", 600_000).toBuilder().suspend(seed % 2 == 0).build());
+      stage.world.runForMs(4000);
+
+      assertThat(stage.slotsUsed(1000, "lender")).as("seed %d", seed).isCloseTo(9, within(1e-6));
+      assertThat(stage.running())
+          .as("seed %d", seed)
+          .map(task -> stage.slotsUsed(1000, task::equals))
+          .allMatch(speed -> speed >= 0.1);
+    }
+  }
+}
