@@ -108,11 +108,15 @@ final class Decider {
     order.count();
     long searches = tally.queues.stream().filter(queue -> queue.search.hopeful()).count();
     for (ShapeQueue queue : List.copyOf(tally.queues)) {
+<<<<<<< HEAD
       if (searches >= SEARCHES_AT_ONCE && queue.search.idle()) {
         continue;
       }
       searches -= queue.search.hopeful() ? 1 : 0;
       if (queue.search.answered(PRICES_AWAITED_MS, loop.nowMs())) {
+=======
+      if (queue.search.answered(PRICES_AWAITED_MS, quotes -> prices(queue).bestStops(quotes), loop.nowMs())) {
+>>>>>>> 4826877c5b6651b80d6c6d3bedfe72daca9a576f
         usePrices(queue, queue.search.end());
       }
       if (queue.search.reserves()
@@ -236,13 +240,17 @@ final class Decider {
     peer.decideAgain(this, PRICES_AWAITED_MS);
   }
 
+  private Prices prices(ShapeQueue queue) {
+    return new Prices(pool, queue, account, order.bid(queue));
+  }
+
   private void usePrices(ShapeQueue queue, List<RoomSearch.Quote> quotes) {
 
     double least = Double.NEGATIVE_INFINITY;
     while (order.presses(queue)) {
       quotes.removeIf(quote -> avoids(queue, quote.peer().id()));
       quotes.removeIf(quote -> queue.shape.slotsOn(quote.peer()) > order.roomInCaps(queue));
-      Prices prices = new Prices(pool, queue, account, order.bid(queue));
+      Prices prices = prices(queue);
       RoomSearch.Quote best = prices.best(quotes);
       if (best == null && least == Double.NEGATIVE_INFINITY) {
         boolean lastRound = queue.search.exhausted(queue.fit);
