@@ -45,10 +45,7 @@ final class LaneCounter {
   }
 
   /** Brings the figures that were heard up to date, and leaves unknown lanes as they are. */
-  void recount(
-      List<PoolStatus.Lane> heard,
-      Set<Integer> serving,
-      Consumer<Counted> then) {
+  void recount(List<PoolStatus.Lane> heard, Set<Integer> serving, Consumer<Counted> then) {
     List<Lane> leaves =
         router.view().charter().lanes().leavesWithin("").stream()
             .filter(leaf -> serving.containsAll(leaf.shards()))
@@ -56,10 +53,12 @@ final class LaneCounter {
     Map<Integer, LaneCount> counts = new HashMap<>();
     Set<Integer> answered = new HashSet<>();
     Countdown end =
-        new Countdown(1, () -> {
-          Map<String, LaneCount> inTime = byPath(leaves, answered, counts);
-          then.accept(slots -> merge(heard, inTime, slots));
-        });
+        new Countdown(
+            1,
+            () -> {
+              Map<String, LaneCount> inTime = byPath(leaves, answered, counts);
+              then.accept(slots -> merge(heard, inTime, slots));
+            });
     Loop.Timer late = loop.afterMs(TIMEOUT_MS, end::done);
     new Gather<>(
             rpc,

@@ -108,15 +108,12 @@ final class Decider {
     order.count();
     long searches = tally.queues.stream().filter(queue -> queue.search.hopeful()).count();
     for (ShapeQueue queue : List.copyOf(tally.queues)) {
-<<<<<<< HEAD
       if (searches >= SEARCHES_AT_ONCE && queue.search.idle()) {
         continue;
       }
       searches -= queue.search.hopeful() ? 1 : 0;
-      if (queue.search.answered(PRICES_AWAITED_MS, loop.nowMs())) {
-=======
-      if (queue.search.answered(PRICES_AWAITED_MS, quotes -> prices(queue).bestStops(quotes), loop.nowMs())) {
->>>>>>> 4826877c5b6651b80d6c6d3bedfe72daca9a576f
+      if (queue.search.answered(
+          PRICES_AWAITED_MS, quotes -> prices(queue).bestStops(quotes), loop.nowMs())) {
         usePrices(queue, queue.search.end());
       }
       if (queue.search.reserves()

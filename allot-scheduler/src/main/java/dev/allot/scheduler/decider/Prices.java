@@ -222,12 +222,8 @@ final class Prices {
     if (worth < 0) {
       return Double.NEGATIVE_INFINITY;
     }
-<<<<<<< HEAD
     worth -= pool.ring().wastedOn(queue.shape, quote.peer()) ? NEEDED / 2 : 0;
-=======
-    worth -= labelled(quote.peer()) ? NEEDED / 2 : 0;
     worth -= hasChoice() && stops(quote) ? ALIKE : 0;
->>>>>>> 4826877c5b6651b80d6c6d3bedfe72daca9a576f
     return worth - (needed(quote.peer()) ? NEEDED : 0) - (admitted ? 0 : 2 * FREE);
   }
 
