@@ -347,6 +347,7 @@ public final class Claims {
     if (outcome.kind() == Outcome.Kind.PREEMPTED) {
       // With the refund as its lag, the lane would at once take back what it had to give up.
       queue.lanePart.purse().delegate(-outcome.meteredMs());
+      state.changed(queue.lanePart);
     }
     if (again != null) {
       pause(queue, claim.task(), Retries.pauseMs(again, outcome));
