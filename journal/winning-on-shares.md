@@ -76,7 +76,7 @@ At the end we left out one rule at a time, on 186 hard seeds. With all rules, 56
 
 ## What lost
 
-The commit "Try more rules for shares, each behind a flag" has the first two.
+Commit 6080e8ce has the first two behind flags.
 
 - **Holding a cleared peer for a lane's next task.** A trickle of whole-peer tasks drains forty peers, clears its backlog on one, gives that up, and begins again. We kept the peer for as long as it had taken to clear, up to two minutes. In `whole-machine-wait` the median wait fell from about 150 s to 66 s, the p99 from 252 s to 160 s, and more slots were busy. But with a limit of one minute the p99 was 259 s, and 3 of 20 large mixes then idled slots that work fitted, which the manual promises not to do. It is the best lead for whole machines, if that promise is changed.
 - **Keeping firm tasks away from lanes whose backlogs may run out.** No gain: 6 of 20 large runs slowed a task within its sure share without it, and 8 with it and two other rules.
@@ -89,7 +89,20 @@ The commit "Try more rules for shares, each behind a flag" has the first two.
 
 ## What is left
 
-**1% was not reached, and we do not think that these rules can reach it.** The twin fails about as many. Of some 120 failures that we traced, the last dozens were nearly all of four kinds:
+| Target | Result |
+| --- | --- |
+| Match the twin | **Missed** on the larger sample. On 60001 to 60300 the second batch failed 21; 19, and the twin 23; 22. But on 70001 to 70469 the last build failed 42, and the twin 30. By either judge, that is 46 and 38. |
+| 1% fail, and no lane gets under half its due | **Missed.** 9.0% fail. At least five of the 42 have a lane under half. |
+| At most 7 of 20 large mixes are off | **Not measured** on the last build. On tuning seeds 21 to 39, an earlier one had 6 of 19 off, and 11 failed. The twin had 5 and 10. |
+| Whole machines start within three times the ideal's p99 of 23 s | **Missed.** Earlier builds had 210 to 260 s, down from 417 s. The twin has 222 s. |
+
+Trust the 9.0% over the 6.3%. It is the larger sample, and we had read the other's total after each batch. The gap may be chance. It may also come from a third batch of rules, which was tuned on large pools, or from others' changes. To tell, run 60001 to 60300 again.
+
+The last sweep was meant to cover 1,000 seeds, and was stopped to leave the cores to CI. So it gave no total by the old judge alone. It ran the rules of 6edf0457, without the changes to caps, borrowers' floors, lent memory, backfill and `SlotSet.within` that came at about that time or later. None of its seeds was traced, and we have not run the deciders on 70470 to 71000.
+
+Of the stories that are still expected to fail, the twin also fails the seeds 552, 44 and 64 of `MissedSharesTest`. It does not model pauses for memory. The other stories were not run on it.
+
+**We do not think that these rules can reach 1%.** The twin is far from it too. Of some 120 failures that we traced, the last dozens were nearly all of four kinds:
 
 1. **A wide task must drain one of very few peers that fit it.** If it does, the narrow lanes there miss their 5%. If it does not, it gets under half its due.
 2. **A lane mixes long narrow tasks and wide ones under one limit.** To gather the limit for a wide task idles most of it for minutes.
