@@ -30,6 +30,18 @@ public record SlotSet(BitSet places, Map<Packing, BitSet> uneven) {
       }
       return new Packing(all, slots, slots - sums.previousSetBit(slots));
     }
+
+    /** Of 5 slots, widths of 2 or of 3 add nothing to one of 4, but together they do. */
+    boolean within(Packing other) {
+      return widths.stream().allMatch(other::outfills);
+    }
+
+    /** Whether that width is a multiple of one of these, or runs alone and fills no more. */
+    private boolean outfills(int width) {
+      boolean alone = width + Math.min(width, widths.nextSetBit(0)) > slots;
+      return (alone && width <= slots - leftOver)
+          || widths.stream().anyMatch(own -> width % own == 0);
+    }
   }
 
   public static SlotSet allAt(BitSet places) {
@@ -59,8 +71,23 @@ public record SlotSet(BitSet places, Map<Packing, BitSet> uneven) {
 
   /** Whether its tasks, mixed with the other's, fill no slot that those alone could not. */
   public boolean within(SlotSet other) {
-    return without(places, other.places).isEmpty()
-        && (other.even() || union(other).leftOver() == other.leftOver());
+    if (!without(places, other.places).isEmpty()) {
+      return false;
+    }
+    for (Map.Entry<Packing, BitSet> theirs : other.uneven.entrySet()) {
+      BitSet beyond = (BitSet) places.clone();
+      beyond.and(theirs.getValue());
+      uneven.forEach(
+          (own, at) -> {
+            if (at.intersects(beyond) && own.within(theirs.getKey())) {
+              beyond.andNot(at);
+            }
+          });
+      if (!beyond.isEmpty()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public SlotSet union(SlotSet other) {
