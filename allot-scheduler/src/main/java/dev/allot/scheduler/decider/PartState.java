@@ -112,9 +112,18 @@ final class PartState {
     return Math.max(0, tasks);
   }
 
-  /** Grants would only lengthen a congested shard's queues, so it goes by its budget alone. */
+  /**
+   * Grants would only lengthen a congested shard's queues, so it goes by its budget alone. That
+   * needs a budget, and running tasks whose slots it can refill.
+   */
   boolean takesGrants(ShapeQueue queue) {
-    return !doubted && !(report.congested() && queue.budgeted) && tasks(queue.shape) > 0;
+    boolean refillsItself =
+        report.congested()
+            && queue.budgeted
+            && budget != null
+            && budget.slots() > 0
+            && heldSlots() >= 1;
+    return !doubted && !refillsItself && tasks(queue.shape) > 0;
   }
 
   double heldSlots() {
