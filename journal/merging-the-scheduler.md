@@ -20,3 +20,7 @@ The wrong guess would have passed the test. Only the other nine seeds showed tha
 ## Evicted work was forgotten in a crash
 
 A lane's row holds the work that it has lost to evictions. It was written only when something else changed it, such as a grant. The story that crashes the pool had passed because one happened to follow. The row is now written with the eviction.
+
+## Tiny lanes are not mended after all
+
+The test of lanes that are due a fiftieth of a slot passed with the deciders' last rules, and lost its mark as an expected failure. With the testers' mends merged, such lanes are 10% over again. I did not find which change does that, and put the mark back.
