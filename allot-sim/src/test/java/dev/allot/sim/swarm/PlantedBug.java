@@ -80,8 +80,7 @@ enum PlantedBug {
       "slotMs(chargedMicros),",
       "slotMs(last.activeMicros()),",
       Promise.CONSERVATION),
-  SKIP_THE_MEMORY_CHECK(
-      "worker/PeerRoom", "null : Obstacle.MEMORY;", "null : null;", Promise.PLACEMENT),
+  SKIP_THE_MEMORY_CHECK("worker/PeerRoom", ": Obstacle.MEMORY;", ": null;", Promise.PLACEMENT),
   START_AFTER_A_PART_OF_A_JOB(
       "shard/record/JobRecord", " && tasksCounted() >= size;", ";", Promise.JOB_ORDER),
   TAKE_A_WHOLE_JOB_FOR_ONE_CUT_SHORT(
