@@ -21,6 +21,7 @@ import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.Seat;
 import dev.allot.view.ShardAmendment;
+import dev.allot.view.ShardOverview;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -1,15 +1,10 @@
-package dev.allot.replication;
+package dev.allot.view;
 
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Outage;
 import dev.allot.env.Contact;
 import dev.allot.env.PeerId;
-import dev.allot.view.Member;
-import dev.allot.view.ReplicaSet;
-import dev.allot.view.Seat;
-import dev.allot.view.ShardTable;
-import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -23,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** What a view says about the shards as a whole, and about one peer's place among them. */
 public record ShardOverview(View view) {
   /** Whether every shard is whole without the peer's disk. */
-  boolean unneeded(Member peer) {
+  public boolean unneeded(Member peer) {
     return sets().allMatch(set -> set.whole() && !set.lists(peer));
   }
 
@@ -33,7 +28,7 @@ public record ShardOverview(View view) {
   }
 
   /** Only an incarnation that was seated when the set was last whole is known to have it all. */
-  boolean hasEnoughCopies(ReplicaSet set) {
+  public boolean hasEnoughCopies(ReplicaSet set) {
     List<Seat> lastWhole = set.earlier().isEmpty() ? set.seats() : set.earlier().getFirst().seats();
     return set.seats().stream()
             .filter(seat -> seat.whole() && view.trusts(seat.id()))
@@ -42,7 +37,7 @@ public record ShardOverview(View view) {
         >= ReplicaSet.COPIES;
   }
 
-  boolean needsOperator(ReplicaSet set) {
+  public boolean needsOperator(ReplicaSet set) {
     return cause(set) != null;
   }
 
@@ -68,7 +63,7 @@ public record ShardOverview(View view) {
     return "disk of " + requireNonNull(view.member(disk.member())).name() + " " + state;
   }
 
-  List<Contact> setMates(PeerId peer) {
+  public List<Contact> setMates(PeerId peer) {
     return sets()
         .filter(set -> set.seated(peer))
         .flatMap(set -> set.seats().stream())
