@@ -7,6 +7,7 @@ import dev.allot.env.Context;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
+import dev.allot.env.Release;
 import dev.allot.env.StandingLinks;
 import dev.allot.membership.consensus.Ballot;
 import dev.allot.membership.consensus.VoterDisk;
@@ -63,6 +64,10 @@ public final class Self {
     return config.workerOnly();
   }
 
+  public Release release() {
+    return config.release();
+  }
+
   public List<Address> seeds() {
     return config.join();
   }
@@ -92,7 +97,9 @@ public final class Self {
         disk.pool() == 0,
         0,
         config.node(),
-        workerOnly());
+        workerOnly(),
+        Member.Probation.NONE,
+        release());
   }
 
   public void hold(AgreedView next) {

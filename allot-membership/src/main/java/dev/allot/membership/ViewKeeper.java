@@ -48,9 +48,7 @@ public final class ViewKeeper implements Membership {
   private long ticks;
   private boolean wasSlow;
 
-  /**
-   * Why it cannot use its data folder yet. Meanwhile it does not know who it is, and does nothing.
-   */
+  /** Why it does nothing: it cannot use its data folder yet, or cannot speak the pool's level. */
   private @Nullable String heldUpBecause;
 
   public ViewKeeper(Context context, PeerConfig config, long memoryMb, Listener listener) {
@@ -68,7 +66,17 @@ public final class ViewKeeper implements Membership {
   }
 
   private void install(AgreedView next, List<Decree> steps) {
-    installer.install(next, steps);
+    if (next.level() <= self.release().highestLevel()) {
+      installer.install(next, steps);
+    } else if (self.admitted()) {
+      installer.end("epoch " + next.epoch() + " leaves this incarnation out");
+    } else {
+      // This release may have made another view of the decrees than the members did.
+      heldUpBecause = self.release().whyNotAt(next.level());
+      self.log(heldUpBecause);
+      self.end();
+      parts.operator.incarnationEnded(heldUpBecause);
+    }
   }
 
   @Override

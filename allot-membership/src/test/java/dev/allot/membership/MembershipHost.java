@@ -188,6 +188,11 @@ final class MembershipHost implements Network.Listener, Membership.Listener {
     }
 
     @Override
+    public void stamp(int level, Runnable onDurable) {
+      environment.stateFile().stamp(level, whileAlive(onDurable));
+    }
+
+    @Override
     public long busyMs() {
       return environment.stateFile().busyMs();
     }

@@ -3,7 +3,6 @@ package dev.allot.codec;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonSerializer;
@@ -13,6 +12,7 @@ import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.deser.BeanDeserializer;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
+import com.fasterxml.jackson.databind.exc.InvalidTypeIdException;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
@@ -23,6 +23,7 @@ import com.fasterxml.jackson.databind.ser.BeanSerializer;
 import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
 import com.fasterxml.jackson.dataformat.cbor.CBORFactory;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
+import com.google.common.base.Throwables;
 import dev.allot.api.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,12 +36,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns records into bytes for the disk and the wire: CBOR, with a record as the array of its
- * components. A component added at the end reads as null or zero from older data.
+ * components. A component added at the end reads as null or zero from older data. One that this
+ * release does not know must be null, as nothing is ever dropped.
  */
 public final class Codec {
-  /** Stands in every data folder. Raise it when an older release could misread what is stored. */
-  public static final int FORMAT_VERSION = 5;
-
   public static final Codec PLAIN = new Codec(List.of());
 
   private final ObjectMapper mapper;
@@ -62,7 +61,7 @@ public final class Codec {
     return CBORMapper.builder(CBORFactory.builder().streamReadConstraints(Json.NO_LIMITS).build())
         .annotationIntrospector(new RecordsAsArrays())
         .disable(MapperFeature.AUTO_DETECT_IS_GETTERS)
-        .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+        .addHandler(new UnknownComponents());
   }
 
   /**
@@ -109,6 +108,15 @@ public final class Codec {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Whether decoding failed on a component or a kind of record that this release does not know. */
+  public static boolean isOfALaterLevel(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(
+            cause ->
+                cause instanceof UnknownComponents.Refusal
+                    || cause instanceof InvalidTypeIdException);
   }
 
   private static boolean isArrayOfComponents(BeanDescription type) {

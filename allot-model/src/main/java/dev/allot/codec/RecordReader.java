@@ -50,7 +50,7 @@ final class RecordReader extends JsonDeserializer<Object> implements ResolvableD
       if (token == null) {
         return context.reportInputMismatch(bean, "the input ends within a record");
       } else if (i >= values.length) {
-        in.skipChildren();
+        UnknownComponents.requireNull(in, bean.handledType());
       } else if (token != JsonToken.VALUE_NULL) {
         values[i] = components[i].deserialize(in, context);
       }

@@ -20,7 +20,24 @@ public record PeerConfig(
     String url,
     Map<String, List<String>> devices,
     NodeId node,
-    boolean workerOnly) {
+    boolean workerOnly,
+    Release release) {
+
+  /** Only a simulated peer runs another release than this build's. */
+  public PeerConfig(
+      Address listen,
+      List<Address> join,
+      int slots,
+      List<String> labels,
+      String zone,
+      String host,
+      String url,
+      Map<String, List<String>> devices,
+      NodeId node,
+      boolean workerOnly) {
+    this(listen, join, slots, labels, zone, host, url, devices, node, workerOnly, Release.OWN);
+  }
+
   /** A peer whose machine goes by the name in its address, as does its node id. */
   public PeerConfig(
       Address listen, List<Address> join, int slots, List<String> labels, String zone) {

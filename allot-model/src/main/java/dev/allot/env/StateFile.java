@@ -20,6 +20,12 @@ public interface StateFile {
   /** Takes the room for content of this size, in order with the writes. It may never call back. */
   void reserve(String name, int bytes, Runnable onReserved);
 
+  /**
+   * Closes the data folder to releases that do not reach this level, in order with the writes. It
+   * never lowers the stamp, and may never call back.
+   */
+  void stamp(int level, Runnable onDurable);
+
   /** For how long the disk has been at the present write without ending or failing it, or 0. */
   long busyMs();
 }

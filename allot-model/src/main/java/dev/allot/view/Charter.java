@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Lanes;
 import dev.allot.api.Times;
+import dev.allot.env.Release;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Mint;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param retentionMs how long shards keep results and keys
  * @param cordons the peers that start nothing new, each with its latest disk and node id. A cordon
  *     outlasts the member, so a peer that restarts or comes back from repair is still under it.
+ * @param level of the formats that peers may send and store; see {@link Release}
  */
 public record Charter(
     LaneTree lanes,
@@ -30,7 +32,8 @@ public record Charter(
     long revision,
     List<Long> recentChanges,
     long retentionMs,
-    List<Member> cordons) {
+    List<Member> cordons,
+    int level) {
   private static final int CHANGES_REMEMBERED = 64;
   private static final long DEFAULT_RETENTION_MS = Lanes.DEFAULT_RETENTION.toMillis();
 
@@ -52,14 +55,20 @@ public record Charter(
     }
   }
 
-  /** Data format 1 has no retention, and format 2 no cordons. */
+  /** Data format 1 has no retention, format 2 no cordons, and format 4 no level. */
   public Charter {
     retentionMs = retentionMs == 0 ? DEFAULT_RETENTION_MS : retentionMs;
     cordons = requireNonNullElse(cordons, List.of());
+    level = Math.max(level, Release.FIRST_LEVEL);
   }
 
   public static Charter founding(
-      Lanes lanes, String adminTokenHash, int shards, int slots, RandomGenerator random) {
+      Lanes lanes,
+      String adminTokenHash,
+      int shards,
+      int slots,
+      int level,
+      RandomGenerator random) {
     LaneTree empty = LaneTree.empty();
     return new Charter(
         empty.with(empty.complete(empty.changeTo(lanes, shards), random, _ -> true)),
@@ -69,7 +78,8 @@ public record Charter(
         0,
         List.of(),
         requireNonNullElse(retentionMsIn(lanes), DEFAULT_RETENTION_MS),
-        List.of());
+        List.of(),
+        level);
   }
 
   private static @Nullable Long retentionMsIn(Lanes valid) {
@@ -120,12 +130,28 @@ public record Charter(
     return switch (amendment) {
       case CharterAmendment.Minted(Mint next) when next.round() == mint.round() + 1 ->
           new Charter(
-              lanes, next, adminTokenHash, tokens, revision, recentChanges, retentionMs, cordons);
+              lanes,
+              next,
+              adminTokenHash,
+              tokens,
+              revision,
+              recentChanges,
+              retentionMs,
+              cordons,
+              level);
       case CharterAmendment.Revised change when change.fromRevision() == revision ->
           revise(change.id(), change.parts());
       case CharterAmendment.CordonsMoved(List<Member> moved) ->
           new Charter(
-              lanes, mint, adminTokenHash, tokens, revision, recentChanges, retentionMs, moved);
+              lanes,
+              mint,
+              adminTokenHash,
+              tokens,
+              revision,
+              recentChanges,
+              retentionMs,
+              moved,
+              level);
       case CharterAmendment.Leap(int steps) -> withLanes(lanes.leap(steps), steps);
       case CharterAmendment.Recovered(long epoch) -> withLanes(lanes.recoveredIn(epoch), 1);
       case CharterAmendment.MintRound old -> amend(StoredInputs.outcome(old, mint, slots), slots);
@@ -143,7 +169,8 @@ public record Charter(
         revision + revisions,
         recentChanges,
         retentionMs,
-        cordons);
+        cordons,
+        level);
   }
 
   /** The next revision. The id is that of the change. */
@@ -156,6 +183,7 @@ public record Charter(
         revision + 1,
         Stream.concat(Stream.of(id), recentChanges.stream()).limit(CHANGES_REMEMBERED).toList(),
         requireNonNullElse(parts.retentionMs(), retentionMs),
-        requireNonNullElse(parts.cordons(), cordons));
+        requireNonNullElse(parts.cordons(), cordons),
+        requireNonNullElse(parts.level(), level));
   }
 }

@@ -6,6 +6,7 @@ import dev.allot.env.Address;
 import dev.allot.env.Contact;
 import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
+import dev.allot.env.Release;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +50,8 @@ public record Member(
     long location,
     @Nullable NodeId node,
     boolean workerOnly,
-    Probation probation) {
+    Probation probation,
+    Release release) {
 
   /** A member that was stored without a host name goes by its address. */
   public Member {
@@ -58,9 +60,10 @@ public record Member(
     devices = requireNonNullElse(devices, Map.of());
     refusedAccounts = requireNonNullElse(refusedAccounts, List.of());
     probation = requireNonNullElse(probation, Probation.NONE);
+    release = requireNonNullElse(release, Release.BEFORE_LEVELS);
   }
 
-  /** As it is admitted. */
+  /** As it is admitted, on this release. */
   public Member(
       PeerId id,
       Address address,
@@ -101,7 +104,8 @@ public record Member(
         location,
         node,
         workerOnly,
-        Probation.NONE);
+        Probation.NONE,
+        Release.OWN);
   }
 
   public Member(
@@ -215,7 +219,8 @@ public record Member(
         location,
         node,
         workerOnly,
-        probation);
+        probation,
+        release);
   }
 
   public Member on(Probation stage) {
@@ -239,7 +244,8 @@ public record Member(
         location,
         node,
         workerOnly,
-        stage);
+        stage,
+        release);
   }
 
   /**

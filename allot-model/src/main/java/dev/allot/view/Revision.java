@@ -11,7 +11,11 @@ public record Revision(
     @Nullable String adminTokenHash,
     @Nullable Long retentionMs,
     @Nullable List<Member> cordons,
-    @Nullable LostDisk lostDisk) {
+    @Nullable LostDisk lostDisk,
+    @Nullable Integer level) {
+  /** It only takes a number, so that no change which was made for the last one can apply. */
+  public static final Revision EMPTY = new Revision(null, null, null, null, null);
+
   /** An operator's word that a disk is lost, given in that epoch. The view acts on it. */
   public record LostDisk(long disk, long epoch) {}
 
@@ -21,11 +25,11 @@ public record Revision(
       @Nullable String adminTokenHash,
       @Nullable Long retentionMs,
       @Nullable List<Member> cordons) {
-    this(lanes, tokens, adminTokenHash, retentionMs, cordons, null);
+    this(lanes, tokens, adminTokenHash, retentionMs, cordons, null, null);
   }
 
   public static Revision forgetting(LostDisk lost, List<Member> cordons) {
-    return new Revision(null, null, null, null, cordons, lost);
+    return new Revision(null, null, null, null, cordons, lost, null);
   }
 
   public static Revision ofLanes(LaneTree.Change lanes) {
@@ -42,5 +46,9 @@ public record Revision(
 
   public static Revision ofCordons(List<Member> cordons) {
     return new Revision(null, null, null, null, cordons);
+  }
+
+  public static Revision ofLevel(int level) {
+    return new Revision(null, null, null, null, null, null, level);
   }
 }

@@ -94,4 +94,9 @@ public interface View {
   ShardTable shards();
 
   Charter charter();
+
+  /** The agreed level. A format that is newer must be neither sent nor stored. */
+  default int level() {
+    return charter().level();
+  }
 }

@@ -20,15 +20,14 @@ class CodecTest {
 
   record LaterReport(List<Later> lanes, long version, long addedMs) {}
 
-  /** A rolling upgrade rests on this. */
   @Test
-  void componentsAddedAtTheEndAreReadBothWays() {
+  void componentsAddedAtTheEndAreAbsentFromOlderDataAndNeverDropped() {
     EarlierReport earlier = new EarlierReport(List.of(new Earlier(1), new Earlier(2)), 7);
     LaterReport later =
         new LaterReport(List.of(new Later(1, 2, true), new Later(2, 3, true)), 7, 9);
 
-    assertThat(Codec.PLAIN.decode(Codec.PLAIN.encode(later), EarlierReport.class))
-        .isEqualTo(earlier);
+    assertThatThrownBy(() -> Codec.PLAIN.decode(Codec.PLAIN.encode(later), EarlierReport.class))
+        .matches(Codec::isOfALaterLevel);
     assertThat(Codec.PLAIN.decode(Codec.PLAIN.encode(earlier), LaterReport.class))
         .isEqualTo(new LaterReport(List.of(new Later(1, 0, false), new Later(2, 0, false)), 7, 0));
   }

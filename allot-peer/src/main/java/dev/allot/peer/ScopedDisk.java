@@ -43,6 +43,11 @@ record ScopedDisk(Store store, StateFile stateFile, Scope scope) implements Stor
   }
 
   @Override
+  public void stamp(int level, Runnable onDurable) {
+    stateFile.stamp(level, scope.guard(onDurable));
+  }
+
+  @Override
   public long busyMs() {
     return stateFile.busyMs();
   }

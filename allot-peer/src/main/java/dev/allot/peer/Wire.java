@@ -12,7 +12,7 @@ import java.util.List;
 
 /** Every family of messages that peers exchange. */
 public final class Wire {
-  /** Opens every link. Raise it when an older release could misread a message. */
+  /** Opens every link, and names the layout of the greeting. Messages change by levels instead. */
   public static final int VERSION = 6;
 
   public static final List<Class<?>> FAMILIES =

@@ -1,6 +1,8 @@
 package dev.allot.testkit;
 
+import com.google.common.primitives.Ints;
 import dev.allot.env.Mutation;
+import dev.allot.env.Release;
 import dev.allot.env.Room;
 import dev.allot.env.StateFile;
 import dev.allot.env.Store;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * machine runs no process; the other faults may strike at any time.
  */
 public final class Disk {
+  static final String STAMP = "format";
+
   private static final long MIN_SYNC_MICROS = 300;
   private static final long MAX_SYNC_MICROS = 700;
   private static final double SLOW_SYNC_CHANCE = 0.01;
@@ -202,5 +206,11 @@ public final class Disk {
       this.rows = rows;
       this.files = files;
     }
+  }
+
+  /** The level that a release must reach to start on this disk. */
+  public int stamp() {
+    byte[] stamp = files.get(STAMP);
+    return stamp == null ? Release.FIRST_LEVEL : Ints.fromByteArray(stamp);
   }
 }

@@ -1,5 +1,6 @@
 package dev.allot.testkit;
 
+import com.google.common.primitives.Ints;
 import dev.allot.env.DiskException;
 import dev.allot.env.StateFile;
 import java.util.Map;
@@ -57,6 +58,11 @@ final class SimulatedStateFile implements StateFile {
     if (!disk.full && bytes <= disk.mostFileBytes) {
       loop.inBackground(disk.beginSync(), () -> loop.execute(onReserved));
     }
+  }
+
+  @Override
+  public void stamp(int level, Runnable onDurable) {
+    write(Disk.STAMP, Ints.toByteArray(Math.max(level, disk.stamp())), onDurable);
   }
 
   @Override

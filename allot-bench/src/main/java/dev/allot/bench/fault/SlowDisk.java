@@ -33,6 +33,11 @@ record SlowDisk(Loop loop, LongSupplier delayMs) {
       }
 
       @Override
+      public void stamp(int level, Runnable onDurable) {
+        real.stamp(level, onDurable);
+      }
+
+      @Override
       public long busyMs() {
         return real.busyMs();
       }

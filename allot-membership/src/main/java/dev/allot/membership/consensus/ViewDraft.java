@@ -65,6 +65,8 @@ public final class ViewDraft {
       long id, List<Member> members, Lanes lanes, String adminTokenHash, int shards) {
     long epoch = 1;
     Roster roster = Roster.EMPTY.with(members, List.of());
+    int level =
+        members.stream().mapToInt(peer -> peer.release().highestLevel()).min().orElseThrow();
     ShardTable table = ShardPlanner.founding(shards, roster.all(), epoch);
     return new Decree(
         id,
@@ -76,7 +78,8 @@ public final class ViewDraft {
         shardChanges(table, _ -> true),
         table.sidelined(),
         List.of(),
-        Charter.founding(lanes, adminTokenHash, shards, roster.slots(), new SplittableRandom(id)),
+        Charter.founding(
+            lanes, adminTokenHash, shards, roster.slots(), level, new SplittableRandom(id)),
         table.tightDisks(),
         0,
         false);
@@ -168,6 +171,7 @@ public final class ViewDraft {
             .filter(Objects::nonNull)
             .toList();
     if (base.member(newcomer.id()) == null
+        && newcomer.release().speaks(base.level())
         && !base.mayHaveRemoved(newcomer.id(), application.sinceEpoch())
         && lives.stream().allMatch(life -> application.knowsOf(life.id()))
         && replaced.stream().allMatch(life -> hasEnded(life, application))
@@ -230,7 +234,8 @@ public final class ViewDraft {
         }
         case ProbationChange change -> changeProbation(change);
         case ShardAmendment ofShard -> ofShards.add(ofShard);
-        case CharterAmendment change -> {
+        case CharterAmendment asked -> {
+          CharterAmendment change = voidIfUnspoken(asked);
           Charter amended = charter.amend(change, base.slots());
           Revision.LostDisk lost = change.lostDisk();
           if (amended.equals(charter) || (lost != null && isBack(lost))) {
@@ -301,6 +306,19 @@ public final class ViewDraft {
         changed.put(peer.id(), peer.on(change.stage()));
       }
     }
+  }
+
+  /**
+   * A peer of an earlier release may have joined since a new level was asked for. The request then
+   * loses its revision, or a late copy could still apply after the operator was told no.
+   */
+  private CharterAmendment voidIfUnspoken(CharterAmendment asked) {
+    return asked instanceof CharterAmendment.Revised change
+            && change.parts().level() instanceof Integer level
+            && !base.roster().with(changed.values(), removed).all().stream()
+                .allMatch(member -> member.release().speaks(level))
+        ? new CharterAmendment.Revised(change.fromRevision(), 0, Revision.EMPTY)
+        : asked;
   }
 
   private boolean isBack(Revision.LostDisk lost) {

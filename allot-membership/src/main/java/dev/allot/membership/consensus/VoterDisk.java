@@ -7,6 +7,7 @@ import dev.allot.env.Address;
 import dev.allot.env.Context;
 import dev.allot.env.DiskException;
 import dev.allot.env.NodeId;
+import dev.allot.env.Release;
 import dev.allot.env.StateFile;
 import dev.allot.membership.MembershipFact;
 import dev.allot.view.AgreedView;
@@ -54,6 +55,8 @@ public final class VoterDisk {
   private Vote vote = Vote.NONE;
   private Ancestry ancestry = Ancestry.NONE;
   private boolean viewFileBehind;
+  private int level = Release.FIRST_LEVEL;
+  private boolean stampBehind;
   private long changes;
   private long durableChanges;
   private boolean writing;
@@ -93,6 +96,9 @@ public final class VoterDisk {
     } catch (DiskException | UncheckedIOException e) {
       if (e instanceof DiskException failure && !failure.damaged()) {
         throw failure;
+      }
+      if (Codec.isOfALaterLevel(e)) {
+        throw new DiskException("a later release of allot wrote the file '" + file + "'", false, e);
       }
       context
           .trace()
@@ -197,6 +203,15 @@ public final class VoterDisk {
     changed();
   }
 
+  /** Closes the folder to releases below this level, before anything that is set later lands. */
+  public void stamp(int agreed) {
+    if (agreed > level) {
+      level = agreed;
+      stampBehind = true;
+      changed();
+    }
+  }
+
   /** Stores a later view, which ends the vote. The steps are those that led to it, if known. */
   public void setView(AgreedView next, List<Decree> steps) {
     boolean follows = view != null && !steps.isEmpty() && steps.getFirst().parent() == view.id();
@@ -278,13 +293,21 @@ public final class VoterDisk {
             null,
             node,
             refoundedFrom);
-    Write state = new Write(STATE_FILE, stored, () -> written(covered, epoch));
+    Write first = writeOf(STATE_FILE, stored, () -> written(covered, epoch));
     if (viewFileBehind) {
       viewFileBehind = false;
-      new Write(VIEW_FILE, requireNonNull(view), state::attempt).attempt();
-    } else {
-      state.attempt();
+      first = writeOf(VIEW_FILE, requireNonNull(view), first::attempt);
     }
+    if (stampBehind) {
+      stampBehind = false;
+      first = new Write(landed -> context.stateFile().stamp(level, landed), first::attempt);
+    }
+    first.attempt();
+  }
+
+  private Write writeOf(String file, Object value, Runnable onDurable) {
+    byte[] content = Codec.PLAIN.encode(value);
+    return new Write(landed -> context.stateFile().write(file, content, landed), onDurable);
   }
 
   private void written(long covered, long epoch) {
@@ -302,19 +325,17 @@ public final class VoterDisk {
 
   /** A write that is repeated until it lands, since one that fails never calls back. */
   private final class Write {
-    private final String file;
-    private final byte[] content;
+    private final Consumer<Runnable> begin;
     private final Runnable onDurable;
     private boolean done;
 
-    Write(String file, Object value, Runnable onDurable) {
-      this.file = file;
-      this.content = Codec.PLAIN.encode(value);
+    Write(Consumer<Runnable> begin, Runnable onDurable) {
+      this.begin = begin;
       this.onDurable = onDurable;
     }
 
     void attempt() {
-      context.stateFile().write(file, content, this::landed);
+      begin.accept(this::landed);
       context.loop().afterMs(REWRITE_AFTER_MS, this::repeatIfNeeded);
     }
 

@@ -93,6 +93,14 @@ public final class JoinSponsor {
       reply(peer, new Referral(null, MAX_WAIT_MS, List.of(), reason, leftOut));
       return;
     }
+    if (self.hasView() && !peer.release().speaks(self.view().level())) {
+      int level = self.view().level();
+      // A level never falls, but this peer may not have heard yet that it has risen.
+      boolean forGood = level > peer.release().highestLevel();
+      long waitMs = forGood ? MAX_WAIT_MS : OTHER_POOL_WAIT_MS;
+      reply(peer, new Referral(null, waitMs, List.of(), peer.release().whyNotAt(level), forGood));
+      return;
+    }
     // A disk may have a seat although it stopped before it heard of any view.
     boolean mayVote =
         knock.epoch() != 0 || (self.hasView() && self.view().voterOn(peer.disk()) != null);

@@ -230,7 +230,11 @@ public final class Joiner {
     failures = 0;
     lastReason = referral.reason();
     if (referral.turnedAway()) {
+      boolean news = turnedAwayBecause == null;
       turnedAwayBecause = lastReason;
+      if (news) {
+        explainWait();
+      }
     }
     referral.restarted().forEach(this::sighted);
     contact = null;
@@ -327,7 +331,7 @@ public final class Joiner {
         failures > 0 || lastReason.isEmpty()
             ? "No member answers at "
                 + self.seeds()
-                + ". Start one, or check --join, the firewall, and that all peers run one release. A new pool needs `allot init`."
+                + ". Start one, or check --join, the firewall, and that the releases can run together. A new pool needs `allot init`."
             : lastReason;
     return "This peer is not a member yet. "
         + incumbents.objection().orElse(requireNonNullElse(turnedAwayBecause, why));

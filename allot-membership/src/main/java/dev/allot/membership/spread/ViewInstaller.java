@@ -34,6 +34,7 @@ public final class ViewInstaller {
     self.hold(next);
     parts.briefings.viewChanged(before, steps);
     self.observe(new ViewInstalled(next));
+    self.disk().stamp(next.level());
     if (wasSeated || self.seated()) {
       self.disk().setView(next, steps);
     }

@@ -1,8 +1,9 @@
 package dev.allot.node.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
-import dev.allot.codec.Codec;
+import dev.allot.env.Release;
 import dev.allot.log.Log;
 import dev.allot.node.log.Failures;
 import java.io.IOException;
@@ -14,10 +15,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The folder that holds all that a peer keeps. It is private to its user and to one process. */
 public final class DataFolder implements AutoCloseable {
-  private static final String FORMAT = "format";
+  static final String FORMAT = "format";
   static final String STATE = "state";
   static final String LOCK = "lock";
   private static final Pattern FORMAT_LINE = Pattern.compile("allot data format (\\d{1,9})");
@@ -47,18 +49,30 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
-  /** Whether the peer that last opened the folder was of a release with another data format. */
+  /**
+   * Whether the folder's pool is at a level, or of a data format, that this release does not speak.
+   */
   public static boolean hasAnotherFormat(Path root) throws IOException {
     Path format = root.resolve(FORMAT);
-    if (!Files.exists(format)) {
-      return false;
-    }
-    var line = match(format);
-    return line.matches() && Integer.parseInt(line.group(1)) != Codec.FORMAT_VERSION;
+    return Files.exists(format)
+        && stampIn(format) instanceof Integer stamp
+        && !Release.OWN.speaks(stamp);
   }
 
-  private static Matcher match(Path format) throws IOException {
-    return FORMAT_LINE.matcher(new String(Files.readAllBytes(format), UTF_8).strip());
+  /** Null if the file is damaged. */
+  private static @Nullable Integer stampIn(Path format) throws IOException {
+    Matcher line = FORMAT_LINE.matcher(new String(Files.readAllBytes(format), UTF_8).strip());
+    return line.matches() ? Integer.valueOf(line.group(1)) : null;
+  }
+
+  /** See {@link dev.allot.env.StateFile#stamp}. */
+  static void stamp(Path format, int level) throws IOException {
+    DurableFiles.overwrite(
+        format, lineFor(Math.max(level, requireNonNullElse(stampIn(format), 0))));
+  }
+
+  private static ByteBuffer lineFor(int level) {
+    return ByteBuffer.wrap(("allot data format " + level + "\n").getBytes(UTF_8));
   }
 
   public Path root() {
@@ -104,12 +118,10 @@ public final class DataFolder implements AutoCloseable {
 
   private void prepare(Log log) throws IOException {
     Path format = root.resolve(FORMAT);
-    var line =
-        ByteBuffer.wrap(("allot data format " + Codec.FORMAT_VERSION + "\n").getBytes(UTF_8));
-    if (!Files.exists(format)) {
-      DurableFiles.replace(format, line);
-    } else if (!isCurrent(format, log)) {
-      DurableFiles.overwrite(format, line);
+    if (Files.exists(format)) {
+      checkStamp(format, log);
+    } else {
+      DurableFiles.replace(format, lineFor(Release.OWN.lowestLevel()));
     }
     DurableFiles.makePrivateFolder(state());
     // A killed process may have left a rename unsynced, which this one is about to read.
@@ -117,21 +129,22 @@ public final class DataFolder implements AutoCloseable {
     DurableFiles.syncFolder(root);
   }
 
-  /** An earlier format is read as it is, but its release must not open the folder again. */
-  private static boolean isCurrent(Path format, Log log) throws IOException {
-    var line = match(format);
-    if (!line.matches()) {
+  /**
+   * Only the pool's level raises the stamp, but releases from before levels can never come back.
+   */
+  private static void checkStamp(Path format, Log log) throws IOException {
+    Integer stamp = stampIn(format);
+    if (stamp == null) {
       // All else is checksummed, so damage here need not keep the peer from healing.
       log.say(format + " is damaged; writing it again");
-      return false;
     }
-    int version = Integer.parseInt(line.group(1));
-    if (version > Codec.FORMAT_VERSION) {
+    if (stamp == null || stamp < Release.FIRST_LEVEL) {
+      stamp(format, Release.FIRST_LEVEL);
+    } else if (stamp > Release.OWN.highestLevel()) {
       throw new IOException(
-          "it has format %d, and this release reads formats up to %d"
-              .formatted(version, Codec.FORMAT_VERSION));
+          "it has format %d, and this release reads formats up to %d; its pool is at level %d, so run the release that the other peers run"
+              .formatted(stamp, Release.OWN.highestLevel(), stamp));
     }
-    return version == Codec.FORMAT_VERSION;
   }
 
   @Override

@@ -85,9 +85,19 @@ public final class StateFiles implements StateFile, AutoCloseable {
     writer.execute(
         () ->
             attempt(
-                name,
+                folder.resolve(name),
                 file -> DurableFiles.reserve(file, HEADER_BYTES + bytes),
                 List.of(onReserved)));
+  }
+
+  @Override
+  public void stamp(int level, Runnable onDurable) {
+    writer.execute(
+        () ->
+            attempt(
+                folder.resolveSibling(DataFolder.FORMAT),
+                file -> DataFolder.stamp(file, level),
+                List.of(onDurable)));
   }
 
   @Override
@@ -106,7 +116,7 @@ public final class StateFiles implements StateFile, AutoCloseable {
     bytes.putInt(0, checksum(bytes.array(), write.content.length));
     boolean first = written.add(write.name);
     attempt(
-        write.name,
+        folder.resolve(write.name),
         file -> DurableFiles.replaceInPlace(file, bytes.flip(), ROOM_BYTES, first),
         write.callbacks);
   }
@@ -115,8 +125,7 @@ public final class StateFiles implements StateFile, AutoCloseable {
     void applyTo(Path file) throws IOException;
   }
 
-  private void attempt(String name, Change change, List<Runnable> onDone) {
-    Path file = folder.resolve(name);
+  private void attempt(Path file, Change change, List<Runnable> onDone) {
     busy = Stopwatch.createStarted();
     try {
       change.applyTo(file);

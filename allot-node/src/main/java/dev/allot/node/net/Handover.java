@@ -1,6 +1,7 @@
 package dev.allot.node.net;
 
 import dev.allot.env.PeerId;
+import dev.allot.env.Release;
 import dev.allot.node.loop.NettyLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -49,7 +50,7 @@ final class Handover extends ChannelInboundHandlerAdapter {
       settled = true;
       if (handshake.isSuccess()) {
         context
-            .writeAndFlush(Hello.from(self))
+            .writeAndFlush(Hello.from(self, Release.OWN))
             .addListener(_ -> context.deregister().addListener(_ -> move(context)));
       } else {
         fail(context, handshake.cause());

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
 import dev.allot.api.Task;
+import dev.allot.env.Release;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.node.TestLoop;
 import dev.allot.node.http.Tokens;
@@ -91,6 +92,7 @@ class EndedTokenTest {
             Tokens.hash(ADMIN),
             1,
             1,
+            Release.FIRST_LEVEL,
             new SplittableRandom(1));
     List<Precondition> conditions = new ArrayList<>();
     Consumer<Charter> check = each -> conditions.forEach(condition -> condition.check(each));

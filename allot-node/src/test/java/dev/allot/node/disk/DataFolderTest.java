@@ -3,7 +3,7 @@ package dev.allot.node.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.allot.codec.Codec;
+import dev.allot.env.Release;
 import dev.allot.log.Log;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,8 +60,8 @@ class DataFolderTest {
 
     DataFolder.open(parent, log).close();
 
-    assertThat(Codec.FORMAT_VERSION).isGreaterThan(1);
-    assertThat(parent.resolve("format")).hasContent("allot data format " + Codec.FORMAT_VERSION);
+    assertThat(Release.FIRST_LEVEL).isGreaterThan(1);
+    assertThat(parent.resolve("format")).hasContent("allot data format " + Release.FIRST_LEVEL);
   }
 
   /** A full disk has no room for a new file. */
@@ -72,7 +72,7 @@ class DataFolderTest {
 
     DataFolder.open(parent, log).close();
 
-    assertThat(format).hasContent("allot data format " + Codec.FORMAT_VERSION);
+    assertThat(format).hasContent("allot data format " + Release.FIRST_LEVEL);
     assertThat(Files.getAttribute(format, "unix:ino")).isEqualTo(inode);
   }
 
@@ -84,6 +84,6 @@ class DataFolderTest {
     Files.write(parent.resolve("format"), new byte[20]);
     DataFolder.open(parent, log).close();
     assertThat(logged).singleElement().asString().contains("damaged");
-    assertThat(parent.resolve("format")).hasContent("allot data format " + Codec.FORMAT_VERSION);
+    assertThat(parent.resolve("format")).hasContent("allot data format " + Release.FIRST_LEVEL);
   }
 }

@@ -229,7 +229,8 @@ public final class Replica {
     try {
       return Codec.PLAIN.decode(bytes, type);
     } catch (UncheckedIOException e) {
-      throw new DiskException("the store holds an unreadable " + type.getSimpleName(), true, e);
+      throw new DiskException(
+          "the store holds an unreadable " + type.getSimpleName(), !Codec.isOfALaterLevel(e), e);
     }
   }
 }

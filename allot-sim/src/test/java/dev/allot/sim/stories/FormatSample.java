@@ -11,8 +11,8 @@ import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
-import dev.allot.codec.Codec;
 import dev.allot.env.PeerId;
+import dev.allot.env.Release;
 import dev.allot.gateway.PoolApi;
 import dev.allot.membership.MembershipFact;
 import dev.allot.testkit.Machine;
@@ -112,7 +112,7 @@ record FormatSample(
 
   /** A format that is not released yet may still grow, so its sample is made afresh. */
   static FormatSample of(int version) throws IOException, ReflectiveOperationException {
-    if (version == Codec.FORMAT_VERSION && !Files.exists(file(version))) {
+    if (version == Release.OWN.highestLevel() && !Files.exists(file(version))) {
       return make();
     }
     return Json.builder().build().readValue(file(version).toFile(), FormatSample.class);
@@ -121,7 +121,7 @@ record FormatSample(
   public static void main(String[] arguments) throws IOException, ReflectiveOperationException {
     String json =
         Json.builder().build().writerWithDefaultPrettyPrinter().writeValueAsString(make());
-    Files.writeString(file(Codec.FORMAT_VERSION), json + "\n", StandardOpenOption.CREATE_NEW);
+    Files.writeString(file(Release.OWN.highestLevel()), json + "\n", StandardOpenOption.CREATE_NEW);
   }
 
   private static FormatSample make() throws ReflectiveOperationException {

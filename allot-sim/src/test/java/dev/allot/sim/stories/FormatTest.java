@@ -16,7 +16,7 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
-import dev.allot.codec.Codec;
+import dev.allot.env.Release;
 import dev.allot.gateway.PoolApi;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,12 +28,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Every release must read the disks of every earlier format. */
 class FormatTest {
   static IntStream versions() {
-    return IntStream.rangeClosed(1, Codec.FORMAT_VERSION);
+    return IntStream.rangeClosed(1, Release.OWN.highestLevel());
   }
 
   @Test
   void thePresentSampleHoldsEveryKindOfRow() throws Exception {
-    FormatSample sample = FormatSample.of(Codec.FORMAT_VERSION);
+    FormatSample sample = FormatSample.of(Release.OWN.highestLevel());
 
     assertThat(new StoredFields(sample.disks().getFirst()).typesLacking()).isEmpty();
   }
