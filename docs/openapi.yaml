@@ -643,6 +643,30 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/ChangedPeers"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/upgrade:
+    get:
+      operationId: upgrade
+      summary: The peers' releases, and the level that they have agreed on.
+      responses:
+        "200":
+          description: The state of the upgrade.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Upgrade"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/upgrade/finish:
+    post:
+      operationId: finishUpgrade
+      summary: Raises the agreed level for good. It is a conflict while a member cannot speak the next, and does nothing if there is none.
+      parameters:
+        - $ref: "#/components/parameters/revision"
+      responses:
+        "200":
+          description: The state after it.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Upgrade"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/forget:
     post:
       operationId: forget
@@ -1085,11 +1109,29 @@ components:
           description: Most first. Empty unless one of `lanes` has work that does not run, and is a slot or more short of its due.
         troubles: {type: array, items: {$ref: "#/components/schemas/PoolStatus.Trouble"}}
         slots_open: {type: integer, description: Those of the peers that take new tasks. Left out if this peer is cut off.}
+        upgrade: {type: string, description: What is left to do of an unfinished upgrade.}
         risks: {type: array, items: {type: string}, description: "The zones whose loss would stop the pool, and what to add."}
         unavailable:
           type: array
           items: {$ref: "#/components/schemas/Peers.Peer"}
           description: The members that take no new tasks, and the peers that died in the last day.
+    Upgrade:
+      type: object
+      required: [level, releases]
+      properties:
+        level: {type: integer}
+        next_level: {type: integer, description: The level that finishing would set. Left out unless every member speaks it.}
+        releases: {type: array, items: {$ref: "#/components/schemas/Upgrade.Group"}}
+        unfinished: {type: string, description: What is left to do.}
+    Upgrade.Group:
+      type: object
+      required: [release, lowest_level, highest_level, members, absent]
+      properties:
+        release: {type: string}
+        lowest_level: {type: integer}
+        highest_level: {type: integer, description: Both levels are 0 for a release from before levels.}
+        members: {type: array, items: {type: string}}
+        absent: {type: array, items: {type: string}, description: "Stable peers that were stopped or died on this release, and are not back."}
     PoolStatus.Borrower:
       type: object
       required: [lane, slots]

@@ -34,6 +34,7 @@ def parse() -> argparse.Namespace:
     add("--out", type=Path, help="keep all records here; tasks must be able to reach it")
     add("--allot", type=Path, default=Path(__file__).parents[2] / "allot", help="what to test")
     add("--previous", type=Path, help="an older allot, which each peer runs until it restarts")
+    add("--next", type=Path, help="the allot that formats/next_release.py prints")
     add("--recheck", type=Path, nargs="+", metavar="RECORD", help="judge records again")
     add("--inside", action="store_true", help=argparse.SUPPRESS)
     add = parser.add_argument_group(
@@ -60,7 +61,8 @@ def show(file: Path, title: str) -> bool:
 
 
 def build_of(options: argparse.Namespace) -> Build:
-    return Build(options.allot.absolute(), (options.previous or options.allot).absolute())
+    later = options.next.absolute() if options.next else None
+    return Build(options.allot.absolute(), (options.previous or options.allot).absolute(), later)
 
 
 def play(name: str, seed: int, build: Build, out: Path, cpus: list[int]) -> bool:
@@ -68,6 +70,7 @@ def play(name: str, seed: int, build: Build, out: Path, cpus: list[int]) -> bool
     folder.mkdir()
     arguments = [name, "--inside", f"--seed={seed}", f"--out={folder}"]
     arguments += [f"--allot={build.allot}", f"--previous={build.previous}"]
+    arguments += [f"--next={build.next}"] if build.next else []
     command = sandbox.wrap([sys.executable, "-P", "-m", "blackbox", *arguments])
     done = subprocess.run(cpu.pinned(cpus, command))
     if done.returncode > 1 or not (folder / "record.jsonl").exists():
@@ -96,7 +99,7 @@ def play_alone(plays: list[tuple[str, int]], build: Build, out: Path) -> list[bo
 def play_all(options: argparse.Namespace, out: Path) -> bool:
     build = build_of(options)
     # This builds them, which needs the network that the sandboxes lack.
-    for allot in {build.allot, build.previous}:
+    for allot in {build.allot, build.previous, build.next or build.allot}:
         subprocess.run([allot, "--version"], check=True)
     names = options.scenarios or [name for name, s in SCENARIOS.items() if s.by_default]
     jobs = options.jobs or max(1, len(os.sched_getaffinity(0)) // CORES_PER_SCENARIO)

@@ -25,6 +25,8 @@ class Build:
 
     allot: Path
     previous: Path
+    # Only a scenario that asks for it runs it.
+    next: Path | None
 
 
 class Peer:
@@ -38,6 +40,8 @@ class Peer:
         self.data = folder / "disks" / self.host / "data"
         self.log = folder / f"{self.host}.log"
         self.key = folder / "disks" / "pool.key"
+        # Once it is set, every start runs it.
+        self.allot: Path | None = None
         self.join: list[str] = []
         self.options: list[str] = []
         # A folder that is empty on this peer alone, as where a mount is missing.
@@ -62,8 +66,9 @@ class Peer:
 
     def start(self) -> None:
         assert not self.is_running()
-        allot = self._build.allot if self._process else self._build.previous
-        self._recorder.mark("launch", host=self.host, earlier_release=allot != self._build.allot)
+        allot = self.allot or (self._build.allot if self._process else self._build.previous)
+        earlier = allot not in (self._build.allot, self._build.next)
+        self._recorder.mark("launch", host=self.host, earlier_release=earlier)
         # Tasks inherit the host name, and so can tell which peer runs them.
         named = ["unshare", "--uts", "sh", "-c", 'hostname "$0" && exec "$@"', self.host]
         if self.unmounted:
@@ -90,6 +95,11 @@ class Peer:
         if self._process and self.is_running():
             self._killed.add(self._process.pid)
             self._signal("kill", signal.SIGKILL)
+
+    def expect_refusal(self) -> None:
+        """The process that has just been started should exit with an error."""
+        assert self._process
+        self._killed.add(self._process.pid)
 
     def wait(self) -> None:
         if self._process:

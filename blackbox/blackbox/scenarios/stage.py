@@ -54,6 +54,7 @@ class Stage:
     def __init__(self, scenario: Scenario, seed: int, build: Build, folder: Path) -> None:
         self._scenario = scenario
         self.seed = seed
+        self.build = build
         self.folder = folder
         self._probes: list[threading.Thread] = []
         self.rng = random.Random(seed)

@@ -399,6 +399,14 @@ class Client:
         """
         return list(self._transport.change("POST", "/v1/cordon", {"peer": peer})["peers"])
 
+    def upgrade(self) -> Json:
+        """The peers' releases, and the level that they have agreed on."""
+        return self._get("/v1/upgrade")
+
+    def finish_upgrade(self) -> Json:
+        """Raises the agreed level, after which no peer can go back."""
+        return self._transport.change("POST", "/v1/upgrade/finish", {})
+
     def forget(self, disk: str) -> None:
         """Declares the disk with this id lost, so that no shard waits for it."""
         self._transport.change("POST", "/v1/forget", {"disk": disk})

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param slotsOpen those of the peers that take new tasks; null if this peer cannot tell
  * @param unavailable the members that take no new tasks, and the peers that died in the last day
  * @param risks the zones whose loss would stop the pool, and what to add, in sentences
+ * @param upgrade what is left to do of an unfinished upgrade, in sentences
  */
 public record PoolStatus(
     String peer,
@@ -33,7 +34,8 @@ public record PoolStatus(
     List<Trouble> troubles,
     @Nullable Integer slotsOpen,
     List<Peers.Peer> unavailable,
-    List<String> risks) {
+    List<String> risks,
+ @Nullable String upgrade) {
 
   /** With no counts for the whole pool, no borrowers and no troubles. */
   public PoolStatus(
@@ -60,7 +62,7 @@ public record PoolStatus(
         List.of(),
         null,
         List.of(),
-        List.of());
+        List.of(), null);
   }
 
   /** A part of it, in which borrowers are named only if one of the lanes shown waits for them. */
@@ -81,7 +83,7 @@ public record PoolStatus(
         told,
         slotsOpen,
         unavailable,
-        risks);
+        risks, upgrade);
   }
 
   public List<Integer> unreachableShards() {

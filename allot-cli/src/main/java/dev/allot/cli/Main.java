@@ -1,5 +1,6 @@
 package dev.allot.cli;
 
+import dev.allot.cli.command.operate.UpgradeCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.allot.api.ApiException;
@@ -94,6 +95,7 @@ public final class Main implements CommandHost, Runnable {
           UncordonCommand.class,
           DrainCommand.class,
           ForgetCommand.class,
+ UpgradeCommand.class,
           RecoverCommand.class,
           FolderCommand.class,
           CompletionCommand.class);

@@ -1,5 +1,6 @@
 package dev.allot.client;
 
+import dev.allot.api.Upgrade;
 import dev.allot.api.Lanes;
 import dev.allot.api.Peers;
 import dev.allot.api.Times;
@@ -123,6 +124,16 @@ public final class PoolAdmin {
         .change(Call.post("/v1/uncordon", Map.of("peer", peer)))
         .as(Changed.class)
         .peers();
+  }
+
+  /** The peers' releases, and the level that they have agreed on. */
+  public Upgrade upgrade() {
+    return failover.send(Call.get("/v1/upgrade")).as(Upgrade.class);
+  }
+
+  /** Raises the agreed level, after which no peer can go back. Every member must speak it. */
+  public Upgrade finishUpgrade() {
+    return failover.change(Call.post("/v1/upgrade/finish", Map.of())).as(Upgrade.class);
   }
 
   /** The ids of the pool keys that the answering peer accepts. It uses the first. */

@@ -1,5 +1,6 @@
 package dev.allot.codec;
 
+import java.util.function.Consumer;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
@@ -41,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Codec {
   public static final Codec PLAIN = new Codec(List.of());
+
+  /** While it is bound, it sees each value that is encoded. The swarm checks levels by it. */
+  public static final ScopedValue<Consumer<Object>> WATCHER = ScopedValue.newInstance();
 
   private final ObjectMapper mapper;
 
@@ -95,6 +99,9 @@ public final class Codec {
   }
 
   public byte[] encode(Object value) {
+ if (WATCHER.isBound()) {
+ WATCHER.get().accept(value);
+}
     try {
       return mapper.writeValueAsBytes(value);
     } catch (IOException e) {
@@ -121,8 +128,7 @@ public final class Codec {
 
   private static boolean isArrayOfComponents(BeanDescription type) {
     return type.isRecordType()
-        && !type.getClassAnnotations().has(JsonFormat.class)
-        && type.getBeanClass().getRecordComponents().length > 0;
+        && !type.getClassAnnotations().has(JsonFormat.class);
   }
 
   private static final class Writers extends BeanSerializerModifier {

@@ -1,5 +1,7 @@
 package dev.allot.gateway;
 
+import dev.allot.gateway.pool.UpgradeCalls;
+import dev.allot.api.Upgrade;
 import dev.allot.api.ApiException;
 import dev.allot.api.Charges;
 import dev.allot.api.Demand;
@@ -93,6 +95,7 @@ public final class Gateway {
   private final DemandReader demand;
   private final StatusReader status;
   private final PeerCalls peers;
+  private final UpgradeCalls upgrades;
   private final CharterEditor editor;
   private final LaneReaper reaper;
   private final LaneSpreader spreader;
@@ -132,6 +135,7 @@ public final class Gateway {
     waits = new WaitsReader(context.loop(), router, rpc);
     editor = new CharterEditor(context, membership, fresh, router.view());
     peers = new PeerCalls(context.loop(), whole, membership, editor);
+    upgrades = new UpgradeCalls(fresh, whole, editor);
     status = new StatusReader(context, router, rpc, whole, peers);
     reaper = new LaneReaper(context, router, rpc, editor);
     spreader = new LaneSpreader(context, router, ownShards, editor);
@@ -313,6 +317,14 @@ public final class Gateway {
 
   public void status(boolean ready, List<String> waitingFor, Reply<PoolStatus> reply) {
     status.status(ready, waitingFor, reply);
+  }
+
+  public void upgrade(Reply<Upgrade> reply) {
+    upgrades.status(reply);
+  }
+
+  public void finishUpgrade(Precondition condition, Reply<Upgrade> reply) {
+    upgrades.finish(condition, reply);
   }
 
   public void peers(Reply<Peers> reply) {

@@ -1,5 +1,6 @@
 package dev.allot.gateway;
 
+import dev.allot.api.Upgrade;
 import dev.allot.api.Charges;
 import dev.allot.api.Demand;
 import dev.allot.api.Explanation;
@@ -154,6 +155,11 @@ public interface PoolApi {
 
   /** Answers as {@link #setLanes} would, and changes nothing. */
   void previewLanes(Lanes lanes, boolean force, Reply<Lanes> reply);
+
+  void upgrade(Reply<Upgrade> reply);
+
+  /** Raises the agreed level for good. It fails as a conflict if a member cannot speak the next. */
+  void finishUpgrade(Reply<Upgrade> reply);
 
   void peers(Reply<Peers> reply);
 

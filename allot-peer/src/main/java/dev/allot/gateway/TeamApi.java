@@ -1,5 +1,6 @@
 package dev.allot.gateway;
 
+import dev.allot.api.Upgrade;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
@@ -302,6 +303,16 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
+  public void upgrade(Reply<Upgrade> reply) {
+pool.upgrade(reply);
+}
+
+@Override
+public void finishUpgrade(Reply<Upgrade> reply) {
+adminOnly(reply);
+}
+
+@Override
   public void peers(Reply<Peers> reply) {
     pool.peers(reply);
   }

@@ -1,5 +1,6 @@
 package dev.allot.peer;
 
+import dev.allot.api.Upgrade;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiError;
@@ -235,6 +236,16 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
+  public void upgrade(Reply<Upgrade> reply) {
+serve(reply, Gateway::upgrade);
+}
+
+@Override
+public void finishUpgrade(Reply<Upgrade> reply) {
+serve(reply, (gateway, once) -> gateway.finishUpgrade(condition, once));
+}
+
+@Override
   public void peers(Reply<Peers> reply) {
     serve(reply, Gateway::peers);
   }

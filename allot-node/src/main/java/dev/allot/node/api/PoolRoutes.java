@@ -1,5 +1,6 @@
 package dev.allot.node.api;
 
+import dev.allot.api.Upgrade;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Demand;
@@ -74,6 +75,8 @@ final class PoolRoutes {
         Route.get("/v1/usage", Access.TEAM, PoolRoutes::usage).withQuery("since", "steps"),
         Route.get("/v1/demand", Access.TEAM, in -> in.pool().json(PoolApi::demand, Demand::shapes)),
         Route.get("/v1/waits", Access.TEAM, in -> in.pool().json(PoolApi::waits, Waits::lanes)),
+        Route.get("/v1/upgrade", Access.TEAM, in -> in.pool().<Upgrade>largeJson(PoolApi::upgrade)),
+        Route.post("/v1/upgrade/finish", Access.ADMIN, PoolRoutes::finishUpgrade).withQuery(Revisions.PARAMETER),
         Route.post("/v1/init", Access.OPERATOR, this::found).withQuery("shards"),
         Route.post("/v1/recover", Access.ADMIN, PoolRoutes::recover),
         Route.post("/v1/cordon", Access.ADMIN, in -> cordon(in, true))
@@ -138,6 +141,10 @@ final class PoolRoutes {
   private synchronized ApiResponse handOut(String token) {
     foundingToken = null;
     return ApiResponse.json(new Founded(token));
+  }
+
+  private static CompletableFuture<ApiResponse> finishUpgrade(ApiRequest request) {
+    return Revisions.namedIn(request).<Upgrade>change(PoolApi::finishUpgrade).thenApply(ApiResponse::json);
   }
 
   private static CompletableFuture<ApiResponse> recover(ApiRequest request) {

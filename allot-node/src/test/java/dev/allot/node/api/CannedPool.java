@@ -1,5 +1,6 @@
 package dev.allot.node.api;
 
+import dev.allot.api.Upgrade;
 import dev.allot.api.ApiError;
 import dev.allot.api.Charges;
 import dev.allot.api.Demand;
@@ -170,6 +171,17 @@ final class CannedPool implements PoolApi {
   }
 
   @Override
+  public void upgrade(Reply<Upgrade> reply) {
+var group = new Upgrade.Group("1.2.3", 5, 6, List.of("h"), List.of("i"));
+reply.ok(new Upgrade(5, 6, List.of(group), "Finish it."));
+}
+
+@Override
+public void finishUpgrade(Reply<Upgrade> reply) {
+upgrade(reply);
+}
+
+@Override
   public void peers(Reply<Peers> reply) {
     reply.ok(PEERS);
   }
@@ -210,7 +222,7 @@ final class CannedPool implements PoolApi {
             TROUBLES,
             0,
             PEERS.peers(),
-            List.of()));
+            List.of(), "Finish it."));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.allot.gateway.lane;
 
+import dev.allot.gateway.NewOptions;
 import dev.allot.api.ApiError;
 import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
@@ -61,6 +62,7 @@ public final class LaneCalls {
   }
 
   private void draft(Charter charter, Lanes lanes, boolean force, Reply<Revision> reply) {
+    NewOptions.require(lanes, charter.level());
     Revision parts = charter.revisionTo(lanes, random, router::inReach);
     if (force) {
       reply.ok(parts);

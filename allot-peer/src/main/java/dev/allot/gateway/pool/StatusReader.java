@@ -82,7 +82,7 @@ public final class StatusReader {
                                     .toList(),
                                 list.slotsOpen(),
                                 list.unavailable(),
-                                risksOf(view)));
+                                risksOf(view), view.isExcerpt() ? null : new UpgradeProgress(view).unfinished()));
                       }));
         });
   }

@@ -1,5 +1,7 @@
 package dev.allot.gateway.submit;
 
+import dev.allot.view.View;
+import dev.allot.gateway.NewOptions;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -94,6 +96,7 @@ public final class Submitter {
 
   /** One request, from its check to its last answer. */
   private final class Sending {
+    private final TaskBatch batch;
     private final List<TaskRequest> tasks;
     private final List<Optional<Sender>> senders;
     private final List<OpenPart> parts;
@@ -124,6 +127,7 @@ public final class Submitter {
       Charter charter = router.view().charter();
       this.condition = condition;
       this.rerun = rerun;
+      this.batch = batch;
       tasks = batch.tasks();
       senders = Senders.of(tasks, caller, charter);
       parts = batch.partsOrDefault();
@@ -154,15 +158,16 @@ public final class Submitter {
         }
         viewWillDo &=
             Admissibility.problem(tasks.get(next), lanes) == null
+                && NewOptions.allowed(tasks.get(next), router.view().level())
                 && !MadeUpKeys.couldBe(tasks.get(next).key());
         cost += NewTask.cost(TaskSpec.of(tasks.get(next)));
       }
       if (next < tasks.size()) {
         checkLater(next, viewWillDo);
-      } else if (viewWillDo && Admissibility.problem(parts, lanes) == null) {
+      } else if (viewWillDo && Admissibility.problem(parts, lanes) == null && NewOptions.allowed(parts, router.view().level())) {
         plan();
       } else {
-        fresh.then(reply, view -> sendUnlessInvalid(view.charter().lanes()));
+        fresh.then(reply, this::sendUnlessInvalid);
       }
     }
 
@@ -170,8 +175,9 @@ public final class Submitter {
       context.loop().afterMicros(0, () -> check(from, viewWillDoSoFar));
     }
 
-    private void sendUnlessInvalid(LaneTree latest) {
-      lanes = latest;
+    private void sendUnlessInvalid(View latest) {
+ NewOptions.require(batch, latest.level());
+ lanes = latest.charter().lanes();
       Admissibility.check(rpc, lanes, tasks, reply, this::plan);
     }
 

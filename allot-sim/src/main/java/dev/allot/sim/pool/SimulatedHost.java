@@ -1,5 +1,7 @@
 package dev.allot.sim.pool;
 
+import java.util.function.Supplier;
+import dev.allot.env.Release;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -38,6 +40,7 @@ public final class SimulatedHost {
   private NodeId node;
   private @Nullable Address advertised;
   private boolean hibernating;
+  private Supplier<Release> release = () -> Release.OWN;
 
   SimulatedHost(World world, Machine machine, Workload.Group group) {
     this.world = world;
@@ -94,6 +97,11 @@ public final class SimulatedHost {
     node = other;
   }
 
+  /** Each later process states the release that this gives. All run this build's code. */
+  public void install(Supplier<Release> atEachStart) {
+    release = atEachStart;
+  }
+
   public String name() {
     return ownName != null ? ownName : machine.address().host();
   }
@@ -120,7 +128,7 @@ public final class SimulatedHost {
             "",
             devices,
             node,
-            group.workerOnly());
+            group.workerOnly(), release.get());
     Peer started = machine.start(environment -> new Peer(config, environment));
     peer = started;
     machine.run(started::start);

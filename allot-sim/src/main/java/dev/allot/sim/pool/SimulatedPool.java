@@ -74,7 +74,7 @@ public final class SimulatedPool {
   }
 
   /** Sets up the hosts that there are, and those yet to be added. */
-  void forEveryHost(Consumer<SimulatedHost> setUp) {
+  public void forEveryHost(Consumer<SimulatedHost> setUp) {
     hosts.forEach(setUp);
     setUps.add(setUp);
   }

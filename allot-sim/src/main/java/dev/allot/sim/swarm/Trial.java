@@ -1,5 +1,8 @@
 package dev.allot.sim.swarm;
 
+import dev.allot.env.Release;
+import dev.allot.sim.check.LevelCheck;
+import dev.allot.codec.Codec;
 import static dev.allot.sim.check.Promise.PROGRESS;
 
 import dev.allot.api.LedgerReport;
@@ -49,6 +52,7 @@ public final class Trial {
   private static final double EACH_AIMED_FAULT = 0.05;
   private static final double STORMS_WITH_IDENTITY_FAULTS = 0.3;
   private static final double POOLS_WITH_WORKERS = 0.25;
+  private static final double MIXED_POOLS = 0.2;
   private static final double WORKERS_STRUCK_ALONE = 0.3;
 
   /**
@@ -82,6 +86,10 @@ public final class Trial {
   /** Null in a pool with no worker-only peers. */
   private final @Nullable WorkerFaults fleet;
 
+  /** Null in a pool of one release. */
+  private final @Nullable UpgradeFaults upgrades;
+
+  private final LevelCheck levels;
   private final Consumer<String> log;
   private final Nemesis nemesis;
   private final Operator operator;
@@ -132,8 +140,14 @@ public final class Trial {
         fleetDice.chance(POOLS_WITH_WORKERS)
             ? new WorkerFaults(pool, views, scenario.peers(), fleetDice)
             : null;
+    Dice upgradeDice = new Dice(new SplittableRandom(Long.reverseBytes(seed)));
+    upgrades = upgradeDice.chance(MIXED_POOLS) ? new UpgradeFaults(pool, nemesis, upgradeDice, log) : null;
+    levels = new LevelCheck(upgrades == null ? Release.OWN.highestLevel() : Release.OWN.lowestLevel());
+    if (upgrades != null) {
+      world.watch(upgrades);
+    }
     List.of(
-            fingerprint,
+            fingerprint, levels,
             copies,
             views,
             commits,
@@ -155,7 +169,7 @@ public final class Trial {
 
     Trial trial = new Trial(seed, detail, out);
     try {
-      trial.play();
+      ScopedValue.where(Codec.WATCHER, trial.levels::check).run(trial::play);
       return trial.verdict(null);
     } catch (RuntimeException | StackOverflowError e) {
       return trial.verdict(e);
@@ -219,6 +233,9 @@ public final class Trial {
   private void weatherAStorm() {
     losses.recovered(pool.stableHosts().size());
     nemesis.begin();
+ if (upgrades != null) {
+ upgrades.joinStorm();
+}
     if (fleet != null) {
       for (int left = fleet.dice().between(0, 5); left > 0; left--) {
         nemesis.strikeAfterMs(fleet.dice().logBetween(100, 15_000), fleet::strike);
@@ -376,6 +393,6 @@ public final class Trial {
             runs.suspensions(),
             runs.suspensionsCutShort(),
             operator.acted() ? 1 : 0);
-    return new Verdict(seed, scenario.toString(), failure, tally, fingerprint.value());
+    return new Verdict(seed, scenario + (upgrades == null ? "" : ", two releases"), failure, tally, fingerprint.value());
   }
 }

@@ -51,6 +51,9 @@ public final class StatusCommand extends ReportCommand<PoolStatus> {
     status.waitingFor().forEach(sentence -> summary.add("stuck", sentence));
     status.troubles().forEach(each -> summary.add("trouble", Text.trouble(each)));
     status.risks().forEach(sentence -> summary.add("risk", sentence));
+    if (status.upgrade() != null) {
+ summary.add("upgrade", status.upgrade());
+}
     summary.print(out());
 
     List<PoolStatus.Lane> busy =
