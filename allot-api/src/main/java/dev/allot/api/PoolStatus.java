@@ -35,7 +35,7 @@ public record PoolStatus(
     @Nullable Integer slotsOpen,
     List<Peers.Peer> unavailable,
     List<String> risks,
- @Nullable String upgrade) {
+    @Nullable String upgrade) {
 
   /** With no counts for the whole pool, no borrowers and no troubles. */
   public PoolStatus(
@@ -62,7 +62,8 @@ public record PoolStatus(
         List.of(),
         null,
         List.of(),
-        List.of(), null);
+        List.of(),
+        null);
   }
 
   /** A part of it, in which borrowers are named only if one of the lanes shown waits for them. */
@@ -83,7 +84,8 @@ public record PoolStatus(
         told,
         slotsOpen,
         unavailable,
-        risks, upgrade);
+        risks,
+        upgrade);
   }
 
   public List<Integer> unreachableShards() {

@@ -1,6 +1,5 @@
 package dev.allot.cli;
 
-import dev.allot.cli.command.operate.UpgradeCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.allot.api.ApiException;
@@ -25,6 +24,7 @@ import dev.allot.cli.command.operate.PeerCommand;
 import dev.allot.cli.command.operate.RecoverCommand;
 import dev.allot.cli.command.operate.TokenCommand;
 import dev.allot.cli.command.operate.UncordonCommand;
+import dev.allot.cli.command.operate.UpgradeCommand;
 import dev.allot.cli.command.pool.LanesCommand;
 import dev.allot.cli.command.pool.LedgerCommand;
 import dev.allot.cli.command.pool.PeersCommand;
@@ -95,7 +95,7 @@ public final class Main implements CommandHost, Runnable {
           UncordonCommand.class,
           DrainCommand.class,
           ForgetCommand.class,
- UpgradeCommand.class,
+          UpgradeCommand.class,
           RecoverCommand.class,
           FolderCommand.class,
           CompletionCommand.class);

@@ -1,10 +1,10 @@
 package dev.allot.client;
 
-import dev.allot.api.Upgrade;
 import dev.allot.api.Lanes;
 import dev.allot.api.Peers;
 import dev.allot.api.Times;
 import dev.allot.api.Token;
+import dev.allot.api.Upgrade;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package dev.allot.codec;
 
-import java.util.function.Consumer;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
@@ -33,6 +32,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,9 +99,9 @@ public final class Codec {
   }
 
   public byte[] encode(Object value) {
- if (WATCHER.isBound()) {
- WATCHER.get().accept(value);
-}
+    if (WATCHER.isBound()) {
+      WATCHER.get().accept(value);
+    }
     try {
       return mapper.writeValueAsBytes(value);
     } catch (IOException e) {
@@ -127,8 +127,7 @@ public final class Codec {
   }
 
   private static boolean isArrayOfComponents(BeanDescription type) {
-    return type.isRecordType()
-        && !type.getClassAnnotations().has(JsonFormat.class);
+    return type.isRecordType() && !type.getClassAnnotations().has(JsonFormat.class);
   }
 
   private static final class Writers extends BeanSerializerModifier {

@@ -1,15 +1,16 @@
 package dev.allot.codec;
 
-import dev.allot.api.Since;
-import org.jspecify.annotations.Nullable;
-import java.lang.reflect.Method;
-import java.util.Map;
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonValue;
-import java.util.Collection;
-import java.util.Arrays;
 import com.google.common.base.CaseFormat;
+import dev.allot.api.Since;
 import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Method;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A part of a value that is marked {@link Since} a later level than the pool's.
  *
@@ -81,7 +82,10 @@ public record NewPart(String path, int level) {
   private static @Nullable NewPart inComponents(Object value, int agreed) {
     for (Getter getter : GETTERS.get(value.getClass())) {
       Object held = read(getter.method(), value);
-      NewPart part = held != null && getter.level() > agreed ? new NewPart("", getter.level()) : in(held, agreed);
+      NewPart part =
+          held != null && getter.level() > agreed
+              ? new NewPart("", getter.level())
+              : in(held, agreed);
       if (part != null) {
         return part.under(getter.step());
       }
@@ -101,7 +105,12 @@ public record NewPart(String path, int level) {
     List<Getter> getters =
         type.isRecord()
             ? Arrays.stream(type.getRecordComponents())
-                .map(each -> new Getter(CaseFormat.LOWER_CAMEL.to(CaseFormat.LOWER_UNDERSCORE, each.getName()), levelOf(each), each.getAccessor()))
+                .map(
+                    each ->
+                        new Getter(
+                            CaseFormat.LOWER_CAMEL.to(CaseFormat.LOWER_UNDERSCORE, each.getName()),
+                            levelOf(each),
+                            each.getAccessor()))
                 .toList()
             : Arrays.stream(type.getMethods())
                 .filter(method -> method.isAnnotationPresent(JsonValue.class))

@@ -1,13 +1,19 @@
 package dev.allot.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import dev.allot.api.Since;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
 class NewPartTest {
-  enum Colour { RED, @Since(7) BLUE }
+  enum Colour {
+    RED,
+    @Since(7)
+    BLUE
+  }
 
   record Item(Colour colour, @Since(6) @Nullable Boolean giftWrap) {}
 
@@ -26,8 +32,10 @@ class NewPartTest {
 
   @Test
   void recordsAndConstantsCanBeNewToo() {
-    assertThat(NewPart.in(orderOf(new Coupon()), 5)).isEqualTo(new NewPart("items_by_shop.corner[1]", 6));
-    assertThat(NewPart.in(new Item[] {new Item(Colour.BLUE, null)}, 6)).isEqualTo(new NewPart("[0].colour", 7));
+    assertThat(NewPart.in(orderOf(new Coupon()), 5))
+        .isEqualTo(new NewPart("items_by_shop.corner[1]", 6));
+    assertThat(NewPart.in(new Item[] {new Item(Colour.BLUE, null)}, 6))
+        .isEqualTo(new NewPart("[0].colour", 7));
   }
 
   private static Order orderOf(Object last) {

@@ -1,13 +1,15 @@
 package dev.allot.codec;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.allot.view.Amendment;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
 /** Two releases can share a pool only if each reads the other's records, and loses nothing. */
 class UnknownComponentsTest {
   record Earlier(int lane) {}
@@ -26,11 +28,18 @@ class UnknownComponentsTest {
 
   @Test
   void aNewComponentThatIsNullIsReadBothWays() {
-    Map.<Record, Record>of(new Earlier(1), new Later(1, null), new EarlierEmpty(), new LaterEmpty(null), new EarlierByName(1), new LaterByName(1, null))
-        .forEach((earlier, later) -> {
-          assertThat(read(later, earlier.getClass())).isEqualTo(earlier);
-          assertThat(read(earlier, later.getClass())).isEqualTo(later);
-        });
+    Map.<Record, Record>of(
+            new Earlier(1),
+            new Later(1, null),
+            new EarlierEmpty(),
+            new LaterEmpty(null),
+            new EarlierByName(1),
+            new LaterByName(1, null))
+        .forEach(
+            (earlier, later) -> {
+              assertThat(read(later, earlier.getClass())).isEqualTo(earlier);
+              assertThat(read(earlier, later.getClass())).isEqualTo(later);
+            });
   }
 
   @Test

@@ -1,7 +1,5 @@
 package dev.allot.gateway;
 
-import dev.allot.gateway.pool.UpgradeCalls;
-import dev.allot.api.Upgrade;
 import dev.allot.api.ApiException;
 import dev.allot.api.Charges;
 import dev.allot.api.Demand;
@@ -29,6 +27,7 @@ import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
 import dev.allot.api.Token;
+import dev.allot.api.Upgrade;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.env.Context;
@@ -50,6 +49,7 @@ import dev.allot.gateway.pool.ChargeReader;
 import dev.allot.gateway.pool.DemandReader;
 import dev.allot.gateway.pool.PeerCalls;
 import dev.allot.gateway.pool.StatusReader;
+import dev.allot.gateway.pool.UpgradeCalls;
 import dev.allot.gateway.pool.UsageReader;
 import dev.allot.gateway.pool.WaitsReader;
 import dev.allot.gateway.submit.KeyConflicts;

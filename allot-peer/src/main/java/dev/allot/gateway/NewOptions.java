@@ -1,9 +1,10 @@
 package dev.allot.gateway;
 
+import dev.allot.api.ApiException;
+import dev.allot.codec.NewPart;
 import dev.allot.env.Release;
 import org.jspecify.annotations.Nullable;
-import dev.allot.codec.NewPart;
-import dev.allot.api.ApiException;
+
 /** Keeps out the options that this release has, but that a member of the pool may not know yet. */
 public final class NewOptions {
   private NewOptions() {}

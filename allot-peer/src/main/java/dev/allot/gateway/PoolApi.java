@@ -1,6 +1,5 @@
 package dev.allot.gateway;
 
-import dev.allot.api.Upgrade;
 import dev.allot.api.Charges;
 import dev.allot.api.Demand;
 import dev.allot.api.Explanation;
@@ -27,6 +26,7 @@ import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
 import dev.allot.api.Token;
+import dev.allot.api.Upgrade;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.gateway.lane.Precondition;

@@ -1,6 +1,5 @@
 package dev.allot.gateway;
 
-import dev.allot.api.Upgrade;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
@@ -32,6 +31,7 @@ import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
 import dev.allot.api.Token;
+import dev.allot.api.Upgrade;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.gateway.lane.Precondition;
@@ -304,15 +304,15 @@ public final class TeamApi implements PoolApi {
 
   @Override
   public void upgrade(Reply<Upgrade> reply) {
-pool.upgrade(reply);
-}
+    pool.upgrade(reply);
+  }
 
-@Override
-public void finishUpgrade(Reply<Upgrade> reply) {
-adminOnly(reply);
-}
+  @Override
+  public void finishUpgrade(Reply<Upgrade> reply) {
+    adminOnly(reply);
+  }
 
-@Override
+  @Override
   public void peers(Reply<Peers> reply) {
     pool.peers(reply);
   }

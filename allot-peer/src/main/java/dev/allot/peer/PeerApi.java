@@ -1,6 +1,5 @@
 package dev.allot.peer;
 
-import dev.allot.api.Upgrade;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiError;
@@ -30,6 +29,7 @@ import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
 import dev.allot.api.Token;
+import dev.allot.api.Upgrade;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.gateway.Gateway;
@@ -237,15 +237,15 @@ final class PeerApi implements PoolApi {
 
   @Override
   public void upgrade(Reply<Upgrade> reply) {
-serve(reply, Gateway::upgrade);
-}
+    serve(reply, Gateway::upgrade);
+  }
 
-@Override
-public void finishUpgrade(Reply<Upgrade> reply) {
-serve(reply, (gateway, once) -> gateway.finishUpgrade(condition, once));
-}
+  @Override
+  public void finishUpgrade(Reply<Upgrade> reply) {
+    serve(reply, (gateway, once) -> gateway.finishUpgrade(condition, once));
+  }
 
-@Override
+  @Override
   public void peers(Reply<Peers> reply) {
     serve(reply, Gateway::peers);
   }

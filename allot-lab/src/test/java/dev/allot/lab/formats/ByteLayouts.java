@@ -1,36 +1,40 @@
 package dev.allot.lab.formats;
 
-import java.util.stream.Stream;
-import dev.allot.api.Since;
-import java.util.Set;
-import java.lang.reflect.RecordComponent;
 import com.google.common.primitives.Primitives;
-import dev.allot.codec.NewPart;
-import java.lang.reflect.Method;
-import java.util.Map;
-import java.util.List;
-import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaClass;
-import java.util.HexFormat;
-import java.util.Comparator;
-import java.util.stream.Collectors;
-import java.nio.ByteBuffer;
-import io.netty.buffer.ByteBuf;
-import java.util.Arrays;
-import java.util.ArrayList;
-import com.tngtech.archunit.core.domain.JavaMethodCall;
+import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaCodeUnit;
+import com.tngtech.archunit.core.domain.JavaMethodCall;
+import dev.allot.api.Since;
+import dev.allot.codec.NewPart;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import java.lang.reflect.Modifier;
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.Type;
+import java.io.DataOutput;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
-import java.io.DataOutput;
-/** Describes the bytes that the code lays out without the codec: keys, digests and files' headers. */
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Describes the bytes that the code lays out without the codec: keys, digests and files' headers.
+ */
 final class ByteLayouts {
   /** Their methods are called on made-up values. */
-  private static final Set<String> SAMPLED = Set.of("RowKeys", "StoreKeys", "EncodedWrites", "Hello", "TaskDigest", "KeyPlaces");
+  private static final Set<String> SAMPLED =
+      Set.of("RowKeys", "StoreKeys", "EncodedWrites", "Hello", "TaskDigest", "KeyPlaces");
 
   private final int level;
   private int drawn;
@@ -42,7 +46,11 @@ final class ByteLayouts {
   static String of(JavaClasses product, int level) {
     var layouts = new ByteLayouts(level);
     return product.stream()
-        .flatMap(type -> SAMPLED.contains(type.getSimpleName()) ? layouts.samplesOf(type.reflect()) : layouts.writesOf(type))
+        .flatMap(
+            type ->
+                SAMPLED.contains(type.getSimpleName())
+                    ? layouts.samplesOf(type.reflect())
+                    : layouts.writesOf(type))
         .sorted()
         .map(line -> line + "\n")
         .collect(Collectors.joining());
@@ -55,12 +63,21 @@ final class ByteLayouts {
       List<String> writes =
           method.getMethodCallsFromSelf().stream()
               .filter(ByteLayouts::writesANumber)
-              .sorted(Comparator.comparingInt(JavaMethodCall::getLineNumber).thenComparing(JavaMethodCall::getName))
+              .sorted(
+                  Comparator.comparingInt(JavaMethodCall::getLineNumber)
+                      .thenComparing(JavaMethodCall::getName))
               .map(JavaMethodCall::getName)
               .toList();
-      int since = method.tryGetAnnotationOfType(Since.class).or(() -> type.tryGetAnnotationOfType(Since.class)).map(Since::value).orElse(0);
+      int since =
+          method
+              .tryGetAnnotationOfType(Since.class)
+              .or(() -> type.tryGetAnnotationOfType(Since.class))
+              .map(Since::value)
+              .orElse(0);
       if (!writes.isEmpty() && since <= level) {
-        lines.add("%s.%s calls %s".formatted(type.getSimpleName(), method.getName(), String.join(", ", writes)));
+        lines.add(
+            "%s.%s calls %s"
+                .formatted(type.getSimpleName(), method.getName(), String.join(", ", writes)));
       }
     }
     return lines.stream();
@@ -68,20 +85,30 @@ final class ByteLayouts {
 
   private static boolean writesANumber(JavaMethodCall call) {
     return call.getName().matches("(put|write)(Short|Int|Long|Float|Double)(LE)?")
-        && Stream.of(ByteBuffer.class, ByteBuf.class, DataOutput.class).anyMatch(call.getTargetOwner()::isAssignableTo);
+        && Stream.of(ByteBuffer.class, ByteBuf.class, DataOutput.class)
+            .anyMatch(call.getTargetOwner()::isAssignableTo);
   }
 
   private Stream<String> samplesOf(Class<?> type) {
     return Arrays.stream(type.getDeclaredMethods())
-        .filter(method -> !Modifier.isPrivate(method.getModifiers()) && NewPart.levelOf(method) <= level)
-        .filter(method -> List.of(byte[].class, ByteBuf.class).contains(method.getReturnType()) || method.getName().equals("of"))
-        .map(method -> "%s.%s gives %s".formatted(type.getSimpleName(), method.getName(), resultOf(method)));
+        .filter(
+            method ->
+                !Modifier.isPrivate(method.getModifiers()) && NewPart.levelOf(method) <= level)
+        .filter(
+            method ->
+                List.of(byte[].class, ByteBuf.class).contains(method.getReturnType())
+                    || method.getName().equals("of"))
+        .map(
+            method ->
+                "%s.%s gives %s"
+                    .formatted(type.getSimpleName(), method.getName(), resultOf(method)));
   }
 
   private Object resultOf(Method method) {
     drawn = 0;
     try {
-      Object owner = Modifier.isStatic(method.getModifiers()) ? null : sample(method.getDeclaringClass());
+      Object owner =
+          Modifier.isStatic(method.getModifiers()) ? null : sample(method.getDeclaringClass());
       method.setAccessible(true);
       return switch (method.invoke(owner, argumentsFor(method))) {
         case byte[] bytes -> HexFormat.of().formatHex(bytes);
@@ -129,7 +156,9 @@ final class ByteLayouts {
     for (int i = 0; i < values.length && NewPart.levelOf(components[i]) <= level; i++) {
       values[i] = sample(components[i].getGenericType());
     }
-    Constructor<?> canonical = type.getDeclaredConstructor(Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
+    Constructor<?> canonical =
+        type.getDeclaredConstructor(
+            Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
     canonical.setAccessible(true);
     return canonical.newInstance(values);
   }

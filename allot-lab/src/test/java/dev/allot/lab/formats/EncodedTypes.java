@@ -1,12 +1,13 @@
 package dev.allot.lab.formats;
 
-import java.util.Set;
-import java.util.List;
-import com.tngtech.archunit.core.domain.JavaClasses;
-import java.util.HashSet;
-import dev.allot.codec.Codec;
-import com.tngtech.archunit.core.domain.JavaCodeUnit;
 import com.tngtech.archunit.core.domain.JavaCall;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaCodeUnit;
+import dev.allot.codec.Codec;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
 /** Finds what the product reads with the codec, so that no new kind of row can be forgotten. */
 final class EncodedTypes {
   private EncodedTypes() {}
@@ -14,7 +15,9 @@ final class EncodedTypes {
   /** The classes named by whatever calls the decoder, or a method that passes a class on to it. */
   static List<Class<?>> in(JavaClasses product) {
     Set<JavaCodeUnit> callers = new HashSet<>();
-    product.get(Codec.class).getMethods().stream().filter(method -> method.getName().equals("decode")).forEach(method -> addCallers(method, callers));
+    product.get(Codec.class).getMethods().stream()
+        .filter(method -> method.getName().equals("decode"))
+        .forEach(method -> addCallers(method, callers));
     return callers.stream()
         .flatMap(caller -> caller.getReferencedClassObjects().stream())
         .<Class<?>>map(named -> named.getValue().getBaseComponentType().reflect())
@@ -25,7 +28,9 @@ final class EncodedTypes {
   private static void addCallers(JavaCodeUnit decoder, Set<JavaCodeUnit> callers) {
     for (JavaCall<?> call : decoder.getCallsOfSelf()) {
       JavaCodeUnit caller = call.getOrigin();
-      if (callers.add(caller) && caller.getRawParameterTypes().stream().anyMatch(type -> type.isEquivalentTo(Class.class))) {
+      if (callers.add(caller)
+          && caller.getRawParameterTypes().stream()
+              .anyMatch(type -> type.isEquivalentTo(Class.class))) {
         addCallers(caller, callers);
       }
     }

@@ -1,30 +1,32 @@
 package dev.allot.lab.formats;
 
 import static com.google.common.base.Preconditions.checkState;
-import dev.allot.peer.Wire;
-import java.util.TreeMap;
-import java.util.stream.Stream;
-import java.util.Set;
-import java.lang.reflect.RecordComponent;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import dev.allot.codec.NewPart;
-import java.lang.reflect.Method;
-import dev.allot.env.Message;
-import java.util.Map;
-import java.util.List;
-import com.fasterxml.jackson.annotation.JsonValue;
+
 import com.fasterxml.jackson.annotation.JsonFormat;
-import java.util.HashSet;
-import java.util.stream.Collectors;
-import java.util.Collection;
-import java.util.Arrays;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.allot.codec.NewPart;
+import dev.allot.env.Message;
+import dev.allot.peer.Wire;
 import java.lang.reflect.AnnotatedArrayType;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** Describes every record that the code sends or stores at one level, in the order of its bytes. */
 final class FormatDescription {
   private final int level;
@@ -62,7 +64,9 @@ final class FormatDescription {
       return "is written as";
     } else if (type.isRecord()) {
       JsonFormat format = type.getAnnotation(JsonFormat.class);
-      return format != null && format.shape() == JsonFormat.Shape.OBJECT ? "is a map of" : "is an array of";
+      return format != null && format.shape() == JsonFormat.Shape.OBJECT
+          ? "is a map of"
+          : "is an array of";
     }
     return type.isEnum() ? "is one of the names" : "is a tag and its value";
   }
@@ -72,11 +76,19 @@ final class FormatDescription {
     if (delegate.isPresent()) {
       return Stream.of(nameOf(delegate.get().getAnnotatedReturnType()));
     } else if (type.isRecord()) {
-      return componentsOf(type).map(each -> each.getName() + ": " + nameOf(each.getAnnotatedType()));
+      return componentsOf(type)
+          .map(each -> each.getName() + ": " + nameOf(each.getAnnotatedType()));
     } else if (type.isEnum()) {
-      return Arrays.stream((Enum<?>[]) type.getEnumConstants()).filter(constant -> NewPart.levelOf(constant) <= level).map(Enum::name).sorted();
+      return Arrays.stream((Enum<?>[]) type.getEnumConstants())
+          .filter(constant -> NewPart.levelOf(constant) <= level)
+          .map(Enum::name)
+          .sorted();
     }
-    return membersOf(type).filter(this::has).distinct().map(member -> tagOf(member) + ": " + visit(member)).sorted();
+    return membersOf(type)
+        .filter(this::has)
+        .distinct()
+        .map(member -> tagOf(member) + ": " + visit(member))
+        .sorted();
   }
 
   private Stream<RecordComponent> componentsOf(Class<?> type) {
@@ -84,7 +96,11 @@ final class FormatDescription {
     for (RecordComponent each : type.getRecordComponents()) {
       int since = NewPart.levelOf(each);
       checkState(since >= latest, "%s must have its new components last", type);
-      checkState(since == 0 || isNullable(each.getAnnotatedType()), "%s of %s must be @Nullable, as it is null before its level", each.getName(), type);
+      checkState(
+          since == 0 || isNullable(each.getAnnotatedType()),
+          "%s of %s must be @Nullable, as it is null before its level",
+          each.getName(),
+          type);
       latest = since;
     }
     return Arrays.stream(type.getRecordComponents()).filter(this::has);
@@ -94,8 +110,12 @@ final class FormatDescription {
     if (family.isRecord() || family.isEnum()) {
       return Stream.of(family);
     }
-    checkState(family == Message.class || family.isSealed(), "%s is encoded, but is neither a record nor sealed", family);
-    List<Class<?>> members = family == Message.class ? Wire.FAMILIES : List.of(family.getPermittedSubclasses());
+    checkState(
+        family == Message.class || family.isSealed(),
+        "%s is encoded, but is neither a record nor sealed",
+        family);
+    List<Class<?>> members =
+        family == Message.class ? Wire.FAMILIES : List.of(family.getPermittedSubclasses());
     return members.stream().flatMap(FormatDescription::membersOf);
   }
 
@@ -110,8 +130,13 @@ final class FormatDescription {
           case AnnotatedArrayType array -> nameOf(array.getAnnotatedGenericComponentType()) + "[]";
           case AnnotatedParameterizedType generic ->
               visit((Class<?>) ((ParameterizedType) generic.getType()).getRawType())
-                  + Arrays.stream(generic.getAnnotatedActualTypeArguments()).map(this::nameOf).collect(Collectors.joining(", ", "<", ">"));
-          default -> type.getType() instanceof Class<?> plain ? visit(plain) : type.getType().getTypeName();
+                  + Arrays.stream(generic.getAnnotatedActualTypeArguments())
+                      .map(this::nameOf)
+                      .collect(Collectors.joining(", ", "<", ">"));
+          default ->
+              type.getType() instanceof Class<?> plain
+                  ? visit(plain)
+                  : type.getType().getTypeName();
         };
     return isNullable(type) ? name + " or null" : name;
   }
@@ -121,7 +146,9 @@ final class FormatDescription {
   }
 
   private static Optional<Method> delegateOf(Class<?> type) {
-    return Arrays.stream(type.getDeclaredMethods()).filter(method -> method.isAnnotationPresent(JsonValue.class)).findAny();
+    return Arrays.stream(type.getDeclaredMethods())
+        .filter(method -> method.isAnnotationPresent(JsonValue.class))
+        .findAny();
   }
 
   private boolean has(AnnotatedElement part) {

@@ -1,23 +1,25 @@
 package dev.allot.lab.formats;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
 import dev.allot.api.Since;
 import dev.allot.env.Release;
-import java.util.regex.Pattern;
-import java.nio.file.Path;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.List;
-import com.tngtech.archunit.core.domain.JavaClasses;
-import java.util.stream.IntStream;
-import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.IOException;
 import java.nio.file.Files;
-import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /** Holds the code to the description of each level that it speaks, in the folder `formats`. */
 class LevelsTest {
   private static final Path ROOT = Path.of("..");
@@ -30,7 +32,9 @@ class LevelsTest {
       """;
 
   /** Leaves out the measuring code, and what is laid out only for the kernel. */
-  private static final Pattern NO_FORMATS = Pattern.compile("-tests\\.jar|/dev/allot/(testkit|workload|sim|bench|lab|exec/(linux|launch))/");
+  private static final Pattern NO_FORMATS =
+      Pattern.compile(
+          "-tests\\.jar|/dev/allot/(testkit|workload|sim|bench|lab|exec/(linux|launch))/");
 
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
@@ -46,21 +50,28 @@ class LevelsTest {
   @MethodSource("levels")
   void theFormatsAreAsDescribed(int level) throws IOException {
     Path file = ROOT.resolve("formats/level-" + level + ".txt");
-    String drawn = HEADER.formatted(level) + FormatDescription.of(EncodedTypes.in(PRODUCT), level) + "\n" + ByteLayouts.of(PRODUCT, level);
+    String drawn =
+        HEADER.formatted(level)
+            + FormatDescription.of(EncodedTypes.in(PRODUCT), level)
+            + "\n"
+            + ByteLayouts.of(PRODUCT, level);
     if (Boolean.getBoolean(REWRITE) && !isReleased(level)) {
       Files.writeString(file, drawn);
     }
 
     assertThat(Files.writeString(Path.of("target").resolve(file.getFileName()), drawn))
-        .as(isReleased(level)
+        .as(
+            isReleased(level)
                 ? "Level %d is released, so its description is not rewritten. This change needs a new level; see 'Changing a format' in CONTRIBUTING.md"
-                : "A format has changed. Level %d is not released, so run formats/rewrite", level)
+                : "A format has changed. Level %d is not released, so run formats/rewrite",
+            level)
         .hasSameTextualContentAs(file, UTF_8);
   }
 
   @Test
   void aReleaseSpeaksItsOwnLevelAndTheOneBefore() {
-    assertThat(Release.OWN.lowestLevel()).isEqualTo(Math.max(Release.FIRST_LEVEL, Release.OWN.highestLevel() - 1));
+    assertThat(Release.OWN.lowestLevel())
+        .isEqualTo(Math.max(Release.FIRST_LEVEL, Release.OWN.highestLevel() - 1));
   }
 
   @Test
@@ -79,8 +90,10 @@ class LevelsTest {
 
     assertThat(FormatDescription.of(List.of(Sound.class), 8)).endsWith("  old: int\n");
     assertThat(FormatDescription.of(List.of(Sound.class), 9)).endsWith("  added: String or null\n");
-    assertThatThrownBy(() -> FormatDescription.of(List.of(First.class), 8)).hasMessageContaining("last");
-    assertThatThrownBy(() -> FormatDescription.of(List.of(Required.class), 8)).hasMessageContaining("@Nullable");
+    assertThatThrownBy(() -> FormatDescription.of(List.of(First.class), 8))
+        .hasMessageContaining("last");
+    assertThatThrownBy(() -> FormatDescription.of(List.of(Required.class), 8))
+        .hasMessageContaining("@Nullable");
   }
 
   /** Whether the changelog names it under a version, so that no step of a release can be missed. */

@@ -1,6 +1,5 @@
 package dev.allot.node.api;
 
-import dev.allot.api.Upgrade;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Demand;
@@ -8,6 +7,7 @@ import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
+import dev.allot.api.Upgrade;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.gateway.PoolApi;
@@ -76,7 +76,8 @@ final class PoolRoutes {
         Route.get("/v1/demand", Access.TEAM, in -> in.pool().json(PoolApi::demand, Demand::shapes)),
         Route.get("/v1/waits", Access.TEAM, in -> in.pool().json(PoolApi::waits, Waits::lanes)),
         Route.get("/v1/upgrade", Access.TEAM, in -> in.pool().<Upgrade>largeJson(PoolApi::upgrade)),
-        Route.post("/v1/upgrade/finish", Access.ADMIN, PoolRoutes::finishUpgrade).withQuery(Revisions.PARAMETER),
+        Route.post("/v1/upgrade/finish", Access.ADMIN, PoolRoutes::finishUpgrade)
+            .withQuery(Revisions.PARAMETER),
         Route.post("/v1/init", Access.OPERATOR, this::found).withQuery("shards"),
         Route.post("/v1/recover", Access.ADMIN, PoolRoutes::recover),
         Route.post("/v1/cordon", Access.ADMIN, in -> cordon(in, true))
@@ -144,7 +145,9 @@ final class PoolRoutes {
   }
 
   private static CompletableFuture<ApiResponse> finishUpgrade(ApiRequest request) {
-    return Revisions.namedIn(request).<Upgrade>change(PoolApi::finishUpgrade).thenApply(ApiResponse::json);
+    return Revisions.namedIn(request)
+        .<Upgrade>change(PoolApi::finishUpgrade)
+        .thenApply(ApiResponse::json);
   }
 
   private static CompletableFuture<ApiResponse> recover(ApiRequest request) {

@@ -1,6 +1,5 @@
 package dev.allot.node.http;
 
-import dev.allot.env.Release;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -28,6 +27,7 @@ import com.google.common.base.Throwables;
 import dev.allot.api.ApiException;
 import dev.allot.api.Json;
 import dev.allot.api.JsonErrors;
+import dev.allot.env.Release;
 import dev.allot.node.log.Failures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -132,7 +132,9 @@ public final class StrictJson {
               "the body is too intricate: the limits are %,d JSON tokens, a depth of %d, and %,d bytes for a name"
                   .formatted(MAX_TOKENS, MAX_DEPTH, StreamReadConstraints.DEFAULT_MAX_NAME_LEN));
       case UnrecognizedPropertyException e ->
-          ApiException.invalid("%s: unknown field; the fields here are %s. This peer runs allot %s, and the fields of a later release need a finished upgrade".formatted(field, knownFields(e), Release.OWN.name()));
+          ApiException.invalid(
+              "%s: unknown field; the fields here are %s. This peer runs allot %s, and the fields of a later release need a finished upgrade"
+                  .formatted(field, knownFields(e), Release.OWN.name()));
       case InvalidNullException _ -> ApiException.invalid(field + ": must not hold null");
       case InputCoercionException _ -> ApiException.invalid(field + ": the number is too large");
       case MismatchedInputException e ->

@@ -1,6 +1,5 @@
 package dev.allot.node.api;
 
-import dev.allot.api.Upgrade;
 import dev.allot.api.ApiError;
 import dev.allot.api.Charges;
 import dev.allot.api.Demand;
@@ -29,6 +28,7 @@ import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
 import dev.allot.api.Token;
+import dev.allot.api.Upgrade;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.gateway.PoolApi;
@@ -172,16 +172,16 @@ final class CannedPool implements PoolApi {
 
   @Override
   public void upgrade(Reply<Upgrade> reply) {
-var group = new Upgrade.Group("1.2.3", 5, 6, List.of("h"), List.of("i"));
-reply.ok(new Upgrade(5, 6, List.of(group), "Finish it."));
-}
+    var group = new Upgrade.Group("1.2.3", 5, 6, List.of("h"), List.of("i"));
+    reply.ok(new Upgrade(5, 6, List.of(group), "Finish it."));
+  }
 
-@Override
-public void finishUpgrade(Reply<Upgrade> reply) {
-upgrade(reply);
-}
+  @Override
+  public void finishUpgrade(Reply<Upgrade> reply) {
+    upgrade(reply);
+  }
 
-@Override
+  @Override
   public void peers(Reply<Peers> reply) {
     reply.ok(PEERS);
   }
@@ -222,7 +222,8 @@ upgrade(reply);
             TROUBLES,
             0,
             PEERS.peers(),
-            List.of(), "Finish it."));
+            List.of(),
+            "Finish it."));
   }
 
   @Override

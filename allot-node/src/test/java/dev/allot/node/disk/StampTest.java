@@ -1,15 +1,17 @@
 package dev.allot.node.disk;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.allot.env.Release;
+import dev.allot.log.Log;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import dev.allot.env.Release;
-import java.nio.file.Path;
-import dev.allot.log.Log;
-import java.util.List;
-import java.io.IOException;
-import java.util.ArrayList;
+
 class StampTest {
   private static final Log LOG = new Log(_ -> {});
   private static final int LEVEL = Release.OWN.highestLevel();
@@ -23,6 +25,7 @@ class StampTest {
     }
 
     assertThat(durable).containsExactly(LEVEL + 1, LEVEL);
-    assertThatThrownBy(() -> DataFolder.open(root, LOG)).hasMessageContaining("its pool is at level " + (LEVEL + 1));
+    assertThatThrownBy(() -> DataFolder.open(root, LOG))
+        .hasMessageContaining("its pool is at level " + (LEVEL + 1));
   }
 }

@@ -1,12 +1,14 @@
 package dev.allot.node.net;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import dev.allot.env.Release;
-import java.net.ProtocolException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.allot.env.PeerId;
+import dev.allot.env.Release;
 import io.netty.buffer.ByteBuf;
+import java.net.ProtocolException;
+import org.junit.jupiter.api.Test;
+
 class HelloTest {
   private static final PeerId SENDER = new PeerId(7);
   private static final int LEVEL = Release.OWN.highestLevel();
@@ -28,7 +30,8 @@ class HelloTest {
   void aReleaseWithNoLevelInCommonIsNamed() {
     ByteBuf hello = Hello.from(SENDER, new Release("9.9", LEVEL + 1, LEVEL + 2));
 
-    assertThatThrownBy(() -> Hello.read(hello)).isInstanceOf(ProtocolException.class)
+    assertThatThrownBy(() -> Hello.read(hello))
+        .isInstanceOf(ProtocolException.class)
         .hasMessageContainingAll("allot 9.9", Release.OWN.toString(), "allot upgrade finish");
   }
 }

@@ -1,10 +1,10 @@
 package dev.allot.gateway.lane;
 
-import dev.allot.gateway.NewOptions;
 import dev.allot.api.ApiError;
 import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
 import dev.allot.gateway.FreshViews;
+import dev.allot.gateway.NewOptions;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
 import dev.allot.rpc.RpcClient;

@@ -82,7 +82,8 @@ public final class StatusReader {
                                     .toList(),
                                 list.slotsOpen(),
                                 list.unavailable(),
-                                risksOf(view), view.isExcerpt() ? null : new UpgradeProgress(view).unfinished()));
+                                risksOf(view),
+                                view.isExcerpt() ? null : new UpgradeProgress(view).unfinished()));
                       }));
         });
   }

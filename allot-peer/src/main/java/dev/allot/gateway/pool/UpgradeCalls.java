@@ -1,14 +1,15 @@
 package dev.allot.gateway.pool;
 
-import dev.allot.gateway.WholeViews;
-import dev.allot.api.Upgrade;
-import dev.allot.view.Revision;
 import dev.allot.api.Reply;
-import dev.allot.gateway.lane.Precondition;
+import dev.allot.api.Upgrade;
 import dev.allot.gateway.FreshViews;
-import java.util.function.Consumer;
+import dev.allot.gateway.WholeViews;
 import dev.allot.gateway.lane.CharterEditor;
+import dev.allot.gateway.lane.Precondition;
 import dev.allot.view.Charter;
+import dev.allot.view.Revision;
+import java.util.function.Consumer;
+
 /** Shows the peers' releases, and raises the agreed level. */
 public final class UpgradeCalls {
   private final FreshViews fresh;
@@ -27,17 +28,25 @@ public final class UpgradeCalls {
 
   /** With no level to raise it changes nothing, so a request may be repeated. */
   public void finish(Precondition condition, Reply<Upgrade> reply) {
-    withProgress(reply, progress -> {
-      if (progress.hasALevelToRaise()) {
-        editor.change(condition.guard(this::draft), Reply.of(_ -> whole.then(reply, view -> reply.ok(new UpgradeProgress(view).report())), reply::fail));
-      } else {
-        reply.ok(progress.report());
-      }
-    });
+    withProgress(
+        reply,
+        progress -> {
+          if (progress.hasALevelToRaise()) {
+            editor.change(
+                condition.guard(this::draft),
+                Reply.of(
+                    _ -> whole.then(reply, view -> reply.ok(new UpgradeProgress(view).report())),
+                    reply::fail));
+          } else {
+            reply.ok(progress.report());
+          }
+        });
   }
 
   private void draft(Charter unused, Reply<Revision> revision) {
-    whole.then(revision, view -> revision.ok(Revision.ofLevel(new UpgradeProgress(view).requireSpokenGoal())));
+    whole.then(
+        revision,
+        view -> revision.ok(Revision.ofLevel(new UpgradeProgress(view).requireSpokenGoal())));
   }
 
   private void withProgress(Reply<?> reply, Consumer<UpgradeProgress> action) {

@@ -1,7 +1,5 @@
 package dev.allot.gateway.submit;
 
-import dev.allot.view.View;
-import dev.allot.gateway.NewOptions;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -15,6 +13,7 @@ import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Context;
 import dev.allot.gateway.FreshViews;
+import dev.allot.gateway.NewOptions;
 import dev.allot.gateway.job.RequestJobs;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.lane.Lane;
@@ -32,6 +31,7 @@ import dev.allot.spec.TaskSpec;
 import dev.allot.task.TaskId;
 import dev.allot.task.TaskRules;
 import dev.allot.view.Charter;
+import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -164,7 +164,9 @@ public final class Submitter {
       }
       if (next < tasks.size()) {
         checkLater(next, viewWillDo);
-      } else if (viewWillDo && Admissibility.problem(parts, lanes) == null && NewOptions.allowed(parts, router.view().level())) {
+      } else if (viewWillDo
+          && Admissibility.problem(parts, lanes) == null
+          && NewOptions.allowed(parts, router.view().level())) {
         plan();
       } else {
         fresh.then(reply, this::sendUnlessInvalid);
@@ -176,8 +178,8 @@ public final class Submitter {
     }
 
     private void sendUnlessInvalid(View latest) {
- NewOptions.require(batch, latest.level());
- lanes = latest.charter().lanes();
+      NewOptions.require(batch, latest.level());
+      lanes = latest.charter().lanes();
       Admissibility.check(rpc, lanes, tasks, reply, this::plan);
     }
 

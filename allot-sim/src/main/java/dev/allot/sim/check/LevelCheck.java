@@ -1,19 +1,21 @@
 package dev.allot.sim.check;
 
-import dev.allot.view.View;
-import dev.allot.env.Release;
-import dev.allot.env.PeerId;
-import dev.allot.testkit.Observer;
-import dev.allot.codec.NewPart;
-import dev.allot.membership.MembershipFact;
-import dev.allot.view.Member;
-import java.util.Map;
-import dev.allot.testkit.Machine;
-import java.util.HashMap;
-import dev.allot.env.Envelope;
-import dev.allot.view.AgreedView;
-import dev.allot.env.Address;
 import static dev.allot.sim.check.Promise.LEVEL;
+
+import dev.allot.codec.NewPart;
+import dev.allot.env.Address;
+import dev.allot.env.Envelope;
+import dev.allot.env.PeerId;
+import dev.allot.env.Release;
+import dev.allot.membership.MembershipFact;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
+import dev.allot.view.AgreedView;
+import dev.allot.view.Member;
+import dev.allot.view.View;
+import java.util.HashMap;
+import java.util.Map;
+
 /**
  * Simulated peers all run one build, and so could read anything. This stands in for the earlier
  * release, which could not.
@@ -30,15 +32,26 @@ public final class LevelCheck implements Observer {
   public void fact(Machine machine, PeerId peer, Record fact) {
     if (fact instanceof MembershipFact.ViewInstalled(AgreedView view)) {
       highestAgreed = Math.max(highestAgreed, view.level());
-      firstAtItsLevel.merge(peer, view, (first, next) -> next.level() > first.level() ? next : first);
+      firstAtItsLevel.merge(
+          peer, view, (first, next) -> next.level() > first.level() ? next : first);
       for (Member member : view.members()) {
-        LEVEL.require(member.release().speaks(view.level()), "%s is at level %d, and has %s", view, view.level(), member);
+        LEVEL.require(
+            member.release().speaks(view.level()),
+            "%s is at level %d, and has %s",
+            view,
+            view.level(),
+            member);
       }
     } else if (fact instanceof MembershipFact.ViewStored(long epoch)) {
       int stamp = machine.disk().stamp();
       LEVEL.require(stamp <= highestAgreed, "%s is stamped %d, which no view has", machine, stamp);
       View first = firstAtItsLevel.get(peer);
-      LEVEL.require(first == null || epoch < first.epoch() || stamp >= first.level(), "%s stored epoch %d under the stamp %d", machine, epoch, stamp);
+      LEVEL.require(
+          first == null || epoch < first.epoch() || stamp >= first.level(),
+          "%s stored epoch %d under the stamp %d",
+          machine,
+          epoch,
+          stamp);
     }
   }
 
@@ -49,8 +62,11 @@ public final class LevelCheck implements Observer {
 
   /** Fails if a peer must not send or store this yet. */
   public void check(Object value) {
-    if (highestAgreed < Release.OWN.highestLevel() && NewPart.in(value, highestAgreed) instanceof NewPart part) {
-      throw LEVEL.broken("a %s is sent or stored at level %d, with %s", value.getClass().getSimpleName(), highestAgreed, part);
+    if (highestAgreed < Release.OWN.highestLevel()
+        && NewPart.in(value, highestAgreed) instanceof NewPart part) {
+      throw LEVEL.broken(
+          "a %s is sent or stored at level %d, with %s",
+          value.getClass().getSimpleName(), highestAgreed, part);
     }
   }
 }

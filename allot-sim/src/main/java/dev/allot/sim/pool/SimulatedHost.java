@@ -1,7 +1,5 @@
 package dev.allot.sim.pool;
 
-import java.util.function.Supplier;
-import dev.allot.env.Release;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -11,6 +9,7 @@ import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.NodeId;
 import dev.allot.env.PeerConfig;
+import dev.allot.env.Release;
 import dev.allot.gateway.PoolApi;
 import dev.allot.membership.consensus.FolderState;
 import dev.allot.peer.Peer;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -128,7 +128,8 @@ public final class SimulatedHost {
             "",
             devices,
             node,
-            group.workerOnly(), release.get());
+            group.workerOnly(),
+            release.get());
     Peer started = machine.start(environment -> new Peer(config, environment));
     peer = started;
     machine.run(started::start);

@@ -1,12 +1,11 @@
 package dev.allot.sim.swarm;
 
-import dev.allot.env.Release;
-import dev.allot.sim.check.LevelCheck;
-import dev.allot.codec.Codec;
 import static dev.allot.sim.check.Promise.PROGRESS;
 
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Task;
+import dev.allot.codec.Codec;
+import dev.allot.env.Release;
 import dev.allot.peer.Wire;
 import dev.allot.sim.check.AuditCheck;
 import dev.allot.sim.check.CommitCheck;
@@ -14,6 +13,7 @@ import dev.allot.sim.check.Copies;
 import dev.allot.sim.check.CordonCheck;
 import dev.allot.sim.check.FloodCheck;
 import dev.allot.sim.check.JobCheck;
+import dev.allot.sim.check.LevelCheck;
 import dev.allot.sim.check.ListingCheck;
 import dev.allot.sim.check.Promise;
 import dev.allot.sim.check.RunCheck;
@@ -141,13 +141,16 @@ public final class Trial {
             ? new WorkerFaults(pool, views, scenario.peers(), fleetDice)
             : null;
     Dice upgradeDice = new Dice(new SplittableRandom(Long.reverseBytes(seed)));
-    upgrades = upgradeDice.chance(MIXED_POOLS) ? new UpgradeFaults(pool, nemesis, upgradeDice, log) : null;
-    levels = new LevelCheck(upgrades == null ? Release.OWN.highestLevel() : Release.OWN.lowestLevel());
+    upgrades =
+        upgradeDice.chance(MIXED_POOLS) ? new UpgradeFaults(pool, nemesis, upgradeDice, log) : null;
+    levels =
+        new LevelCheck(upgrades == null ? Release.OWN.highestLevel() : Release.OWN.lowestLevel());
     if (upgrades != null) {
       world.watch(upgrades);
     }
     List.of(
-            fingerprint, levels,
+            fingerprint,
+            levels,
             copies,
             views,
             commits,
@@ -233,9 +236,9 @@ public final class Trial {
   private void weatherAStorm() {
     losses.recovered(pool.stableHosts().size());
     nemesis.begin();
- if (upgrades != null) {
- upgrades.joinStorm();
-}
+    if (upgrades != null) {
+      upgrades.joinStorm();
+    }
     if (fleet != null) {
       for (int left = fleet.dice().between(0, 5); left > 0; left--) {
         nemesis.strikeAfterMs(fleet.dice().logBetween(100, 15_000), fleet::strike);
@@ -393,6 +396,11 @@ public final class Trial {
             runs.suspensions(),
             runs.suspensionsCutShort(),
             operator.acted() ? 1 : 0);
-    return new Verdict(seed, scenario + (upgrades == null ? "" : ", two releases"), failure, tally, fingerprint.value());
+    return new Verdict(
+        seed,
+        scenario + (upgrades == null ? "" : ", two releases"),
+        failure,
+        tally,
+        fingerprint.value());
   }
 }

@@ -1,19 +1,20 @@
 package dev.allot.sim.swarm;
 
-import dev.allot.api.Upgrade;
-import dev.allot.sim.pool.SimulatedPool;
-import dev.allot.sim.pool.SimulatedHost;
-import java.util.Set;
 import dev.allot.api.Reply;
+import dev.allot.api.Upgrade;
 import dev.allot.env.Release;
 import dev.allot.gateway.PoolApi;
-import dev.allot.testkit.Observer;
+import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.testkit.Machine;
-import java.util.List;
-import java.util.HashSet;
-import java.util.Deque;
-import java.util.function.Consumer;
+import dev.allot.testkit.Observer;
 import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
 /**
  * A pool of two releases. It is founded on the earlier, and any later start of a peer may be on
  * either. Its operator tries to finish at any moment, and upgrades a peer that says it must.
@@ -34,7 +35,7 @@ final class UpgradeFaults implements Observer {
   private double forward;
 
   UpgradeFaults(SimulatedPool pool, Nemesis nemesis, Dice dice, Consumer<String> log) {
- this.nemesis = nemesis;
+    this.nemesis = nemesis;
     this.pool = pool;
     this.dice = dice;
     this.log = log;
@@ -62,7 +63,8 @@ final class UpgradeFaults implements Observer {
     forward = dice.oneOf(List.of(0.0, 0.5, 0.9, 1.0, 1.0));
     var going = new ArrayDeque<>(dice.someOf(pool.hosts(), pool.hosts().size()));
     rollOn(going, dice.logBetween(10, 2000));
-    return new Faults.Strike("roll %s of the peers forward, and the rest back".formatted(forward), going::clear);
+    return new Faults.Strike(
+        "roll %s of the peers forward, and the rest back".formatted(forward), going::clear);
   }
 
   private void rollOn(Deque<SimulatedHost> going, int gapMs) {
@@ -81,7 +83,8 @@ final class UpgradeFaults implements Observer {
 
   private void finishAsAPeerGoesBack() {
     SimulatedHost asked = dice.oneOf(pool.hosts());
-    asked.call(PoolApi::finishUpgrade,
+    asked.call(
+        PoolApi::finishUpgrade,
         Reply.<Upgrade>of(
             upgrade -> log.accept("operator: finished at level " + upgrade.level()),
             error -> log.accept("operator: " + asked + " did not finish: " + error)));
@@ -101,12 +104,15 @@ final class UpgradeFaults implements Observer {
   public void log(Machine machine, String event) {
     if (event.endsWith(REFUSAL)) {
       SimulatedHost host = pool.host(machine.index());
-      pool.world().afterMs(dice.logBetween(10, 3000), () -> {
-        if (onEarlier.contains(host)) {
-          forward = 1;
-          restart(host);
-        }
-      });
+      pool.world()
+          .afterMs(
+              dice.logBetween(10, 3000),
+              () -> {
+                if (onEarlier.contains(host)) {
+                  forward = 1;
+                  restart(host);
+                }
+              });
     }
   }
 

@@ -1,36 +1,44 @@
 package dev.allot.sim.stories;
 
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.allot.api.Upgrade;
-import org.junit.jupiter.api.Test;
-import dev.allot.api.Task;
-import dev.allot.sim.pool.SimulatedHost;
-import dev.allot.api.Reply;
-import dev.allot.env.Release;
-import dev.allot.gateway.PoolApi;
-import dev.allot.membership.Petition;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.allot.membership.MembershipMessage;
-import java.util.Map;
-import java.util.List;
-import dev.allot.api.ApiError;
 import static dev.allot.sim.stories.Stage.assertFails;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.sleep;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Reply;
+import dev.allot.api.Task;
+import dev.allot.api.Upgrade;
+import dev.allot.env.Release;
+import dev.allot.gateway.PoolApi;
+import dev.allot.membership.MembershipMessage;
+import dev.allot.membership.Petition;
+import dev.allot.sim.pool.SimulatedHost;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class UpgradeStoriesTest {
   private static final int LEVEL = Release.OWN.highestLevel();
   private static final Release FIRST = new Release("1.0", LEVEL, LEVEL);
   private static final Release SECOND = new Release("2.0", LEVEL, LEVEL + 1);
   private static final Release THIRD = new Release("3.0", LEVEL + 1, LEVEL + 2);
   private static final String REFUSAL =
-      "The pool is at level %d, and this peer runs allot 1.0, which speaks only level %d.".formatted(LEVEL + 1, LEVEL);
+      "The pool is at level %d, and this peer runs allot 1.0, which speaks only level %d."
+          .formatted(LEVEL + 1, LEVEL);
 
   private final Stage stage =
-      new Stage(2, Map.of("a", lane(1)), host -> host.install(() -> FIRST), peers(5, 2), peers(2, 2).asWorkerOnly());
+      new Stage(
+          2,
+          Map.of("a", lane(1)),
+          host -> host.install(() -> FIRST),
+          peers(5, 2),
+          peers(2, 2).asWorkerOnly());
   private final List<SimulatedHost> hosts = List.copyOf(stage.pool.hosts());
   private final SimulatedHost gateway = hosts.getFirst();
   private final SimulatedHost worker = hosts.getLast();
@@ -62,9 +70,13 @@ class UpgradeStoriesTest {
   void oneWorkerOfTheEarlierReleaseHoldsTheLevelBack() {
     roll(allBut(worker), SECOND);
 
-    assertThatThrownBy(this::finish).hasMessageContaining(worker.name()).hasMessageContaining("cannot speak level " + (LEVEL + 1));
+    assertThatThrownBy(this::finish)
+        .hasMessageContaining(worker.name())
+        .hasMessageContaining("cannot speak level " + (LEVEL + 1));
     assertThat(stage.call(PoolApi::status).upgrade()).contains("unfinished", worker.name());
-    assertThat(stage.call(PoolApi::upgrade).releases()).map(group -> group.release() + ": " + group.members().size()).containsExactly("1.0: 1", "2.0: 6");
+    assertThat(stage.call(PoolApi::upgrade).releases())
+        .map(group -> group.release() + ": " + group.members().size())
+        .containsExactly("1.0: 1", "2.0: 6");
   }
 
   @ParameterizedTest
@@ -106,7 +118,13 @@ class UpgradeStoriesTest {
     late.install(() -> FIRST);
     stage.pool.start(late, List.of(sponsor));
 
-    assertThat(stage.world.runUntil(() -> requireNonNull(requireNonNull(gateway.peer()).view()).members().size() > hosts.size(), 3000)).isFalse();
+    assertThat(
+            stage.world.runUntil(
+                () ->
+                    requireNonNull(requireNonNull(gateway.peer()).view()).members().size()
+                        > hosts.size(),
+                3000))
+        .isFalse();
     stage.world.network().heal();
     assertIsRefusedUntilUpgraded(late);
   }
@@ -115,7 +133,13 @@ class UpgradeStoriesTest {
   void aFinishThatAJoinOvertakesIsRefused() {
     roll(hosts, SECOND);
     SimulatedHost asked = stage.pool.stableHosts().getLast();
-    stage.world.network().lose(sent -> sent.body() instanceof MembershipMessage.Petitions batch && batch.petitions().stream().anyMatch(Petition.Amend.class::isInstance));
+    stage
+        .world
+        .network()
+        .lose(
+            sent ->
+                sent.body() instanceof MembershipMessage.Petitions batch
+                    && batch.petitions().stream().anyMatch(Petition.Amend.class::isInstance));
     SimulatedHost late = stage.pool.add(worker.group());
     late.install(() -> FIRST);
     stage.world.afterMs(100, () -> stage.pool.start(late));
@@ -164,7 +188,8 @@ class UpgradeStoriesTest {
 
   @Test
   void aNewPoolTakesTheHighestLevelThatItsFoundersSpeak() {
-    Stage fresh = new Stage(1, Map.of("a", lane(1)), host -> host.install(() -> SECOND), peers(3, 1));
+    Stage fresh =
+        new Stage(1, Map.of("a", lane(1)), host -> host.install(() -> SECOND), peers(3, 1));
 
     assertThat(fresh.call(PoolApi::upgrade).level()).isEqualTo(LEVEL + 1);
     assertThat(fresh.pool.hosts()).allMatch(host -> host.machine().disk().stamp() == LEVEL + 1);

@@ -52,8 +52,8 @@ public final class StatusCommand extends ReportCommand<PoolStatus> {
     status.troubles().forEach(each -> summary.add("trouble", Text.trouble(each)));
     status.risks().forEach(sentence -> summary.add("risk", sentence));
     if (status.upgrade() != null) {
- summary.add("upgrade", status.upgrade());
-}
+      summary.add("upgrade", status.upgrade());
+    }
     summary.print(out());
 
     List<PoolStatus.Lane> busy =
