@@ -60,7 +60,8 @@ public record NewPart(String path, int level) {
   private static @Nullable NewPart inItems(Collection<?> items, int agreed) {
     int index = 0;
     for (Object item : items) {
-      if (in(item, agreed) instanceof NewPart part) {
+      NewPart part = in(item, agreed);
+if (part != null) {
         return part.under("[" + index + "]");
       }
       index++;

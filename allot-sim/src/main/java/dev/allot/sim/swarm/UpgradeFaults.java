@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * A pool of two releases. It is founded on the earlier, and any later start of a peer may be on
+ * A pool of two releases. Its first peer starts on the earlier, and any other start may be on
  * either. Its operator tries to finish at any moment, and upgrades a peer that says it must.
  */
 final class UpgradeFaults implements Observer {
@@ -24,6 +24,9 @@ final class UpgradeFaults implements Observer {
   private static final Release EARLIER = new Release("earlier", FROM_LEVEL, FROM_LEVEL);
   private static final Release LATER = new Release("later", FROM_LEVEL, FROM_LEVEL + 1);
   private static final String REFUSAL = EARLIER.whyNotAt(LATER.highestLevel());
+
+  private static final List<Double> FORWARD_SHARES = List.of(0.0, 0.5, 0.9, 1.0, 1.0, 1.0);
+  private static final int TRIES_TO_FINISH = 6;
 
   private final SimulatedPool pool;
   private final Nemesis nemesis;
@@ -34,20 +37,24 @@ final class UpgradeFaults implements Observer {
   /** How likely a peer is to start on the later release. */
   private double forward;
 
+ private boolean begun;
+
   UpgradeFaults(SimulatedPool pool, Nemesis nemesis, Dice dice, Consumer<String> log) {
     this.nemesis = nemesis;
     this.pool = pool;
     this.dice = dice;
     this.log = log;
+    forward = dice.oneOf(FORWARD_SHARES);
     pool.forEveryHost(host -> host.install(() -> releaseFor(host)));
   }
 
   private Release releaseFor(SimulatedHost host) {
     // A real process would exit on such a folder before it did anything.
-    if (host.machine().disk().stamp() > FROM_LEVEL || dice.chance(forward)) {
+    if (host.machine().disk().stamp() > FROM_LEVEL || (begun && dice.chance(forward))) {
       onEarlier.remove(host);
       return LATER;
     }
+    begun = true;
     onEarlier.add(host);
     return EARLIER;
   }
@@ -60,9 +67,13 @@ final class UpgradeFaults implements Observer {
 
   /** It is far more hurried than the manual allows. */
   private Faults.Strike roll() {
-    forward = dice.oneOf(List.of(0.0, 0.5, 0.9, 1.0, 1.0));
+    forward = dice.oneOf(FORWARD_SHARES);
     var going = new ArrayDeque<>(dice.someOf(pool.hosts(), pool.hosts().size()));
+    going.removeIf(host -> forward == (onEarlier.contains(host) ? 0 : 1));
     rollOn(going, dice.logBetween(10, 2000));
+    for (int left = TRIES_TO_FINISH; left > 0; left--) {
+      pool.world().afterMs(dice.logBetween(100, 15_000), this::finishAsAPeerGoesBack);
+    }
     return new Faults.Strike(
         "roll %s of the peers forward, and the rest back".formatted(forward), going::clear);
   }
@@ -71,13 +82,7 @@ final class UpgradeFaults implements Observer {
     if (going.isEmpty()) {
       return;
     }
-    SimulatedHost host = going.remove();
-    if (onEarlier.contains(host) ? forward > 0 : forward < 1) {
-      restart(host);
-    }
-    if (going.isEmpty() || dice.chance(0.2)) {
-      pool.world().afterMs(dice.logBetween(100, 3000), this::finishAsAPeerGoesBack);
-    }
+    restart(going.remove());
     pool.world().afterMs(gapMs, () -> rollOn(going, gapMs));
   }
 
