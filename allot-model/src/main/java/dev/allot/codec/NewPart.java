@@ -61,7 +61,7 @@ public record NewPart(String path, int level) {
     int index = 0;
     for (Object item : items) {
       NewPart part = in(item, agreed);
-if (part != null) {
+      if (part != null) {
         return part.under("[" + index + "]");
       }
       index++;

@@ -16,7 +16,7 @@ public final class NewOptions {
   /** Throws an {@link ApiException} that names the option. The level must be from a fresh view. */
   public static void require(Object request, int level) {
     NewPart option = find(request, level);
-if (option != null) {
+    if (option != null) {
       throw ApiException.invalid(
           "%s: needs level %d, and the pool is at level %d until its operator has upgraded every peer and run `allot upgrade finish`"
               .formatted(option.path(), option.level(), level));

@@ -26,7 +26,7 @@ class LevelsTest {
   private static final String REWRITE = "formats.rewrite";
   private static final String HEADER =
       """
-      # Level %d: what peers send and store. `formats/rewrite` draws this file from the code.
+      # What peers send and store at this level. `formats/rewrite` draws this file from the code.
       # Records are CBOR. The keys, digests and headers at the end are laid out without it.
 
       """;
@@ -51,7 +51,7 @@ class LevelsTest {
   void theFormatsAreAsDescribed(int level) throws IOException {
     Path file = ROOT.resolve("formats/level-" + level + ".txt");
     String drawn =
-        HEADER.formatted(level)
+        HEADER
             + FormatDescription.of(EncodedTypes.in(PRODUCT), level)
             + "\n"
             + ByteLayouts.of(PRODUCT, level);

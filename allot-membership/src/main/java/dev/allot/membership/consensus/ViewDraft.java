@@ -313,12 +313,14 @@ public final class ViewDraft {
    * loses its revision, or a late copy could still apply after the operator was told no.
    */
   private CharterAmendment voidIfUnspoken(CharterAmendment asked) {
-    return asked instanceof CharterAmendment.Revised change
-            && change.parts().level() instanceof Integer level
-            && !base.roster().with(changed.values(), removed).all().stream()
-                .allMatch(member -> member.release().speaks(level))
-        ? new CharterAmendment.Revised(change.fromRevision(), 0, Revision.EMPTY)
-        : asked;
+    if (!(asked instanceof CharterAmendment.Revised change) || change.parts().level() == null) {
+      return asked;
+    }
+    int level = change.parts().level();
+    return base.roster().with(changed.values(), removed).all().stream()
+            .allMatch(member -> member.release().speaks(level))
+        ? asked
+        : new CharterAmendment.Revised(change.fromRevision(), 0, Revision.EMPTY);
   }
 
   private boolean isBack(Revision.LostDisk lost) {

@@ -54,9 +54,8 @@ public final class DataFolder implements AutoCloseable {
    */
   public static boolean hasAnotherFormat(Path root) throws IOException {
     Path format = root.resolve(FORMAT);
-    return Files.exists(format)
-        && stampIn(format) instanceof Integer stamp
-        && !Release.OWN.speaks(stamp);
+    Integer stamp = Files.exists(format) ? stampIn(format) : null;
+    return stamp != null && !Release.OWN.speaks(stamp);
   }
 
   /** Null if the file is damaged. */

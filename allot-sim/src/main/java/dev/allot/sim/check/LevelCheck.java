@@ -62,8 +62,9 @@ public final class LevelCheck implements Observer {
 
   /** Fails if a peer must not send or store this yet. */
   public void check(Object value) {
-    if (highestAgreed < Release.OWN.highestLevel()
-        && NewPart.in(value, highestAgreed) instanceof NewPart part) {
+    NewPart part =
+        highestAgreed < Release.OWN.highestLevel() ? NewPart.in(value, highestAgreed) : null;
+    if (part != null) {
       throw LEVEL.broken(
           "a %s is sent or stored at level %d, with %s",
           value.getClass().getSimpleName(), highestAgreed, part);

@@ -37,7 +37,7 @@ final class UpgradeFaults implements Observer {
   /** How likely a peer is to start on the later release. */
   private double forward;
 
- private boolean begun;
+  private boolean begun;
 
   UpgradeFaults(SimulatedPool pool, Nemesis nemesis, Dice dice, Consumer<String> log) {
     this.nemesis = nemesis;
