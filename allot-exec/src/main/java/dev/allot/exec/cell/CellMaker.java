@@ -7,6 +7,7 @@ import dev.allot.exec.account.NameKeeper;
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.isolation.Confinement;
 import dev.allot.exec.isolation.FilePlan;
+import dev.allot.exec.isolation.FilePlans;
 import dev.allot.exec.isolation.HiddenPaths;
 import dev.allot.exec.isolation.Isolation;
 import dev.allot.exec.isolation.Keyrings;
@@ -45,7 +46,7 @@ public final class CellMaker implements AutoCloseable {
   public record Means(Isolation isolation, CpuPriority priority, Cgroups parents) {}
 
   private final Isolation isolation;
-  private final HiddenPaths hidden;
+  private final FilePlans plans;
   private final Log log;
   private final Path cells;
   private final Descriptor cellsKept;
@@ -68,8 +69,8 @@ public final class CellMaker implements AutoCloseable {
       ExecConfig config, long memoryMb, long lastResortMb, Means means, HiddenPaths hidden, Log log)
       throws IOException {
     this.log = log;
-    this.hidden = hidden;
     isolation = means.isolation();
+    plans = new FilePlans(isolation, hidden);
     Path folder = Folders.create(config.folder(), "rwx------").toRealPath();
     if (isolation != Isolation.NONE) {
       hidden.publish();
@@ -215,12 +216,7 @@ public final class CellMaker implements AutoCloseable {
   }
 
   FilePlan currentPlan(FilePlan.Viewer viewer) throws IOException {
-    if (isolation == Isolation.NONE) {
-      return FilePlan.NONE;
-    }
-    // In this order, a path that appears meanwhile is in one list or both.
-    List<Path> missing = isolation == Isolation.LANDLOCK ? hidden.missing() : List.of();
-    return FilePlan.of(hidden.current(), missing, viewer);
+    return plans.current(viewer);
   }
 
   Cell createCell(FilePlan plan) throws IOException {

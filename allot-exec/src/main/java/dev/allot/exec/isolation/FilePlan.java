@@ -2,6 +2,7 @@ package dev.allot.exec.isolation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.linux.FileStatus;
 import java.io.IOException;
@@ -47,18 +48,19 @@ public record FilePlan(
     public static final Viewer USUAL = new Viewer(false, false);
   }
 
-  /** The plan that hides these paths on the host as it is now. */
-  public static FilePlan of(List<ResolvedPath> hidden, List<Path> missing, Viewer viewer)
+  /**
+   * The plan that hides these paths. All that it learns of the host must pass through the survey.
+   */
+  static FilePlan of(
+      List<ResolvedPath> hidden, List<Path> missing, Viewer viewer, HostSurvey survey)
       throws IOException {
     boolean forRoot = viewer.root();
-    long hostMounts = MountChanges.count();
+    long hostMounts = survey.ask(MountChanges::count);
     List<Path> all = new ArrayList<>();
     hidden.forEach(each -> all.add(each.target()));
     all.add(LOGINS);
     if (viewer.deniedGpus()) {
-      try (var gpus = Files.newDirectoryStream(Path.of("/dev"), "nvidia[0-9]*")) {
-        gpus.forEach(all::add);
-      }
+      all.addAll(survey.ask(FilePlan::gpus));
     }
     if (!TaskUser.PEER_IS_ROOT || forRoot) {
       all.add(HiddenPaths.REGISTRY);
@@ -69,17 +71,24 @@ public record FilePlan(
       all.add(Path.of("/sys/fs/cgroup"));
       all.add(Path.of(System.getProperty("user.home"), ".ssh").toAbsolutePath());
     }
-    List<Cover> covers = covers(HiddenPaths.outermost(all), forRoot);
+    List<Cover> covers = covers(HiddenPaths.outermost(all), forRoot, survey);
     return new FilePlan(
         covers,
         missing,
         TaskUser.PEER_IS_ROOT ? List.of() : Installation.WRITABLE_PATHS,
-        forRoot ? List.of() : shielded(hidden, covers),
+        forRoot ? List.of() : shielded(hidden, covers, survey),
         hostMounts);
   }
 
+  private static List<Path> gpus() throws IOException {
+    try (var gpus = Files.newDirectoryStream(Path.of("/dev"), "nvidia[0-9]*")) {
+      return ImmutableList.copyOf(gpus);
+    }
+  }
+
   /** The folders in which one rename on the host would uncover a secret. */
-  private static List<Path> shielded(List<ResolvedPath> hidden, List<Cover> covers) {
+  private static List<Path> shielded(
+      List<ResolvedPath> hidden, List<Cover> covers, HostSurvey survey) throws IOException {
     List<Path> names = new ArrayList<>();
     for (Cover cover : covers) {
       if (!cover.folder()) {
@@ -89,29 +98,37 @@ public record FilePlan(
           .filter(each -> each.target().startsWith(cover.path()))
           .forEach(each -> names.addAll(each.links()));
     }
-    return names.stream()
-        .map(name -> requireNonNull(name.getParent()))
-        .distinct()
-        .filter(folder -> covers.stream().noneMatch(cover -> folder.startsWith(cover.path())))
-        .filter(folder -> Shield.suits(folder, covers))
-        .sorted()
-        .toList();
+    List<Path> folders =
+        names.stream()
+            .map(name -> requireNonNull(name.getParent()))
+            .distinct()
+            .filter(folder -> covers.stream().noneMatch(cover -> folder.startsWith(cover.path())))
+            .sorted()
+            .toList();
+    List<Path> suited = new ArrayList<>();
+    for (Path folder : folders) {
+      if (survey.ask(() -> Shield.suits(folder, covers))) {
+        suited.add(folder);
+      }
+    }
+    return suited;
   }
 
-  private static List<Cover> covers(List<Path> hidden, boolean forRoot) throws IOException {
+  private static List<Cover> covers(List<Path> hidden, boolean forRoot, HostSurvey survey)
+      throws IOException {
     List<Cover> covers = new ArrayList<>();
     for (Path path : hidden) {
       // What the peer cannot reach, its tasks cannot.
-      FileStatus file = FileStatus.of(path);
+      HostSurvey.Entry file = survey.targetOf(path);
       if (file != null && (forRoot || !shutsTasksOut(file))) {
-        covers.add(Cover.of(path, file));
+        covers.add(new Cover(path, file.folder(), file.inode(), file.bornNanos()));
       }
     }
     return covers;
   }
 
   /** Whether its owner and mode keep out every task that does not run as root. */
-  private static boolean shutsTasksOut(FileStatus file) {
+  private static boolean shutsTasksOut(HostSurvey.Entry file) {
     return !TaskUser.mayBe(file.uid()) && (file.mode() & GROUP_AND_OTHER_BITS) == 0;
   }
 }

@@ -72,10 +72,10 @@ public final class HiddenPaths implements AutoCloseable {
     return Hashing.sha256().hashString(path.toString(), UTF_8).toString();
   }
 
-  /** Where the listed paths lead just now. Every launch asks. */
-  public List<ResolvedPath> current() throws IOException {
-    List<Path> paths = given();
-    List<ResolvedPath> found = ResolvedPath.ofAll(paths);
+  /** Where the listed paths lead just now. */
+  List<ResolvedPath> current(HostSurvey survey) throws IOException {
+    List<Path> paths = survey.ask(this::given);
+    List<ResolvedPath> found = ResolvedPath.ofAll(paths, survey);
     // A secret stays one when its link moves on. But nobody else may add to the list for good.
     List<Path> targets =
         found.stream()
@@ -155,7 +155,7 @@ public final class HiddenPaths implements AutoCloseable {
   /** Lists this peer's secrets again if they were removed, though it launches nothing. */
   public void refresh() {
     try {
-      var _ = current();
+      var _ = current(new HostSurvey());
     } catch (IOException _) {
       // The next launch reports it.
     }

@@ -31,7 +31,9 @@ public final class HidingRules {
   private static @Nullable String objectionToCovers(ExecConfig config) throws IOException {
     List<Path> all = config.hidden().stream().map(Path::toAbsolutePath).toList();
     List<Path> folders = all.stream().filter(Files::isDirectory).map(HiddenPaths::resolve).toList();
-    FilePlan plan = FilePlan.of(ResolvedPath.ofAll(all), List.of(), FilePlan.Viewer.USUAL);
+    HostSurvey survey = new HostSurvey();
+    FilePlan plan =
+        FilePlan.of(ResolvedPath.ofAll(all, survey), List.of(), FilePlan.Viewer.USUAL, survey);
     for (Path path : all) {
       Path real = HiddenPaths.resolve(path);
       if (folders.stream().anyMatch(real::startsWith) || isClosed(real, config.taskUsers())) {
@@ -59,7 +61,7 @@ public final class HidingRules {
   private static boolean isShielded(Path path, FilePlan plan) {
     Path real = HiddenPaths.resolve(path);
     Stream<Path> links =
-        ResolvedPath.ofAll(List.of(path)).stream()
+        ResolvedPath.ofAll(List.of(path), new HostSurvey()).stream()
             .flatMap(each -> each.links().stream())
             // One such as /var/run belongs to the system, and not to the secret.
             .filter(link -> !path.startsWith(link) || path.equals(link));

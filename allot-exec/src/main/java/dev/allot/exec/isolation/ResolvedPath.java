@@ -1,20 +1,18 @@
 package dev.allot.exec.isolation;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableList;
 import dev.allot.exec.account.TaskUser;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -27,35 +25,46 @@ public record ResolvedPath(Path target, List<Path> links, boolean trusted) {
   private static final Path ROOT = Path.of("/");
 
   /** Leaves out those that lead nowhere, or that must not be followed. */
-  static List<ResolvedPath> ofAll(List<Path> paths) {
+  static List<ResolvedPath> ofAll(List<Path> paths, HostSurvey survey) {
     List<ResolvedPath> found = new ArrayList<>();
     for (Path path : paths) {
       try {
-        boolean plain = path.toRealPath().equals(path);
-        found.add(plain ? new ResolvedPath(path, List.of(), true) : follow(path));
-      } catch (IOException _) {
+        found.add(follow(path, survey));
+      } catch (NoSuchFileException _) {
         // There is nothing to hide.
+      } catch (IOException _) {
+        // A file system may know a name and fail to give its status. That must uncover nothing.
+        if (isReal(path)) {
+          found.add(new ResolvedPath(path, List.of(), true));
+        }
       }
     }
     return found;
   }
 
+  private static boolean isReal(Path path) {
+    try {
+      return path.toRealPath().equals(path);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** In one pass, so that the target is that of the very links which were judged. */
-  private static ResolvedPath follow(Path path) throws IOException {
+  private static ResolvedPath follow(Path path, HostSurvey survey) throws IOException {
     Deque<Path> names = new ArrayDeque<>(ImmutableList.copyOf(path.iterator()));
     List<Path> links = new ArrayList<>();
-    Set<Object> makers = new HashSet<>();
+    Set<Integer> makers = new HashSet<>();
     Path at = ROOT;
     while (!names.isEmpty()) {
       Path next = at.resolve(names.removeFirst()).normalize();
-      Map<String, Object> status =
-          Files.readAttributes(next, "unix:uid,isSymbolicLink", NOFOLLOW_LINKS);
-      if (!Boolean.TRUE.equals(status.get("isSymbolicLink"))) {
+      HostSurvey.Entry entry = existing(next, survey);
+      if (!entry.link()) {
         at = next;
       } else if (links.size() < MOST_LINKS) {
         links.add(next);
-        makers.add(requireNonNull(status.get("uid")));
-        Path leadsTo = Files.readSymbolicLink(next);
+        makers.add(entry.uid());
+        Path leadsTo = survey.ask(() -> Files.readSymbolicLink(next));
         ImmutableList.copyOf(leadsTo.iterator()).reverse().forEach(names::addFirst);
         at = requireNonNullElse(leadsTo.getRoot(), at);
       } else {
@@ -64,9 +73,17 @@ public record ResolvedPath(Path target, List<Path> links, boolean trusted) {
     }
     makers.removeAll(List.of(0, TaskUser.PEER_UID));
     // Or a task could hide another team's files, by a link at a hidden path.
-    if (!Set.of(Files.getAttribute(at, "unix:uid", NOFOLLOW_LINKS)).containsAll(makers)) {
+    if (!Set.of(existing(at, survey).uid()).containsAll(makers)) {
       throw new IOException(path + " has a link to what is not its maker's");
     }
     return new ResolvedPath(at, links, makers.isEmpty());
+  }
+
+  private static HostSurvey.Entry existing(Path path, HostSurvey survey) throws IOException {
+    HostSurvey.Entry entry = survey.entryOf(path);
+    if (entry == null) {
+      throw new NoSuchFileException(path.toString());
+    }
+    return entry;
   }
 }

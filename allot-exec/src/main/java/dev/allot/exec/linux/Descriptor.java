@@ -251,6 +251,10 @@ public final class Descriptor implements AutoCloseable {
    * asks afterwards, and two that come together may both give way.
    */
   public boolean lockAlone(long start, long length) {
+    // On a busy host most tries fail, and this is one call in place of three.
+    if (lockBytes(F_OFD_GETLK, F_WRLCK, start, length) != F_UNLCK) {
+      return false;
+    }
     if (lockBytes(F_OFD_SETLK, F_RDLCK, start, length) == F_RDLCK
         && lockBytes(F_OFD_GETLK, F_WRLCK, start, length) == F_UNLCK) {
       return true;

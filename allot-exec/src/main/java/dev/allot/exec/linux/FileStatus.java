@@ -30,13 +30,25 @@ public record FileStatus(
   private static final int STATX_BTIME = 0x800;
   private static final int TYPE_BITS = 0170000;
   private static final int FOLDER = 0040000;
+  private static final int LINK = 0120000;
+  private static final int AT_SYMLINK_NOFOLLOW = 0x100;
   private static final int SECTOR_BYTES = 512;
 
   /** Follows links. Null if there is no such file, or the peer may not reach it. */
   public static @Nullable FileStatus of(Path path) throws IOException {
+    return read(path, 0);
+  }
+
+  /** As {@link #of}, but of a link itself. */
+  public static @Nullable FileStatus ofName(Path path) throws IOException {
+    return read(path, AT_SYMLINK_NOFOLLOW);
+  }
+
+  private static @Nullable FileStatus read(Path path, int flags) throws IOException {
     long name = Libc.inBuffer(FileNames.bytes(path));
     long result =
-        syscall(Syscall.STATX, Linux.AT_FDCWD, name, 0, STATX_BASIC_STATS | STATX_BTIME, name + AT);
+        syscall(
+            Syscall.STATX, Linux.AT_FDCWD, name, flags, STATX_BASIC_STATS | STATX_BTIME, name + AT);
     if (result == -Linux.ENOENT || result == -Linux.ENOTDIR || result == -Linux.EACCES) {
       return null;
     }
@@ -58,6 +70,10 @@ public record FileStatus(
 
   public boolean isFolder() {
     return (mode & TYPE_BITS) == FOLDER;
+  }
+
+  public boolean isLink() {
+    return (mode & TYPE_BITS) == LINK;
   }
 
   public boolean isUnchangedSince(FileStatus earlier) {

@@ -50,6 +50,7 @@ final class Supervision {
   private boolean everThawed;
   private boolean terminated;
   private boolean killing;
+  private boolean pipesEmptyAtEnd;
   private int killedEarlier;
   private long giveUpAtNanos;
   private long killAtNanos;
@@ -149,8 +150,10 @@ final class Supervision {
         cell.processes().thaw();
       }
       output.release();
-      stdout.drain();
-      stderr.drain();
+      if (!pipesEmptyAtEnd || spawn.hasSpilled()) {
+        stdout.drain();
+        stderr.drain();
+      }
     }
   }
 
@@ -181,12 +184,14 @@ final class Supervision {
       waitNanos = stoodStill ? waitNanos : Math.min(waitNanos, graceNanos);
       boolean answering = !ending && !askers.isEmpty();
       long polledAtNanos = System.nanoTime();
+      Descriptor out = stdout.toWatch();
+      Descriptor err = stderr.toWatch();
       int ready =
           Descriptor.poll(
               answering || stdout.canCopySpill() || stderr.canCopySpill() ? 0 : waitNanos,
               cell.first().connection(),
-              stdout.toWatch(),
-              stderr.toWatch(),
+              out,
+              err,
               alarm,
               cell.groups().shortageAlarm());
       if ((ready & 16) != 0) {
@@ -195,6 +200,8 @@ final class Supervision {
       if ((ready & 1) != 0 && !spawn.receive(cell.first())) {
         return;
       }
+      // The kernel looks at the pipes after the connection, so after the last reply was sent.
+      pipesEmptyAtEnd = spawn.cellEmpty() && out != null && err != null && (ready & (2 | 4)) == 0;
       times.followLaunch(spawn.launch(), polledAtNanos, leftFrozen);
       if ((ready & 1) != 0 && spawn.hasSpilled()) {
         stdout.expectSpill();
