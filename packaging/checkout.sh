@@ -16,6 +16,11 @@ fingerprint() (
   list_sources | LC_ALL=C sort -z | xargs -0 cksum | cksum | tr ' ' -
 )
 
+# Changes with any edit or copy of the sources, and reads none of them. More arguments go to find.
+list_changes() {
+  find "$root"/{pom.xml,conf,packaging} "$root"/allot-*/{pom.xml,src/main} "$@" -printf '%i %s %C@\n' 2>/dev/null
+}
+
 remove_unused_builds() {
   local old
   find "$builds" -mindepth 1 -maxdepth 1 -type d -name '[0-9]*' -mmin +10 | while read -r old; do
@@ -61,9 +66,20 @@ train_build() (
 )
 
 prepare_build() {
+  local changes seen name
   ALLOT_JAVA_HOME=$(require_jdk)
   export ALLOT_JAVA_HOME
+  changes=$(set -o pipefail && list_changes -true | cksum) || changes=unknown
+  if IFS=: read -r seen name 2>/dev/null <"$builds/last" && [[ $seen == "$changes" && -d $builds/$name ]]; then
+    build=$builds/$name
+    return
+  fi
+  # A file that has only just changed could change again and keep its time.
+  [[ -z $(list_changes -newerct '2 seconds ago') ]] || changes=unknown
   until build=$builds/$(fingerprint "$root") && [[ -d $build ]]; do
     build_sources
   done
+  if [[ $changes != unknown ]]; then
+    echo "$changes:${build##*/}" 2>/dev/null >"$builds/last" || true
+  fi
 }

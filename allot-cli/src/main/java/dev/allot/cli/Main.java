@@ -52,6 +52,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceLoader;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -154,15 +155,19 @@ public final class Main implements CommandHost, Runnable {
       Stream<String> topic = Stream.of(arguments).skip(1);
       return run(Stream.concat(topic, Stream.of("--help")).distinct().toArray(String[]::new));
     }
-    WarmUp.startFor(commandName(arguments), this);
+    WarmUp.startFor(commandName(arguments), arguments, this);
     // Each of these would load classes that no option needs.
     System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
     System.setProperty("picocli.disable.closures", "true");
 
     var out = new PrintWriter(stdio.out(), false, UTF_8);
     var err = new PrintWriter(stdio.err(), true, UTF_8);
+    var subcommands =
+        CompletableFuture.supplyAsync(
+            () -> commandsNeededFor(arguments).stream().map(CommandLine::new).toList(),
+            Thread.ofPlatform().name("options").daemon()::start);
     var commandLine = new CommandLine(this);
-    commandsNeededFor(arguments).forEach(commandLine::addSubcommand);
+    subcommands.join().forEach(commandLine::addSubcommand);
     commandLine
         .setOut(out)
         .setErr(err)

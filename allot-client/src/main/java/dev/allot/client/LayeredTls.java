@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLSocketFactory;
 
 /**
@@ -11,26 +12,30 @@ import javax.net.ssl.SSLSocketFactory;
  * JVM's SOCKS proxy, even for a connection that was opened with {@code Proxy.NO_PROXY}.
  */
 final class LayeredTls extends SSLSocketFactory {
-  private final SSLSocketFactory tls;
+  private final Supplier<SSLSocketFactory> tls;
 
   LayeredTls(SSLSocketFactory tls) {
+    this(() -> tls);
+  }
+
+  LayeredTls(Supplier<SSLSocketFactory> tls) {
     this.tls = tls;
   }
 
   @Override
   public Socket createSocket(Socket plain, String host, int port, boolean autoClose)
       throws IOException {
-    return tls.createSocket(plain, host, port, autoClose);
+    return tls.get().createSocket(plain, host, port, autoClose);
   }
 
   @Override
   public String[] getDefaultCipherSuites() {
-    return tls.getDefaultCipherSuites();
+    return tls.get().getDefaultCipherSuites();
   }
 
   @Override
   public String[] getSupportedCipherSuites() {
-    return tls.getSupportedCipherSuites();
+    return tls.get().getSupportedCipherSuites();
   }
 
   @Override

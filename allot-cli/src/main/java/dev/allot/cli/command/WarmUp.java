@@ -1,7 +1,9 @@
 package dev.allot.cli.command;
 
 import dev.allot.client.AllotClient;
+import dev.allot.client.TlsWarmUp;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.Proxy;
 import java.net.URI;
@@ -17,27 +19,37 @@ import java.util.concurrent.FutureTask;
 public final class WarmUp {
   private static final Set<String> CALL_A_POOL =
       Set.of(
-          "submit", "task", "logs", "why", "cancel", "job", "results", "status", "peers", "lanes",
-          "slurm", "usage", "ledger", "token", "init", "drain");
+          "submit", "queue", "task", "logs", "why", "cancel", "job", "results", "status", "peers",
+          "lanes", "slurm", "usage", "ledger", "token", "init", "drain");
 
   private WarmUp() {}
 
-  public static void startFor(String command, CommandHost host) {
+  public static void startFor(String command, String[] arguments, CommandHost host) {
     if (!CALL_A_POOL.contains(command)) {
       return;
     }
     AllotClient.warmUp();
     inBackground(WarmUp::prepareSockets);
-    if (host.variable("ALLOT_URL").isEmpty()) {
+    inBackground(WarmUp::prepareNumbers);
+    String urls = host.variable("ALLOT_URL").orElse("");
+    if (urls.isEmpty()) {
       inBackground(() -> new LocalPools(host).current());
+    }
+    if ((urls + String.join(" ", arguments)).contains("https://")) {
+      TlsWarmUp.start();
     }
   }
 
   /** The first URL looks through every jar for handlers. Nothing is connected to. */
   private static Object prepareSockets() throws IOException {
     var _ = URI.create("http://localhost").toURL().openConnection(Proxy.NO_PROXY);
-    var _ = InetAddress.getLoopbackAddress();
-    return UUID.randomUUID();
+    return InetAddress.getLoopbackAddress();
+  }
+
+  /** A task's key is random. Reading JSON loads {@code BigDecimal}, which computes large tables. */
+  private static Object prepareNumbers() {
+    var _ = UUID.randomUUID();
+    return BigDecimal.ONE;
   }
 
   /** A failure is dropped, as the main thread repeats the step and reports what is wrong. */

@@ -9,13 +9,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** Starts the {@code allot} command from the same JDK and classes as this process. */
-final class Program {
+public final class Program {
   private static final String MAIN_CLASS = "dev.allot.cli.Main";
+  private static final int CORES_TO_SPARE = 2;
 
   /** The kernel ties a child's death signal to the thread that spawned it; this one never ends. */
   private static final ExecutorService SPAWNER =
@@ -47,12 +49,33 @@ final class Program {
     return outputOf(javaCommand(flagsOf("command"), MAIN_CLASS, arguments));
   }
 
+  /**
+   * Runs another main class as a short command is run, with more flags and only these variables.
+   */
+  public static void run(
+      Class<?> main,
+      List<String> moreFlags,
+      List<String> arguments,
+      Map<String, String> variables) {
+    var flags = new ArrayList<>(flagsOf("command"));
+    flags.addAll(moreFlags);
+    var builder = new ProcessBuilder(javaCommand(flags, main.getName(), arguments));
+    builder.environment().clear();
+    builder.environment().putAll(variables);
+    builder.environment().put("LC_ALL", "C.UTF-8");
+    outputOf(builder);
+  }
+
   static void signal(long pid, String signal) {
     outputOf(List.of("sh", "-c", "kill -s " + signal + " " + pid));
   }
 
   static String outputOf(List<String> command) {
-    Process process = start(new ProcessBuilder(command));
+    return outputOf(new ProcessBuilder(command));
+  }
+
+  private static String outputOf(ProcessBuilder builder) {
+    Process process = start(builder);
     try {
       String output = process.inputReader().readAllAsString();
       String errors = process.errorReader().readAllAsString();
@@ -76,6 +99,14 @@ final class Program {
       flags.add("-XX:AOTCache=" + cache);
     }
     return flags;
+  }
+
+  /** What {@code bin/allot} adds where this many peers share the cores. */
+  public static List<String> flagsIfCrowded(int peers) throws IOException {
+    Path file = home().resolve("conf/crowded.jvm.options");
+    return Runtime.getRuntime().availableProcessors() >= CORES_TO_SPARE * peers
+        ? List.of()
+        : Files.readAllLines(file).stream().filter(line -> line.startsWith("-")).toList();
   }
 
   private static Path home() {

@@ -5,25 +5,28 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Lanes;
 import dev.allot.api.TaskRequest;
-import dev.allot.cli.Main;
-import dev.allot.cli.command.Stdio;
 import dev.allot.cli.local.LocalPeer;
 import dev.allot.cli.local.LocalPool;
 import dev.allot.cli.local.PeerSpec;
 import dev.allot.cli.local.PoolOptions;
+import dev.allot.cli.local.Program;
 import dev.allot.client.AllotClient;
 import dev.allot.client.ClientConfig;
-import java.io.InputStream;
-import java.io.OutputStream;
+import dev.allot.node.PoolKey;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The training run for the JVM's ahead-of-time caches: a small real pool does some work and loses a
- * peer. This process records what commands need, and the first peer what peers need.
+ * peer. The first peer records what peers need, and each {@link CommandRehearsal} what commands do.
  *
  * <p>The amount of work is fixed, not its time, so a slow machine trains as well as a fast one.
  */
@@ -55,55 +58,40 @@ final class Rehearsal {
   private static final Lanes LANES =
       new Lanes(Map.of("quick", TEAM, "bulk", Lanes.Node.group(3, Map.of("a", TEAM, "b", TEAM))));
 
-  private static final List<String> COMMANDS =
-      List.of(
-          "submit --lane quick --wait -- echo hello",
-          "submit --lane quick --key k --sleep 1ms",
-          "submit --lane quick --job j --array 0-9 --wait -- true",
-          "task ID",
-          "task ID --json",
-          "why ID",
-          "logs ID",
-          "cancel ID",
-          "job list",
-          "slurm sbatch -A quick -W -a 0-1 -c 2 -t 1 --mem 99 -o /dev/null --export NONE --wrap true",
-          "slurm squeue -t all",
-          "slurm sacct",
-          "slurm sacct -j 1",
-          "results --lane quick",
-          "status",
-          "status --json",
-          "peers",
-          "lanes",
-          "usage",
-          "ledger",
-          "token list",
-          "submit --help",
-          "--help");
-
+  private final Path work;
   private final LocalPool pool;
   private final AllotClient client;
 
-  private Rehearsal(LocalPool pool) {
+  private Rehearsal(Path work, LocalPool pool) {
+    this.work = work;
     this.pool = pool;
     this.client = new AllotClient(new ClientConfig(pool.urls().subList(0, 1), pool.token()));
   }
 
-  /** The arguments are a folder to work in, and the JVM flags that make a peer record. */
-  public static void main(String[] arguments) {
-    List<String> recording = List.of(arguments).subList(1, arguments.length);
-    var recorded = new PeerSpec(SLOTS, List.of(), null, List.of(), recording);
+  /**
+   * The argument is a folder to work in, which gets the records {@code peer}, {@code command} and
+   * {@code https}.
+   */
+  public static void main(String[] arguments) throws IOException, GeneralSecurityException {
+    Path work = Path.of(arguments[0]);
+    var flags = new ArrayList<>(recordingTo(work.resolve("peer")));
+    // The rehearsal is short, so the peer counts a method as hot ten times sooner.
+    flags.add("-XX:CompileThresholdScaling=0.1");
+    var recorded = new PeerSpec(SLOTS, List.of(), null, List.of(), flags);
     List<PeerSpec> peers = List.of(recorded, EXTRA, EXTRA, EXTRA);
-    Path stateHome = Path.of(arguments[0]);
-    Path folder = stateHome.resolve("allot/pool");
-    try (var pool = LocalPool.start(folder, LANES, peers, ON_OWN_HOSTS)) {
-      new Rehearsal(pool).play(Map.of("XDG_STATE_HOME", stateHome.toString()));
+    try (var pool = LocalPool.start(work.resolve("allot/pool"), LANES, peers, ON_OWN_HOSTS)) {
+      new Rehearsal(work, pool).play();
     }
     System.exit(0);
   }
 
-  private void play(Map<String, String> environment) {
-    runCommands(environment);
+  private static List<String> recordingTo(Path record) {
+    return List.of(
+        "-XX:AOTMode=record", "-XX:AOTConfiguration=" + record, "-Xlog:aot*=error:stderr");
+  }
+
+  private void play() throws IOException, GeneralSecurityException {
+    runCommands();
     runRealCommands();
     startSingleCommands();
     fillPool();
@@ -116,14 +104,34 @@ final class Rehearsal {
     checkState(recorded.awaitExit(EXIT_LIMIT), recorded.withEndOfLog("did not leave"));
   }
 
-  /** Their exit codes do not matter, as a failure trains the JVM too. */
-  private void runCommands(Map<String, String> environment) {
+  private void runCommands() throws IOException, GeneralSecurityException {
     String id = requireNonNull(client.submit(TaskRequest.sleep("quick", null, 1)).id());
-    var stdio =
-        new Stdio(InputStream.nullInputStream(), OutputStream.nullOutputStream(), System.err);
-    for (String command : COMMANDS) {
-      new Main(environment, stdio).run(command.replace("ID", id).split(" ", -1));
+    var local =
+        Map.of("ALLOT_URL", pool.peer(0).url().toString(), "XDG_STATE_HOME", work.toString());
+    var plain = CompletableFuture.runAsync(() -> recordCommands(id, "command", local));
+    PoolKey key = PoolKey.load(pool.keyFile());
+    Path authority = Files.writeString(work.resolve("pool.crt"), key.certificatePem());
+    try (var relay = new HttpsRelay(key, pool.peer(1).url())) {
+      recordCommands(
+          id,
+          "https",
+          Map.of(
+              "ALLOT_URL",
+              relay.url(),
+              "ALLOT_CA",
+              authority.toString(),
+              "ALLOT_TOKEN",
+              pool.token()));
     }
+    plain.join();
+  }
+
+  private void recordCommands(String taskId, String name, Map<String, String> environment) {
+    Program.run(
+        CommandRehearsal.class,
+        recordingTo(work.resolve(name)),
+        List.of(taskId, name),
+        environment);
   }
 
   private void runRealCommands() {

@@ -87,7 +87,7 @@ public final class Certificates {
   }
 
   /** An HTTPS server's identity for these host names and IP addresses. */
-  static Identity newServer(Identity authority, Collection<String> hosts) {
+  public static Identity newServer(Identity authority, Collection<String> hosts) {
     try {
       KeyPair keys = newKeys();
       X509Certificate issuer = authority.certificate();

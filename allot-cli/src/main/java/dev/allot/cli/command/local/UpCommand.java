@@ -10,6 +10,7 @@ import dev.allot.cli.local.LocalPeer;
 import dev.allot.cli.local.LocalPool;
 import dev.allot.cli.local.PeerSpec;
 import dev.allot.cli.local.PoolOptions;
+import dev.allot.cli.local.Program;
 import dev.allot.cli.output.LaneShares;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
@@ -132,7 +133,9 @@ public final class UpCommand extends Subcommand {
     List<PeerSpec> specs = specsWith(given.devices);
     List<String> arguments = new ArrayList<>(given.others);
     arguments.add("--owner-home=" + host().home());
-    LocalPool pool = LocalPool.create(folder, new PoolOptions(List.of(), arguments, true));
+    LocalPool pool =
+        LocalPool.create(
+            folder, new PoolOptions(Program.flagsIfCrowded(specs.size()), arguments, true));
     try (var _ = new ExitGuard(pool::destroy)) {
       pool.found(lanes, specs);
       return pool;
