@@ -16,6 +16,8 @@
     <module>allot-scheduler</module>
     <module>allot-peer</module>
     <module>allot-exec</module>
+    <module>allot-files</module>
+    <module>allot-filestore</module>
     <module>allot-node</module>
     <module>allot-client</module>
     <module>allot-slurm</module>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.allot</groupId>
-      <artifactId>allot-api</artifactId>
+      <artifactId>allot-files</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

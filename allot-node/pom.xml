@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.allot</groupId>
+      <artifactId>allot-filestore</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.allot</groupId>
       <artifactId>allot-peer</artifactId>
       <version>${project.version}</version>
     </dependency>

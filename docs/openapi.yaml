@@ -320,6 +320,83 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Job"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/files:
+    get:
+      operationId: fileUsage
+      summary: What a lane keeps in the file store. files.md explains these calls.
+      parameters:
+        - {name: lane, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: Its use and quota.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/FileUsage"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/files/sets/{digest}:
+    put:
+      operationId: putFileSet
+      summary: Stores the list of a set of files.
+      parameters:
+        - $ref: "#/components/parameters/digest"
+        - {name: lane, in: query, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/FileSet"}
+      responses:
+        "200":
+          description: The pieces that the lane still lacks.
+          content:
+            application/json:
+              schema: {type: object, required: [missing], properties: {missing: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Failure"}
+    get:
+      operationId: fileSet
+      summary: The list of a set of files.
+      parameters:
+        - $ref: "#/components/parameters/digest"
+        - {name: lane, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The very bytes of the `FileSet` that was put.
+          content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/files/pieces/{digest}:
+    put:
+      operationId: putFilePiece
+      summary: Stores up to 4 MiB of a file.
+      parameters:
+        - $ref: "#/components/parameters/digest"
+        - {name: lane, in: query, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/octet-stream:
+            schema: {type: string, format: binary}
+      responses:
+        "200":
+          description: It is stored.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Failure"}
+    get:
+      operationId: filePiece
+      summary: A piece of a file.
+      parameters:
+        - $ref: "#/components/parameters/digest"
+        - {name: lane, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: Its bytes.
+          content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/results:
     get:
       operationId: results
@@ -727,6 +804,7 @@ components:
   securitySchemes:
     bearer: {type: http, scheme: bearer}
   parameters:
+    digest: {name: digest, in: path, required: true, description: "The SHA-256 of its bytes, in small hex digits.", schema: {type: string}}
     revision:
       name: revision
       in: query
@@ -882,6 +960,9 @@ components:
         warn_to: {$ref: "#/components/schemas/TaskSignal/properties/to"}
         requeueable: {type: boolean, default: false, description: "Its team may stop a running attempt, to have it start again."}
         tags: {type: object, additionalProperties: {type: string}, description: "The sender's own notes, of up to 4,096 characters in all. They are shown with the task, and never sealed."}
+        send: {type: array, items: {type: string}, description: "The digests of sets of files that its lane has stored. They appear in its scratch folder."}
+        collect: {type: array, items: {type: string}, description: "Globs for the files of its scratch folder that are stored when it ends."}
+        input_from: {type: array, items: {$ref: "#/components/schemas/JobInput"}, description: "Jobs whose collected files it gets. One that it does not wait for is added to `after`."}
         fork_server: {type: string, description: "Its program can stay on its peer, and fork later tasks that have this same text. tasks.md has the protocol."}
         kill_leftovers: {type: boolean, default: false, description: "Processes that outlive the main one are killed at once, and the task still succeeds."}
         append: {type: boolean, default: false, description: "The files of `stdout` and `stderr` are appended to."}
@@ -951,6 +1032,40 @@ components:
         position: {type: integer, description: "Its place in its job, if its request gave one."}
         job_id: {type: integer, description: The id of its job.}
         tags: {type: object, additionalProperties: {type: string}, description: Those of its request.}
+        send: {type: array, items: {type: string}, description: "As in its request, while it is unfinished."}
+        input_from: {type: array, items: {$ref: "#/components/schemas/JobInput"}, description: The same.}
+    JobInput:
+      type: object
+      additionalProperties: false
+      required: [job]
+      properties:
+        job: {type: string, description: A job in the task's own lane.}
+        glob: {type: string, description: Takes only the files that it matches.}
+        item: {type: integer, description: "Takes only that item's files. For the job in `after_each`, it is the task's own."}
+    FileSet:
+      type: object
+      additionalProperties: false
+      required: [entries]
+      properties:
+        entries: {type: array, items: {$ref: "#/components/schemas/FileSet.Entry"}}
+    FileSet.Entry:
+      type: object
+      description: A file if it has a size, a symbolic link if it has a target, and otherwise a folder.
+      additionalProperties: false
+      required: [path]
+      properties:
+        path: {type: string, description: "Relative, with slashes."}
+        size: {type: integer}
+        executable: {type: boolean}
+        pieces: {type: array, items: {type: string}, description: The SHA-256 of each 4 MiB.}
+        link: {type: string, description: It must stay within the set.}
+    FileUsage:
+      type: object
+      required: [lane, used_bytes, quota_bytes]
+      properties:
+        lane: {type: string}
+        used_bytes: {type: integer}
+        quota_bytes: {type: integer}
     TaskSignal:
       type: object
       additionalProperties: false
@@ -996,6 +1111,7 @@ components:
         slowed_for: {type: array, items: {type: string}, description: A few lanes for which it was slowed.}
         mean_speed: {type: number, description: "Its mean speed, from 0 to 1, leaving out the time for which it was suspended. Missing if it was never slowed."}
         evictions: {type: integer, description: "How many earlier attempts were evicted for a share, or killed for what others used. Missing if none was."}
+        files: {type: string, description: "The digest of the set of files that it collected, if there are any."}
         output_lost: {type: boolean, description: "It started, and the result lacks what it printed. Its peer may still have that."}
     ResultPage:
       type: object
@@ -1030,6 +1146,7 @@ components:
         time_limit: {type: string, description: "The longest that its tasks may run, such as `1h30m`. Inherited by lanes under it that have none."}
         account: {type: string, description: The Unix account that its tasks run under. Inherited in the same way.}
         preemptible: {type: boolean, description: "If true, its tasks may be evicted while it borrows. Lanes under it inherit this, unless they have their own."}
+        file_quota: {type: string, description: "The most that it keeps in the file store, such as 2T. Each lane under it inherits this. By default 100G."}
         suspend: {type: boolean, description: "If false, its tasks and those of all lanes under it are never slowed or paused. They may still borrow."}
         shards: {type: integer, description: "How many shards the lane has at least. It can only grow, to a multiple."}
         lanes: {type: object, additionalProperties: {$ref: "#/components/schemas/Lanes.Node"}}
@@ -1182,7 +1299,7 @@ components:
       properties:
         cause:
           enum: [finished, running, suspended, shard_unreachable, held, begin_time, after_job, job_limit, paused,
-                 no_eligible_peer, capped, retry_pause, no_allowance, no_room, over_share, behind_others, next_in_line]
+                 file_store, no_eligible_peer, capped, retry_pause, no_allowance, no_room, over_share, behind_others, next_in_line]
         message: {type: string}
     Output:
       type: object

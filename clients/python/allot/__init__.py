@@ -2,11 +2,13 @@
 
 from allot.client import Client
 from allot.executor import Executor
+from allot.files import LaneFiles
 from allot.model import (
     AllotError,
     Attempt,
     Explanation,
     Job,
+    JobInput,
     Output,
     Result,
     ResultPage,
@@ -22,6 +24,8 @@ __all__ = [
     "Executor",
     "Explanation",
     "Job",
+    "JobInput",
+    "LaneFiles",
     "Output",
     "Result",
     "ResultPage",

@@ -210,8 +210,10 @@ def _close_all(idle: deque[_Idle]) -> None:
 
 
 def _read(response: http.client.HTTPResponse, peer: SplitResult) -> Reply:
+    data = response.read()
+    is_raw = response.getheader("Content-Type") == "application/octet-stream"
     try:
-        body = json.loads(response.read())
+        body = {"bytes": data} if is_raw and data else json.loads(data)
     except ValueError:
         body = None
     if not isinstance(body, dict):

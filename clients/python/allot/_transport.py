@@ -51,7 +51,9 @@ class Transport:
     ) -> Json:
         """Sends a call that is safe to repeat until it succeeds, fails or patience ends."""
         payload = None if body is None else json.dumps(body).encode()
-        request = Request(method, target, payload, hold_s, harmless_if_late)
+        return self.send(Request(method, target, payload, hold_s, harmless_if_late))
+
+    def send(self, request: Request) -> Json:
         attempts = Attempts(self)
         for _ in attempts:
             reply = attempts.send(request)

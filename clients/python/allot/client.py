@@ -17,6 +17,7 @@ from urllib.parse import quote, urlencode
 from allot import _batch, _follow
 from allot._parts import Part
 from allot._transport import Transport
+from allot.files import LaneFiles
 from allot.model import (
     AllotError,
     Explanation,
@@ -327,6 +328,10 @@ class Client:
             if reply.get("next") is None:
                 return reply["job"] if reply["tasks"] else None
             body["cursor"] = reply["next"]
+
+    def files(self, lane: str) -> LaneFiles:
+        """The files that a lane's tasks are sent, and those that they collect."""
+        return LaneFiles(self, self._transport, lane)
 
     def usage(self, since_s: float = 3600, steps: int = 1) -> Json:
         return self._get("/v1/usage", since=f"{round(since_s * 1000)}ms", steps=steps)

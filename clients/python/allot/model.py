@@ -1,6 +1,7 @@
 """The records of the HTTP interface, under their JSON names."""
 
 import base64
+import re
 from collections.abc import Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
 from typing import Any, Literal
@@ -11,6 +12,8 @@ Status = Literal["accepted", "duplicate", "conflict", "refused", "unknown"]
 Stream = Literal["stdout", "stderr"]
 
 _TAIL_BYTES = 4096
+_LISTS = {"command", "needs", "after", "after_any", "after_failure"}
+_LISTS |= {"send", "collect", "input_from"}
 
 # The codes of errors that may pass.
 TRANSIENT = ("unavailable", "lane_full", "internal")
@@ -32,6 +35,15 @@ class AllotError(Exception):
 
 
 @dataclass(frozen=True)
+class JobInput:
+    """Those collected files of an earlier job that match `glob`, and are of that `item`."""
+
+    job: str
+    glob: str | None = None
+    item: int | None = None
+
+
+@dataclass(frozen=True)
 class TaskRequest:
     """A task to submit, with a command, a script or a sleep. None means the pool's default.
 
@@ -43,6 +55,8 @@ class TaskRequest:
     `max_running` limits the task's job. `job_size` says how many tasks the job has in this lane,
     which is needed only if several calls of `submit` send it.
     A `preemptible` task may be evicted, and run again at no charge, while its lane borrows.
+    `send` has digests from `LaneFiles.send`, and `collect` globs for the files to keep. It waits
+    for the jobs in `input_from`, and finds what they collected under JOB/ITEM/.
     """
 
     lane: str
@@ -89,11 +103,15 @@ class TaskRequest:
     after_each: str | None = None
     position: int | None = None
     fork_server: str | None = None
+    send: Sequence[str] | None = None
+    collect: Sequence[str] | None = None
+    input_from: Sequence[JobInput | str] | None = None
 
     @property
     def awaited_jobs(self) -> list[str]:
         """Every job that it waits for, in whatever way."""
         each = [self.after_each] if self.after_each else []
+        each += [one if isinstance(one, str) else one.job for one in self.input_from or ()]
         return [*(self.after or ()), *(self.after_any or ()), *(self.after_failure or ()), *each]
 
     @staticmethod
@@ -101,16 +119,21 @@ class TaskRequest:
         known = known_fields(TaskRequest, body)
         if "stdin_base64" in body:
             known["stdin"] = base64.b64decode(body["stdin_base64"])
+        if inputs := body.get("input_from"):
+            known["input_from"] = [JobInput(**known_fields(JobInput, one)) for one in inputs]
         return TaskRequest(**known)
 
     def to_json(self) -> Json:
-        body = {name: value for name, value in vars(self).items() if value is not None}
-        for name in body.keys() & {"command", "needs", "after", "after_any", "after_failure"}:
+        body = _given(self)
+        for name in body.keys() & _LISTS:
             if isinstance(body[name], str):
                 raise TypeError(f"{name} must be a list of strings, not one string")
             body[name] = list(body[name])
         for name in body.keys() & {"env", "devices", "tags"}:
             body[name] = dict(body[name])
+        if self.input_from:
+            inputs = (JobInput(one) if isinstance(one, str) else one for one in self.input_from)
+            body["input_from"] = list(map(_given, inputs))
         if isinstance(self.stdin, bytes):
             body["stdin_base64"] = base64.b64encode(body.pop("stdin")).decode()
         return body
@@ -142,7 +165,7 @@ class Result:
     """The one recorded result of a task. `exit_code` is None if it was cancelled or lost.
 
     `output` and `stderr` are text, and but for `Client.run` only the last 4 KiB of each stream.
-    `Client.output` gives the exact bytes.
+    `Client.output` gives the exact bytes. `files` is the digest of the set that it collected.
     """
 
     output: str
@@ -163,6 +186,7 @@ class Result:
     mean_speed: float | None = None
     output_lost: bool = False
     evictions: int = 0
+    files: str | None = None
 
     @property
     def slowing(self) -> str | None:
@@ -224,6 +248,15 @@ class Task:
     cause: str | None = None
     job_id: int | None = None
     tags: Mapping[str, str] | None = None
+    position: int | None = None
+
+    @property
+    def item(self) -> int | None:
+        """Its number in its job, if it has a position or its key is JOB:NUMBER."""
+        if self.position is not None or self.job is None:
+            return self.position
+        number = re.fullmatch(re.escape(self.job) + ":([0-9]{1,18})", self.key or "")
+        return int(number[1]) if number else None
 
     @property
     def skipped(self) -> bool:
@@ -321,6 +354,10 @@ class Output:
     data: bytes
     ended: bool
     file: str | None = None
+
+
+def _given(record: object) -> Json:
+    return {name: value for name, value in vars(record).items() if value is not None}
 
 
 def is_cut(tail: str) -> bool:

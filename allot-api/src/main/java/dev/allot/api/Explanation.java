@@ -15,6 +15,7 @@ public record Explanation(Cause cause, String message) {
     JOB_LIMIT,
     RETRY_PAUSE,
     PAUSED,
+    FILE_STORE,
     NO_ELIGIBLE_PEER,
     CAPPED,
     NO_ALLOWANCE,

@@ -40,6 +40,8 @@ public record Lanes(
    *     as {@link Times} reads it
    * @param suspend false if the tasks under it are never slowed or paused, though they may borrow
    * @param preemptible the tasks under it may be evicted, unless a lane below says otherwise
+   * @param fileQuota the most that each lane under it keeps in the file store, unless a lane below
+   *     says otherwise, as {@link ByteSizes} reads it
    */
   @JsonFormat(
       shape = JsonFormat.Shape.OBJECT) // Jackson cannot read a recursive record as an array.
@@ -53,7 +55,8 @@ public record Lanes(
       @Nullable String account,
       @Nullable String timeLimit,
       @Nullable Boolean suspend,
-      @Nullable Boolean preemptible) {
+      @Nullable Boolean preemptible,
+      @Nullable String fileQuota) {
     public Node(
         double weight,
         @Nullable Integer cap,
@@ -61,7 +64,7 @@ public record Lanes(
         @Nullable Integer shards,
         @Nullable Map<String, Node> lanes,
         @Nullable Long maxWaiting) {
-      this(weight, cap, paused, shards, lanes, maxWaiting, null, null, null, null);
+      this(weight, cap, paused, shards, lanes, maxWaiting, null, null, null, null, null);
     }
 
     public Node(
@@ -95,27 +98,83 @@ public record Lanes(
           account,
           timeLimit,
           suspend,
-          preemptible);
+          preemptible,
+          fileQuota);
     }
 
     public Node withAccount(@Nullable String name) {
       return new Node(
-          weight, cap, paused, shards, lanes, maxWaiting, name, timeLimit, suspend, preemptible);
+          weight,
+          cap,
+          paused,
+          shards,
+          lanes,
+          maxWaiting,
+          name,
+          timeLimit,
+          suspend,
+          preemptible,
+          fileQuota);
     }
 
     public Node withTimeLimit(@Nullable String time) {
       return new Node(
-          weight, cap, paused, shards, lanes, maxWaiting, account, time, suspend, preemptible);
+          weight,
+          cap,
+          paused,
+          shards,
+          lanes,
+          maxWaiting,
+          account,
+          time,
+          suspend,
+          preemptible,
+          fileQuota);
     }
 
     public Node withSuspend(@Nullable Boolean allowed) {
       return new Node(
-          weight, cap, paused, shards, lanes, maxWaiting, account, timeLimit, allowed, preemptible);
+          weight,
+          cap,
+          paused,
+          shards,
+          lanes,
+          maxWaiting,
+          account,
+          timeLimit,
+          allowed,
+          preemptible,
+          fileQuota);
     }
 
     public Node withPreemptible(@Nullable Boolean allowed) {
       return new Node(
-          weight, cap, paused, shards, lanes, maxWaiting, account, timeLimit, suspend, allowed);
+          weight,
+          cap,
+          paused,
+          shards,
+          lanes,
+          maxWaiting,
+          account,
+          timeLimit,
+          suspend,
+          allowed,
+          fileQuota);
+    }
+
+    public Node withFileQuota(@Nullable String size) {
+      return new Node(
+          weight,
+          cap,
+          paused,
+          shards,
+          lanes,
+          maxWaiting,
+          account,
+          timeLimit,
+          suspend,
+          preemptible,
+          size);
     }
 
     /** Empty for a leaf. */

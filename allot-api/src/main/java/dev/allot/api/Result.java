@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param meanSpeed its speed from start to finish, from 0 to 1; null if it was never slowed
  * @param outputLost true if it started, and the result lacks what it printed
  * @param evictions how many earlier attempts were evicted, at no charge; null if none was
+ * @param files the digest of the {@link FileSet} that it collected; null if there is none
  */
 public record Result(
     @Nullable Integer exitCode,
@@ -43,7 +44,8 @@ public record Result(
     @Nullable List<String> slowedFor,
     @Nullable Double meanSpeed,
     @Nullable Boolean outputLost,
-    @Nullable Integer evictions) {
+    @Nullable Integer evictions,
+    @Nullable String files) {
 
   /** A result with no standard error, of a run that nobody measured. */
   public Result(
@@ -64,6 +66,7 @@ public record Result(
         finishedAtMs,
         chargedMs,
         reason,
+        null,
         null,
         null,
         null,

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param cause why a task waits; given only in a listing
  * @param position its place in its job, if its sender gave one
  * @param jobId the id of its job; null if it has none, or was accepted before data format 5
+ * @param send as in its request, while it is unfinished
+ * @param inputFrom the same
  */
 public record Task(
     String id,
@@ -45,7 +47,9 @@ public record Task(
     Explanation.@Nullable Cause cause,
     @Nullable Long position,
     @Nullable Long jobId,
-    @Nullable Map<String, String> tags) {
+    @Nullable Map<String, String> tags,
+    @Nullable List<String> send,
+    @Nullable List<JobInput> inputFrom) {
   /** Starts the reason of a task that was not needed. */
   public static final String SKIPPED = "skipped: ";
 
@@ -69,6 +73,8 @@ public record Task(
         attempts,
         result,
         job,
+        null,
+        null,
         null,
         null,
         null,
@@ -146,7 +152,9 @@ public record Task(
         why,
         position,
         jobId,
-        tags);
+        tags,
+        send,
+        inputFrom);
   }
 
   /** Every state but waiting and running is final. */

@@ -53,6 +53,10 @@ import org.jspecify.annotations.Nullable;
  * @param preemptible it may be evicted, and run again, while its lane borrows. In a lane that is
  *     preemptible, it is so whatever this says.
  * @param forkServer its program can stay on its peer, and fork later tasks that have this same text
+ * @param send the digests of {@link FileSet}s that its lane has stored, which appear in its scratch
+ *     folder
+ * @param collect globs for the files of its scratch folder that are stored when it ends
+ * @param inputFrom jobs whose collected files appear in its scratch folder
  */
 public record TaskRequest(
     String lane,
@@ -98,8 +102,10 @@ public record TaskRequest(
     @Nullable Boolean requeueable,
     @Nullable Map<String, String> tags,
     @Nullable Boolean preemptible,
-    @Nullable String forkServer) {
-
+    @Nullable String forkServer,
+    @Nullable List<String> send,
+    @Nullable List<String> collect,
+    @Nullable List<JobInput> inputFrom) {
   public static final long DEFAULT_GRACE_MS = 10_000;
 
   public TaskRequest {
@@ -150,6 +156,9 @@ public record TaskRequest(
         .position(position)
         .killLeftovers(killLeftovers)
         .forkServer(forkServer)
+        .send(send)
+        .collect(collect)
+        .inputFrom(inputFrom)
         .append(append)
         .afterAny(afterAny)
         .afterFailure(afterFailure)
@@ -233,6 +242,9 @@ public record TaskRequest(
     private @Nullable Long position;
     private @Nullable Boolean killLeftovers;
     private @Nullable String forkServer;
+    private @Nullable List<String> send;
+    private @Nullable List<String> collect;
+    private @Nullable List<JobInput> inputFrom;
     private @Nullable Boolean append;
     private @Nullable List<String> afterAny;
 
@@ -473,6 +485,21 @@ public record TaskRequest(
       return this;
     }
 
+    public Builder send(@Nullable List<String> send) {
+      this.send = send;
+      return this;
+    }
+
+    public Builder collect(@Nullable List<String> collect) {
+      this.collect = collect;
+      return this;
+    }
+
+    public Builder inputFrom(@Nullable List<JobInput> inputFrom) {
+      this.inputFrom = inputFrom;
+      return this;
+    }
+
     public TaskRequest build() {
       return new TaskRequest(
           lane,
@@ -518,7 +545,10 @@ public record TaskRequest(
           requeueable,
           tags,
           preemptible,
-          forkServer);
+          forkServer,
+          send,
+          collect,
+          inputFrom);
     }
   }
 }

@@ -458,6 +458,11 @@ public final class AllotClient {
         .as(Usage.class);
   }
 
+  /** The files that a lane's tasks are sent, and those that they collect. */
+  public LaneFiles files(String lane) {
+    return new LaneFiles(this, new RemoteDepot(failover, lane));
+  }
+
   public PoolAdmin admin() {
     return new PoolAdmin(failover);
   }

@@ -111,10 +111,15 @@ final class ClientExchange implements AutoCloseable {
     boolean failed = status >= HttpURLConnection.HTTP_BAD_REQUEST;
     JsonNode json = MissingNode.getInstance();
     Output output = null;
+    byte[] bytes = null;
     boolean isCut;
     try (InputStream in = failed ? connection.getErrorStream() : connection.getInputStream()) {
       if (!failed && connection.getHeaderField("Allot-Attempt") != null) {
         output = readOutput(in);
+      } else if (!failed
+          && Http.BYTES.equals(connection.getContentType())
+          && connection.getContentLength() > 0) {
+        bytes = readBytes(in);
       } else if (in != null) {
         json = PeerReply.JSON.readTree(in);
       }
@@ -122,6 +127,7 @@ final class ClientExchange implements AutoCloseable {
       isCut =
           json.isMissingNode()
               && output == null
+              && bytes == null
               && connection.getContentLengthLong() != 0
               && status != HttpURLConnection.HTTP_NO_CONTENT
               && status != HttpURLConnection.HTTP_UNAUTHORIZED;
@@ -141,15 +147,24 @@ final class ClientExchange implements AutoCloseable {
         Duration.ofSeconds(connection.getHeaderFieldInt("Retry-After", 0)),
         connection.getHeaderField("Allot-Slow") != null,
         connection.getHeaderField("Allot-Owner"),
-        output);
+        output,
+        bytes);
+  }
+
+  private byte[] readBytes(InputStream in) throws IOException {
+    int length = connection.getContentLength();
+    byte[] bytes = new byte[Math.max(0, length)];
+    if (in.readNBytes(bytes, 0, bytes.length) != length) {
+      throw new IOException(CUT);
+    }
+    return bytes;
   }
 
   private Output readOutput(InputStream in) throws IOException {
-    int length = connection.getContentLength();
-    byte[] bytes = new byte[Math.max(0, length)];
+    byte[] bytes = readBytes(in);
     String ended = connection.getHeaderField("Allot-Ended");
     boolean hasAllHeaders = "true".equals(ended) || "false".equals(ended);
-    if (!hasAllHeaders || in.readNBytes(bytes, 0, bytes.length) != length) {
+    if (!hasAllHeaders) {
       throw new IOException(CUT);
     }
     String file = connection.getHeaderField("Allot-File");

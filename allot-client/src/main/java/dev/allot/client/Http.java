@@ -22,6 +22,7 @@ final class Http {
   static final Duration REPLY_LIMIT = Duration.ofSeconds(15);
 
   private static final Duration PROBE_PERIOD = Duration.ofSeconds(1);
+  static final String BYTES = "application/octet-stream";
   static final Call PROBE = Call.get("/healthz");
 
   /** The peer did not answer a probe in time. */
@@ -151,13 +152,19 @@ final class Http {
     if (!token.isEmpty()) {
       connection.setRequestProperty("Authorization", "Bearer " + token);
     }
-    byte[] body = call.body() == null ? null : PeerReply.JSON.writeValueAsBytes(call.body());
+    byte[] body =
+        switch (call.body()) {
+          case null -> null;
+          case byte[] raw -> raw;
+          default -> PeerReply.JSON.writeValueAsBytes(call.body());
+        };
     if (body == null && !call.method().equals("GET")) {
       body = new byte[0];
     }
     if (body != null) {
       connection.setDoOutput(true);
-      connection.setRequestProperty("Content-Type", "application/json");
+      connection.setRequestProperty(
+          "Content-Type", call.body() instanceof byte[] ? BYTES : "application/json");
       // Streaming turns off the JDK's silent resend, which would hide that an outcome was lost.
       connection.setFixedLengthStreamingMode(body.length);
     }

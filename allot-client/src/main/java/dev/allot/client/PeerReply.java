@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param slow the peer says that another would serve the next call sooner
  * @param owner the header {@code Allot-Owner}; see {@link Owners}
  * @param output the body, if it is a task's output and not JSON
+ * @param bytes the body, if it is part of a file
  */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
 record PeerReply(
     URI peer,
     int status,
@@ -28,7 +30,8 @@ record PeerReply(
     Duration retryAfter,
     boolean slow,
     @Nullable String owner,
-    @Nullable Output output) {
+    @Nullable Output output,
+    byte @Nullable [] bytes) {
 
   /** Ignores unknown fields, so that an old client works with newer peers. */
   static final ObjectMapper JSON =

@@ -2,6 +2,7 @@ package dev.allot.exec;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Address;
@@ -19,6 +20,7 @@ import dev.allot.exec.output.FirstAddress;
 import dev.allot.exec.output.OutputStore;
 import dev.allot.exec.output.RunOutput;
 import dev.allot.exec.run.CommandRun;
+import dev.allot.exec.staging.FileSupply;
 import dev.allot.log.Log;
 import dev.allot.spec.TaskSpec;
 import java.io.IOException;
@@ -78,6 +80,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(threads("allot-cells"));
 
   private volatile @Nullable Launcher launcher;
+  private volatile @Nullable FileSupply files;
   private @Nullable String place;
   private boolean closed;
 
@@ -188,7 +191,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
     Attempt(Launch launch) {
       output = outputs.create(launch);
-      run = new CommandRun(launch, output, ProcessRunner.this::answer);
+      run = new CommandRun(launch, output, ProcessRunner.this::answer, files);
     }
 
     Attempt begin() {
@@ -230,6 +233,16 @@ public final class ProcessRunner implements Runner, AutoCloseable {
           List<String> refused = accounts.stream().filter(config.taskUsers()::refuses).toList();
           answer(() -> onRefused.accept(refused));
         });
+  }
+
+  public void useFileStore(FileSupply supply) {
+    files = supply;
+  }
+
+  @Override
+  public boolean reachesFileStore() {
+    FileSupply supply = files;
+    return supply != null && supply.reachable();
   }
 
   @Override

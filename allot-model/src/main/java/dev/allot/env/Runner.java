@@ -42,6 +42,11 @@ public interface Runner {
    */
   void checkAccounts(List<String> accounts, Consumer<List<String>> onRefused);
 
+  /** Whether tasks that send or collect files can start here now. */
+  default boolean reachesFileStore() {
+    return true;
+  }
+
   /** What a sleep holds. It has no process, but in a simulation it stands in for a command. */
   default long memoryOfSleepMb(Launch launch) {
     return 0;
@@ -277,7 +282,20 @@ public interface Runner {
       return 0;
     }
 
-    /** How long it waited for a reader of its output, up to the wait for one that has gone. */
+    /** Whether its processes have ended, and its files wait for a file store that is away. */
+    default boolean awaitsFileStore() {
+      return false;
+    }
+
+    /** After its exit, the digest of the set of files that it stored, if any. */
+    default @Nullable String collected() {
+      return null;
+    }
+
+    /**
+     * How long it waited for its files to move, or for a reader of its output, up to the wait for
+     * one that has gone.
+     */
     default long heldBackMs() {
       return 0;
     }

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param heldSince the serial of the first in the unbroken row of leaves and groups that have had
  *     its path
  * @param preemptible its own setting; see {@link LaneTree#preemptible}
+ * @param fileQuota its own setting; see {@link LaneTree#fileQuotaBytesOf}
  */
 public record Lane(
     int id,
@@ -51,12 +52,14 @@ public record Lane(
     long identity,
     CapMint capMint,
     long heldSince,
-    @Nullable Boolean preemptible) {
+    @Nullable Boolean preemptible,
+    @Nullable String fileQuota) {
 
   public static final int ROOT = 0;
   public static final int DEFAULT_SHARDS = 4;
   public static final int NO_CAP = Integer.MAX_VALUE;
   public static final long DEFAULT_MAX_WAITING = 20_000_000;
+  static final String DEFAULT_FILE_QUOTA = "100G";
 
   /** Starts what is added to a removed lane's name when a new lane takes it. No name has one. */
   static final String FORMER = "~";
@@ -93,6 +96,7 @@ public record Lane(
         -1,
         CapMint.byId(treeVersion),
         -1,
+        null,
         null);
   }
 
@@ -116,7 +120,8 @@ public record Lane(
         identity,
         capMint,
         heldSince,
-        preemptible);
+        preemptible,
+        fileQuota);
   }
 
   /** With new permits, minted where the last were. */
@@ -156,7 +161,8 @@ public record Lane(
         newIdentity,
         newMint,
         newHeldSince,
-        preemptible);
+        preemptible,
+        fileQuota);
   }
 
   /** This group, closed, with the settings of the lane that has or last had its path. */
@@ -180,7 +186,8 @@ public record Lane(
         identity,
         heir.cap == NO_CAP ? CapMint.byId(treeVersion) : capMint,
         heldSince,
-        heir.preemptible);
+        heir.preemptible,
+        heir.fileQuota);
   }
 
   /** This leaf under a group of its own path, from which it inherits every setting. */
@@ -204,6 +211,7 @@ public record Lane(
         identity,
         cap == NO_CAP ? capMint : CapMint.byId(treeVersion),
         heldSince,
+        null,
         null);
   }
 
@@ -235,7 +243,8 @@ public record Lane(
         identity,
         capMint,
         heldSince,
-        preemptible);
+        preemptible,
+        fileQuota);
   }
 
   /** Every number of shards that it has had, rising. */

@@ -104,7 +104,8 @@ final class LaneListing {
             old == null ? entry.serial() : old.identity(),
             old != null && old.cap() == cap ? old.capMint() : CapMint.byId(before.version() + 1),
             old == null ? entry.serial() : old.heldSince(),
-            node.preemptible());
+            node.preemptible(),
+            node.fileQuota());
     listed.put(lane.id(), lane);
     shards.forEach(shard -> shardLoad[shard] += entry.share() / shards.size());
     return lane;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Range;
 import dev.allot.api.ApiException;
+import dev.allot.api.ByteSizes;
 import dev.allot.api.Lanes;
 import dev.allot.api.Times;
 import java.text.Normalizer;
@@ -165,6 +166,10 @@ public final class LaneRules {
         node.maxWaiting() == null || node.maxWaiting() >= 1,
         path,
         "max_waiting must be at least 1");
+    require(
+        node.fileQuota() == null || ByteSizes.parse(node.fileQuota()) != null,
+        path,
+        "file_quota must be a size with its unit, such as 500G or 2T");
     require(
         node.account() == null || isAccountName(node.account()),
         path,

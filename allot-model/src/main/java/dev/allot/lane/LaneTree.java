@@ -1,11 +1,13 @@
 package dev.allot.lane;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
+import dev.allot.api.ByteSizes;
 import dev.allot.api.Lanes;
 import dev.allot.api.Times;
 import java.util.ArrayList;
@@ -114,6 +116,7 @@ public final class LaneTree {
             0,
             CapMint.byId(0),
             0,
+            null,
             null);
     return new LaneTree(new Stored(0, List.of(root), 1, 0, List.of()));
   }
@@ -357,6 +360,12 @@ public final class LaneTree {
     return Boolean.TRUE.equals(inherited(id, Lane::preemptible));
   }
 
+  /** As the lane or the nearest group above it says. */
+  public long fileQuotaBytesOf(int id) {
+    String quota = inherited(id, Lane::fileQuota);
+    return requireNonNull(ByteSizes.parse(quota == null ? Lane.DEFAULT_FILE_QUOTA : quota));
+  }
+
   private <T> @Nullable T inherited(int id, Function<Lane, @Nullable T> setting) {
     T own = setting.apply(get(id));
     return own != null || id == Lane.ROOT ? own : inherited(get(id).parent(), setting);
@@ -405,7 +414,8 @@ public final class LaneTree {
         lane.account(),
         lane.timeLimitMs() == null ? null : Times.format(lane.timeLimitMs()),
         lane.neverSlowed() ? false : null,
-        lane.preemptible());
+        lane.preemptible(),
+        lane.fileQuota());
   }
 
   @Override

@@ -59,6 +59,7 @@ public record FlatRequest(
             null,
             followed,
             null,
+            null,
             null),
         new Resources(slots, memoryMb, devices, needs, near, suspend, null),
         new RunPolicy(

@@ -23,7 +23,8 @@ public record ProcessSpec(
     @Nullable Boolean append,
     @Nullable Boolean followed,
     @Nullable Boolean killLeftovers,
-    @Nullable String forkServer) {
+    @Nullable String forkServer,
+    @Nullable FileSpec files) {
 
   public ProcessSpec {
     command = command == null ? null : PackedWords.of(command);
@@ -43,7 +44,8 @@ public record ProcessSpec(
         task.append(),
         task.followed(),
         task.killLeftovers(),
-        task.forkServer());
+        task.forkServer(),
+        FileSpec.of(task));
   }
 
   void copyTo(TaskRequest.Builder request) {
@@ -61,6 +63,9 @@ public record ProcessSpec(
         .followed(followed)
         .killLeftovers(killLeftovers)
         .forkServer(forkServer);
+    if (files != null) {
+      request.send(files.send()).collect(files.collect()).inputFrom(files.inputFrom());
+    }
   }
 
   /** A sleep holds slots, and starts no process. */

@@ -74,6 +74,9 @@ public final class TaskDigest {
     }
     putIfSet("max_running", task.job().maxRunning());
     putIfSet("fork_server", process.forkServer());
+    if (process.files() != null) {
+      process.files().words().forEach(this::put);
+    }
     putUnless("kill_leftovers", process.killsLeftovers(), false);
     putUnless("append", process.appends(), false);
     putUnless("preemptible", task.policy().asksToBePreemptible(), false);

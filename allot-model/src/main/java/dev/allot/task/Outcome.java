@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param meteredMs the slot-time used, which is provisional until the shard records it as a charge
  * @param slowing null if it never was slowed
  * @param obstacle why its worker had no room, if it was given back for that
+ * @param files the digest of the set of files that it collected, which is stored by now
  */
 public record Outcome(
     TaskRef task,
@@ -26,7 +27,8 @@ public record Outcome(
     long cpuMs,
     long peakMemoryMb,
     @Nullable Slowing slowing,
-    @Nullable Obstacle obstacle) {
+    @Nullable Obstacle obstacle,
+    @Nullable String files) {
 
   /** The reason of a run that its worker killed because the owner asked. */
   public static final String CANCELLED = "cancelled while running";
@@ -80,12 +82,27 @@ public record Outcome(
 
   public static Outcome peerFault(TaskRef task, long claim, String reason) {
     return new Outcome(
-        task, claim, Kind.PEER_FAULT, CANNOT_RUN, "", reason, 0, 0, 0, "", 0, 0, 0, null, null);
+        task,
+        claim,
+        Kind.PEER_FAULT,
+        CANNOT_RUN,
+        "",
+        reason,
+        0,
+        0,
+        0,
+        "",
+        0,
+        0,
+        0,
+        null,
+        null,
+        null);
   }
 
   public static Outcome givenBack(
       TaskRef task, long claim, @Nullable String reason, @Nullable Obstacle obstacle) {
     return new Outcome(
-        task, claim, Kind.GIVEN_BACK, 0, "", reason, 0, 0, 0, "", 0, 0, 0, null, obstacle);
+        task, claim, Kind.GIVEN_BACK, 0, "", reason, 0, 0, 0, "", 0, 0, 0, null, obstacle, null);
   }
 }

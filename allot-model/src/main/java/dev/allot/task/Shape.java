@@ -25,8 +25,9 @@ public record Shape(
     boolean pinned,
     Map<String, Integer> devices,
     @Nullable String account,
-    boolean exclusive) {
-  public static final Shape PLAIN = new Shape(1, List.of(), 0, false, Map.of(), null, false);
+    boolean exclusive,
+    boolean usesFileStore) {
+  public static final Shape PLAIN = new Shape(1, List.of(), 0, false, Map.of(), null, false, false);
 
   /** A task that needs this label has one device for each of its slots. */
   private static final String DEVICE_LABEL = "gpu";
@@ -46,7 +47,7 @@ public record Shape(
       boolean pinned,
       Map<String, Integer> devices,
       @Nullable String account) {
-    this(slots, labels, memoryMb, pinned, devices, account, false);
+    this(slots, labels, memoryMb, pinned, devices, account, false, false);
   }
 
   public static Shape of(TaskSpec task) {
@@ -58,7 +59,8 @@ public record Shape(
         !asked.maySuspend(),
         asked.devicesOrDefault(),
         task.sender() == null ? null : task.sender().account(),
-        asked.takesWholePeer());
+        asked.takesWholePeer(),
+        task.process().files() != null);
   }
 
   /** A lane's account counts where the token names none. It may change while the task waits. */
@@ -67,7 +69,7 @@ public record Shape(
   }
 
   public Shape as(@Nullable String name) {
-    return new Shape(slots, labels, memoryMb, pinned, devices, name, exclusive);
+    return new Shape(slots, labels, memoryMb, pinned, devices, name, exclusive, usesFileStore);
   }
 
   /** The memory that comes with each of a peer's slots. */
@@ -94,6 +96,7 @@ public record Shape(
         && peer.memoryMb() >= memoryMb
         && (labels.isEmpty() || peer.labels().containsAll(labels))
         && findsDevicesIn(peer.devices())
+        && !(usesFileStore && peer.lacksFileStore())
         && (account == null || !peer.refusedAccounts().contains(account));
   }
 
@@ -121,5 +124,9 @@ public record Shape(
     return memoryMb > 0
         ? memoryMb
         : (exclusive ? peerSlots : slots) * memoryOfSlotMb(peerMemoryMb, peerSlots);
+  }
+
+  public Shape withoutFileStore() {
+    return new Shape(slots, labels, memoryMb, pinned, devices, account, exclusive, false);
   }
 }

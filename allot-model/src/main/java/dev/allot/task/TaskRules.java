@@ -7,6 +7,7 @@ import com.google.common.base.CharMatcher;
 import dev.allot.api.ApiException;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
+import dev.allot.spec.FileSpec;
 import dev.allot.spec.JobLink;
 import dev.allot.spec.ProcessSpec;
 import dev.allot.spec.TaskDigest;
@@ -94,6 +95,11 @@ public final class TaskRules {
     String programProblem = programProblem(task);
     if (programProblem != null) {
       return programProblem;
+    }
+    FileSpec files = FileSpec.of(task);
+    String filesProblem = files == null ? null : files.problem(task, TaskRules::validName);
+    if (filesProblem != null) {
+      return filesProblem;
     }
     return firstOf(
         textProblem(task),
@@ -339,6 +345,11 @@ public final class TaskRules {
     int sum = length(task.stdinBase64()) / 4 * 3;
     sum += text.applyAsInt(task.stdin()) + text.applyAsInt(task.cwd());
     sum += text.applyAsInt(task.script());
+    if (task.files() != null) {
+      for (String word : task.files().words()) {
+        sum += text.applyAsInt(word) + perWord;
+      }
+    }
     sum += text.applyAsInt(task.stdout()) + text.applyAsInt(task.stderr());
     if (task.command() != null) {
       for (String word : task.command()) {

@@ -53,6 +53,12 @@ public record Member(
     Probation probation,
     Release release) {
 
+  /**
+   * Stands last among the refused accounts of a peer that cannot reach the file store. No account
+   * has this name.
+   */
+  public static final String FILE_STORE = "(file store)";
+
   /** A member that was stored without a host name goes by its address. */
   public Member {
     host = requireNonNullElse(host, address.host());
@@ -154,6 +160,10 @@ public record Member(
   /** Whether it may be given new tasks. Those that it has run on either way. */
   public boolean takesTasks() {
     return state == State.UP && !cordoned && !silent();
+  }
+
+  public boolean lacksFileStore() {
+    return refusedAccounts.contains(FILE_STORE);
   }
 
   public boolean silent() {

@@ -3,7 +3,9 @@ package dev.allot.node;
 import dev.allot.env.Environment;
 import dev.allot.env.PeerConfig;
 import dev.allot.exec.ProcessRunner;
+import dev.allot.filestore.PeerFiles;
 import dev.allot.log.Log;
+import dev.allot.node.api.FileRoutes;
 import dev.allot.node.api.Metrics;
 import dev.allot.node.api.Routes;
 import dev.allot.node.disk.DataFolder;
@@ -142,6 +144,18 @@ public final class Node implements AutoCloseable {
     var leaving = new Departure(peer, loop, log);
 
     Metrics metrics = metricsOf(network);
+    var pool = new PoolCalls(loop, peer.api());
+    PeerFiles files = null;
+    if (config.files() != null) {
+      files =
+          own(
+              new PeerFiles(
+                  config.files(),
+                  config.execConfig().folder().resolve("files"),
+                  new OwnPoolFacts(snapshot, pool),
+                  log));
+      runner.useFileStore(files);
+    }
     List<Route> routes =
         new ArrayList<>(
             Routes.all(
@@ -150,9 +164,10 @@ public final class Node implements AutoCloseable {
                 snapshot::ownerHint,
                 limit -> leaving.drain(limit, config.grace()),
                 () -> keys.key().ids(),
-                () -> keys.key().acceptedOperatorTokens()));
+                () -> keys.key().acceptedOperatorTokens(),
+                new FileRoutes(files)));
     routes.addAll(Page.routes());
-    var pool = new PoolCalls(loop, peer.api());
+
     var tokens =
         new Tokens(
             pool,

@@ -8,16 +8,19 @@ import dev.allot.env.NodeId;
 import dev.allot.env.PeerConfig;
 import dev.allot.exec.ExecConfig;
 import dev.allot.exec.TaskLimits;
+import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.account.TaskUsers;
 import dev.allot.exec.isolation.Exposure;
 import dev.allot.exec.isolation.HidingRules;
+import dev.allot.filestore.FolderStore;
+import dev.allot.filestore.PeerFiles;
 import dev.allot.node.disk.NodeIdFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * @param isolate false if the operator opts out of isolating tasks
  * @param taskUsers the accounts that tasks run under if the peer is root
  * @param recordRuns a file to which every run's start and end is appended, for benchmarks
+ * @param files null if the pool has no file store
  */
 public record NodeConfig(
     Path key,
@@ -56,7 +60,8 @@ public record NodeConfig(
     boolean isolate,
     TaskUsers taskUsers,
     TaskLimits taskLimits,
-    @Nullable Path recordRuns) {
+    @Nullable Path recordRuns,
+    PeerFiles.@Nullable Config files) {
 
   void checkAddresses() throws MisconfiguredException {
     if (isWildcard(advertised())) {
@@ -86,7 +91,15 @@ public record NodeConfig(
   }
 
   ExecConfig execConfig() {
-    List<Path> hidden = Stream.concat(Stream.of(key, data), hide.stream()).toList();
+    List<Path> hidden = new ArrayList<>(List.of(key, data));
+    hidden.addAll(hide);
+    // Modes guard root's store. Each launch looks at hidden paths, and would hang with a file
+    // server.
+    if (!TaskUser.PEER_IS_ROOT
+        && files != null
+        && files.store() instanceof FolderStore(Path folder)) {
+      hidden.add(folder);
+    }
     return new ExecConfig(
         data.resolve("tasks"), key, hidden, slots, isolate, taskUsers, taskLimits);
   }

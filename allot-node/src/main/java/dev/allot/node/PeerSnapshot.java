@@ -12,6 +12,7 @@ import dev.allot.peer.Peer;
 import dev.allot.view.Charter;
 import dev.allot.view.Member;
 import dev.allot.view.View;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The peer's place in the pool, copied after every turn for the HTTP thread to read. */
@@ -72,6 +73,18 @@ final class PeerSnapshot {
     View view = latest;
     Charter.TeamToken token = view == null ? null : view.charter().token(hash);
     return token != null && !token.expiredAt(System.currentTimeMillis());
+  }
+
+  @Nullable View view() {
+    return latest;
+  }
+
+  boolean ownsFirstShard() {
+    View view = latest;
+    return ready
+        && view != null
+        && !view.isExcerpt()
+        && Objects.equals(view.shards().set(0).owner(), self);
   }
 
   boolean slow() {

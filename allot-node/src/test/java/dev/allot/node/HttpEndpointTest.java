@@ -70,6 +70,7 @@ class HttpEndpointTest {
         false,
         TaskUsers.DEFAULT,
         TaskLimits.DEFAULT,
+        null,
         null);
   }
 

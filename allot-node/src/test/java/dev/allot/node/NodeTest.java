@@ -82,6 +82,7 @@ class NodeTest {
         false,
         TaskUsers.DEFAULT,
         TaskLimits.DEFAULT,
+        null,
         null);
   }
 

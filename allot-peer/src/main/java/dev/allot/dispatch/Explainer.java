@@ -10,6 +10,7 @@ import dev.allot.api.Explanation;
 import dev.allot.api.Explanation.Cause;
 import dev.allot.api.Task;
 import dev.allot.api.Times;
+import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.scheduler.LaneReadings;
 import dev.allot.scheduler.Ring;
@@ -20,9 +21,11 @@ import dev.allot.task.Obstacle;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.Shape;
 import dev.allot.task.TaskRef;
+import dev.allot.view.Member;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -83,6 +86,14 @@ final class Explainer {
           "It is being evicted from %s, as lane %s borrows, and is in its grace period. It will run again, and this attempt is free.",
           peer,
           lane.path());
+    }
+    if (Boolean.TRUE.equals(task.suspended())
+        && queue.key().shape().usesFileStore()
+        && peerLacksFileStore(task)) {
+      return say(
+          Cause.FILE_STORE,
+          "It is suspended on %s, which cannot reach the file store. It will go on by itself, and holds no slot meanwhile.",
+          peer);
     }
     if (Boolean.TRUE.equals(task.suspended())) {
       return say(
@@ -201,7 +212,18 @@ final class Explainer {
         : explainPlaceInLine(scheduler.owed(owned, lanePart), lane, ahead, shape);
   }
 
+  private boolean peerLacksFileStore(Task running) {
+    String id = requireNonNull(running.peers()).getLast();
+    Member peer = view.member(new PeerId(HexFormat.fromHexDigitsToLong(id)));
+    return peer != null && peer.lacksFileStore();
+  }
+
   private Explanation explainNoPeer(Shape shape) {
+    if (shape.usesFileStore() && scheduler.ring().fit(shape.withoutFileStore()).peers() > 0) {
+      return say(
+          Cause.FILE_STORE,
+          "It needs the file store, which no peer that could run it can reach now. Their logs have the cause.");
+    }
     if (anyPeerFits(shape)) {
       return say(
           Cause.NO_ELIGIBLE_PEER,

@@ -1,5 +1,6 @@
 package dev.allot.gateway;
 
+import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Charges;
 import dev.allot.api.Demand;
@@ -59,10 +60,13 @@ import dev.allot.gateway.task.OutputReader;
 import dev.allot.gateway.task.RunCalls;
 import dev.allot.gateway.task.TaskCalls;
 import dev.allot.gateway.task.TaskLister;
+import dev.allot.lane.FileLane;
+import dev.allot.lane.Lane;
 import dev.allot.membership.Membership;
 import dev.allot.routing.Router;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.Shard;
+import dev.allot.view.Charter;
 import dev.allot.view.View;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -184,6 +188,26 @@ public final class Gateway {
   public void requeue(String id, int attempt, Precondition condition, Reply<Task> reply) {
     condition.check(router.view().charter());
     runs.requeue(id, attempt, reply);
+  }
+
+  public void fileLane(String path, Reply<FileLane> reply) {
+    // A fresher view could give the path to another team than the one whose token was judged.
+    Charter charter = router.view().charter();
+    Lane lane = charter.lanes().leaf(path);
+    if (lane != null) {
+      reply.ok(FileLane.of(lane, charter.lanes(), charter.retentionMs()));
+      return;
+    }
+    fresh.then(
+        reply,
+        view ->
+            reply.fail(
+                view.charter().lanes().leaf(path) == null
+                    ? new ApiError(
+                        ApiError.Code.INVALID,
+                        "lane: there is no lane '" + path + "' that holds tasks")
+                    : new ApiError(
+                        ApiError.Code.UNAVAILABLE, "this peer has only now heard of the lane")));
   }
 
   public void why(String id, Reply<Explanation> reply) {

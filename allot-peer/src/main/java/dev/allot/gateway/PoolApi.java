@@ -31,6 +31,7 @@ import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.pool.PeerReadings;
+import dev.allot.lane.FileLane;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,9 @@ public interface PoolApi {
   void requeue(String id, int attempt, Reply<Task> reply);
 
   void why(String id, Reply<Explanation> reply);
+
+  /** The lane whose files the caller may read, or also add to. */
+  void fileLane(String lane, boolean write, Reply<FileLane> reply);
 
   /** A piece of what an attempt printed. */
   void output(String id, OutputQuery query, Reply<Output> reply);

@@ -36,6 +36,7 @@ import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.pool.PeerReadings;
+import dev.allot.lane.FileLane;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import java.util.List;
@@ -130,6 +131,13 @@ public final class TeamApi implements PoolApi {
   public void requeue(String id, int attempt, Reply<Task> reply) {
     if (mayChange(reply)) {
       ifOwn(id, reply, _ -> pool.requeue(id, attempt, reply));
+    }
+  }
+
+  @Override
+  public void fileLane(String lane, boolean write, Reply<FileLane> reply) {
+    if ((!write || mayChange(reply)) && allowed(lane, "lane", reply)) {
+      pool.fileLane(lane, write, reply);
     }
   }
 

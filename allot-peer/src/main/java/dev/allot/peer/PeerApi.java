@@ -37,6 +37,7 @@ import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.pool.PeerList;
 import dev.allot.gateway.pool.PeerReadings;
+import dev.allot.lane.FileLane;
 import dev.allot.lane.LaneTree;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -136,6 +137,11 @@ final class PeerApi implements PoolApi {
   @Override
   public void requeue(String id, int attempt, Reply<Task> reply) {
     serve(reply, (gateway, once) -> gateway.requeue(id, attempt, condition, once));
+  }
+
+  @Override
+  public void fileLane(String lane, boolean write, Reply<FileLane> reply) {
+    serve(reply, (gateway, once) -> gateway.fileLane(lane, once));
   }
 
   @Override

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out which of the pool's Unix accounts this peer can run tasks as, and keeps the view told,
- * so that tasks are placed where they can run. Accounts and groups change under a running peer.
+ * so that tasks are placed where they can run. Accounts and groups change under a running peer. It
+ * tells in the same way whether the peer reaches the file store.
  */
 public final class HostAccounts {
   private static final long CHECK_EVERY_MS = 1_000;
@@ -38,6 +39,9 @@ public final class HostAccounts {
   private Set<String> usable = new HashSet<>();
   private long revision = -1;
   private boolean checking;
+
+  /** A pool whose tasks bring no files spends no view on them. */
+  private boolean fileStoreWanted;
 
   public HostAccounts(Context context, Runner runner, Router router, Consumer<Amendment> propose) {
     this.context = context;
@@ -62,6 +66,12 @@ public final class HostAccounts {
 
   /** False also until the host has been asked about the task's account. */
   boolean allow(Assignment assignment) {
+    if (assignment.spec().process().files() != null) {
+      fileStoreWanted = true;
+      if (!runner.reachesFileStore()) {
+        return false;
+      }
+    }
     String account = accountOf(assignment);
     if (account == null || usable.contains(account)) {
       return true;
@@ -99,7 +109,7 @@ public final class HostAccounts {
 
   private void check() {
     Member self = router.view().member(context.self());
-    if (checking || known.isEmpty() || self == null || self.slots() == 0) {
+    if (checking || (known.isEmpty() && !fileStoreWanted) || self == null || self.slots() == 0) {
       return;
     }
     checking = true;
@@ -109,8 +119,12 @@ public final class HostAccounts {
         asked, refused -> context.loop().afterMs(0, () -> checked(asked, refused)));
   }
 
-  private void checked(List<String> asked, List<String> refused) {
+  private void checked(List<String> asked, List<String> accounts) {
     checking = false;
+    List<String> refused =
+        fileStoreWanted && !runner.reachesFileStore()
+            ? Stream.concat(accounts.stream(), Stream.of(Member.FILE_STORE)).toList()
+            : accounts;
     usable = new HashSet<>(asked);
     refused.forEach(usable::remove);
     Member self = router.view().member(context.self());

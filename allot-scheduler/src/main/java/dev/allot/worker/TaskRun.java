@@ -212,6 +212,10 @@ final class TaskRun {
     return Math.max(now.givenMicros(), process == null ? 0 : (double) ownMicros(process));
   }
 
+  boolean awaitsFileStore() {
+    return process != null && process.awaitsFileStore();
+  }
+
   boolean ending() {
     return stop != null;
   }
@@ -463,7 +467,8 @@ final class TaskRun {
             exit.cpuMs(),
             exit.peakMemoryMb(),
             slowing(last, frozenMicros, chargedMicros),
-            null));
+            null,
+            process == null ? null : process.collected()));
   }
 
   /** Time for which it was frozen without the clock knowing was not slowed, but suspended. */

@@ -320,7 +320,7 @@ public final class Worker {
 
   private boolean mustWait(Execution execution) {
     boolean spent = execution.pausable() && !execution.ending() && !execution.funded();
-    return frozen || spent || execution.atCeilingForMs() >= 0;
+    return frozen || spent || execution.atCeilingForMs() >= 0 || execution.run().awaitsFileStore();
   }
 
   private void take(ShardLink link, Assignment assignment) {

@@ -38,6 +38,7 @@ public final class LaneFile {
           "account",
           "suspend",
           "preemptible",
+          "file_quota",
           "lanes");
 
   private final YamlFile yaml;
@@ -132,7 +133,8 @@ public final class LaneFile {
         yaml.scalar(fields, path, "account", "a name", text -> text),
         yaml.scalar(fields, path, "time_limit", "a time", text -> text),
         yaml.scalar(fields, path, "suspend", "true or false", LaneFile::truth),
-        yaml.scalar(fields, path, "preemptible", "true or false", LaneFile::truth));
+        yaml.scalar(fields, path, "preemptible", "true or false", LaneFile::truth),
+        yaml.scalar(fields, path, "file_quota", "a size", text -> text));
   }
 
   private static double number(String text) {

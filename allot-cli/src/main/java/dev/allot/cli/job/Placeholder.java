@@ -2,6 +2,7 @@ package dev.allot.cli.job;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.JobInput;
 import dev.allot.api.TaskRequest;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,19 @@ public record Placeholder(String text, boolean chosen, Set<String> typedVariable
         .stdout(fill(template.stdout(), item))
         .stderr(fill(template.stderr(), item))
         .near(fill(template.near(), item))
+        .send(fill(template.send(), item))
+        .collect(fill(template.collect(), item))
+        .inputFrom(
+            template.inputFrom() == null
+                ? null
+                : template.inputFrom().stream()
+                    .map(
+                        input ->
+                            new JobInput(
+                                input.job().replace(text, item),
+                                fill(input.glob(), item),
+                                input.item()))
+                    .toList())
         .needs(fill(template.needs(), item))
         .after(fill(template.after(), item))
         .afterAny(fill(template.afterAny(), item))

@@ -126,6 +126,10 @@ public final class LocalPeer {
     arguments.addAll(plan.argumentsIn(dir.resolve("..").normalize()));
     try {
       Files.createDirectories(dir);
+      if (arguments.stream().noneMatch(word -> word.startsWith("--file-store"))) {
+        arguments.add(
+            "--file-store=" + Files.createDirectories(dir.resolveSibling(PoolFolder.FILE_STORE)));
+      }
       Process started = Program.startPeer(arguments, plan.spec(), options, logFile());
       child = started;
       Files.writeString(dir.resolve("pid"), Long.toString(started.pid()));

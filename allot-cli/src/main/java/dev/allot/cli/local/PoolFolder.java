@@ -13,13 +13,19 @@ import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 
-/** The files of a local pool: its key, its lanes, its manifest and a folder for each peer. */
+/**
+ * The files of a local pool: its key, its lanes, its manifest, its file store and a folder for each
+ * peer.
+ */
 final class PoolFolder {
+  static final String FILE_STORE = "file-store";
+
   private static final int FORMAT_VERSION = 1;
   private static final String MANIFEST_FILE = "pool.json";
   private static final String KEY_FILE = "pool.key";
   private static final String LANES_FILE = "lanes.json";
-  private static final List<String> OWN_FILES = List.of(KEY_FILE, LANES_FILE, MANIFEST_FILE);
+  private static final List<String> OWN_FILES =
+      List.of(KEY_FILE, LANES_FILE, MANIFEST_FILE, FILE_STORE);
   private static final ObjectMapper JSON = Json.builder().build();
 
   /** All that another process needs to take charge of the pool. */

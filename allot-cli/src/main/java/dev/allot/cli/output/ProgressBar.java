@@ -20,10 +20,13 @@ public final class ProgressBar implements AutoCloseable {
     if (!line.isDue()) {
       return;
     }
+    line.show(draw(done, total, Text.count(done) + " of " + Text.count(total) + " " + verb));
+  }
+
+  static String draw(long done, long total, String figures) {
     int filled = Math.clamp(BAR_WIDTH * done / Math.max(1, total), 0, BAR_WIDTH);
     String bar = "[" + "#".repeat(filled) + ".".repeat(BAR_WIDTH - filled) + "] ";
-    String figures = Text.count(done) + " of " + Text.count(total) + " " + verb;
-    line.show(StatusLine.ON_TERMINAL ? bar + figures : figures);
+    return StatusLine.ON_TERMINAL ? bar + figures : figures;
   }
 
   /** Removes the bar, so that other text can follow. */

@@ -42,6 +42,10 @@ public final class CellFiles {
     return inside;
   }
 
+  public Path scratchOnHost() {
+    return onHost.resolve(SCRATCH);
+  }
+
   public Path scratchInside() {
     return inside.resolve(SCRATCH);
   }

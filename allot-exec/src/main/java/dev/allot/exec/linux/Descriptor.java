@@ -54,6 +54,11 @@ public final class Descriptor implements AutoCloseable {
     this.number = (int) number;
   }
 
+  /** Takes charge of what a system call returned, or throws its error. */
+  public static Descriptor of(String call, long result) throws IOException {
+    return new Descriptor(check(call, result));
+  }
+
   public static Descriptor open(Path path) throws IOException {
     return open(path, Linux.O_RDONLY);
   }

@@ -3,6 +3,7 @@ package dev.allot.exec.run;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.ApiException;
 import dev.allot.api.TaskSignal;
 import dev.allot.env.Runner;
 import dev.allot.exec.Launcher;
@@ -20,6 +21,8 @@ import dev.allot.exec.limit.Leftovers;
 import dev.allot.exec.limit.LimitWatch;
 import dev.allot.exec.limit.ScratchWatch;
 import dev.allot.exec.output.RunOutput;
+import dev.allot.exec.staging.FileSupply;
+import dev.allot.exec.staging.Staging;
 import dev.allot.spec.ProcessSpec;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -34,15 +37,20 @@ public final class CommandRun implements Runner.Run {
   private final Runner.Launch launch;
   private final RunOutput output;
   private final Executor loop;
+  private final @Nullable FileSupply files;
   private final Wishes wishes = new Wishes();
   private final RunTimes times = new RunTimes();
   private volatile @Nullable Supervision supervision;
+  private volatile @Nullable Staging staging;
   private volatile boolean evicted;
+  private boolean stoppedWhileStoring;
   private volatile boolean crowdedOut;
   private long leftoverBytes;
   private boolean refusedByCell;
 
-  public CommandRun(Runner.Launch launch, RunOutput output, Executor loop) {
+  public CommandRun(
+      Runner.Launch launch, RunOutput output, Executor loop, @Nullable FileSupply files) {
+    this.files = files;
     this.launch = launch;
     this.output = output;
     this.loop = loop;
@@ -129,7 +137,19 @@ public final class CommandRun implements Runner.Run {
 
   @Override
   public long heldBackMs() {
-    return output.heldBackMs();
+    return output.heldBackMs() + times.movingFilesMs();
+  }
+
+  @Override
+  public boolean awaitsFileStore() {
+    Staging staged = staging;
+    return staged != null && staged.awaitsStore();
+  }
+
+  @Override
+  public @Nullable String collected() {
+    Staging staged = staging;
+    return staged != null ? staged.collected() : null;
   }
 
   @Override
@@ -149,7 +169,7 @@ public final class CommandRun implements Runner.Run {
       long waitingSince = System.nanoTime();
       boolean wanted = wishes.awaitStart();
       times.postpone(System.nanoTime() - waitingSince);
-      if (!wanted) {
+      if (!wanted || !fetchFiles(launcher)) {
         return new Runner.Exit(Spawn.KILLED, "", "", null, 0, 0, null, true, true, 0, 0, 0);
       }
       var tenant =
@@ -168,12 +188,52 @@ public final class CommandRun implements Runner.Run {
       }
     } catch (CannotRun e) {
       return new Runner.Exit(e.code(), "", "", e.getMessage(), 0, 0, null, true, false, 0, 0, 0);
-    } catch (AccountRefused e) {
+    } catch (AccountRefused | FileSupply.Away e) {
       evicted = true;
       return faulted(String.valueOf(e.getMessage()));
     } catch (InterruptedException _) {
       throw new InterruptedIOException();
+    } finally {
+      Staging staged = staging;
+      if (staged != null) {
+        staged.close();
+      }
     }
+  }
+
+  /** Returns false if it was told to stop meanwhile. */
+  private boolean fetchFiles(Launcher launcher)
+      throws IOException, CannotRun, AccountRefused, InterruptedException {
+    if (launch.process().files() == null) {
+      return true;
+    }
+    if (files == null) {
+      throw new FileSupply.Away("this peer has no --file-store");
+    }
+    var staged =
+        new Staging(files, launch, launcher.users().of(launch).account(), this::stopWanted);
+    staging = staged;
+    try {
+      return staged.awaitInputs();
+    } catch (ApiException e) {
+      throw new CannotRun("its files could not be fetched: " + e.getMessage());
+    }
+  }
+
+  private boolean stopWanted() {
+    return wishes.killWanted() || wishes.terminateWanted();
+  }
+
+  /** Null unless it has files that were not stored. */
+  private @Nullable CannotRun storeFiles(Cell cell) throws InterruptedException {
+    Staging staged = staging;
+    if (staged == null || !staged.collects() || !mayHaveRun()) {
+      return null;
+    }
+    times.beginStoring();
+    String failure = staged.collectFrom(cell);
+    stoppedWhileStoring = failure != null && stopWanted() && wishes.breach() == null;
+    return failure == null ? null : new CannotRun(failure);
   }
 
   private Runner.Exit executeFor(CellPool.Tenant tenant, Launcher launcher)
@@ -197,6 +257,10 @@ public final class CommandRun implements Runner.Run {
               : cell.server() == null ? Map.of() : ForkServer.VARIABLES;
       Command command = new Command(launch, tenant.user(), cell.files(), ofCell);
       cell.files().prepare(tenant.user().account(), launch.process().script());
+      Staging staged = staging;
+      if (staged != null) {
+        staged.placeIn(cell);
+      }
       Spawn spawn =
           cell.prepare(command, tenant.user(), launcher.cellMaker().priority(), wishes.held());
       CpuShare share = new CpuShare(scratch.slots(), launcher.cellMaker().coresPerSlot());
@@ -225,8 +289,14 @@ public final class CommandRun implements Runner.Run {
               begun.code(), spawn, launcher.scratch(), scratch, tenant.user(), diskFull)) {
         return faulted(begun.code(), "it found no space, as others had filled its peer's disk");
       }
-      reusable = begun.leftCellReady() && breach == null && shortage == null && clear(cell);
-      return exit(spawn, tenant.user(), breach, diskFull, begun);
+      CannotRun unstored = storeFiles(cell);
+      reusable =
+          begun.leftCellReady()
+              && breach == null
+              && shortage == null
+              && unstored == null
+              && clear(cell);
+      return exit(spawn, tenant.user(), breach, diskFull, begun, unstored);
     } finally {
       launcher.scratch().remove(scratch);
       if (reusable) {
@@ -317,7 +387,11 @@ public final class CommandRun implements Runner.Run {
   }
 
   /** A task can make this fail, which must not count against the peer. */
-  private static boolean clear(Cell emptied) {
+  private boolean clear(Cell emptied) {
+    Staging staged = staging;
+    if (staged != null && !staged.leaveCell()) {
+      return false;
+    }
     try {
       emptied.files().clear();
       return emptied.groups().isClean();
@@ -327,7 +401,12 @@ public final class CommandRun implements Runner.Run {
   }
 
   private Runner.Exit exit(
-      Spawn spawn, TaskUser user, @Nullable String breach, boolean diskFull, Supervision seen) {
+      Spawn spawn,
+      TaskUser user,
+      @Nullable String breach,
+      boolean diskFull,
+      Supervision seen,
+      @Nullable CannotRun unstored) {
     boolean told = wishes.killWanted() || seen.terminated();
     CannotRun refusal = spawn.refusal();
     int code = seen.code();
@@ -338,6 +417,9 @@ public final class CommandRun implements Runner.Run {
     } else if (refusal != null) {
       code = refusal.code();
       reason = refusal.getMessage();
+    } else if (unstored != null && code == 0) {
+      code = unstored.code();
+      reason = unstored.getMessage();
     } else if (!told && seen.overdueLeftovers() != null) {
       reason = seen.overdueLeftovers();
     } else if (!wishes.killWanted() && (!spawn.mainEnded() || seen.cutShort())) {
@@ -362,7 +444,9 @@ public final class CommandRun implements Runner.Run {
         null,
         true,
         breach == null
-            && (seen.terminated() || (told && (code == Spawn.KILLED || seen.cutShort()))),
+            && (seen.terminated()
+                || stoppedWhileStoring
+                || (told && (code == Spawn.KILLED || seen.cutShort()))),
         0,
         0,
         0);

@@ -25,8 +25,28 @@ final class RunTimes {
   private long backAtNanos;
   private boolean began;
   private boolean launched;
+  private long fetchNanos;
+  private boolean storing;
+
+  /** Its time so far went into fetching its files. That is charged, but outside its time limit. */
+  synchronized void fetched() {
+    long now = System.nanoTime();
+    fetchNanos += Math.max(0, now - askedAtNanos);
+    askedAtNanos = now;
+  }
+
+  /** So is the time from its end until its files are stored. */
+  synchronized void beginStoring() {
+    storing = endedAtNanos != 0;
+  }
+
+  synchronized long movingFilesMs() {
+    long nanos = fetchNanos + (storing ? System.nanoTime() - endedAtNanos : 0);
+    return Math.ceilDiv(nanos, 1_000_000);
+  }
 
   synchronized void ask() {
+    fetchNanos = 0;
     askedAtNanos = System.nanoTime();
   }
 
@@ -113,7 +133,7 @@ final class RunTimes {
 
   /** 0 if its end was not seen. */
   synchronized long endedAgoMicros() {
-    return agoMicros(endedAtNanos);
+    return storing ? 0 : agoMicros(endedAtNanos);
   }
 
   private static long agoMicros(long atNanos) {

@@ -38,9 +38,11 @@ public final class Routes {
       BiFunction<String, String, @Nullable String> ownerHint,
       Consumer<@Nullable Duration> drain,
       Supplier<List<String>> keyIds,
-      Supplier<List<String>> poolSecrets) {
+      Supplier<List<String>> poolSecrets,
+      FileRoutes files) {
     Secrets secrets = new Secrets(poolSecrets);
-    List<Route> routes = new ArrayList<>(new TaskRoutes(secrets, ownerHint).routes());
+    List<Route> routes = new ArrayList<>(new TaskRoutes(secrets, ownerHint, files).routes());
+    routes.addAll(files.routes());
     routes.addAll(new ListingRoutes(secrets).routes());
     routes.addAll(new PoolRoutes(drain).routes());
     routes.addAll(JobRoutes.routes());

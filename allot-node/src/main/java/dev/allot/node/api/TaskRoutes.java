@@ -50,10 +50,13 @@ final class TaskRoutes {
   private record Conflicts(List<Integer> conflicts) {}
 
   private final Secrets secrets;
+  private final FileRoutes files;
   private final BiFunction<String, String, @Nullable String> ownerHint;
   private final FloodedLanes flooded = new FloodedLanes();
 
-  TaskRoutes(Secrets secrets, BiFunction<String, String, @Nullable String> ownerHint) {
+  TaskRoutes(
+      Secrets secrets, BiFunction<String, String, @Nullable String> ownerHint, FileRoutes files) {
+    this.files = files;
     this.ownerHint = ownerHint;
     this.secrets = secrets;
   }
@@ -91,7 +94,10 @@ final class TaskRoutes {
     }
 
     return new TaskBatch(
-        IntStream.range(0, tasks.size()).mapToObj(i -> secrets.open(tasks.get(i), i)).toList(),
+        IntStream.range(0, tasks.size())
+            .mapToObj(i -> secrets.open(tasks.get(i), i))
+            .map(FileRoutes::withWaits)
+            .toList(),
         batch.parts());
   }
 
@@ -99,9 +105,14 @@ final class TaskRoutes {
     flooded.check(request);
     TaskBatch batch = batchOf(request);
     List<TaskRequest> tasks = batch.tasks();
-    return request
-        .pool()
-        .<List<Submission>>change((api, reply) -> api.submit(batch, Sender.ADMIN, reply))
+    return files
+        .requireStored(request, tasks)
+        .thenCompose(
+            _ ->
+                request
+                    .pool()
+                    .<List<Submission>>change(
+                        (api, reply) -> api.submit(batch, Sender.ADMIN, reply)))
         .thenApply(
             answers -> {
               if (!tasks.isEmpty()) {

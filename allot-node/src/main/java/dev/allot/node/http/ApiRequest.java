@@ -89,6 +89,11 @@ public final class ApiRequest {
     return value;
   }
 
+  /** Not a copy. */
+  public byte[] body() {
+    return body;
+  }
+
   public int bodyBytes() {
     return body.length;
   }

@@ -35,6 +35,7 @@ import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.TeamApi;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.pool.PeerReadings;
+import dev.allot.lane.FileLane;
 import dev.allot.lane.LaneTree;
 import dev.allot.rpc.Hearsay;
 import dev.allot.rpc.RpcClient;
@@ -239,6 +240,11 @@ final class CannedPool implements PoolApi {
   @Override
   public void requeue(String id, int attempt, Reply<Task> reply) {
     reply.ok(TASK);
+  }
+
+  @Override
+  public void fileLane(String lane, boolean write, Reply<FileLane> reply) {
+    reply.ok(new FileLane(lane, 1, 1 << 20, 60_000));
   }
 
   @Override

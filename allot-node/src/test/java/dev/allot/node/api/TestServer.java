@@ -56,7 +56,8 @@ final class TestServer implements AutoCloseable {
             (_, _) -> null,
             _ -> draining.set(true),
             () -> List.of("k1"),
-            () -> List.of("secret"));
+            () -> List.of("secret"),
+            new FileRoutes(null));
     var served = Stream.concat(routes.stream(), Page.routes().stream()).toList();
     server =
         new HttpServer(

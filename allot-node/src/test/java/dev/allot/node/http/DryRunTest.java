@@ -3,6 +3,7 @@ package dev.allot.node.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.log.Log;
+import dev.allot.node.api.FileRoutes;
 import dev.allot.node.api.Metrics;
 import dev.allot.node.api.Routes;
 import java.util.ArrayList;
@@ -15,7 +16,14 @@ class DryRunTest {
   void itGoesAllTheWayOfAnAcceptedJob() {
     List<String> logged = new ArrayList<>();
     List<Route> routes =
-        Routes.all(new Metrics(), () -> true, (_, _) -> null, _ -> {}, List::of, List::of);
+        Routes.all(
+            new Metrics(),
+            () -> true,
+            (_, _) -> null,
+            _ -> {},
+            List::of,
+            List::of,
+            new FileRoutes(null));
 
     String reply = DryRun.submitJobs(routes, new Log(logged::add));
 

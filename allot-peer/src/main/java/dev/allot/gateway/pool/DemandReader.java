@@ -121,6 +121,7 @@ public final class DemandReader {
         false,
         new TreeMap<>(shape.devices()),
         shape.account(),
-        shape.exclusive());
+        shape.exclusive(),
+        false);
   }
 }

@@ -430,7 +430,8 @@ public final class Claims {
         slowing == null ? null : pathsOf(slowing.lanes()),
         slowing == null ? null : slowing.meanSpeed(),
         null,
-        evictionsOf(claim));
+        evictionsOf(claim),
+        outcome.files());
   }
 
   private List<String> pathsOf(List<Integer> lanes) {
@@ -522,7 +523,8 @@ public final class Claims {
         null,
         null,
         /* outputLost= */ claim.attempts().isEmpty() ? null : Boolean.TRUE,
-        evictionsOf(claim));
+        evictionsOf(claim),
+        null);
   }
 
   private static @Nullable Integer evictionsOf(Claim claim) {

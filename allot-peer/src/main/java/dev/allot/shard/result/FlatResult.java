@@ -57,6 +57,8 @@ public record FlatResult(
             cause,
             position,
             null,
+            null,
+            null,
             null);
     return request == null
         ? new StoredResult(task, null, null)

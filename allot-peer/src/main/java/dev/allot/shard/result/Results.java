@@ -17,6 +17,7 @@ import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.shard.store.TaskRow;
 import dev.allot.shard.usage.ChargeTally;
+import dev.allot.spec.FileSpec;
 import dev.allot.spec.TaskSpec;
 import dev.allot.task.TaskId;
 import dev.allot.task.TaskRef;
@@ -82,6 +83,7 @@ public final class Results {
         attempts.isEmpty() || (attempts.size() == 1 && result != null && result.peer() != null);
     boolean mayBeRerun = result != null && taskState != Task.State.SUCCEEDED;
     boolean running = taskState == Task.State.RUNNING;
+    FileSpec files = result == null ? spec.process().files() : null;
     long jobId = state.queueOf(task.ref()).key().jobId();
     return new Task(
         new TaskId(state.shard, task.ref()).toString(),
@@ -106,7 +108,9 @@ public final class Results {
         null,
         spec.job().position(),
         jobId > 0 ? Long.valueOf(jobId) : null,
-        spec.tags());
+        spec.tags(),
+        files == null ? null : files.send(),
+        files == null ? null : files.inputFrom());
   }
 
   /** As it is shown to those who may run it again. */

@@ -173,6 +173,8 @@ class ChargeHistoryTest {
         null,
         null,
         null,
+        null,
+        null,
         null);
   }
 

@@ -18,9 +18,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
@@ -175,6 +177,8 @@ public class PeerCommand extends Subcommand {
       description = "A task's processes and threads for each slot. Default: up to 4096.")
   @Nullable Integer slotProcesses;
 
+  @Mixin final FileStoreOptions fileStore = new FileStoreOptions();
+
   @Option(
       names = "--record-runs",
       paramLabel = "FILE",
@@ -234,11 +238,12 @@ public class PeerCommand extends Subcommand {
         Zones.tidy(zone),
         workerOnly,
         grace,
-        hide,
+        Stream.concat(hide.stream(), Stream.ofNullable(fileStore.credentials)).toList(),
         !noIsolation,
         TaskUsers.parse(taskUsers, allowedAccounts, ownerHome),
         new TaskLimits(taskMemoryMb, slotScratchMb, slotProcesses),
-        recordRuns);
+        recordRuns,
+        fileStore.config());
   }
 
   static final class Addresses implements ITypeConverter<Address> {

@@ -25,6 +25,7 @@ import picocli.CommandLine.Parameters;
       JobCommand.Listing.class,
       JobTasksCommand.class,
       JobLogsCommand.class,
+      JobGetCommand.class,
       JobCommand.Wait.class,
       JobCommand.Watch.class,
       JobChangeCommand.Hold.class,
@@ -38,7 +39,7 @@ public final class JobCommand extends Subcommand {
   @Override
   public Integer call() {
     throw usage(
-        "say what to do: list, tasks, logs, wait, watch, hold, release, set, cancel, close or rerun");
+        "say what to do: list, tasks, logs, get, wait, watch, hold, release, set, cancel, close or rerun");
   }
 
   @Command(

@@ -14,6 +14,7 @@ import dev.allot.cli.job.Placeholder;
 import dev.allot.cli.job.PlaceholderCheck;
 import dev.allot.cli.job.SentJob;
 import dev.allot.cli.job.SharedFiles;
+import dev.allot.cli.job.Uploads;
 import dev.allot.cli.output.Warnings;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
@@ -78,7 +79,8 @@ final class JobOptions {
       SharedFiles.check(template, mark);
     }
     if (array != null) {
-      return JobSender.send(client, new ArraySource(array, template, mark), template.job(), err);
+      JobSource source = new ArraySource(array, template, mark);
+      return JobSender.send(client, withFiles(source, template, client, err), template.job(), err);
     }
     Path path = requireNonNull(eachLine != null ? eachLine : jsonLines);
     try (InputStream in = host.open(path);
@@ -94,7 +96,8 @@ final class JobOptions {
           || (itemsAreLines && (template.stdout() != null || template.stderr() != null))) {
         SharedFiles.check(source);
       }
-      SentJob sent = JobSender.send(client, source, template.job(), err);
+      SentJob sent =
+          JobSender.send(client, withFiles(source, template, client, err), template.job(), err);
       // A file's name may need its spaces, and to bash or JSON they mean nothing.
       if (eachLine != null && (template.command() != null || template.script() != null)) {
         file.firstPaddedLine()
@@ -105,5 +108,13 @@ final class JobOptions {
       }
       return sent;
     }
+  }
+
+  private JobSource withFiles(
+      JobSource source, TaskRequest template, AllotClient client, PrintWriter err)
+      throws IOException {
+    return template.send() == null && jsonLines == null
+        ? source
+        : new Uploads(client, err).of(source);
   }
 }

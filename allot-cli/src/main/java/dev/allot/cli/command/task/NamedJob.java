@@ -14,7 +14,10 @@ import picocli.CommandLine.Parameters;
 final class NamedJob {
   private static final int LANES_NAMED = 5;
 
-  @Parameters(paramLabel = "NAME", description = "What `allot submit` printed, or the job's id.")
+  @Parameters(
+      index = "0",
+      paramLabel = "NAME",
+      description = "What `allot submit` printed, or the job's id.")
   String name;
 
   @Option(

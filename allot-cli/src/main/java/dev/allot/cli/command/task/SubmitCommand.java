@@ -14,6 +14,7 @@ import dev.allot.cli.job.PlaceholderCheck;
 import dev.allot.cli.job.SentJob;
 import dev.allot.cli.job.SoleTask;
 import dev.allot.cli.job.Templates;
+import dev.allot.cli.job.Uploads;
 import dev.allot.cli.output.Warnings;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
@@ -79,6 +80,10 @@ public final class SubmitCommand extends Subcommand {
     if (task.lane == null && job.jsonLines == null) {
       throw usage("--lane is missing; `allot lanes` lists them");
     }
+    if (task.cwd != null && (task.send != null || task.collect != null || task.inputFrom != null)) {
+      throw usage(
+          "--send, --collect and --input-from use the task's own working folder, so leave out --cwd");
+    }
     if (readersOfInput() > 1) {
       throw usage("only one option can read standard input");
     }
@@ -109,7 +114,8 @@ public final class SubmitCommand extends Subcommand {
   private int submitOne(AllotClient client, TaskRequest template) throws IOException {
     new PlaceholderCheck(template, placeholder(), new Warnings(err())).ofOneTask();
     TaskRequest request =
-        Templates.withFilesLocated(Templates.withFolderLocated(template))
+        Templates.withFilesLocated(
+                Templates.withFolderLocated(new Uploads(client, err()).of(template)))
             .followed(wait ? true : null)
             .build();
     if (!wait) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Utf8;
+import dev.allot.api.JobInput;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
 import dev.allot.cli.command.CommandException;
@@ -101,6 +102,25 @@ final class TaskOptions {
       paramLabel = "FILE",
       description = "Send this file and run it by its #! line. COMMAND is then its arguments.")
   @Nullable Path scriptFile;
+
+  @Option(
+      names = "--send",
+      paramLabel = "PATH",
+      description =
+          "A file or folder that appears under the same name in its working folder. {} is the item.")
+  @Nullable List<String> send;
+
+  @Option(
+      names = "--collect",
+      paramLabel = "GLOB",
+      description = "Keep these files of its working folder when it ends, for `allot job get`.")
+  @Nullable List<String> collect;
+
+  @Option(
+      names = "--input-from",
+      paramLabel = "JOB[:GLOB]",
+      description = "Wait for this job, and find what it collected under JOB/ITEM/.")
+  @Nullable List<String> inputFrom;
 
   @Option(
       names = "--sleep",
@@ -302,7 +322,21 @@ final class TaskOptions {
         .hold(hold)
         .beginAtMs(beginAtMs)
         .maxRunning(maxRunning)
+        .send(send)
+        .collect(collect)
+        .inputFrom(inputFrom == null ? null : inputFrom.stream().map(TaskOptions::input).toList())
         .build();
+  }
+
+  /** A job that has a colon in its name is given with one more at its end. */
+  private static JobInput input(String text) {
+    int colon = text.lastIndexOf(':');
+    return colon < 0
+        ? JobInput.of(text)
+        : new JobInput(
+            text.substring(0, colon),
+            colon == text.length() - 1 ? null : text.substring(colon + 1),
+            null);
   }
 
   /** The names of the variables whose values are on the command line. */
@@ -337,7 +371,7 @@ final class TaskOptions {
       byte[] bytes = in.readNBytes(MAX_FILE_BYTES + 1);
       if (bytes.length > MAX_FILE_BYTES) {
         throw new CommandException(
-            "%s %s is over the %d KiB that can travel with a task; put it on shared storage"
+            "%s %s is over the %d KiB that can travel with a task; give it to --send, or put it on shared storage"
                 .formatted(option, file, MAX_FILE_BYTES >> 10));
       }
       return bytes;

@@ -1,0 +1,106 @@
+package dev.allot.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link FileSet} may hold. Whoever makes, stores or unpacks one checks it. */
+public final class FileRules {
+  private static final Pattern DIGEST = Pattern.compile("[0-9a-f]{64}");
+  private static final int MAX_NAME_BYTES = 255;
+
+  /** It leaves room for the folder that the set is unpacked in. */
+  private static final int MAX_PATH_BYTES = 2_048;
+
+  private FileRules() {}
+
+  public static boolean isDigest(@Nullable String text) {
+    return text != null && DIGEST.matcher(text).matches();
+  }
+
+  /** Throws {@link ApiException} unless every path and link stays within the set's folder. */
+  public static FileSet check(FileSet set) {
+    if (set.entries() == null) {
+      throw ApiException.invalid("entries: missing");
+    }
+    Set<String> paths = new HashSet<>();
+    Set<String> leaves = new HashSet<>();
+    for (FileSet.Entry entry : set.entries()) {
+      if (entry == null || entry.path() == null) {
+        throw ApiException.invalid("entries: each needs a path");
+      }
+      check(entry);
+      require(paths.add(entry.path()), entry, "it is listed twice");
+      if (entry.size() != null || entry.link() != null) {
+        leaves.add(entry.path());
+      }
+    }
+    for (FileSet.Entry entry : set.entries()) {
+      String path = entry.path();
+      for (int end = path.indexOf('/'); end >= 0; end = path.indexOf('/', end + 1)) {
+        require(!leaves.contains(path.substring(0, end)), entry, "it lies under a file or a link");
+      }
+    }
+    return set;
+  }
+
+  private static void check(FileSet.Entry entry) {
+    List<String> names = List.of(entry.path().split("/", -1));
+    require(
+        entry.path().getBytes(UTF_8).length <= MAX_PATH_BYTES,
+        entry,
+        "its path is over " + MAX_PATH_BYTES + " bytes");
+    require(
+        names.stream().allMatch(FileRules::isName),
+        entry,
+        "a path is relative, with no . or .. in it, and names of up to 255 bytes");
+    require(
+        entry.bytes() >= 0
+            && entry.digests().size() == Math.ceilDiv(entry.bytes(), FileSet.PIECE_BYTES)
+            && entry.digests().stream().allMatch(FileRules::isDigest),
+        entry,
+        "it needs a SHA-256, in small hex digits, for each 4 MiB of its size");
+    if (entry.link() != null) {
+      require(entry.size() == null, entry, "it cannot be both a file and a link");
+      require(
+          staysInside(entry.link(), names.size() - 1),
+          entry,
+          "it is a link to " + entry.link() + ", which may lead out of the folder");
+    }
+  }
+
+  /** It may go up only at its start, as a {@code ..} after another link could lead anywhere. */
+  private static boolean staysInside(String target, int depth) {
+    List<String> names =
+        Stream.of(target.split("/", -1))
+            .filter(name -> !name.isEmpty() && !name.equals("."))
+            .toList();
+    long ups = names.stream().takeWhile(".."::equals).count();
+    return !target.isEmpty()
+        && !target.startsWith("/")
+        && target.getBytes(UTF_8).length <= MAX_PATH_BYTES
+        && ups <= depth
+        && names.stream().skip(ups).allMatch(FileRules::isName);
+  }
+
+  private static boolean isName(String name) {
+    byte[] bytes = name.getBytes(UTF_8);
+    return !name.isEmpty()
+        && !name.equals(".")
+        && !name.equals("..")
+        && name.indexOf(0) < 0
+        && bytes.length <= MAX_NAME_BYTES
+        && new String(bytes, UTF_8).equals(name);
+  }
+
+  private static void require(boolean holds, FileSet.Entry entry, String rule) {
+    if (!holds) {
+      throw ApiException.invalid(entry.path() + ": " + rule);
+    }
+  }
+}

@@ -1,0 +1,16 @@
+package dev.allot.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The collected files of an earlier job in the same lane. Those of each task that succeeded appear
+ * under {@code JOB/ITEM/}.
+ *
+ * @param glob takes only the files that it matches
+ * @param item takes only that item's files. For a job in {@code after_each}, it is the task's own.
+ */
+public record JobInput(String job, @Nullable String glob, @Nullable Long item) {
+  public static JobInput of(String job) {
+    return new JobInput(job, null, null);
+  }
+}

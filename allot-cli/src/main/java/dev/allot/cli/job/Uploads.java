@@ -1,0 +1,86 @@
+package dev.allot.cli.job;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.ApiException;
+import dev.allot.api.FileRules;
+import dev.allot.api.TaskRequest;
+import dev.allot.cli.output.TransferBar;
+import dev.allot.client.AllotClient;
+import dev.allot.files.Parallel;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** Stores the paths in tasks' {@code send}, each once, and puts their digests in their place. */
+public final class Uploads {
+  private record Sent(String lane, String path) {}
+
+  private final AllotClient client;
+  private final PrintWriter err;
+  private final Map<Sent, String> digests = new ConcurrentHashMap<>();
+
+  public Uploads(AllotClient client, PrintWriter err) {
+    this.client = client;
+    this.err = err;
+  }
+
+  public TaskRequest of(TaskRequest task) throws IOException {
+    store(pathsIn(task).distinct().toList());
+    return withDigests(task);
+  }
+
+  public JobSource of(JobSource source) throws IOException {
+    Set<Sent> paths = new LinkedHashSet<>();
+    source.forEach(item -> pathsIn(item.task()).forEach(paths::add));
+    store(List.copyOf(paths));
+    return action ->
+        source.forEach(
+            item ->
+                action.accept(
+                    new JobSource.Item(item.number(), item.origin(), withDigests(item.task()))));
+  }
+
+  /** A digest stands for itself, as in a request that the pool has shown. */
+  private static Stream<Sent> pathsIn(TaskRequest task) {
+    return requireNonNullElse(task.send(), List.<String>of()).stream()
+        .filter(path -> !FileRules.isDigest(path) || Files.exists(Path.of(path)))
+        .map(path -> new Sent(task.lane(), path));
+  }
+
+  private void store(List<Sent> paths) throws IOException {
+    for (Sent sent : paths) {
+      if (sent.path() == null
+          || sent.path().isEmpty()
+          || sent.path().contains("\0")
+          || !Files.exists(Path.of(sent.path()))) {
+        throw ApiException.invalid("--send: there is no file or folder '" + sent.path() + "'");
+      }
+    }
+    try (var bar = new TransferBar(err, "sent")) {
+      Parallel.forEach(
+          paths,
+          sent ->
+              digests.put(
+                  sent, client.files(sent.lane()).send(List.of(Path.of(sent.path())), bar.part())));
+    }
+  }
+
+  private TaskRequest withDigests(TaskRequest task) {
+    return task.send() == null
+        ? task
+        : task.toBuilder()
+            .send(
+                task.send().stream()
+                    .map(path -> digests.getOrDefault(new Sent(task.lane(), path), path))
+                    .toList())
+            .build();
+  }
+}

@@ -1,0 +1,108 @@
+package dev.allot.client;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.FileSet;
+import dev.allot.api.FileUsage;
+import dev.allot.api.Globs;
+import dev.allot.api.Job;
+import dev.allot.api.Task;
+import dev.allot.api.TaskQuery;
+import dev.allot.files.Collected;
+import dev.allot.files.FileSets;
+import dev.allot.files.Packer;
+import dev.allot.files.Unpacker;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** One lane's files in the pool's file store. */
+public final class LaneFiles {
+  private static final Globs ALL = new Globs(List.of("."));
+
+  private final AllotClient client;
+  private final RemoteDepot depot;
+
+  LaneFiles(AllotClient client, RemoteDepot depot) {
+    this.client = client;
+    this.depot = depot;
+  }
+
+  /**
+   * Stores files and folders, and returns the digest to put in a task's {@code send}. Only what the
+   * lane lacks is uploaded. Each keeps its relative path, or its last name if it is absolute or
+   * goes up.
+   */
+  public String send(Path... paths) throws IOException {
+    return send(List.of(paths), Packer.Progress.NONE);
+  }
+
+  public String send(List<Path> paths, Packer.Progress progress) throws IOException {
+    Packer packer = new Packer();
+    for (Path path : paths) {
+      packer.add(path);
+    }
+    return packer.store(depot, progress);
+  }
+
+  /** Fetches one set, such as a result's {@code files}, and returns its list. */
+  public FileSet get(String digest, Path folder) throws IOException {
+    FileSet set = FileSets.read(depot.set(digest));
+    Unpacker.unpack(set, folder, depot, Packer.Progress.NONE);
+    return set;
+  }
+
+  public FileSet getJob(String job, Path folder) throws IOException {
+    return getJob(job, folder, Packer.Progress.NONE);
+  }
+
+  /**
+   * Fetches what a job's finished tasks have collected, each task's in a folder that is named by
+   * its item, or else by its id. A rerun stands in for the tasks that it repeats.
+   */
+  public FileSet getJob(String job, Path folder, Packer.Progress progress) throws IOException {
+    String lane = depot.lane();
+    List<Job> chain =
+        Collected.withReruns(
+            job,
+            name ->
+                client.jobs(lane, name).stream()
+                    .filter(found -> found.lane().equals(lane))
+                    .findFirst());
+    if (chain.isEmpty()) {
+      throw new ApiException(ApiError.Code.NOT_FOUND, "lane " + lane + " has no job " + job);
+    }
+    Set<Collected> tasks = new LinkedHashSet<>();
+    long expired = 0;
+    for (Job each : chain) {
+      boolean last = each.equals(chain.getLast());
+      var states =
+          last
+              ? Set.of(Task.State.SUCCEEDED, Task.State.FAILED, Task.State.CANCELLED)
+              : Set.of(Task.State.SUCCEEDED);
+      List<Collected> found =
+          client
+              .allTasks(TaskQuery.ALL.inLane(lane).ofJob(each.job()).inStates(states))
+              .map(Collected::of)
+              .distinct()
+              .toList();
+      expired += Math.max(0, states.stream().mapToLong(each::count).sum() - found.size());
+      tasks.addAll(found);
+    }
+    FileSet set = FileSets.of(Collected.entries(tasks, ALL, depot));
+    Unpacker.unpack(set, folder, depot, progress);
+    if (expired > 0) {
+      throw new ApiException(
+          ApiError.Code.NOT_FOUND,
+          "the results of %d of the job's tasks have expired, so only the others' files were fetched"
+              .formatted(expired));
+    }
+    return set;
+  }
+
+  public FileUsage usage() {
+    return depot.usage();
+  }
+}

@@ -1,0 +1,137 @@
+package dev.allot.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.allot.api.ApiException;
+import dev.allot.api.FileSet;
+import dev.allot.api.Globs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PackingTest {
+  @TempDir Path here;
+  @TempDir Path there;
+  private final Map<String, byte[]> stored = new ConcurrentHashMap<>();
+  private final AtomicLong sentBytes = new AtomicLong();
+  private final Depot depot =
+      new Depot() {
+        @Override
+        public List<String> putSet(String digest, byte[] json) throws IOException {
+          stored.put(digest, json);
+          return FileSets.read(json).pieces().keySet().stream()
+              .filter(piece -> !stored.containsKey(piece))
+              .toList();
+        }
+
+        @Override
+        public void putPiece(String digest, byte[] bytes) {
+          sentBytes.addAndGet(bytes.length);
+          stored.put(digest, bytes);
+        }
+
+        @Override
+        public byte[] set(String digest) {
+          return stored.get(digest);
+        }
+
+        @Override
+        public byte[] piece(String digest) {
+          return stored.get(digest);
+        }
+      };
+
+  @Test
+  void aFolderArrivesAsItWasAndOnlyItsChangedPieceIsSentAgain() throws IOException {
+    Path source = Files.createDirectories(here.resolve("src/empty")).getParent();
+    byte[] large = new byte[2 * FileSet.PIECE_BYTES + 10];
+    new Random(1).nextBytes(large);
+    Files.write(source.resolve("large"), large);
+    Files.createFile(source.resolve("nothing"));
+    Files.setPosixFilePermissions(
+        Files.writeString(source.resolve("run me"), "x"),
+        PosixFilePermissions.fromString("rwx------"));
+    Files.createSymbolicLink(source.resolve("link"), Path.of("large"));
+    send(source);
+    sentBytes.set(0);
+    large[large.length - 1]++;
+    Files.write(source.resolve("large"), large);
+
+    Unpacker.unpack(send(source), there, depot, Packer.Progress.NONE);
+
+    assertThat(sentBytes).hasValue(10);
+    assertThat(there.resolve("src/link")).isSymbolicLink();
+    assertThat(Files.readAllBytes(there.resolve("src/link"))).isEqualTo(large);
+    assertThat(there.resolve("src/run me")).isExecutable();
+    assertThat(there.resolve("src/nothing")).isEmptyFile();
+    assertThat(there.resolve("src/empty")).isEmptyDirectory();
+    assertThat(there.resolve("src").toFile().list()).hasSize(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/elsewhere", "../../up", "self/../../up"})
+  void aLinkThatMayLeadOutIsRefused(String target) throws IOException {
+    Path source = Files.createDirectory(here.resolve("src"));
+    Files.createSymbolicLink(source.resolve("self"), Path.of("."));
+    Files.createSymbolicLink(source.resolve("link"), Path.of(target));
+    assertThatThrownBy(() -> send(source)).hasMessageContainingAll("src/link", "lead out");
+    assertThat(stored).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "/a", "../a", "a/../../b", "a//b", "link/a", "link"})
+  void aPathThatMayLeadOutIsRefused(String path) {
+    var set = new FileSet(List.of(FileSet.Entry.link("link", "."), FileSet.Entry.folder(path)));
+    assertThatThrownBy(() -> FileSets.read(FileSets.write(set))).isInstanceOf(ApiException.class);
+  }
+
+  @Test
+  void unpackingFollowsNoLinkThatIsAlreadyThere() throws IOException {
+    Files.writeString(Files.createDirectory(here.resolve("src")).resolve("a"), "new");
+    Path outside = Files.createDirectory(here.resolve("outside"));
+    Files.createSymbolicLink(there.resolve("src"), outside);
+    Files.createSymbolicLink(there.resolve("a"), outside.resolve("a"));
+
+    assertThatThrownBy(
+            () -> Unpacker.unpack(send(here.resolve("src")), there, depot, Packer.Progress.NONE))
+        .hasMessageContaining("in the way");
+    Unpacker.unpack(send(here.resolve("src/a")), there, depot, Packer.Progress.NONE);
+
+    assertThat(outside).isEmptyDirectory();
+    assertThat(there.resolve("a")).hasContent("new");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "*.csv, a.csv, true",
+    "*.csv, d/a.csv, false",
+    "**/*.csv, a.csv, true",
+    "**/*.csv, d/e/a.csv, true",
+    "out, out/d/a, true",
+    "./out/, out/a, true",
+    "out, outer, false",
+    "p-?, p-1, true",
+    "p-?, p-10, false",
+    "a*b*c, abbcbc, true",
+    "a*b*c, abbcb, false"
+  })
+  void globsMatchAsInAShell(String glob, String path, boolean matches) {
+    assertThat(new Globs(List.of(glob)).match(path)).isEqualTo(matches);
+  }
+
+  private FileSet send(Path path) throws IOException {
+    return FileSets.read(depot.set(new Packer().add(path).store(depot, Packer.Progress.NONE)));
+  }
+}

@@ -1,0 +1,139 @@
+package dev.allot.filestore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.allot.api.ApiException;
+import dev.allot.api.ByteSizes;
+import dev.allot.api.FileSet;
+import dev.allot.api.Globs;
+import dev.allot.api.JobInput;
+import dev.allot.env.Runner;
+import dev.allot.exec.linux.UnixAccount;
+import dev.allot.exec.staging.FileSupply;
+import dev.allot.files.Collected;
+import dev.allot.files.Depot;
+import dev.allot.files.FileSets;
+import dev.allot.lane.FileLane;
+import dev.allot.spec.FileSpec;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Brings a task's inputs into the cache. */
+final class InputFetcher {
+  private static final int ENTRIES_REMEMBERED = 200_000;
+
+  /** A set, with what would take too long to work out for each task. */
+  private record Source(String digest, FileSet set, long bytes, Set<String> topNames) {
+    static Source of(String digest, FileSet set) {
+      return new Source(
+          digest,
+          set,
+          set.bytes(),
+          set.entries().stream()
+              .map(entry -> entry.path().split("/", 2)[0])
+              .collect(Collectors.toSet()));
+    }
+
+    static Source of(Stream<FileSet.Entry> entries) throws IOException {
+      FileSet set = FileSets.of(entries);
+      return of(FileSets.digest(FileSets.write(set)), set);
+    }
+  }
+
+  private final FileCache cache;
+  private final JobOutputs outputs;
+  private final Cache<List<?>, Source> known =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(ENTRIES_REMEMBERED)
+          .<List<?>, Source>weigher((_, source) -> 1 + source.set().entries().size())
+          .build();
+
+  InputFetcher(FileCache cache, JobOutputs outputs) {
+    this.cache = cache;
+    this.outputs = outputs;
+  }
+
+  /** It hands over each lease as it gets it, also if it then throws. */
+  List<FileSupply.Layer> fetch(
+      Runner.Launch launch,
+      UnixAccount owner,
+      FileLane lane,
+      Depot depot,
+      Consumer<FileCache.Lease> leases)
+      throws IOException {
+    List<Source> sources = sourcesOf(launch, lane, depot);
+    long bytes = sources.stream().mapToLong(Source::bytes).sum();
+    if (bytes > cache.limitBytes()) {
+      throw ApiException.invalid(
+          "they take %s, and its peer's --file-cache is %s"
+              .formatted(ByteSizes.format(bytes), ByteSizes.format(cache.limitBytes())));
+    }
+    List<FileSupply.Layer> layers = new ArrayList<>();
+    for (Source source : sources) {
+      FileCache.Lease lease = cache.take(lane, owner, source.digest(), source.set(), depot);
+      leases.accept(lease);
+      layers.add(new FileSupply.Layer(lease.tree(), source.set().entries().size(), source.bytes()));
+    }
+    return layers;
+  }
+
+  private List<Source> sourcesOf(Runner.Launch launch, FileLane lane, Depot depot)
+      throws IOException {
+    FileSpec files = requireNonNull(launch.process().files());
+    Map<String, Source> byDigest = new LinkedHashMap<>();
+    for (String digest : files.sets()) {
+      byDigest.put(
+          digest,
+          Loading.get(
+              known,
+              List.of(lane.identity(), digest),
+              () -> Source.of(digest, FileSets.read(depot.set(digest)))));
+    }
+    for (JobInput input : files.inputs()) {
+      List<Collected> tasks = outputs.find(lane, input, launch.acceptedAtMs());
+      Source source =
+          Loading.get(
+              known,
+              List.of(lane.identity(), input, FileSets.digest(tasks.toString().getBytes(UTF_8))),
+              () -> ofJob(input, tasks, depot));
+      byDigest.put(source.digest(), source);
+    }
+    List<Source> sources = List.copyOf(byDigest.values());
+    Set<String> seen = new HashSet<>();
+    boolean apart =
+        sources.size() == 1
+            || sources.stream().flatMap(source -> source.topNames().stream()).allMatch(seen::add);
+    return apart && sources.size() <= FileSupply.Fetch.MOST_LAYERS
+        ? sources
+        : List.of(
+            Loading.get(
+                known,
+                List.of(lane.identity(), Set.copyOf(byDigest.keySet())),
+                () ->
+                    Source.of(
+                        sources.stream().flatMap(source -> source.set().entries().stream()))));
+  }
+
+  private static Source ofJob(JobInput input, List<Collected> tasks, Depot depot)
+      throws IOException {
+    String folder = input.job().replaceAll("/|^\\.", "_");
+    var wanted = new Globs(List.of(requireNonNullElse(input.glob(), ".")));
+    return Source.of(
+        Stream.concat(
+            Stream.of(FileSet.Entry.folder(folder)),
+            Collected.entries(tasks, wanted, depot).map(entry -> entry.under(folder))));
+  }
+}

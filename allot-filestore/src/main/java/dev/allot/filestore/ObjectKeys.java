@@ -1,0 +1,47 @@
+package dev.allot.filestore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.allot.files.FileSets;
+
+/** Names a lane's objects. docs/internals/files.md describes each kind. */
+record ObjectKeys(long identity) {
+  static final String LANES = "lanes/";
+
+  String all() {
+    return LANES + identity + "/";
+  }
+
+  String sets() {
+    return all() + "sets/";
+  }
+
+  String set(String digest) {
+    return sets() + spread(digest);
+  }
+
+  String piece(String digest) {
+    return all() + "pieces/" + spread(digest);
+  }
+
+  String pins() {
+    return all() + "pins/";
+  }
+
+  String pins(String job) {
+    return pins() + FileSets.digest(job.getBytes(UTF_8)) + "/";
+  }
+
+  String usage() {
+    return all() + "usage";
+  }
+
+  String doomed() {
+    return all() + "doomed";
+  }
+
+  /** A folder of a file system should not hold millions. */
+  private static String spread(String digest) {
+    return digest.substring(0, 2) + "/" + digest;
+  }
+}

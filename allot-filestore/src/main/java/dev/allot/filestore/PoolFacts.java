@@ -1,0 +1,41 @@
+package dev.allot.filestore;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.Job;
+import dev.allot.api.Task;
+import dev.allot.api.TaskPage;
+import dev.allot.api.TaskQuery;
+import dev.allot.view.View;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What the file store asks of the pool. The calls block, and throw {@link ApiException}. */
+public interface PoolFacts {
+  /** Null while this peer is no member. */
+  @Nullable View view();
+
+  /** True of one peer, or for a moment of two. */
+  boolean sweeps();
+
+  long dateMs();
+
+  List<Job> jobs(String lane, String job);
+
+  TaskPage tasks(TaskQuery query, @Nullable String after);
+
+  /** Throws if a shard is out of reach. A task that finishes meanwhile may come twice. */
+  default void forEachTask(TaskQuery query, Consumer<Task> action) {
+    String after = null;
+    do {
+      TaskPage page = tasks(query, after);
+      if (page.unreachableShards() != null) {
+        throw new ApiException(
+            ApiError.Code.UNAVAILABLE, "shards " + page.unreachableShards() + " are out of reach");
+      }
+      page.tasks().forEach(action);
+      after = page.next();
+    } while (after != null);
+  }
+}

@@ -1,0 +1,80 @@
+package dev.allot.filestore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.ByteSizes;
+import dev.allot.lane.FileLane;
+import java.io.IOException;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Holds lanes to their quotas. A lane's use is what the {@link Sweeper} last counted, and what this
+ * peer has written since.
+ */
+final class Quotas {
+  private static final long FRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final class Use {
+    String counted = "";
+    long bytes;
+    long readAtNanos = System.nanoTime() - FRESH_NANOS;
+  }
+
+  private final ObjectStore store;
+  private final Map<Long, Use> byLane = new ConcurrentHashMap<>();
+
+  Quotas(ObjectStore store) {
+    this.store = store;
+  }
+
+  /** The random word tells a new count from an old one of the same size. */
+  static void publish(ObjectStore store, ObjectKeys keys, long bytes) throws IOException {
+    store.put(keys.usage(), (bytes + " " + UUID.randomUUID()).getBytes(UTF_8));
+  }
+
+  long usedBytes(FileLane lane) throws IOException {
+    Use use = useOf(lane);
+    synchronized (use) {
+      if (System.nanoTime() - use.readAtNanos >= FRESH_NANOS) {
+        byte[] stored = store.get(new ObjectKeys(lane.identity()).usage());
+        String counted = stored == null ? use.counted : new String(stored, UTF_8);
+        if (!counted.equals(use.counted)) {
+          use.bytes = Long.parseLong(counted.substring(0, counted.indexOf(' ')));
+          use.counted = counted;
+        }
+        use.readAtNanos = System.nanoTime();
+      }
+      return use.bytes;
+    }
+  }
+
+  void requireRoom(FileLane lane, long bytes) throws IOException {
+    long used = usedBytes(lane);
+    if (used + bytes > lane.quotaBytes()) {
+      throw new ApiException(
+          ApiError.Code.TOO_LARGE,
+          "lane %s keeps %s of files, and %s more would pass its file_quota of %s"
+              .formatted(
+                  lane.path(),
+                  ByteSizes.format(used),
+                  ByteSizes.format(bytes),
+                  ByteSizes.format(lane.quotaBytes())));
+    }
+  }
+
+  void add(FileLane lane, long bytes) {
+    Use use = useOf(lane);
+    synchronized (use) {
+      use.bytes += bytes;
+    }
+  }
+
+  private Use useOf(FileLane lane) {
+    return byLane.computeIfAbsent(lane.identity(), _ -> new Use());
+  }
+}

@@ -1,0 +1,138 @@
+package dev.allot.filestore;
+
+import com.google.common.primitives.Longs;
+import dev.allot.api.ApiException;
+import dev.allot.exec.staging.FileSupply;
+import dev.allot.files.Parallel;
+import dev.allot.lane.FileLane;
+import dev.allot.lane.Lane;
+import dev.allot.log.Log;
+import dev.allot.view.Charter;
+import dev.allot.view.View;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** One peer's duty: it counts each lane's files for the quotas, and now and then expires them. */
+final class Sweeper {
+  private static final String CLOCK = "clock/";
+  private static final long LONGEST_COUNT_PERIOD_MS = Duration.ofMinutes(1).toMillis();
+  private static final long LONGEST_SWEEP_PERIOD_MS = Duration.ofHours(1).toMillis();
+  private static final int PERIODS_PER_RETENTION = 10;
+
+  /** A large store is looked at more seldom. */
+  private static final int REST_PER_WORK = 4;
+
+  private final WatchedStore store;
+  private final PoolFacts pool;
+  private final JobOutputs outputs;
+  private final Log log;
+  private final Map<Long, Long> sweptAtMs = new HashMap<>();
+  private long countedAtMs = nowMs() - LONGEST_COUNT_PERIOD_MS;
+  private long restMs;
+
+  Sweeper(WatchedStore store, PoolFacts pool, JobOutputs outputs, Log log) {
+    this.store = store;
+    this.pool = pool;
+    this.outputs = outputs;
+    this.log = log;
+  }
+
+  /** Call it often, from one thread. */
+  void review() {
+    View view = pool.view();
+    if (view == null || !pool.sweeps()) {
+      return;
+    }
+    long periodMs = view.charter().retentionMs() / PERIODS_PER_RETENTION;
+    if (nowMs() - countedAtMs < Math.min(periodMs, Math.max(restMs, LONGEST_COUNT_PERIOD_MS))) {
+      return;
+    }
+    try {
+      long beganAtMs = nowMs();
+      visitAll(view, Math.min(periodMs, LONGEST_SWEEP_PERIOD_MS));
+      countedAtMs = nowMs();
+      restMs = REST_PER_WORK * (countedAtMs - beganAtMs);
+    } catch (FileSupply.Away _) {
+      // The store has logged that.
+    } catch (IOException | RuntimeException e) {
+      countedAtMs = nowMs();
+      log.sayRarely("sweep", "cannot count or expire files: " + e);
+    }
+  }
+
+  private void visitAll(View view, long sweepPeriodMs) throws IOException {
+    String self = HexFormat.of().toHexDigits(view.pool());
+    String owner = store.claim(self);
+    if (!owner.equals(self)) {
+      log.sayRarely(
+          "sweep",
+          "files are not counted or expired, as the file store belongs to the pool %s; if that is gone for good, put %s in the store's object `%s`"
+              .formatted(owner, self, WatchedStore.MARK));
+      return;
+    }
+    List<String> folders = store.folders(ObjectKeys.LANES);
+    if (folders.isEmpty()) {
+      return;
+    }
+    store.put(CLOCK + "now", new byte[1]);
+    long storeTimeMs =
+        store.list(CLOCK).stream().mapToLong(ObjectStore.Listed::writtenAtMs).max().orElseThrow();
+    Charter charter = view.charter();
+    Map<Long, Lane> lanes = new HashMap<>();
+    charter.lanes().all().forEach(lane -> lanes.put(lane.identity(), lane));
+    for (String folder : folders) {
+      Long identity = Longs.tryParse(folder);
+      if (identity != null) {
+        Lane lane = lanes.get(identity);
+        if (lane != null) {
+          visit(
+              FileLane.of(lane, charter.lanes(), charter.retentionMs()),
+              storeTimeMs,
+              sweepPeriodMs);
+        } else {
+          removeDead(new ObjectKeys(identity), storeTimeMs - charter.retentionMs());
+        }
+      }
+    }
+  }
+
+  private void visit(FileLane lane, long storeTimeMs, long sweepPeriodMs) throws IOException {
+    var keys = new ObjectKeys(lane.identity());
+    List<ObjectStore.Listed> objects = new ArrayList<>(store.list(keys.all()));
+    objects.removeIf(object -> object.key().equals(keys.usage()));
+    if (objects.removeIf(object -> object.key().equals(keys.doomed()))) {
+      // A sweep was cut short.
+      store.delete(keys.doomed());
+    }
+    Quotas.publish(store, keys, objects.stream().mapToLong(ObjectStore.Listed::bytes).sum());
+    Long atMs = sweptAtMs.get(lane.identity());
+    if (atMs != null && nowMs() - atMs < sweepPeriodMs) {
+      return;
+    }
+    try {
+      new LaneSweep(store, pool, lane, storeTimeMs).run(objects, outputs);
+      sweptAtMs.put(lane.identity(), nowMs());
+    } catch (IOException | ApiException e) {
+      log.sayRarely(
+          "sweep", "files of lane " + lane.path() + " cannot expire for now: " + e.getMessage());
+    }
+  }
+
+  /** A lane dies only after its last result. One with newer files may be too new for this view. */
+  private void removeDead(ObjectKeys keys, long beforeMs) throws IOException {
+    List<ObjectStore.Listed> objects = store.list(keys.all());
+    if (objects.stream().allMatch(object -> object.writtenAtMs() < beforeMs)) {
+      Parallel.forEach(objects, object -> store.delete(object.key()));
+    }
+  }
+
+  private static long nowMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+}

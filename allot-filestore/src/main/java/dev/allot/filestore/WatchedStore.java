@@ -1,0 +1,177 @@
+package dev.allot.filestore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.allot.exec.staging.FileSupply;
+import dev.allot.log.Log;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.FileSystemException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows whether the store serves this peer. It is away from a failed call until a probe has worked,
+ * and while no call gets an answer. Calls then fail at once. A healthy, idle store is never asked.
+ */
+final class WatchedStore implements ObjectStore {
+  /** Names the pool whose store it is. A folder without it is the wrong one, or is not mounted. */
+  static final String MARK = "pool";
+
+  private static final String PROBE = "probe";
+  private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long SILENT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final ObjectStore store;
+  private final Log log;
+  private final AtomicInteger calls = new AtomicInteger();
+  private volatile long heardAtNanos;
+  private volatile @Nullable String failure;
+  private volatile long probeAtNanos;
+  private volatile boolean marked;
+
+  private interface Call<T extends @Nullable Object> {
+    T make() throws IOException;
+  }
+
+  WatchedStore(ObjectStore store, Log log) {
+    this.store = store;
+    this.log = log;
+  }
+
+  /** Null while it serves. */
+  @Nullable String trouble() {
+    return failure == null && quietNanos() > SILENT_NANOS ? "it does not answer" : failure;
+  }
+
+  private long quietNanos() {
+    return calls.get() == 0 ? 0 : System.nanoTime() - heardAtNanos;
+  }
+
+  /** Call it often, from one thread. A small probe also tells a slow store from a silent one. */
+  void review() {
+    if (failure != null ? System.nanoTime() - probeAtNanos < 0 : quietNanos() < QUIET_NANOS) {
+      return;
+    }
+    try {
+      watched(
+          () -> {
+            findMark();
+            store.put(PROBE, new byte[1]);
+            return true;
+          });
+      if (failure != null) {
+        log.sayRarely("file store back", "the file store serves again");
+      }
+      failure = null;
+    } catch (IOException _) {
+      // It is noted, and the next probe is due.
+    }
+  }
+
+  /** Returns the pool that the store belongs to, which is this one if it had none. */
+  String claim(String pool) throws IOException {
+    return watched(
+        () -> {
+          byte[] owner = store.get(MARK);
+          if (owner == null && !marked) {
+            store.put(MARK, pool.getBytes(UTF_8));
+          } else if (owner == null) {
+            findMark();
+          }
+          marked = true;
+          return owner == null ? pool : new String(owner, UTF_8).strip();
+        });
+  }
+
+  /** Throws unless this is the pool's store, so that an object which it lacks is really gone. */
+  void confirm() throws IOException {
+    call(this::findMark);
+  }
+
+  private boolean findMark() throws IOException {
+    if (store.get(MARK) == null) {
+      throw new IOException(
+          "it lacks the object `"
+              + MARK
+              + "`, so it is new, not mounted, or not the one that the other peers have");
+    }
+    marked = true;
+    return true;
+  }
+
+  private <T extends @Nullable Object> T call(Call<T> call) throws IOException {
+    String cause = trouble();
+    if (cause != null) {
+      throw new FileSupply.Away(cause);
+    }
+    return watched(call);
+  }
+
+  private <T extends @Nullable Object> T watched(Call<T> call) throws IOException {
+    if (calls.get() == 0) {
+      heardAtNanos = System.nanoTime();
+    }
+    calls.incrementAndGet();
+    try {
+      T answer = call.make();
+      heardAtNanos = System.nanoTime();
+      return answer;
+    } catch (IOException | RuntimeException e) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw new InterruptedIOException("interrupted");
+      }
+      // The message of a file system's exception is often only a path.
+      String cause =
+          e instanceof FileSystemException ? e.toString() : String.valueOf(e.getMessage());
+      probeAtNanos = System.nanoTime() + QUIET_NANOS;
+      failure = cause;
+      var away = new FileSupply.Away(cause);
+      log.sayRarely("file store", String.valueOf(away.getMessage()));
+      throw away;
+    } finally {
+      calls.decrementAndGet();
+    }
+  }
+
+  @Override
+  public void put(String key, byte[] bytes) throws IOException {
+    call(
+        () -> {
+          store.put(key, bytes);
+          return true;
+        });
+  }
+
+  @Override
+  public byte @Nullable [] get(String key) throws IOException {
+    return call(() -> Optional.ofNullable(store.get(key))).orElse(null);
+  }
+
+  @Override
+  public boolean has(String key) throws IOException {
+    return call(() -> store.has(key));
+  }
+
+  @Override
+  public void delete(String key) throws IOException {
+    call(
+        () -> {
+          store.delete(key);
+          return true;
+        });
+  }
+
+  @Override
+  public List<Listed> list(String prefix) throws IOException {
+    return call(() -> store.list(prefix));
+  }
+
+  @Override
+  public List<String> folders(String prefix) throws IOException {
+    return call(() -> store.folders(prefix));
+  }
+}

@@ -1,0 +1,83 @@
+package dev.allot.spec;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.FileRules;
+import dev.allot.api.Globs;
+import dev.allot.api.JobInput;
+import dev.allot.api.TaskRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a task takes from the file store and gives to it. {@link TaskRequest} describes the
+ * components.
+ */
+public record FileSpec(
+    @Nullable List<String> send,
+    @Nullable List<String> collect,
+    @Nullable List<JobInput> inputFrom) {
+  private static final int MAX_OF_EACH = 100;
+
+  /** Null for a task that does not need the store. */
+  public static @Nullable FileSpec of(TaskRequest task) {
+    var files = new FileSpec(task.send(), task.collect(), task.inputFrom());
+    return files.sets().isEmpty() && files.globs().isEmpty() && files.inputs().isEmpty()
+        ? null
+        : files;
+  }
+
+  public List<String> sets() {
+    return requireNonNullElse(send, List.of());
+  }
+
+  public List<String> globs() {
+    return requireNonNullElse(collect, List.of());
+  }
+
+  public List<JobInput> inputs() {
+    return requireNonNullElse(inputFrom, List.of());
+  }
+
+  /** One for each thing that it names. They are part of a stored {@link TaskDigest}. */
+  public List<String> words() {
+    List<String> words = new ArrayList<>();
+    sets().forEach(set -> words.add("send=" + set));
+    globs().forEach(glob -> words.add("collect=" + glob));
+    inputs()
+        .forEach(
+            input ->
+                words.add("input_from=" + input.job() + "\0" + input.glob() + "\0" + input.item()));
+    return words;
+  }
+
+  /** The cause, starting with the field, or null if it is valid. */
+  public @Nullable String problem(TaskRequest task, Predicate<String> isJobName) {
+    if (task.sleepMs() != null) {
+      return "sleep_ms: a sleep has no folder, so it cannot have send, collect or input_from";
+    }
+    if (sets().size() > MAX_OF_EACH || !sets().stream().allMatch(FileRules::isDigest)) {
+      return "send: at most "
+          + MAX_OF_EACH
+          + " sets of files, each by the digest that storing it gave";
+    }
+    if (globs().size() > MAX_OF_EACH || !globs().stream().allMatch(Globs::isValid)) {
+      return "collect: at most "
+          + MAX_OF_EACH
+          + " globs, which are relative and have no .. in them";
+    }
+
+    Predicate<JobInput> valid =
+        input ->
+            input != null
+                && isJobName.test(input.job())
+                && (input.glob() == null || Globs.isValid(input.glob()));
+    return inputs().size() <= MAX_OF_EACH && inputs().stream().allMatch(valid)
+        ? null
+        : "input_from: at most "
+            + MAX_OF_EACH
+            + ", each with a job's name, and with no .. or leading / in its glob";
+  }
+}

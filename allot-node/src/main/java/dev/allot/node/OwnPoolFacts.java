@@ -1,0 +1,51 @@
+package dev.allot.node;
+
+import dev.allot.api.ApiException;
+import dev.allot.api.Job;
+import dev.allot.api.Reply;
+import dev.allot.api.TaskPage;
+import dev.allot.api.TaskQuery;
+import dev.allot.filestore.PoolFacts;
+import dev.allot.gateway.PoolApi;
+import dev.allot.node.http.PoolCalls;
+import dev.allot.view.View;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the file store's questions through this peer's own gateway. */
+record OwnPoolFacts(PeerSnapshot snapshot, PoolCalls pool) implements PoolFacts {
+  @Override
+  public @Nullable View view() {
+    return snapshot.view();
+  }
+
+  @Override
+  public boolean sweeps() {
+    return snapshot.ownsFirstShard();
+  }
+
+  @Override
+  public long dateMs() {
+    return this.<Long>await(PoolApi::date);
+  }
+
+  @Override
+  public List<Job> jobs(String lane, String job) {
+    return await((api, reply) -> api.jobs(lane, job, reply));
+  }
+
+  @Override
+  public TaskPage tasks(TaskQuery query, @Nullable String after) {
+    return await((api, reply) -> api.tasks(query, after, TaskQuery.MAX_LIMIT, reply));
+  }
+
+  private <T> T await(BiConsumer<PoolApi, Reply<T>> call) {
+    try {
+      return pool.call(call).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof ApiException refusal ? refusal : e;
+    }
+  }
+}

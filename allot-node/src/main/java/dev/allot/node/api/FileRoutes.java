@@ -1,0 +1,208 @@
+package dev.allot.node.api;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.FileRules;
+import dev.allot.api.JobInput;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.files.Parallel;
+import dev.allot.filestore.LaneDepot;
+import dev.allot.filestore.PeerFiles;
+import dev.allot.lane.FileLane;
+import dev.allot.node.http.Access;
+import dev.allot.node.http.ApiRequest;
+import dev.allot.node.http.ApiResponse;
+import dev.allot.node.http.Route;
+import dev.allot.node.loop.Threads;
+import dev.allot.spec.FileSpec;
+import dev.allot.task.TaskRules;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Storing and reading files. The protocol loop only judges the token, and sees none of their bytes.
+ */
+public final class FileRoutes {
+  private static final int THREADS = 32;
+  private static final String BYTES = "application/octet-stream";
+
+  private record Missing(List<String> missing) {}
+
+  private interface Work<T> {
+    T in(PeerFiles files, FileLane lane) throws IOException;
+  }
+
+  private interface Call {
+    ApiResponse answer(LaneDepot depot, String digest) throws IOException;
+  }
+
+  private final @Nullable PeerFiles files;
+  private final Executor threads = Threads.onDemand("files", THREADS);
+
+  /** With no store, every call is refused. */
+  public FileRoutes(@Nullable PeerFiles files) {
+    this.files = files;
+  }
+
+  List<Route> routes() {
+    return Stream.of(
+            Route.get(
+                "/v1/files",
+                Access.TEAM,
+                in ->
+                    inLane(
+                        in,
+                        laneOf(in),
+                        false,
+                        (store, lane) -> ApiResponse.json(store.depot(lane).usage()))),
+            Route.put(
+                "/v1/files/sets/{digest}",
+                Access.TEAM,
+                in -> call(in, true, (depot, digest) -> missing(depot.putSet(digest, in.body())))),
+            Route.get(
+                "/v1/files/sets/{digest}",
+                Access.TEAM,
+                in -> call(in, false, (depot, digest) -> bytes(depot.set(digest)))),
+            Route.put(
+                "/v1/files/pieces/{digest}",
+                Access.TEAM,
+                in ->
+                    call(
+                        in,
+                        true,
+                        (depot, digest) -> {
+                          depot.putPiece(digest, in.body());
+                          return ApiResponse.json(Map.of());
+                        })),
+            Route.get(
+                "/v1/files/pieces/{digest}",
+                Access.TEAM,
+                in -> call(in, false, (depot, digest) -> bytes(depot.piece(digest)))))
+        .map(route -> route.withQuery("lane"))
+        .toList();
+  }
+
+  private static ApiResponse missing(List<String> pieces) {
+    return ApiResponse.json(HttpResponseStatus.OK.code(), new Missing(pieces), pieces.size());
+  }
+
+  private static ApiResponse bytes(byte[] body) {
+    return new ApiResponse(HttpResponseStatus.OK.code(), BYTES, () -> body, 1, Map.of());
+  }
+
+  private static String laneOf(ApiRequest request) {
+    return ApiRequest.required(request.query("lane"), "lane");
+  }
+
+  private CompletableFuture<ApiResponse> call(ApiRequest request, boolean write, Call call) {
+    String digest = request.path("digest");
+    if (!FileRules.isDigest(digest)) {
+      throw ApiException.invalid("digest: must be a SHA-256, as 64 small hex digits");
+    }
+    return inLane(
+        request, laneOf(request), write, (store, lane) -> call.answer(store.depot(lane), digest));
+  }
+
+  /**
+   * A task waits for the jobs whose files it takes, and one that follows an item takes that item's.
+   */
+  static TaskRequest withWaits(TaskRequest task) {
+    List<JobInput> inputs = task.inputFrom();
+    if (inputs == null || TaskRules.problem(task) != null) {
+      return task;
+    }
+    Stream<String> implied =
+        inputs.stream()
+            .map(JobInput::job)
+            .distinct()
+            .filter(job -> !task.awaitedJobs().contains(job));
+    List<String> after =
+        Stream.concat(Stream.ofNullable(task.after()).flatMap(List::stream), implied).toList();
+    Long item = Task.itemOf(task.job(), task.key(), task.position());
+    return task.toBuilder()
+        .after(after.isEmpty() ? task.after() : after)
+        .inputFrom(
+            inputs.stream()
+                .map(
+                    input ->
+                        input.item() == null && input.job().equals(task.afterEach())
+                            ? new JobInput(input.job(), input.glob(), item)
+                            : input)
+                .toList())
+        .build();
+  }
+
+  /** Fails unless the store has all that these tasks are to be given. */
+  CompletableFuture<?> requireStored(ApiRequest request, List<TaskRequest> tasks) {
+    Map<String, List<FileSpec>> byLane = new TreeMap<>();
+    for (int i = 0; i < tasks.size(); i++) {
+      FileSpec spec = FileSpec.of(tasks.get(i));
+      if (spec != null) {
+        String problem = TaskRules.problem(tasks.get(i));
+        if (problem != null) {
+          throw ApiException.invalid("tasks[" + i + "]." + problem);
+        }
+        byLane.computeIfAbsent(tasks.get(i).lane(), _ -> new ArrayList<>()).add(spec);
+      }
+    }
+    return CompletableFuture.allOf(
+        byLane.entrySet().stream()
+            .map(
+                each ->
+                    inLane(
+                        request,
+                        each.getKey(),
+                        true,
+                        (store, lane) -> requireStored(store, lane, each.getValue())))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private static boolean requireStored(PeerFiles store, FileLane lane, List<FileSpec> specs)
+      throws IOException {
+    try {
+      Parallel.forEach(
+          specs.stream().flatMap(spec -> spec.sets().stream()).distinct().toList(),
+          store.depot(lane)::requireWhole);
+    } catch (ApiException e) {
+      throw ApiException.invalid("send: " + e.getMessage());
+    }
+    Parallel.forEach(
+        specs.stream()
+            .flatMap(spec -> spec.inputs().stream())
+            .map(JobInput::job)
+            .distinct()
+            .toList(),
+        job -> store.requireOutputs(lane, job));
+    return true;
+  }
+
+  private <T> CompletableFuture<T> inLane(
+      ApiRequest request, String path, boolean write, Work<T> work) {
+    PeerFiles store = files;
+    if (store == null) {
+      throw ApiException.invalid(
+          "files cannot be sent or collected, as this peer has no file store; start every peer with --file-store");
+    }
+    return request
+        .pool()
+        .<FileLane>call((api, reply) -> api.fileLane(path, write, reply))
+        .thenApplyAsync(
+            lane -> {
+              try {
+                return work.in(store, lane);
+              } catch (IOException e) {
+                throw new ApiException(ApiError.Code.UNAVAILABLE, String.valueOf(e.getMessage()));
+              }
+            },
+            threads);
+  }
+}

@@ -1,0 +1,296 @@
+"""One lane's files in the pool's file store."""
+
+import hashlib
+import json
+import os
+import stat
+import threading
+from collections import Counter
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TYPE_CHECKING, TypeVar
+from urllib.parse import urlencode
+
+from allot._peer import Request
+from allot._transport import Transport
+from allot.model import AllotError, Job, Json, State, Task
+
+if TYPE_CHECKING:
+    from allot.client import Client
+
+_T = TypeVar("_T")
+_R = TypeVar("_R")
+
+_PIECE_BYTES = 4 << 20
+_AT_ONCE = 8
+# For a slow store or a slow line. A dead peer is noticed much sooner.
+_HOLD_S = 300.0
+
+
+@dataclass(frozen=True)
+class _Piece:
+    source: Path | memoryview
+    offset: int
+    size: int
+
+    def read(self) -> bytes:
+        if isinstance(self.source, memoryview):
+            return bytes(self.source[self.offset : self.offset + self.size])
+        with self.source.open("rb") as file:
+            file.seek(self.offset)
+            data = file.read(self.size)
+        if len(data) < self.size:
+            raise self.changed()
+        return data
+
+    def changed(self) -> AllotError:
+        return AllotError("invalid", f"{self.source} changed while it was being stored")
+
+
+class LaneFiles:
+    """Get one from `Client.files`."""
+
+    def __init__(self, client: "Client", transport: Transport, lane: str) -> None:
+        self._client = client
+        self._transport = transport
+        self._lane = lane
+
+    def send(self, *paths: str | os.PathLike[str]) -> str:
+        """Stores files and folders, and returns the digest to put in a task's `send`.
+
+        Only what the lane lacks is uploaded. Each keeps its relative path, or its last name if it
+        is absolute or goes up.
+        """
+        found: dict[str, Path] = {}
+        for path in map(Path, paths):
+            name = Path(os.path.normpath(path))
+            if name.is_absolute() or name.parts[:1] == ("..",):
+                name = Path(Path(os.path.normpath(path.absolute())).name)
+            real = path.resolve(strict=True)
+            if not real.name or not (real.is_file() or real.is_dir()):
+                raise AllotError("invalid", f"{path} is not a file or folder that can be sent")
+            if found.setdefault(name.as_posix(), real) != real:
+                raise AllotError("invalid", f"{name}: two different files would have this name")
+        return self.send_as(found)
+
+    def send_as(self, contents: Mapping[str, Path | bytes]) -> str:
+        """As `send`, under names of your choice. Bytes stand for a file that holds them."""
+        entries: dict[str, Json] = {}
+        pieces: dict[str, list[_Piece]] = {}
+        for name, content in contents.items():
+            for entry, source in _walk(name, content):
+                entries[entry["path"]] = entry
+                size = entry.get("size", 0)
+                pieces[entry["path"]] = [
+                    _Piece(source, at, min(_PIECE_BYTES, size - at))
+                    for at in range(0, size, _PIECE_BYTES)
+                ]
+        placed = [(path, piece) for path in pieces for piece in pieces[path]]
+        digests = _in_parallel(lambda each: _digest(each[1].read()), placed)
+        by_digest = {}
+        for (path, piece), digest in zip(placed, digests, strict=True):
+            entries[path]["pieces"].append(digest)
+            by_digest[digest] = piece
+        listing = {"entries": [entries[path] for path in sorted(entries)]}
+        return self._store(json.dumps(listing, separators=(",", ":")).encode(), by_digest)
+
+    def get(self, digest: str, folder: str | os.PathLike[str]) -> list[Path]:
+        """Fetches one set, such as a result's `files`, and returns the paths of its files."""
+        return self._unpack(self._entries(digest), Path(folder))
+
+    def read(self, digest: str, path: str) -> bytes:
+        """The content of one file of a set."""
+        for entry in self._entries(digest):
+            if entry["path"] == path and "size" in entry:
+                pieces = entry.get("pieces", [])
+                return b"".join(_in_parallel(lambda each: self._fetch("pieces", each), pieces))
+        raise AllotError("not_found", f"the set {digest} has no file {path!r}")
+
+    def get_job(self, job: str, folder: str | os.PathLike[str]) -> list[Path]:
+        """Fetches what a job's finished tasks have collected.
+
+        Each task has a folder that is named by its item, or else by its id. A rerun stands in for
+        the tasks that it repeats.
+        """
+        tasks, expired = self._finished(job)
+        labels = [task.id if task.item is None else str(task.item) for task in tasks]
+        uses = Counter(labels)
+        sets = [
+            (label if uses[label] == 1 else task.id, task.result.files)
+            for task, label in zip(tasks, labels, strict=True)
+            if task.result and task.result.files
+        ]
+        listed = _in_parallel(lambda each: self._entries(each[1]), sets)
+        entries = [
+            entry | {"path": f"{label}/{entry['path']}"}
+            for (label, _), of_task in zip(sets, listed, strict=True)
+            for entry in of_task
+        ]
+        files = self._unpack(entries, Path(folder))
+        if expired:
+            cause = f"the results of {expired} of the job's tasks have expired"
+            raise AllotError("not_found", f"{cause}, so only the others' files were fetched")
+        return files
+
+    def usage(self) -> Json:
+        """The lane's `used_bytes` and `quota_bytes`."""
+        return self._call("GET", "")
+
+    def _finished(self, name: str) -> tuple[list[Task], int]:
+        """With the count of those whose results have expired."""
+        job = self._job(name)
+        if job is None:
+            raise AllotError("not_found", f"lane {self._lane} has no job {name}")
+        tasks: list[Task] = []
+        expired = 0
+        while job is not None:
+            rerun = self._job(job.rerun) if job.rerun else None
+            states: list[State] = ["succeeded"] if rerun else ["succeeded", "failed", "cancelled"]
+            listed = self._client.tasks(self._lane, job=job.job, state=states)
+            found = {task.id: task for task in listed}
+            expired += max(0, sum(getattr(job, state) for state in states) - len(found))
+            tasks += found.values()
+            job = rerun
+        return tasks, expired
+
+    def _job(self, name: str) -> Job | None:
+        jobs = self._client.jobs(self._lane, name)
+        return next((job for job in jobs if job.lane == self._lane), None)
+
+    def _store(self, listing: bytes, pieces: Mapping[str, _Piece]) -> str:
+        def put(digest: str) -> None:
+            data = pieces[digest].read()
+            try:
+                self._call("PUT", f"/pieces/{digest}", data)
+            except AllotError:
+                if _digest(data) != digest:
+                    raise pieces[digest].changed() from None
+                raise
+
+        digest = _digest(listing)
+        _in_parallel(put, self._call("PUT", f"/sets/{digest}", listing)["missing"])
+        return digest
+
+    def _entries(self, digest: str) -> list[Json]:
+        entries: list[Json] = json.loads(self._fetch("sets", digest))["entries"]
+        for entry in entries:
+            if not _stays_inside(entry["path"], entry.get("link") or "."):
+                raise AllotError("invalid", f"{entry['path']!r} may lead out of the folder")
+        return entries
+
+    def _unpack(self, entries: Sequence[Json], root: Path) -> list[Path]:
+        """Files are replaced only once all have arrived, and no link is followed."""
+        _make_folders(entries, root)
+        drafts = {
+            (root / entry["path"]).with_name(f".allot-{_digest(entry['path'].encode())}"): entry
+            for entry in entries
+            if "size" in entry
+        }
+
+        def write(piece: tuple[Path, int, str]) -> None:
+            draft, index, digest = piece
+            with draft.open("r+b") as file:
+                file.seek(index * _PIECE_BYTES)
+                file.write(self._fetch("pieces", digest))
+
+        try:
+            pieces = []
+            for draft, entry in drafts.items():
+                draft.unlink(missing_ok=True)
+                draft.touch(0o777 if entry.get("executable") else 0o666, exist_ok=False)
+                pieces += [(draft, *each) for each in enumerate(entry.get("pieces", []))]
+            _in_parallel(write, pieces)
+            files = [draft.replace(root / entry["path"]) for draft, entry in drafts.items()]
+        finally:
+            for draft in drafts:
+                draft.unlink(missing_ok=True)
+        for entry in entries:
+            if "link" in entry:
+                (root / entry["path"]).unlink(missing_ok=True)
+                (root / entry["path"]).symlink_to(entry["link"])
+        return files
+
+    def _fetch(self, kind: str, digest: str) -> bytes:
+        data: bytes = self._call("GET", f"/{kind}/{digest}")["bytes"]
+        if _digest(data) != digest:
+            raise AllotError("unavailable", "a file was damaged on its way from the pool")
+        return data
+
+    def _call(self, method: str, path: str, body: bytes | None = None) -> Json:
+        target = f"/v1/files{path}?{urlencode({'lane': self._lane})}"
+        return self._transport.send(Request(method, target, body, _HOLD_S, harmless_if_late=True))
+
+
+def _walk(name: str, content: Path | bytes) -> Iterator[tuple[Json, Path | memoryview]]:
+    """Pipes, sockets and devices have no content, and are left out."""
+    if isinstance(content, bytes):
+        yield {"path": name, "size": len(content), "pieces": []}, memoryview(content)
+        return
+    status = content.lstat()
+    if stat.S_ISLNK(status.st_mode):
+        yield {"path": name, "link": content.readlink().as_posix()}, content
+    elif stat.S_ISREG(status.st_mode):
+        mode = {"executable": True} if status.st_mode & stat.S_IXUSR else {}
+        yield {"path": name, "size": status.st_size, **mode, "pieces": []}, content
+    elif stat.S_ISDIR(status.st_mode):
+        if name != ".":
+            yield {"path": name}, content
+        for child in content.iterdir():
+            yield from _walk(child.name if name == "." else f"{name}/{child.name}", child)
+
+
+def _stays_inside(path: str, link: str) -> bool:
+    """A link may go up only at its start, as a `..` after another link could lead anywhere."""
+    names, steps = Path(path).parts, Path(link).parts
+    ups = steps.count("..")
+    is_relative = not Path(path).anchor and not Path(link).anchor
+    return is_relative and ".." not in names and ups < len(names) and ".." not in steps[ups:]
+
+
+def _make_folders(entries: Sequence[Json], root: Path) -> None:
+    root.mkdir(parents=True, exist_ok=True)
+    names = {parent for entry in entries for parent in Path(entry["path"]).parents[:-1]}
+    names |= {Path(entry["path"]) for entry in entries if not entry.keys() & {"size", "link"}}
+    for folder in sorted(root / name for name in names):
+        if folder.is_symlink():
+            raise FileExistsError(f"{folder} is a link, and a folder must go there")
+        folder.mkdir(exist_ok=True)
+
+
+def _digest(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()
+
+
+def _in_parallel(function: Callable[[_T], _R], items: Sequence[_T]) -> list[_R]:
+    """A ThreadPoolExecutor takes no work once the main thread has ended, but an Executor's may."""
+    results: dict[int, _R] = {}
+    failures: list[BaseException] = []
+    left = list(enumerate(items))[::-1]
+    lock = threading.Lock()
+
+    def work() -> None:
+        try:
+            while not failures:
+                with lock:
+                    if not left:
+                        return
+                    index, item = left.pop()
+                results[index] = function(item)
+        except BaseException as failure:
+            failures.append(failure)
+
+    helpers = []
+    for _ in range(1, min(_AT_ONCE, len(items))):
+        helper = threading.Thread(target=work, name="allot-files", daemon=True)
+        try:
+            helper.start()
+        except RuntimeError:
+            break
+        helpers.append(helper)
+    work()
+    for helper in helpers:
+        helper.join()
+    if failures:
+        raise failures[0]
+    return [results[index] for index in range(len(items))]

@@ -1,0 +1,124 @@
+"""Files that travel with tasks, through the command line and the client, on real peers."""
+
+import os
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from allot import AllotError, Client, Result, TaskRequest
+from tests.local_pool import LAUNCHER, PoolTestCase
+
+
+class FilesTest(PoolTestCase):
+    lanes = "lanes: {batch: {weight: 1}, small: {weight: 1, file_quota: 1M}}"
+
+    def setUp(self) -> None:
+        super().setUp()
+        folder = tempfile.TemporaryDirectory()
+        self.addCleanup(folder.cleanup)
+        self.here = Path(folder.name)
+        self.files = self.client.files("batch")
+
+    def cli(self, words: str, *more: str) -> None:
+        env = os.environ | {"ALLOT_URL": ",".join(self.urls), "ALLOT_TOKEN": self.token}
+        command = [str(LAUNCHER), *words.split(), *more]
+        done = subprocess.run(command, env=env, cwd=self.here, capture_output=True, check=False)
+        self.assertEqual(done.returncode, 0, done.stderr)
+
+    def shell(self, script: str, lane: str = "batch", **fields: Any) -> Result:
+        result = self.client.run(TaskRequest(lane, ["sh", "-ec", script], **fields)).result
+        assert result is not None
+        return result
+
+    def until(self, holds: Callable[[], object]) -> None:
+        deadline = time.monotonic() + 60
+        while not holds():
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.05)
+
+    def test_stages_pass_files_on_and_job_get_fetches_them(self) -> None:
+        for item in range(3):
+            (self.here / f"ín{item}").write_text(f"{item}\n")
+        submit = "submit --lane batch --collect out* --job"
+        self.cli(f"{submit} map --array 0-2 --send ín{{}} -- sh -c", "cp ín{} out; touch out.log")
+        each = "--array 0-2 --after-each map --input-from map"
+        self.cli(f"{submit} twice {each} -- sh -c", "cat map/*/out map/*/out > out")
+        inputs = "--input-from twice --input-from map:*.log"
+        self.cli(f"{submit} sum --wait {inputs} -- sh -c", "(cat twice/*/*; ls map/1) > out")
+        self.cli("job get sum got")
+        [got] = self.here.glob("got/*/out")
+        self.assertEqual(got.read_text().split(), [*"001122", "out.log"])
+
+    def test_one_tasks_changes_never_reach_another(self) -> None:
+        for count in 1, 20:
+            sent = self.files.send_as({f"src/{n}": b"%d\n" % n for n in range(count)})
+            for _ in range(8):
+                script = "cat src/0; ls; echo more >> src/0; chmod 600 src/0; mv src moved"
+                result = self.shell(script, send=[sent], collect=["moved/0"], near="one")
+                self.assertEqual((result.output, result.stderr), ("0\nsrc\n", ""))
+                self.assertEqual(self.files.read(str(result.files), "moved/0"), b"0\nmore\n")
+        self.assertEqual(self.shell("ls -A", near="one").output, "")
+
+    def test_only_the_attempt_that_counts_publishes(self) -> None:
+        script = "touch $ALLOT_ATTEMPT; test $ALLOT_ATTEMPT = 2"
+        self.shell(script, collect=["*"], retries=1, job="again", key="again:4")
+        self.assertEqual(self.files.get_job("again", self.here), [self.here / "4/2"])
+
+    def test_a_rerun_stands_in_for_the_tasks_that_it_repeats(self) -> None:
+        script = "echo $ALLOT_TASK_KEY > out; test $ALLOT_TASK_KEY != mend:1"
+        self.client.submit(
+            TaskRequest("batch", script=script, collect=["out"], job="mend", key=f"mend:{n}")
+            for n in range(2)
+        )
+        self.client.wait_for_job("batch", "mend")
+        self.client.rerun_job("batch", "mend", name="mended")
+        result = self.shell("cut -d: -f1 mend/0/out mend/1/out", input_from=["mend"])
+        self.assertEqual(result.output, "mend\nmended\n", result)
+        self.files.get_job("mend", self.here)
+        self.assertIn("mended", (self.here / "1/out").read_text())
+
+    def test_a_task_whose_files_cannot_be_stored_fails(self) -> None:
+        for script, cause in ("ln -s /elsewhere o", "lead out"), ("seq 500000 > o", "file_quota"):
+            result = self.shell(script, "small", collect=["o"])
+            self.assertEqual((result.exit_code, result.files), (126, None))
+            self.assertIn(cause, str(result.reason))
+
+    def test_a_lane_has_only_its_own_files(self) -> None:
+        sent = self.files.send_as({"secret": b"text"})
+        team = Client(self.urls, self.client.create_token("team", "small"))
+        reader = Client(self.urls, self.client.create_token("reader", "batch", read_only=True))
+        self.assertEqual(reader.files("batch").read(sent, "secret"), b"text")
+        with self.assertRaisesRegex(AllotError, "read-only"):
+            reader.files("batch").send_as({"a": b"b"})
+        with self.assertRaisesRegex(AllotError, "this token is for lane small"):
+            team.files("batch").read(sent, "secret")
+        with self.assertRaisesRegex(AllotError, "send: lane small has no set"):
+            team.submit([TaskRequest("small", ["true"], send=[sent])])
+
+    def test_while_the_store_is_away_only_the_tasks_that_need_it_wait(self) -> None:
+        sent = self.files.send_as({"in": b"waited"})
+        held: dict[str, Any] = {"job": "outage", "hold": True, "time_limit_ms": 2000}
+        reads, writes = (
+            str(each.id)
+            for each in self.client.submit(
+                [
+                    TaskRequest("batch", ["cat", "in"], send=[sent], **held),
+                    TaskRequest("batch", script="date > out", collect=["out"], **held),
+                ]
+            )
+        )
+        store = self.folder / "allot/pool/file-store"
+        away = store.rename(store.with_name("away"))
+        try:
+            self.client.release_job("batch", "outage")
+            self.until(lambda: self.client.why(reads).cause == "file_store")
+            self.until(lambda: self.client.why(writes).cause == "file_store")
+            self.assertEqual(self.shell("sleep 2; echo plain").output, "plain\n")
+        finally:
+            away.rename(store)
+        self.assertEqual(self.client.output(reads), b"waited")
+        written = self.client.wait(writes)
+        self.assertEqual((written.state, written.attempts), ("succeeded", 1), written)
