@@ -146,7 +146,11 @@ class LaneFiles:
         expired = 0
         while job is not None:
             rerun = self._job(job.rerun) if job.rerun else None
-            states: list[State] = ["succeeded"] if rerun else ["succeeded", "failed", "cancelled"]
+            states: list[State] = ["succeeded"]
+            if not job.rerun:
+                states += "failed", "cancelled"
+            elif not rerun:
+                expired += job.failed + job.cancelled + job.lost - job.skipped
             listed = self._client.tasks(self._lane, job=job.job, state=states)
             found = {task.id: task for task in listed}
             expired += max(0, sum(getattr(job, state) for state in states) - len(found))

@@ -74,11 +74,11 @@ class FilesTest(PoolTestCase):
             for n in range(2)
         )
         self.client.wait_for_job("batch", "mend")
-        self.client.rerun_job("batch", "mend", name="mended")
+        self.client.rerun_job("batch", "mend")
         result = self.shell("cut -d: -f1 mend/0/out mend/1/out", input_from=["mend"])
-        self.assertEqual(result.output, "mend\nmended\n", result)
+        self.assertEqual(result.output, "mend\nmend.rerun-1\n", result)
         self.files.get_job("mend", self.here)
-        self.assertIn("mended", (self.here / "1/out").read_text())
+        self.assertIn("mend.rerun-1", (self.here / "1/out").read_text())
 
     def test_a_task_whose_files_cannot_be_stored_fails(self) -> None:
         for script, cause in ("ln -s /elsewhere o", "lead out"), ("seq 500000 > o", "file_quota"):

@@ -75,9 +75,9 @@ public final class LaneFiles {
       throw new ApiException(ApiError.Code.NOT_FOUND, "lane " + lane + " has no job " + job);
     }
     Set<Collected> tasks = new LinkedHashSet<>();
-    long expired = 0;
+    long expired = chain.getLast().rerun() == null ? 0 : chain.getLast().unsuccessful();
     for (Job each : chain) {
-      boolean last = each.equals(chain.getLast());
+      boolean last = each.rerun() == null;
       var states =
           last
               ? Set.of(Task.State.SUCCEEDED, Task.State.FAILED, Task.State.CANCELLED)

@@ -168,10 +168,12 @@ final class JobOutputs {
 
   private static Pin counts(List<Job> chain) {
     Job first = chain.getFirst();
+    // A rerun can expire before the job that it mends.
+    long forgotten = chain.getLast().rerun() == null ? 0 : chain.getLast().unsuccessful();
     return new Pin(
         first.id(),
         requireNonNullElse(first.acceptedAtMs(), 0L),
-        chain.stream().mapToLong(Job::succeeded).sum(),
+        chain.stream().mapToLong(Job::succeeded).sum() + forgotten,
         first.state().ended(),
         List.of());
   }

@@ -2,6 +2,7 @@ package dev.allot.spec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.JobInput;
 import dev.allot.api.TaskRequest;
 import dev.allot.codec.Codec;
 import dev.allot.env.Runner;
@@ -70,7 +71,7 @@ class TaskSpecTest {
       case "Integer" -> 7;
       case "Long" -> 7L;
       case "Boolean" -> !field.getName().equals("suspend");
-      case "List" -> List.of("text");
+      case "List" -> List.of(field.getName().equals("inputFrom") ? JobInput.of("text") : "text");
       case "Map" -> field.getName().equals("devices") ? Map.of("gpu", 1) : Map.of("A", "b");
       default -> throw new AssertionError("no sample value for " + field);
     };

@@ -267,7 +267,9 @@ class TaskRunTest {
               Runner.Run.class,
               (_, method, _) -> {
                 calls.add(method.getName());
-                return figures.getOrDefault(method.getName(), 0L);
+                return method.getReturnType() == String.class
+                    ? null
+                    : figures.getOrDefault(method.getName(), 0L);
               });
         });
   }

@@ -1,17 +1,25 @@
 package dev.allot.node.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.common.reflect.Reflection;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import dev.allot.api.Json;
+import dev.allot.files.FileSets;
+import dev.allot.filestore.FolderStore;
+import dev.allot.filestore.PeerFiles;
+import dev.allot.filestore.PoolFacts;
+import dev.allot.log.Log;
 import dev.allot.node.http.Route;
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
@@ -20,11 +28,13 @@ import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Holds {@code docs/openapi.yaml} to the server. */
 class OpenApiTest {
   private static final ObjectMapper JSON = Json.builder().build();
   private static final String LANES = "{\"lanes\": {\"a\": {\"weight\": 1}}}";
+  private static final String FILES = "{\"entries\": [{\"path\": \"a\"}]}";
   private static final Map<String, String> BODIES =
       Map.ofEntries(
           Map.entry("submit", "{\"tasks\": [{\"lane\": \"a\", \"command\": [\"true\"]}]}"),
@@ -32,6 +42,8 @@ class OpenApiTest {
               "conflicts",
               "{\"tasks\": [{\"lane\": \"a\", \"key\": \"k\", \"command\": [\"true\"]}]}"),
           Map.entry("setLanes", LANES),
+          Map.entry("putFileSet", FILES),
+          Map.entry("putFilePiece", FILES),
           Map.entry("previewLanes", LANES),
           Map.entry("cancelJob", "{\"lane\": \"a\", \"job\": \"j\"}"),
           Map.entry("addToken", "{\"name\": \"ci\", \"lane\": \"a\"}"),
@@ -48,16 +60,26 @@ class OpenApiTest {
 
   private static JsonNode document;
   private static TestServer server;
+  private static PeerFiles files;
+  @TempDir static Path store;
 
   @BeforeAll
   static void start() throws IOException {
     document = new YAMLMapper().readTree(Path.of("../docs/openapi.yaml").toFile());
-    server = new TestServer("127.0.0.1");
+    Files.writeString(store.resolve("pool"), "1");
+    files =
+        new PeerFiles(
+            new PeerFiles.Config(new FolderStore(store), null),
+            store.resolve("cache"),
+            Reflection.newProxy(PoolFacts.class, (_, _, _) -> null),
+            new Log(_ -> {}));
+    server = new TestServer("127.0.0.1", files);
   }
 
   @AfterAll
   static void stop() {
     server.close();
+    files.close();
   }
 
   private static JsonNode follow(JsonNode node) {
@@ -100,9 +122,15 @@ class OpenApiTest {
     for (Route route : server.routes) {
       JsonNode operation = operation(route);
       String method = route.method().name();
-      String path = route.path().replaceAll("\\{\\w+}", "1");
+      String path =
+          route
+              .path()
+              .replace("{digest}", FileSets.digest(FILES.getBytes(UTF_8)))
+              .replaceAll("\\{\\w+}", "1");
+      path += path.startsWith("/v1/files") ? "?lane=a" : "";
       String body = BODIES.getOrDefault(operation.get("operationId").asText(), "");
-      if (operation.has("requestBody")) {
+      if (operation.has("requestBody")
+          && !operation.at("/requestBody/content").has("application/octet-stream")) {
         assertFits(operation.get("requestBody"), body);
       }
 

@@ -1,6 +1,7 @@
 package dev.allot.node.api;
 
 import dev.allot.env.Address;
+import dev.allot.filestore.PeerFiles;
 import dev.allot.node.TestLoop;
 import dev.allot.node.http.HttpServer;
 import dev.allot.node.http.PoolCalls;
@@ -46,6 +47,10 @@ final class TestServer implements AutoCloseable {
 
   /** It always listens on loopback, with the TLS that this host would get. */
   TestServer(String host) throws IOException {
+    this(host, null);
+  }
+
+  TestServer(String host, PeerFiles files) throws IOException {
     var metrics = new Metrics();
     metrics.addCounter("allot_things", "Things.", () -> 3);
     var calls = new PoolCalls(test.loop, pool);
@@ -57,7 +62,7 @@ final class TestServer implements AutoCloseable {
             _ -> draining.set(true),
             () -> List.of("k1"),
             () -> List.of("secret"),
-            new FileRoutes(null));
+            new FileRoutes(files));
     var served = Stream.concat(routes.stream(), Page.routes().stream()).toList();
     server =
         new HttpServer(
