@@ -762,6 +762,65 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Notice"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/restart:
+    post:
+      operationId: restart
+      summary: Peers finish their tasks and exit, as many at once as is safe, for their service managers to start them again.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/StopRequest"}
+      responses:
+        "200":
+          description: The peers that have asked for leave to stop, and are not back yet.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Stops"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/stop:
+    post:
+      operationId: stop
+      summary: The same, but they stay down. With `all`, the whole pool stops together.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/StopRequest"}
+      responses:
+        "200":
+          description: The peers that have asked for leave to stop, and are not back yet.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Stops"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/stops/cancel:
+    post:
+      operationId: cancelStops
+      summary: Calls off stops that are not yet granted, and stops waiting for peers that are away.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/StopRequest"}
+      responses:
+        "200":
+          description: The peers that have asked for leave to stop, and are not back yet.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Stops"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/stops:
+    get:
+      operationId: stops
+      summary: How far stops and restarts are, and what holds them up.
+      responses:
+        "200":
+          description: The peers that have asked for leave to stop, and are not back yet.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Stops"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/drain:
     post:
       operationId: drain
@@ -784,7 +843,7 @@ paths:
   /readyz:
     get:
       operationId: readiness
-      summary: The peer is a member and has caught up.
+      summary: The peer is a member, has caught up, and is not about to stop.
       security: []
       responses:
         "200": {$ref: "#/components/responses/Probe"}
@@ -1171,7 +1230,7 @@ components:
         url: {type: string, description: Where it serves clients.}
         slots: {type: integer}
         state:
-          enum: [up, suspect, draining, unreachable, unknown, dead, left]
+          enum: [up, suspect, draining, stopping, unreachable, unknown, dead, left]
           description: A peer that is cut off from most of the pool says `unreachable` of those that it no longer hears, and `unknown` where it cannot tell. Only `gone` peers are `dead` or `left`.
         cordoned: {type: boolean, description: It starts nothing new.}
         since_ms: {type: integer, description: "When it fell silent, began to drain, or left."}
@@ -1427,6 +1486,35 @@ components:
         read_only: {type: boolean}
         expires_at_ms: {type: integer}
         account: {type: string, description: The Unix account that its tasks run under.}
+    StopRequest:
+      type: object
+      properties:
+        peers: {type: array, items: {type: string}, description: "Hosts, ids, addresses or URLs. A host stands for all its peers."}
+        all: {type: boolean, description: "Every member, in place of `peers`."}
+        percent: {type: integer, minimum: 1, maximum: 100, default: 10, description: How much of the pool may be out of service at once.}
+        task_wait: {type: string, description: "How long each peer waits for its tasks, such as `10m`. By default there is no limit."}
+        epoch: {type: integer, format: int64, description: "That of `GET /v1/stops`. Peers that have joined or been asked since are left alone, so the request is safe to repeat."}
+    Stops:
+      type: object
+      required: [epoch, pool, stops, held_by, stuck]
+      properties:
+        epoch: {type: integer, format: int64}
+        pool: {type: string, enum: [running, stopping, stopped]}
+        stops: {type: array, items: {$ref: "#/components/schemas/Stops.Stop"}}
+        held_by: {type: array, items: {type: string}, description: "What holds up the rest, in sentences."}
+        stuck: {type: boolean, description: "Nothing will change until the overdue peers come back, or are cancelled."}
+    Stops.Stop:
+      type: object
+      required: [id, disk, host, address, stage, restart, since_ms, overdue]
+      properties:
+        id: {type: string}
+        disk: {type: string}
+        host: {type: string}
+        address: {type: string}
+        stage: {type: string, enum: [queued, finishing, ready, granted, away]}
+        restart: {type: boolean, description: Its service manager is to start it again.}
+        since_ms: {type: integer, format: int64, description: When it reached that stage.}
+        overdue: {type: boolean, description: "It is away, and should have been back."}
     Demand:
       type: object
       required: [shapes]

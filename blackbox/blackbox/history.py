@@ -19,7 +19,7 @@ LOG_SKEW_S = 0.1
 # Results have whole milliseconds, so neighbours on one slot may seem to overlap slightly.
 ROUNDING_S = 0.002
 # The marks after which a peer may leave the view.
-FAULTS = ("kill", "exit", "terminate", "drain", "pause", "cut", "clock")
+FAULTS = ("kill", "exit", "terminate", "drain", "leave", "pause", "cut", "clock")
 
 
 @dataclass(frozen=True)

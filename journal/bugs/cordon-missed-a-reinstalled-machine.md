@@ -6,7 +6,7 @@
 
 **Cause.** Peers that are down can be cordoned, so names were looked up among those too, and an exact name beats a short one. A cordon knows its peer by its disk, or by its address and host name.
 
-**Fix.** For kit-4, a gone peer whose address a member has taken counts only if no other peer has the name (`PeerNames.toCordon`). It cannot simply be left out, as it may come back at another address.
+**Fix.** For kit-4, a gone peer whose address a member has taken counts only if no other peer has the name (`PeerNames.peersOf`). It cannot simply be left out, as it may come back at another address.
 
 **Still open.** We tried no fix for kit-3. Going by the host name alone would cordon a host's other peers when only one was named, so a cordon would have to store how it was given.
 

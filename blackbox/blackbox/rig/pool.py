@@ -142,7 +142,9 @@ class Pool:
 
         wait_until(still, HEAL_S)
 
-    def allot(self, *arguments: str, stdin: str | None = None) -> subprocess.CompletedProcess[str]:
+    def allot(
+        self, *arguments: str, stdin: str | None = None, timeout_s: float = 120
+    ) -> subprocess.CompletedProcess[str]:
         founds = arguments[0] in ("keygen", "init")
         done = subprocess.run(
             [self._build.previous if founds else self._build.allot, *arguments],
@@ -151,7 +153,7 @@ class Pool:
             input=stdin,
             capture_output=True,
             text=True,
-            timeout=120,
+            timeout=timeout_s,
         )
         said = done.stderr if arguments[0] == "init" else done.stdout + done.stderr
         self._recorder.mark("command", arguments=arguments, code=done.returncode, said=said[-SAID:])

@@ -42,6 +42,8 @@ _RERUN_HOLD_S = 20.0
 # A peer gives each shard this long to read its charges.
 _CHARGES_HOLD_S = 15.0
 
+_Whom = list[str] | Literal["all"]
+
 
 class Client:
     """A blocking client of one pool, safe to share between threads.
@@ -418,6 +420,29 @@ class Client:
 
     def uncordon(self, peer: str) -> list[Json]:
         return list(self._transport.change("POST", "/v1/uncordon", {"peer": peer})["peers"])
+
+    def restart(self, peers: _Whom, *, percent: int = 10, task_wait: str | None = None) -> Json:
+        """Has peers finish their tasks and restart, as many at once as the pool can spare.
+
+        `peers` is a list of names, or "all". It returns at once, and `stops` tells the progress.
+        """
+        return self._plan_stops("/v1/restart", peers, {"percent": percent, "task_wait": task_wait})
+
+    def stop(self, peers: _Whom, *, percent: int = 10, task_wait: str | None = None) -> Json:
+        """As `restart`, but they stay down. With "all", the whole pool stops together."""
+        return self._plan_stops("/v1/stop", peers, {"percent": percent, "task_wait": task_wait})
+
+    def cancel_stops(self, peers: _Whom) -> Json:
+        """Calls off stops that are not yet granted, and stops waiting for peers that are away."""
+        return self._plan_stops("/v1/stops/cancel", peers, {})
+
+    def stops(self) -> Json:
+        return self._get("/v1/stops")
+
+    def _plan_stops(self, path: str, peers: _Whom, terms: Json) -> Json:
+        whom: Json = {"all": True} if peers == "all" else {"peers": peers}
+        body = whom | terms | {"epoch": self.stops()["epoch"]}
+        return self._transport.call("POST", path, body, harmless_if_late=True)
 
     def ledger(self) -> Json:
         return self._get("/v1/ledger")

@@ -22,6 +22,9 @@ import dev.allot.cli.command.operate.KeygenCommand;
 import dev.allot.cli.command.operate.KeysCommand;
 import dev.allot.cli.command.operate.PeerCommand;
 import dev.allot.cli.command.operate.RecoverCommand;
+import dev.allot.cli.command.operate.RestartCommand;
+import dev.allot.cli.command.operate.StopCommand;
+import dev.allot.cli.command.operate.StopsCommand;
 import dev.allot.cli.command.operate.TokenCommand;
 import dev.allot.cli.command.operate.UncordonCommand;
 import dev.allot.cli.command.operate.UpgradeCommand;
@@ -94,6 +97,9 @@ public final class Main implements CommandHost, Runnable {
           InitCommand.class,
           CordonCommand.class,
           UncordonCommand.class,
+          RestartCommand.class,
+          StopCommand.class,
+          StopsCommand.class,
           DrainCommand.class,
           ForgetCommand.class,
           UpgradeCommand.class,

@@ -2,6 +2,8 @@ package dev.allot.client;
 
 import dev.allot.api.Lanes;
 import dev.allot.api.Peers;
+import dev.allot.api.StopRequest;
+import dev.allot.api.Stops;
 import dev.allot.api.Times;
 import dev.allot.api.Token;
 import dev.allot.api.Upgrade;
@@ -134,6 +136,35 @@ public final class PoolAdmin {
   /** Raises the agreed level, after which no peer can go back. Every member must speak it. */
   public Upgrade finishUpgrade() {
     return failover.change(Call.post("/v1/upgrade/finish", Map.of())).as(Upgrade.class);
+  }
+
+  /**
+   * Has peers finish their tasks and exit, as many at once as the pool can spare, for their service
+   * managers to start them again. It returns at once, and {@link #stops} tells how far they are.
+   */
+  public Stops restart(StopRequest request) {
+    return planStops("/v1/restart", request);
+  }
+
+  /** As {@link #restart}, but they stay down. {@link StopRequest#ALL} stops the whole pool. */
+  public Stops stop(StopRequest request) {
+    return planStops("/v1/stop", request);
+  }
+
+  /**
+   * Calls off the stops that are not yet granted, and stops waiting for the peers that are away.
+   */
+  public Stops cancelStops(StopRequest request) {
+    return planStops("/v1/stops/cancel", request);
+  }
+
+  public Stops stops() {
+    return failover.send(Call.get("/v1/stops")).as(Stops.class);
+  }
+
+  private Stops planStops(String path, StopRequest request) {
+    StopRequest repeatable = request.epoch() == null ? request.asOf(stops().epoch()) : request;
+    return failover.send(Call.post(path, repeatable)).as(Stops.class);
   }
 
   /** The ids of the pool keys that the answering peer accepts. It uses the first. */

@@ -71,6 +71,9 @@ public interface Membership {
   /** Asks to be removed as soon as the pool can do without this peer. Its tasks must be over. */
   void leave();
 
+  /** Asks once to be removed, if the view allows it. It is for a grant, which may be taken back. */
+  void resign();
+
   /** Whether some view may name this peer's data folder, even one that it has not heard of. */
   boolean mayBeListed();
 
@@ -94,9 +97,6 @@ public interface Membership {
    * after a long pause.
    */
   boolean inTouch();
-
-  /** Whether one more failure would stop the pool, until its suspects have been removed. */
-  boolean strainedBySuspects();
 
   /** Null while it hears most of the voters. Otherwise no view can tell it who has failed. */
   @Nullable Outlook outlookIfCutOff();

@@ -135,7 +135,13 @@ public final class OwnStanding {
   }
 
   private void resignIfFree() {
-    if (leaving && new LeaveRules(self.view()).mayGo(self.member())) {
+    if (leaving) {
+      resign();
+    }
+  }
+
+  void resign() {
+    if (new LeaveRules(self.view()).mayGo(self.member())) {
       forwarder.submit(new Resignation(self.id()));
     }
   }
@@ -165,7 +171,9 @@ public final class OwnStanding {
     if (self.disk().hung() || steppingDown()) {
       forwarder.submit(
           new Plea(self.id(), self.epoch(), State.SUSPECT, stopping, false, false, false));
-    } else if (suspect || (draining && !self.is(wanted)) || stopping != self.member().stopping()) {
+    } else if (suspect
+        || (draining && !self.is(wanted))
+        || (stopping && !self.member().stopping())) {
       boolean steady = now - unsteadyAtMs >= holdMs;
       forwarder.submit(
           new Plea(

@@ -1,5 +1,6 @@
 package dev.allot.membership;
 
+import dev.allot.view.PlannedStop;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Address;
@@ -99,7 +100,8 @@ public final class Self {
         config.node(),
         workerOnly(),
         Member.Probation.NONE,
-        release());
+        release(),
+        PlannedStop.none(0));
   }
 
   public void hold(AgreedView next) {

@@ -10,7 +10,6 @@ import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.membership.Petition.Amend;
 import dev.allot.membership.consensus.LeaveRules;
-import dev.allot.membership.consensus.Quorums;
 import dev.allot.membership.consensus.VoterDisk;
 import dev.allot.membership.detector.Heartbeats;
 import dev.allot.membership.spread.ViewInstaller;
@@ -33,6 +32,7 @@ public final class ViewKeeper implements Membership {
   private static final int REMINDER_TICKS = 8;
 
   private static final int STEP_ASIDE_TICKS = 4;
+  private static final int GRANT_TICKS = 4;
 
   private static final String MOVED_OR_COPIED =
       "This data folder was last used on another machine, at another path or under another node id, so this peer waits to be told why. Stop it. If the folder was moved, run `allot folder moved DIR`. If it is a copy, empty it, or found a new pool on the copies with `allot folder refound DIR`. A folder that moves by design needs --node-id.";
@@ -144,11 +144,19 @@ public final class ViewKeeper implements Membership {
     ticks++;
     watchSuspects(elapsedMs);
     stepAsideIfSlow();
+    if (ticks % GRANT_TICKS == 0 && parts.proposer.warm() && anyStopPlanned()) {
+      // What held up a grant may have ended with the last view, and nobody asks for another.
+      parts.forwarder.hail();
+    }
     parts.sentinel.tick();
     // Peers that have all moved may know no address but those of their seeds.
     if (ticks % CHORE_TICKS == 0 && (parts.proposer.warm() || (self.seated() && !inTouch()))) {
       parts.sponsor.beckonMissingSeeds();
     }
+  }
+
+  private boolean anyStopPlanned() {
+    return self.view().members().stream().anyMatch(member -> member.plannedStop().requested());
   }
 
   private void stepAsideIfSlow() {
@@ -340,8 +348,8 @@ public final class ViewKeeper implements Membership {
   }
 
   @Override
-  public boolean strainedBySuspects() {
-    return Quorums.strainedBySuspects(self.view());
+  public void resign() {
+    parts.standing.resign();
   }
 
   @Override

@@ -11,6 +11,7 @@ import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import dev.allot.env.PeerId;
 import java.lang.ref.WeakReference;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +31,8 @@ public final class AgreedView implements View {
    * holds the list, and every newcomer is sent it.
    */
   public static final int MOST_GONE_LISTED = 256;
+
+  private static final long EXPECTED_BACK_MS = Duration.ofDays(1).toMillis();
 
   private final long pool;
   private final long id;
@@ -203,14 +206,27 @@ public final class AgreedView implements View {
         decree.removed().stream()
             .filter(_ -> decree.wallMs() != 0)
             .map(removed -> requireNonNull(roster.get(removed)))
-            .filter(removed -> !removed.workerOnly())
             .map(removed -> asGone(removed, decree.wallMs()));
     Multiset<Member.State> seen = EnumMultiset.create(Member.State.class);
     return Stream.concat(going, gone.stream())
+        .map(member -> expectedBack(member, decree) ? member : member.planning(PlannedStop.none(0)))
+        .filter(member -> member.plannedStop().requested() || !member.workerOnly())
         .filter(member -> admitted.stream().noneMatch(newcomer -> newcomer.succeeds(member)))
         .filter(member -> !decree.forgets(member.disk()))
-        .filter(member -> seen.add(member.state(), 1) < MOST_GONE_LISTED)
+        .filter(
+            member ->
+                member.plannedStop().requested() || seen.add(member.state(), 1) < MOST_GONE_LISTED)
         .toList();
+  }
+
+  /** One that never returns is given up only when no member is left to follow it. */
+  private boolean expectedBack(Member peer, Decree decree) {
+    return peer.plannedStop().hasTurn()
+        && peer.stopping()
+        && !peer.plannedStop().is(PlannedStop.Kind.POOL)
+        && !decree.excused().contains(peer.id())
+        && (decree.wallMs() - peer.sinceMs() < EXPECTED_BACK_MS
+            || members().stream().anyMatch(member -> member.plannedStop().requested()));
   }
 
   private static Member asGone(Member member, long wallMs) {

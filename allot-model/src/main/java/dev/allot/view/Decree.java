@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param wallMs by its proposer's clock, only for people to read; 0 at founding and in data format
  *     2
  * @param afterRestart whether its proposer was no member; see {@link Ancestry}
+ * @param excused peers that are {@link View#away}, and are no longer waited for
  */
 public record Decree(
     long id,
@@ -31,10 +32,12 @@ public record Decree(
     @Nullable Charter charter,
     List<ShardTable.TightDisk> tightDisks,
     long wallMs,
-    boolean afterRestart) {
+    boolean afterRestart,
+    List<PeerId> excused) {
 
   public Decree {
     tightDisks = requireNonNullElse(tightDisks, List.of());
+    excused = requireNonNullElse(excused, List.of());
   }
 
   /** A shard's new replicas. */

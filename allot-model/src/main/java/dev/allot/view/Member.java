@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param memoryMb the memory that its tasks may use in all, or 0 if that is not known
  * @param host its machine's name, for people
  * @param url where it serves clients, or empty if that is not known
- * @param cordoned whether one of the {@link Charter#cordons} is of this peer, or the whole pool is
- *     coming to a stop
+ * @param cordoned whether one of the {@link Charter#cordons} is of this peer, it has its turn to
+ *     stop, or the whole pool is coming to a stop
  * @param sinceMs the wall time at which it got a state other than up, only for people to read
  * @param devices how many it has of each kind
  * @param refusedAccounts those of the pool's Unix accounts that it cannot run tasks as, in order
@@ -51,7 +51,8 @@ public record Member(
     @Nullable NodeId node,
     boolean workerOnly,
     Probation probation,
-    Release release) {
+    Release release,
+    PlannedStop plannedStop) {
 
   /**
    * Stands last among the refused accounts of a peer that cannot reach the file store. No account
@@ -67,6 +68,7 @@ public record Member(
     refusedAccounts = requireNonNullElse(refusedAccounts, List.of());
     probation = requireNonNullElse(probation, Probation.NONE);
     release = requireNonNullElse(release, Release.BEFORE_LEVELS);
+    plannedStop = requireNonNullElse(plannedStop, PlannedStop.none(0));
   }
 
   /** As it is admitted, on this release. */
@@ -111,7 +113,8 @@ public record Member(
         node,
         workerOnly,
         Probation.NONE,
-        Release.OWN);
+        Release.OWN,
+        PlannedStop.none(0));
   }
 
   public Member(
@@ -230,10 +233,23 @@ public record Member(
         node,
         workerOnly,
         probation,
-        release);
+        release,
+        plannedStop);
+  }
+
+  public Member asStaying() {
+    return with(state, cordoned, sinceMs, refusedAccounts, false);
+  }
+
+  public Member planning(PlannedStop stop) {
+    return with(probation, stop);
   }
 
   public Member on(Probation stage) {
+    return with(stage, plannedStop);
+  }
+
+  private Member with(Probation stage, PlannedStop stop) {
     return new Member(
         id,
         address,
@@ -255,7 +271,8 @@ public record Member(
         node,
         workerOnly,
         stage,
-        release);
+        release,
+        stop);
   }
 
   /**

@@ -135,7 +135,7 @@ public record ShardOverview(View view) {
             .formatted(String.join(", ", absent), Outage.describe(stopped)));
   }
 
-  private boolean tooFew(ReplicaSet set) {
+  public boolean tooFew(ReplicaSet set) {
     return !set.commitsWithout(absentFrom(set).count());
   }
 

@@ -53,6 +53,13 @@ public interface View {
     return List.of();
   }
 
+  /**
+   * Those that stopped in their turns and are expected back, workers too. They are among the gone.
+   */
+  default List<Member> away() {
+    return gone().stream().filter(peer -> peer.plannedStop().requested()).toList();
+  }
+
   /** The longest-serving first. */
   default List<Member> voters() {
     return List.of();

@@ -21,10 +21,13 @@ final class Departure {
   private final CompletableFuture<Boolean> over = new CompletableFuture<>();
   private boolean draining;
 
-  Departure(Peer peer, NettyLoop loop, Log log) {
+  private volatile boolean restarting;
+
+  Departure(Peer peer, NettyLoop loop, Duration grace, Log log) {
     this.peer = peer;
     this.loop = loop;
     this.log = log;
+    loop.execute(() -> peer.onLeave(grace.toMillis(), this::end));
   }
 
   /**
@@ -61,6 +64,7 @@ final class Departure {
         switch (exit) {
           case DRAINED -> "drained; exiting";
           case STOPPED -> "stopped; exiting. Keep the data folder, as the pool may need it";
+          case RESTARTING -> "stopped; exiting for the service manager to start this peer again";
           case OUT_OF_TIME ->
               "the grace period is over; exiting. Keep the data folder, as the pool may need it";
         };
@@ -68,8 +72,13 @@ final class Departure {
         LINGER_MS,
         () -> {
           log.say(reason);
+          restarting = exit == Peer.Exit.RESTARTING;
           over.complete(exit == Peer.Exit.DRAINED || !draining);
         });
+  }
+
+  boolean restarting() {
+    return restarting;
   }
 
   /** Waits for the end, and tells whether the peer did as it was asked. */

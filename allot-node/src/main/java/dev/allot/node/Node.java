@@ -48,6 +48,9 @@ public final class Node implements AutoCloseable {
   /** EX_TEMPFAIL. It was stopped in the middle of a drain, so its machine must not be wiped. */
   private static final int EXIT_NOT_DRAINED = 75;
 
+  /** It has stopped in order to be started again. */
+  private static final int EXIT_RESTART = 76;
+
   private final Log log;
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
   private final Departure departure;
@@ -63,12 +66,23 @@ public final class Node implements AutoCloseable {
     Consumer<Throwable> crash = failure -> crash(log, failure);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> crash.accept(failure));
     var closed = new CompletableFuture<Void>();
+    int status;
     try (var node = new Node(config, faults, log, crash)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> node.onSignal(config, closed)));
-      node.departure.await();
+      status = node.awaitExitStatus();
     } finally {
       closed.complete(null);
     }
+    if (status != 0) {
+      Runtime.getRuntime().halt(status);
+    }
+  }
+
+  private int awaitExitStatus() {
+    if (!departure.await()) {
+      return EXIT_NOT_DRAINED;
+    }
+    return departure.restarting() ? EXIT_RESTART : 0;
   }
 
   /** State that may be wrong must not be acted on, so nothing is flushed or closed. */
@@ -141,7 +155,7 @@ public final class Node implements AutoCloseable {
         };
     loop.execute(() -> loop.closeEveryTurnWith(endOfTurn));
     loop.execute(() -> HeapTrimmer.start(loop));
-    var leaving = new Departure(peer, loop, log);
+    var leaving = new Departure(peer, loop, config.grace(), log);
 
     Metrics metrics = metricsOf(network);
     var pool = new PoolCalls(loop, peer.api());
@@ -224,7 +238,7 @@ public final class Node implements AutoCloseable {
     if (!closed.isDone()) {
       departure.within(config.grace());
       closed.join();
-      Runtime.getRuntime().halt(departure.await() ? 0 : EXIT_NOT_DRAINED);
+      Runtime.getRuntime().halt(awaitExitStatus());
     }
   }
 

@@ -20,6 +20,8 @@ import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Sender;
+import dev.allot.api.StopRequest;
+import dev.allot.api.Stops;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskBatch;
@@ -51,6 +53,7 @@ import dev.allot.gateway.pool.DemandReader;
 import dev.allot.gateway.pool.PeerCalls;
 import dev.allot.gateway.pool.StatusReader;
 import dev.allot.gateway.pool.UpgradeCalls;
+import dev.allot.gateway.pool.StopCalls;
 import dev.allot.gateway.pool.UsageReader;
 import dev.allot.gateway.pool.WaitsReader;
 import dev.allot.gateway.submit.KeyConflicts;
@@ -100,6 +103,7 @@ public final class Gateway {
   private final StatusReader status;
   private final PeerCalls peers;
   private final UpgradeCalls upgrades;
+  private final StopCalls stops;
   private final CharterEditor editor;
   private final LaneReaper reaper;
   private final LaneSpreader spreader;
@@ -140,6 +144,7 @@ public final class Gateway {
     editor = new CharterEditor(context, membership, fresh, router.view());
     peers = new PeerCalls(context.loop(), whole, membership, editor);
     upgrades = new UpgradeCalls(fresh, whole, editor);
+    stops = new StopCalls(context.loop(), fresh, whole, membership);
     status = new StatusReader(context, router, rpc, whole, peers);
     reaper = new LaneReaper(context, router, rpc, editor);
     spreader = new LaneSpreader(context, router, ownShards, editor);
@@ -349,6 +354,15 @@ public final class Gateway {
 
   public void finishUpgrade(Precondition condition, Reply<Upgrade> reply) {
     upgrades.finish(condition, reply);
+  }
+
+  public void stops(Reply<Stops> reply) {
+    stops.list(reply);
+  }
+
+  public void planStops(
+      StopRequest.Action action, StopRequest request, Precondition condition, Reply<Stops> reply) {
+    stops.plan(action, request, condition, reply);
   }
 
   public void peers(Reply<Peers> reply) {

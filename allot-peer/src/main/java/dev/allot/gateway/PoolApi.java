@@ -18,6 +18,8 @@ import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Sender;
+import dev.allot.api.StopRequest;
+import dev.allot.api.Stops;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskBatch;
@@ -166,6 +168,11 @@ public interface PoolApi {
   void finishUpgrade(Reply<Upgrade> reply);
 
   void peers(Reply<Peers> reply);
+
+  void stops(Reply<Stops> reply);
+
+  /** Answers once the pool has the request, and does not wait for any peer to stop. */
+  void planStops(StopRequest.Action action, StopRequest request, Reply<Stops> reply);
 
   /** Keeps new tasks from a peer or a host's peers, or lets them in again. Answers with them. */
   void cordon(String peer, boolean on, Reply<List<Peers.Peer>> reply);

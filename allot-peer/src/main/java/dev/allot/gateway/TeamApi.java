@@ -23,6 +23,8 @@ import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Sender;
+import dev.allot.api.StopRequest;
+import dev.allot.api.Stops;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskBatch;
@@ -317,6 +319,16 @@ public final class TeamApi implements PoolApi {
 
   @Override
   public void finishUpgrade(Reply<Upgrade> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void stops(Reply<Stops> reply) {
+    pool.stops(reply);
+  }
+
+  @Override
+  public void planStops(StopRequest.Action action, StopRequest request, Reply<Stops> reply) {
     adminOnly(reply);
   }
 

@@ -10,6 +10,7 @@ import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
 import dev.allot.env.Scope;
+import dev.allot.gateway.pool.StopList;
 import dev.allot.membership.Membership;
 import dev.allot.membership.MembershipMessage;
 import dev.allot.membership.ViewKeeper;
@@ -18,9 +19,11 @@ import dev.allot.replication.ReplicaManager;
 import dev.allot.replication.Replication;
 import dev.allot.replication.ReplicationMessage;
 import dev.allot.replication.ShardLog;
+import dev.allot.view.Member;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One life of a peer, from its request to join until it is removed. */
@@ -34,13 +37,12 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
   private final Runner runner;
   private final Scope scope;
   private final PoolClock clock;
+  private final Consumer<Member> onView;
   private final Runnable onEnd;
   private @Nullable Duties duties;
 
-  /** It stays true, or a later failure would take every peer out of a load balancer. */
-  private boolean couldSpareAVoter;
-
-  Incarnation(PeerConfig config, Environment world, Runnable onEnd) {
+  Incarnation(PeerConfig config, Environment world, Consumer<Member> onView, Runnable onEnd) {
+    this.onView = onView;
     this.config = config;
     this.onEnd = onEnd;
     runner = world.runner();
@@ -109,8 +111,8 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
     // Shards that this view takes away are closed before anything acts on it.
     duties.router.viewChanged(view);
     replication.viewChanged(view);
-    couldSpareAVoter |= replication.caughtUp() && !membership.strainedBySuspects();
     duties.viewChanged(view);
+    onView.accept(requireNonNull(view.member(context.self())));
   }
 
   @Override
@@ -141,15 +143,14 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
 
   /** See {@link Peer#caughtUp}. */
   boolean caughtUp() {
-    return duties() != null && membership.inTouch() && replication.caughtUp() && couldSpareAVoter;
+    return duties() != null && membership.inTouch() && replication.caughtUp();
   }
 
   List<String> waitingFor() {
     List<String> sentences = new ArrayList<>(membership.waitingFor());
     sentences.addAll(replication.waitingFor());
-    if (replication.caughtUp() && !couldSpareAVoter) {
-      sentences.add(
-          "A silent peer still has a vote. Until it is removed, this peer is not ready; take no other down.");
+    if (duties != null && !config.workerOnly()) {
+      sentences.addAll(new StopList(duties.router.view(), clock.wallMs()).heldBy());
     }
     return sentences;
   }

@@ -22,6 +22,7 @@ public final class Peer implements Network.Listener {
   private final PeerConfig config;
   private final Environment world;
   private final PoolApi api;
+  private final StopFollower plannedStop;
   private Incarnation present;
   private long readersUntilMs = Long.MAX_VALUE;
   private boolean draining;
@@ -35,6 +36,8 @@ public final class Peer implements Network.Listener {
     DRAINED,
     /** It has done what it could for the pool, which may still need its disk. */
     STOPPED,
+    /** As {@link #STOPPED}, and it should be started again at once. */
+    RESTARTING,
     /** As {@link #STOPPED}, but it was not done when its grace ended. */
     OUT_OF_TIME
   }
@@ -42,8 +45,18 @@ public final class Peer implements Network.Listener {
   public Peer(PeerConfig config, Environment world) {
     this.config = config;
     this.world = world;
-    present = new Incarnation(config, world, this::ended);
     api = new PeerApi(() -> present);
+    plannedStop =
+        new StopFollower(world, () -> present, new Lull(world.loop(), api), this::exitWithLeave);
+    present = new Incarnation(config, world, plannedStop::viewChanged, this::ended);
+  }
+
+  /**
+   * Says how to end when the pool grants leave, and the grace for tasks that outlast their wait.
+   */
+  public void onLeave(long graceMs, Consumer<Exit> then) {
+    plannedStop.setGraceMs(graceMs);
+    onExit = then;
   }
 
   public void start() {
@@ -82,14 +95,14 @@ public final class Peer implements Network.Listener {
     return present.duties() != null && present.membership.inTouch();
   }
 
-  /** Whether it is ready, and the shards have their copies, so that the next peer may go down. */
+  /** Whether it is ready, the shards have their copies, and it is not about to stop. */
   public boolean caughtUp() {
-    return present.caughtUp();
+    return present.caughtUp() && !plannedStop.goingAway();
   }
 
   /** Whether clients would be served sooner by another peer. */
   public boolean slow() {
-    return present.membership.slow();
+    return present.membership.slow() || plannedStop.goingAway();
   }
 
   /**
@@ -158,6 +171,11 @@ public final class Peer implements Network.Listener {
     }
   }
 
+  /** SIGTERM or a drain has overruled a restart. */
+  private void exitWithLeave(Exit how) {
+    exit(draining || lull != null ? Exit.STOPPED : how);
+  }
+
   private void exit(Exit how) {
     if (!over) {
       over = true;
@@ -176,10 +194,13 @@ public final class Peer implements Network.Listener {
   }
 
   private void ended() {
+    Exit granted = plannedStop.exitOnRemoval();
     if (present.membership.drained()) {
       exit(Exit.DRAINED);
     } else if (lull != null) {
       exit(Exit.STOPPED);
+    } else if (granted != null) {
+      exitWithLeave(granted);
     } else if (!over) {
       world.trace().log("incarnation " + id() + " was removed; joining again");
       world.loop().atEndOfTurn(this::joinAgain);
@@ -192,7 +213,7 @@ public final class Peer implements Network.Listener {
     }
     Address member = present.membership.dismissedBy();
     boolean steppedDown = present.membership.steppingDown();
-    present = new Incarnation(config, world, this::ended);
+    present = new Incarnation(config, world, plannedStop::viewChanged, this::ended);
     present.membership.start(member, steppedDown);
     if (draining) {
       prepareToLeave(present);

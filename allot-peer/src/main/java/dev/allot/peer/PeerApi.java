@@ -21,6 +21,8 @@ import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Sender;
+import dev.allot.api.StopRequest;
+import dev.allot.api.Stops;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskBatch;
@@ -249,6 +251,16 @@ final class PeerApi implements PoolApi {
   @Override
   public void finishUpgrade(Reply<Upgrade> reply) {
     serve(reply, (gateway, once) -> gateway.finishUpgrade(condition, once));
+  }
+
+  @Override
+  public void stops(Reply<Stops> reply) {
+    serve(reply, Gateway::stops);
+  }
+
+  @Override
+  public void planStops(StopRequest.Action action, StopRequest request, Reply<Stops> reply) {
+    serve(reply, (gateway, once) -> gateway.planStops(action, request, condition, once));
   }
 
   @Override

@@ -245,9 +245,7 @@ final class RigHost implements Network.Listener, ShardLog.Listener, Membership {
   }
 
   @Override
-  public boolean strainedBySuspects() {
-    return false;
-  }
+  public void resign() {}
 
   @Override
   public boolean inTouch() {

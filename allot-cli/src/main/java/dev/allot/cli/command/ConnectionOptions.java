@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -27,6 +28,8 @@ import picocli.CommandLine.Option;
  * up}.
  */
 public final class ConnectionOptions {
+  private static final int MOST_SPARES = 8;
+
   @Option(
       names = "--url",
       paramLabel = "URL,...",
@@ -74,9 +77,7 @@ public final class ConnectionOptions {
   /** Calls that one peer and no other, with the credentials that the pool would get. */
   public AllotClient openAt(Peers.Peer peer, CommandHost host, @Nullable Path keyFile)
       throws IOException {
-    boolean outOfReach =
-        peer.url().startsWith("http://") && !peer.host().equals(Node.machineName());
-    if (outOfReach || peer.url().isEmpty()) {
+    if (!inReach(peer, Node.machineName())) {
       throw new CommandException(
           "that peer serves clients on its own machine only; run this on " + peer.host());
     }
@@ -88,6 +89,25 @@ public final class ConnectionOptions {
     } catch (IllegalArgumentException e) {
       throw new CommandException(String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Also calls some of these peers, for a command that must outlast those that it was given. */
+  public AllotClient openWithSpares(
+      List<Peers.Peer> spares, CommandHost host, @Nullable Path keyFile) throws IOException {
+    ClientConfig pool = config(host, keyFile);
+    String machine = Node.machineName();
+    Stream<URI> more =
+        spares.stream()
+            .filter(peer -> !peer.workerOnly() && inReach(peer, machine))
+            .limit(MOST_SPARES)
+            .map(peer -> URI.create(peer.url()));
+    List<URI> urls = Stream.concat(pool.urls().stream(), more).distinct().toList();
+    return new AllotClient(new ClientConfig(urls, pool.token(), pool.caPem(), patience));
+  }
+
+  private static boolean inReach(Peers.Peer peer, String machine) {
+    return !peer.url().isEmpty()
+        && (!peer.url().startsWith("http://") || peer.host().equals(machine));
   }
 
   private ClientConfig config(CommandHost host, @Nullable Path keyFile) throws IOException {

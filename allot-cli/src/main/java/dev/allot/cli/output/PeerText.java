@@ -27,10 +27,12 @@ public final class PeerText {
   }
 
   public static String since(Peers.Peer peer) {
-    return peer.sinceMs() == null
-        ? ""
-        : DateTimeFormatter.ofPattern("yyyy-MM-dd'T'HH:mm:ssxxx", Locale.ROOT)
-            .format(Instant.ofEpochMilli(peer.sinceMs()).atZone(ZoneId.systemDefault()));
+    return peer.sinceMs() == null ? "" : moment(peer.sinceMs());
+  }
+
+  public static String moment(long wallMs) {
+    return DateTimeFormatter.ofPattern("yyyy-MM-dd'T'HH:mm:ssxxx", Locale.ROOT)
+        .format(Instant.ofEpochMilli(wallMs).atZone(ZoneId.systemDefault()));
   }
 
   /** Names peers of one state that take no tasks, and says what to do about them. */
@@ -53,6 +55,7 @@ public final class PeerText {
       case "unreachable" -> "The asked peer does not hear it. Start it, or check the network.";
       case "draining" ->
           "It leaves once its tasks have ended and its shards are copied; `allot queue --host HOST` lists the tasks.";
+      case "stopping" -> "It has its turn to stop or restart; `allot stops` shows how far it is.";
       default -> "It starts nothing new until `allot uncordon HOST`.";
     };
   }

@@ -34,9 +34,13 @@ public final class StatusLine implements AutoCloseable {
     }
   }
 
-  /** Removes the line, so that other text can follow. */
   @Override
-  public synchronized void close() {
+  public void close() {
+    erase();
+  }
+
+  /** Removes the line, so that other text can follow. */
+  public synchronized void erase() {
     if (ON_TERMINAL) {
       err.print(ERASE_LINE);
       err.flush();

@@ -37,6 +37,17 @@ final class DecreeText {
 
   private static String verb(Member member, AgreedView before) {
     Member earlier = before.member(member.id());
+    if (earlier != null
+        && earlier.plannedStop().stage() != member.plannedStop().stage()
+        && member.state() != Member.State.SUSPECT) {
+      return switch (member.plannedStop().stage()) {
+        case NONE -> "ends the planned stop of";
+        case QUEUED -> "queues the stop of";
+        case FINISHING -> "gives a turn to stop to";
+        case READY -> "holds the stop of";
+        case GRANTED -> "grants leave to stop to";
+      };
+    }
     if (earlier != null && earlier.state() == member.state()) {
       if (earlier.stopping() != member.stopping()) {
         return "notes the stop of";

@@ -1,5 +1,6 @@
 package dev.allot.membership.consensus;
 
+import dev.allot.view.StopAmendment;
 import static java.util.stream.Collectors.joining;
 
 import dev.allot.env.Address;
@@ -162,6 +163,8 @@ public final class Proposer implements PaxosRound.Question {
       case Plea plea when isWorker(plea.member()) -> workerSpacingLeftMs();
       case Resignation(PeerId member) when isWorker(member) -> workerSpacingLeftMs();
       case Amend(AccountsRefused word) when isWorker(word.member()) -> workerSpacingLeftMs();
+      case Amend(StopAmendment.ReadyToStop word) when isWorker(word.member()) ->
+          workerSpacingLeftMs();
       case Accusation _, Application _, Inquiry _, Presence _ ->
           Math.max(GATHER_MS, spacingLeftMs());
       case Amend(ProbationChange change) ->
@@ -302,6 +305,10 @@ public final class Proposer implements PaxosRound.Question {
   }
 
   private @Nullable Decree draft(List<Application> fromVoters) {
+    if (self.admitted() && self.member().plannedStop().poolStopped()) {
+      // The members exit one by one, and the last must not be left with all the votes and shards.
+      return null;
+    }
     ViewDraft draft = new ViewDraft(self.view(), self.wallMs());
     if (!self.admitted()) {
       draft.noteRestart();

@@ -1,5 +1,6 @@
 package dev.allot.membership.consensus;
 
+import com.google.common.collect.Iterables;
 import dev.allot.api.Lanes;
 import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
@@ -12,11 +13,13 @@ import dev.allot.view.CharterAmendment;
 import dev.allot.view.Decree;
 import dev.allot.view.Member;
 import dev.allot.view.Member.State;
+import dev.allot.view.PlannedStop;
 import dev.allot.view.ProbationChange;
 import dev.allot.view.Revision;
 import dev.allot.view.Roster;
 import dev.allot.view.ShardAmendment;
 import dev.allot.view.ShardTable;
+import dev.allot.view.StopAmendment;
 import dev.allot.view.plan.ShardPlanner;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -82,7 +85,8 @@ public final class ViewDraft {
             lanes, adminTokenHash, shards, roster.slots(), level, new SplittableRandom(id)),
         table.tightDisks(),
         0,
-        false);
+        false,
+        List.of());
   }
 
   /** The member as the next view will have it. */
@@ -103,6 +107,19 @@ public final class ViewDraft {
       trusted += trust(marked) - trust(member);
       changed.put(id, marked);
     }
+  }
+
+  /** Replaces a member's entry with one that is trusted as much. */
+  void change(Member member) {
+    changed.put(member.id(), member);
+  }
+
+  Roster roster() {
+    return base.roster().with(changed.values(), removed);
+  }
+
+  boolean admitsSuccessorOf(Member peer) {
+    return disksTaken.contains(peer.disk()) || nodesTaken.contains(peer.node());
   }
 
   public void markStopping(PeerId id) {
@@ -181,7 +198,7 @@ public final class ViewDraft {
         && size - replaced.stream().mapToInt(ViewDraft::count).sum() + count(newcomer)
             >= MIN_TRUSTED) {
       replaced.forEach(this::drop);
-      add(newcomer);
+      add(newcomer.planning(PlannedStop.none(base.epoch() + 1)));
     }
   }
 
@@ -217,6 +234,9 @@ public final class ViewDraft {
 
   /** As {@link #finish(long)}, where only the given voters have a claim to their seats. */
   @Nullable Decree finish(long id, long epoch, List<Member> sitting) {
+    StopGrants stops = new StopGrants(base, this, epoch, wallMs);
+    Iterables.filter(amendments, StopAmendment.class).forEach(stops::amend);
+    stops.advance(afterRestart);
     if (sameMembers() && amendments.isEmpty()) {
       return null;
     }
@@ -233,6 +253,7 @@ public final class ViewDraft {
           }
         }
         case ProbationChange change -> changeProbation(change);
+        case StopAmendment _ -> {}
         case ShardAmendment ofShard -> ofShards.add(ofShard);
         case CharterAmendment asked -> {
           CharterAmendment change = voidIfUnspoken(asked);
@@ -252,7 +273,7 @@ public final class ViewDraft {
         }
       }
     }
-    Roster roster = base.roster().with(changed.values(), removed);
+    Roster roster = roster();
     List<PeerId> voters = sameMembers() ? base.voterIds() : drawVoters(roster, sitting);
     List<Member> cordons = presentCordons(charter, roster);
     if (!cordons.equals(charter.cordons())) {
@@ -265,7 +286,7 @@ public final class ViewDraft {
     if (table.sets().stream().anyMatch(set -> set.forced() && set.term() == epoch)) {
       ofCharter.add(new CharterAmendment.Recovered(epoch));
     }
-    if (sameMembers() && ofCharter.isEmpty() && table.equals(before)) {
+    if (sameMembers() && ofCharter.isEmpty() && table.equals(before) && stops.excused().isEmpty()) {
       return null;
     }
     Decree decree =
@@ -282,7 +303,8 @@ public final class ViewDraft {
             null,
             table.tightDisks(),
             wallMs,
-            afterRestart);
+            afterRestart,
+            stops.excused());
     // Once it was chosen, a decree that makes no view would stop every peer at every start.
     base.next(decree);
     return decree;
@@ -327,7 +349,7 @@ public final class ViewDraft {
     return disksTaken.contains(lost.disk()) || base.mayHaveListed(lost.disk(), lost.epoch());
   }
 
-  private boolean sameMembers() {
+  boolean sameMembers() {
     return changed.isEmpty() && removed.isEmpty() && unseated.isEmpty();
   }
 
@@ -390,7 +412,9 @@ public final class ViewDraft {
     }
     for (Member each : affected) {
       Member member = member(each.id());
-      if (member != null && member.cordoned() != (halting || charter.cordons(member))) {
+      if (member != null
+          && member.cordoned()
+              != (halting || member.plannedStop().hasTurn() || charter.cordons(member))) {
         changed.put(member.id(), member.withCordon(!member.cordoned()));
       }
     }

@@ -1,5 +1,6 @@
 package dev.allot.membership.consensus;
 
+import dev.allot.view.PlannedStop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Lanes;
@@ -67,7 +68,7 @@ class ViewDraftTest {
 
     change(draft -> draft.admit(afterSilent(moved)));
 
-    assertThat(view.roster().onDisk(3)).isEqualTo(moved);
+    assertThat(view.roster().onDisk(3)).isEqualTo(moved.planning(PlannedStop.none(view.epoch())));
   }
 
   @Test

@@ -8,6 +8,8 @@ import dev.allot.api.LedgerReport;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Upgrade;
+import dev.allot.api.StopRequest;
+import dev.allot.api.Stops;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.gateway.PoolApi;
@@ -85,6 +87,11 @@ final class PoolRoutes {
         Route.post("/v1/uncordon", Access.ADMIN, in -> cordon(in, false))
             .withQuery(Revisions.PARAMETER),
         Route.post("/v1/forget", Access.ADMIN, PoolRoutes::forget).withQuery(Revisions.PARAMETER),
+        Route.get("/v1/stops", Access.TEAM, in -> in.pool().json(PoolApi::stops, Stops::stops)),
+        Route.post("/v1/restart", Access.ADMIN, in -> planStops(in, StopRequest.Action.RESTART)),
+        Route.post("/v1/stop", Access.ADMIN, in -> planStops(in, StopRequest.Action.STOP)),
+        Route.post(
+            "/v1/stops/cancel", Access.ADMIN, in -> planStops(in, StopRequest.Action.CANCEL)),
         Route.post("/v1/drain", Access.ADMIN, this::drain).withQuery("within"));
   }
 
@@ -173,6 +180,15 @@ final class PoolRoutes {
     return Revisions.namedIn(request)
         .<Boolean>change((api, reply) -> api.forget(disk, reply))
         .thenApply(_ -> ApiResponse.json(new Notice("the disk is forgotten")));
+  }
+
+  private static CompletableFuture<ApiResponse> planStops(
+      ApiRequest request, StopRequest.Action action) {
+    StopRequest wanted = request.json(StopRequest.class);
+    return request
+        .pool()
+        .<Stops>change((api, reply) -> api.planStops(action, wanted, reply))
+        .thenApply(ApiResponse::json);
   }
 
   private CompletableFuture<ApiResponse> drain(ApiRequest request) {

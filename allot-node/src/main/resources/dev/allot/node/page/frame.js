@@ -25,6 +25,7 @@ const ABSENCES = {
   unreachable: "Out of this peer's reach",
   suspect: "Not answering",
   draining: "Draining",
+  stopping: "Stopping",
   cordoned: "Cordoned",
 };
 

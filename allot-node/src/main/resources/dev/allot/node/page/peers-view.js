@@ -20,6 +20,7 @@ const STATES = [
   "failing",
   "unknown",
   "draining",
+  "stopping",
   "cordoned",
   "up",
   "left",

@@ -20,6 +20,8 @@ import dev.allot.api.RerunProgress;
 import dev.allot.api.Result;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Sender;
+import dev.allot.api.StopRequest;
+import dev.allot.api.Stops;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskBatch;
@@ -180,6 +182,18 @@ final class CannedPool implements PoolApi {
   @Override
   public void finishUpgrade(Reply<Upgrade> reply) {
     upgrade(reply);
+  }
+
+  @Override
+  public void stops(Reply<Stops> reply) {
+    var stop =
+        new Stops.Stop("p1", "00000000000000d1", "host1", "host1:7400", "away", true, 1, true);
+    reply.ok(new Stops(7, "running", List.of(stop), List.of("It did not come back."), true));
+  }
+
+  @Override
+  public void planStops(StopRequest.Action action, StopRequest request, Reply<Stops> reply) {
+    stops(reply);
   }
 
   @Override

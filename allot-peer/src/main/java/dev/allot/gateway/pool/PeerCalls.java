@@ -102,7 +102,7 @@ public final class PeerCalls {
 
   private List<Member> find(View view, String name) {
     Set<String> ids =
-        PeerNames.toCordon(name, listOf(view).peers()).stream()
+        PeerNames.peersOf(name, listOf(view).peers()).stream()
             .map(Peers.Peer::id)
             .collect(Collectors.toSet());
     return known(view).filter(peer -> ids.contains(peer.id().toString())).toList();

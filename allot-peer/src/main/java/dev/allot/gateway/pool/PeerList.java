@@ -110,6 +110,9 @@ public record PeerList(View view, Membership.@Nullable Outlook outlook, long wal
 
   private Peers.Peer member(Member peer) {
     Long silentMs = silentMs(peer);
+    if (peer.plannedStop().hasTurn() && peer.state() != Member.State.SUSPECT && outlook == null) {
+      return describe(peer, "stopping", view.charter().cordons(peer), peer.plannedStop().sinceMs());
+    }
     if (peer.state() != Member.State.SUSPECT && outlook != null) {
       if (silentMs != null) {
         return describe(peer, "unreachable", peer.cordoned(), wallMs - silentMs);

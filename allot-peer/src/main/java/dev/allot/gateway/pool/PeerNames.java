@@ -46,7 +46,7 @@ public final class PeerNames {
    * Those that are down too. One whose address a member has taken gives way to that member, unless
    * its own cordon is on a host of the very name.
    */
-  static List<Peers.Peer> toCordon(String typed, Peers pool) {
+  public static List<Peers.Peer> peersOf(String typed, Peers pool) {
     Set<String> taken = pool.peers().stream().map(Peers.Peer::address).collect(toSet());
     List<Peers.Peer> present =
         Stream.concat(

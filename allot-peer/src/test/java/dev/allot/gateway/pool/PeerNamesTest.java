@@ -96,7 +96,7 @@ class PeerNamesTest {
       String gone, String typed, String id) {
     Peers pool = new Peers(1, POOL.peers(), List.of(peer("e5", gone, "10.0.0.1:7400", "")));
 
-    assertThat(PeerNames.toCordon(typed, pool)).map(Peers.Peer::id).containsExactly(id);
+    assertThat(PeerNames.peersOf(typed, pool)).map(Peers.Peer::id).containsExactly(id);
   }
 
   @Test

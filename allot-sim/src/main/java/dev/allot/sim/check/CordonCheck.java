@@ -24,7 +24,8 @@ public final class CordonCheck implements Observer {
       Member self = view.member(peer);
       cordoned.remove(peer);
       if (self != null) {
-        boolean due = view.charter().cordons(self) || mustHalt(view);
+        boolean due =
+            view.charter().cordons(self) || self.plannedStop().hasTurn() || mustHalt(view);
         PLACEMENT.require(self.cordoned() == due, "%s has lost track of %s", view, self);
         if (self.cordoned()) {
           cordoned.add(peer);

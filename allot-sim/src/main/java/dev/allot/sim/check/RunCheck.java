@@ -34,6 +34,7 @@ public final class RunCheck implements Observer {
   private final Set<PeerId> crashed = new HashSet<>();
   private final Map<TaskStory.Run, Suspended> suspended = new LinkedHashMap<>();
   private int repeatedRuns;
+  private int runsCutShort;
   private int suspensions;
   private int suspensionsCutShort;
 
@@ -189,6 +190,7 @@ public final class RunCheck implements Observer {
     running.remove(new Attempt(taskId, attempt));
     run.endMicros = pool.world().nowMicros();
     run.stopped = killed;
+    runsCutShort += gone(peer) ? 1 : 0;
     suspensionsCutShort += suspended.remove(run) != null && killed ? 1 : 0;
     vacate(run);
   }
@@ -213,6 +215,11 @@ public final class RunCheck implements Observer {
 
   public int suspensions() {
     return suspensions;
+  }
+
+  /** Those that outlived their peers. */
+  public long runsCutShort() {
+    return runsCutShort + running.values().stream().filter(run -> gone(run.peer)).count();
   }
 
   public int repeatedRuns() {

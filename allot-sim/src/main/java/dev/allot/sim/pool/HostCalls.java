@@ -19,7 +19,17 @@ import org.jspecify.annotations.Nullable;
 record HostCalls(SimulatedHost host) implements PeerEndpoint {
   @Override
   public void submit(List<TaskRequest> tasks, Reply<List<Submission>> answer) {
-    host.call((api, reply) -> api.submit(tasks, reply), answer);
+    host.call(
+        (api, reply) -> api.submit(tasks, reply),
+        Reply.<List<Submission>>of(
+            answers -> {
+              host.noteNotAccepted(answers.stream().filter(each -> each.error() != null).count());
+              answer.ok(answers);
+            },
+            error -> {
+              host.noteNotAccepted(tasks.size());
+              answer.fail(error);
+            }));
   }
 
   @Override

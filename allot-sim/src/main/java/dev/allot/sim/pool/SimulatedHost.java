@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** A machine that runs a peer, and the clients' connections to it. */
 public final class SimulatedHost {
   private static final long CLIENT_ONE_WAY_MICROS = 150;
+  private static final long GRACE_MS = 10_000;
 
   private final World world;
   private final Machine machine;
@@ -41,6 +42,9 @@ public final class SimulatedHost {
   private @Nullable Address advertised;
   private boolean hibernating;
   private Supplier<Release> release = () -> Release.OWN;
+  private boolean leftWithLeave;
+  private long tasksNotAccepted;
+  private Runnable serviceManager = () -> {};
 
   SimulatedHost(World world, Machine machine, Workload.Group group) {
     this.world = world;
@@ -62,6 +66,11 @@ public final class SimulatedHost {
   /** Null while no process runs. */
   public @Nullable Peer peer() {
     return peer;
+  }
+
+  /** What happens when its peer has exited in order to be restarted. */
+  public void setServiceManager(Runnable restart) {
+    serviceManager = restart;
   }
 
   /** Its next process has these. */
@@ -102,8 +111,22 @@ public final class SimulatedHost {
     release = atEachStart;
   }
 
+  /** How often a workload's task was sent here, and was refused or got no answer. */
+  public long tasksNotAccepted() {
+    return tasksNotAccepted;
+  }
+
+  void noteNotAccepted(long tasks) {
+    tasksNotAccepted += tasks;
+  }
+
   public String name() {
     return ownName != null ? ownName : machine.address().host();
+  }
+
+  /** Whether its last process ended because the pool had granted that. */
+  public boolean stoppedWithLeave() {
+    return leftWithLeave && peer == null;
   }
 
   public boolean ready() {
@@ -132,6 +155,13 @@ public final class SimulatedHost {
             release.get());
     Peer started = machine.start(environment -> new Peer(config, environment));
     peer = started;
+    leftWithLeave = false;
+    started.onLeave(
+        GRACE_MS,
+        exit -> {
+          leftWithLeave = true;
+          end(started, exit, () -> {});
+        });
     machine.run(started::start);
   }
 
@@ -155,6 +185,8 @@ public final class SimulatedHost {
             machine.crash();
             if (exit == Peer.Exit.DRAINED) {
               onDrained.run();
+            } else if (exit == Peer.Exit.RESTARTING) {
+              serviceManager.run();
             }
           }
         });

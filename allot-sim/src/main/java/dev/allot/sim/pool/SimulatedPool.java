@@ -19,6 +19,9 @@ import java.util.stream.Stream;
 
 /** One host for each machine of a world, in the same order. */
 public final class SimulatedPool {
+  /** The pause of the systemd unit, and the start of a process. */
+  public static final long RESTART_MS = 8000;
+
   private static final int FOUNDERS = 3;
   private static final long START_SPREAD_MICROS = 1_000_000;
   private static final long FORMING_LIMIT_MS = 300_000;
@@ -67,10 +70,17 @@ public final class SimulatedPool {
   /** Adds a host with an empty disk, and does not start it. */
   public SimulatedHost add(Workload.Group group) {
     SimulatedHost host = new SimulatedHost(world, world.addMachine(), group);
+    host.setServiceManager(() -> world.afterMs(RESTART_MS, () -> startIfDown(host)));
     hosts.add(host);
     inService.add(host);
     setUps.forEach(setUp -> setUp.accept(host));
     return host;
+  }
+
+  private void startIfDown(SimulatedHost host) {
+    if (!host.machine().running() && inService.contains(host)) {
+      start(host);
+    }
   }
 
   /** Sets up the hosts that there are, and those yet to be added. */

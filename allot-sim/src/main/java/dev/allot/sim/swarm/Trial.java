@@ -51,6 +51,8 @@ public final class Trial {
   private static final double SHORT_RETENTIONS = 0.1;
   private static final double EACH_AIMED_FAULT = 0.05;
   private static final double STORMS_WITH_IDENTITY_FAULTS = 0.3;
+  private static final double STORMS_WITH_PLANNED_STOPS = 0.25;
+  private static final double ROLLS = 0.02;
   private static final double POOLS_WITH_WORKERS = 0.25;
   private static final double MIXED_POOLS = 0.2;
   private static final double WORKERS_STRUCK_ALONE = 0.3;
@@ -82,6 +84,7 @@ public final class Trial {
   private final Faults faults;
   private final AimedFaults aimed;
   private final IdentityFaults identities;
+  private final PlannedStops stops;
 
   /** Null in a pool with no worker-only peers. */
   private final @Nullable WorkerFaults fleet;
@@ -135,6 +138,9 @@ public final class Trial {
     // Dice from outside the world, so that these faults shift no other draw.
     identities =
         new IdentityFaults(pool, targets, faults, losses, new Dice(new SplittableRandom(~seed)));
+    stops =
+        new PlannedStops(
+            pool, views, runs, faults, new Dice(new SplittableRandom(~Long.reverse(seed))));
     Dice fleetDice = new Dice(new SplittableRandom(Long.reverse(seed)));
     fleet =
         fleetDice.chance(POOLS_WITH_WORKERS)
@@ -223,6 +229,12 @@ public final class Trial {
     if (fleet != null && fleet.dice().chance(WORKERS_STRUCK_ALONE)) {
       aim(0, fleet::strikeAlone);
     }
+    if (stops.dice().chance(ROLLS)) {
+      plan(stops::roll);
+    }
+    if (stops.dice().chance(EACH_AIMED_FAULT)) {
+      plan(stops::stopPool);
+    }
     if (dice.chance(SHORT_RETENTIONS)) {
       ShortRetention retention = makeFreshResults();
       // Their checks allow for no result that has expired, so this comes last.
@@ -247,6 +259,11 @@ public final class Trial {
     if (identities.dice().chance(STORMS_WITH_IDENTITY_FAULTS)) {
       for (int left = identities.dice().between(1, 4); left > 0; left--) {
         nemesis.strikeAfterMs(identities.dice().logBetween(100, 15_000), identities::strike);
+      }
+    }
+    if (stops.dice().chance(STORMS_WITH_PLANNED_STOPS)) {
+      for (int left = stops.dice().between(1, 2); left > 0; left--) {
+        nemesis.strikeAfterMs(stops.dice().logBetween(1, 10_000), stops::strike);
       }
     }
     world.runForMs(dice.logBetween(scenario.crowded() ? 10_000 : 3000, LONGEST_STORM_MS));
@@ -314,6 +331,13 @@ public final class Trial {
     demandHealing(done);
   }
 
+  /** The teams stop first, as a backlog of the minutes that this takes would outlast the trial. */
+  private void plan(Supplier<String> procedure) {
+    work();
+    teams.setWorking(false);
+    demandHealing(procedure.get());
+  }
+
   private void work() {
     teams.setWorking(true);
     world.runForMs(dice.logBetween(100, 3000));
@@ -328,7 +352,8 @@ public final class Trial {
   }
 
   private void demandRecovery(long stormEpoch) {
-    for (long waitedMs = 0; !pool.await(operator::poolIsWhole, OPERATOR_PATIENCE_MS); ) {
+    for (long waitedMs = 0;
+        !pool.await(() -> stops.settle() && operator.poolIsWhole(), OPERATOR_PATIENCE_MS); ) {
       waitedMs += OPERATOR_PATIENCE_MS;
       // The last view may have been lost with the only disk that had it. Then its makers must vote.
       boolean viewLost =

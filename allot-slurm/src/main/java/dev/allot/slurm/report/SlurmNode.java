@@ -57,7 +57,7 @@ public record SlurmNode(String partition, Peers.Peer peer, double load) {
     if (peer.takesTasks()) {
       return load == 0 ? "idle" : load < 1 ? "mixed" : "allocated";
     }
-    return List.of("up", "draining").contains(peer.state()) ? "draining" : "down";
+    return List.of("up", "draining", "stopping").contains(peer.state()) ? "draining" : "down";
   }
 
   String shortState() {

@@ -1,0 +1,38 @@
+package dev.allot.api;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The peers that have asked for leave to stop, and are not back yet.
+ *
+ * @param pool running, stopping or stopped
+ * @param heldBy what holds up the rest, in sentences
+ * @param stuck nothing will change until peers that are overdue come back, or are cancelled
+ */
+public record Stops(long epoch, String pool, List<Stop> stops, List<String> heldBy, boolean stuck) {
+  /** The peers of a stopped pool exit after this long, in which its last view reaches them all. */
+  public static final Duration LINGER = Duration.ofSeconds(5);
+
+  /**
+   * One peer's stop.
+   *
+   * @param stage queued, finishing, ready, granted or away
+   * @param restart whether its service manager is to start it again
+   * @param sinceMs when it reached that stage
+   * @param overdue it is away, and should have been back
+   */
+  public record Stop(
+      String id,
+      String disk,
+      String host,
+      String address,
+      String stage,
+      boolean restart,
+      long sinceMs,
+      boolean overdue) {
+    public boolean hasLeft() {
+      return stage.equals("away");
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package dev.allot.view;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member's request for leave to stop, and how far it has come. It is part of the view, so it
+ * outlasts whoever asked for it and whoever granted it.
+ *
+ * @param epoch the one in which it was made or called off, or else in which the member was admitted
+ * @param sinceMs the pool's date when it reached its stage
+ */
+public record PlannedStop(Stage stage, long epoch, long sinceMs, @Nullable Terms terms) {
+  /** The stages follow in this order. Only a grant can be taken back, to {@link #READY}. */
+  public enum Stage {
+    NONE,
+    /** It works as usual until its turn. */
+    QUEUED,
+    /** It has its turn, and starts no tasks. */
+    FINISHING,
+    /** Its tasks are over, and it waits until the pool can spare it. */
+    READY,
+    /** It hands over its duties, and exits. */
+    GRANTED
+  }
+
+  /** What follows the exit. */
+  public enum Kind {
+    /** Its service manager starts it again. */
+    RESTART,
+    /** It stays down until somebody starts it. */
+    STOP,
+    /** The same, for all members at once. They keep their votes and shards, as in a power cut. */
+    POOL
+  }
+
+  /**
+   * What the operator asked for.
+   *
+   * @param percent how much of the pool may be out of service at once
+   * @param taskWaitMs for how long of its turn it waits for its tasks; null for no limit
+   */
+  public record Terms(Kind kind, int percent, @Nullable Long taskWaitMs) {}
+
+  public static PlannedStop none(long epoch) {
+    return new PlannedStop(Stage.NONE, epoch, 0, null);
+  }
+
+  public PlannedStop at(Stage next, long wallMs) {
+    return new PlannedStop(next, epoch, wallMs, terms);
+  }
+
+  public boolean requested() {
+    return stage != Stage.NONE;
+  }
+
+  public boolean hasTurn() {
+    return stage.compareTo(Stage.FINISHING) >= 0;
+  }
+
+  public boolean granted() {
+    return stage == Stage.GRANTED;
+  }
+
+  public boolean is(Kind kind) {
+    return terms != null && terms.kind() == kind;
+  }
+
+  /** Whether the whole pool has agreed to stop. Its members then agree on nothing more. */
+  public boolean poolStopped() {
+    return granted() && is(Kind.POOL);
+  }
+}
