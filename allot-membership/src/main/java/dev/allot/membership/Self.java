@@ -1,6 +1,5 @@
 package dev.allot.membership;
 
-import dev.allot.view.PlannedStop;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Address;
@@ -15,6 +14,7 @@ import dev.allot.membership.consensus.VoterDisk;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Ancestry;
 import dev.allot.view.Member;
+import dev.allot.view.PlannedStop;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;

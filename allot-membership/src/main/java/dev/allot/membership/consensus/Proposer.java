@@ -1,6 +1,5 @@
 package dev.allot.membership.consensus;
 
-import dev.allot.view.StopAmendment;
 import static java.util.stream.Collectors.joining;
 
 import dev.allot.env.Address;
@@ -33,6 +32,7 @@ import dev.allot.view.Decree;
 import dev.allot.view.Member;
 import dev.allot.view.ProbationChange;
 import dev.allot.view.ShardAmendment;
+import dev.allot.view.StopAmendment;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.allot.membership.consensus;
 
-import dev.allot.view.PlannedStop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Lanes;
@@ -12,6 +11,7 @@ import dev.allot.view.AgreedView;
 import dev.allot.view.CharterAmendment;
 import dev.allot.view.Decree;
 import dev.allot.view.Member;
+import dev.allot.view.PlannedStop;
 import dev.allot.view.Revision;
 import dev.allot.view.Seat;
 import java.util.List;

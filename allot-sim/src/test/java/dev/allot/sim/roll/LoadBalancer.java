@@ -1,7 +1,7 @@
 package dev.allot.sim.roll;
 
 import static java.util.Objects.requireNonNull;
-import dev.allot.peer.Peer;
+
 import dev.allot.sim.pool.SimulatedDriver;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.workload.driver.Driver;
