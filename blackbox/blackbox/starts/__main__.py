@@ -1,8 +1,9 @@
 """Fills a running pool with commands, and times the starts of teams that are under their share.
 
 It replaces the pool's lanes. ALLOT_TOKEN must be the admin token, and ALLOT_CA the pool's
-certificate. Twelve teams keep backlogs, some send five tasks a second each, and one is silent but
+certificate. Twelve teams keep backlogs, some send a trickle of tasks each, and one is silent but
 for its jobs. Times are in ms, as median / p90 / p99 / longest. It exits with 1 on a wrong answer.
+To report on the seconds after faults, --save the run, and --read it with those windows.
 """
 
 import argparse
@@ -37,8 +38,8 @@ WRONG_ANSWERS_SHOWN = 20
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser("blackbox/starts", description=__doc__)
     add = parser.add_argument
-    add("urls", nargs="+", metavar="URL", help="peers; the last ones are kept unused for the jobs")
-    add("--report-host", required=True, help="this machine, as the commands reach it by UDP")
+    add("urls", nargs="*", metavar="URL", help="peers; the last ones are kept unused for the jobs")
+    add("--report-host", default=socket.gethostname(), help="this machine, for commands' datagrams")
     add("--seconds", type=int, default=360, help="the length of the run; default 360")
     add("--window", nargs="+", metavar="FROM-TO", help="seconds to report on; default 60 on")
     add("--jobs-at", type=int, nargs="*", default=[130, 240, 350], metavar="SECOND")
@@ -46,23 +47,33 @@ def arguments() -> argparse.Namespace:
     add("--job-ms", type=int, default=habits.JOB_TASK_MS, help="the length of a job's tasks")
     add("--backlog-ms", type=int, nargs=2, default=[50, 30_000], metavar=("LEAST", "MOST"))
     add("--sleep", action="store_true", help="commands sleep, and do not compute")
-    add("--via", nargs="+", choices=["http", "python"], default=["http"], help="trickles' clients")
+    add("--via", nargs="+", choices=habits.WAYS, default=["http"], help=habits.WAYS_HELP)
+    add("--per-s", type=float, default=5, help="the tasks a second of each trickle; default 5")
     add("--save", type=Path, metavar="FILE", help="write every task's times, as JSON")
+    add("--read", type=Path, metavar="FILE", help="report on a saved run, and run nothing")
     options = parser.parse_args()
-    if len(options.urls) <= len(options.jobs_at):
+    if not options.read and len(options.urls) <= len(options.jobs_at):
         parser.error("give a URL for each job, and at least one more")
     return options
 
 
 def main() -> int:
     options = arguments()
+    if options.read:
+        saved = json.loads(options.read.read_text())
+        report(options, list(map(Outcome.from_json, saved["teams"])), saved["began"])
+        return 0
+    return run(options)
+
+
+def run(options: argparse.Namespace) -> int:
     in_use = len(options.urls) - len(options.jobs_at)
     site = Site(options.urls[:in_use], os.environ.get("ALLOT_CA"))
     admin = PlainClient(site, os.environ["ALLOT_TOKEN"], habits.BULK_LIMIT_S)
     peers = admin.call("GET", "/v1/peers")["peers"]
     slots = sum(peer["slots"] for peer in peers)
     job_size = options.job or slots // 5
-    trickles = [f"{via}-{n + 1}" for via in options.via for n in range(TRICKLES_OF_A_KIND)]
+    trickles = {f"{via}-{n + 1}": via for via in options.via for n in range(TRICKLES_OF_A_KIND)}
     tokens = make_teams(admin, [*BACKLOGS, *trickles], job_size / slots)
 
     began = time.time()
@@ -72,8 +83,8 @@ def main() -> int:
     plans: dict[str, Callable[[Team], None]] = {
         lane: partial(backlog, until=until) for lane in BACKLOGS
     }
-    for lane in trickles:
-        plans[lane] = partial(habits.trickle, official=lane.startswith("python"), until=until)
+    for lane, via in trickles.items():
+        plans[lane] = partial(habits.trickle, via=via, per_s=options.per_s, until=until)
     cold = dict(zip((began + s for s in options.jobs_at), options.urls[in_use:], strict=True))
     plans[SILENT] = partial(
         habits.jobs, size=job_size, length_ms=options.job_ms, times_and_urls=cold
@@ -84,7 +95,14 @@ def main() -> int:
         playing = [
             processes.submit(
                 habits.play,
-                Membership(site, lane, tokens[lane], host, not options.sleep),
+                Membership(
+                    site,
+                    lane,
+                    tokens[lane],
+                    host,
+                    not options.sleep,
+                    trickles.get(lane) != "jobless",
+                ),
                 habit,
                 until,
                 cancel=lane in BACKLOGS or (lane == SILENT and options.job_ms > 60_000),
@@ -140,11 +158,14 @@ def ledger_faults(admin: PlainClient) -> list[str]:
 
 def report(options: argparse.Namespace, outcomes: list[Outcome], began: float) -> None:
     for window in options.window or [f"60-{options.seconds}"]:
-        first, last = (began + int(second) for second in window.split("-"))
+        first, last = (began + float(second) for second in window.split("-"))
         for via in options.via:
-            starts = [s for team in outcomes if team.lane.startswith(via) for s in team.starts]
-            within = [start for start in starts if first <= start.sent < last]
-            print(figures.waits(f"trickle by {via}, {window} s", within))
+            lanes = [
+                [start for start in team.starts if first <= start.sent < last]
+                for team in outcomes
+                if team.lane.startswith(via)
+            ]
+            print(figures.waits(f"trickle by {via}, {window} s", lanes))
     for team in outcomes:
         if team.lane == SILENT:
             print(*figures.each_job(team.starts, began), sep="\n")

@@ -9,23 +9,37 @@ from blackbox.starts.team import Start
 JOB_GAP_S = 3.0
 
 
+def quantile_ms(seconds: Iterable[float], part: float) -> float:
+    ordered = sorted(seconds)
+    return 1000 * ordered[math.ceil(part * len(ordered)) - 1] if ordered else 0
+
+
 def spread(seconds: Iterable[float]) -> str:
     ordered = sorted(seconds)
     if not ordered:
         return "none"
-    ranks = (math.ceil(part * len(ordered)) for part in (0.5, 0.9, 0.99, 1))
-    return " / ".join(f"{1000 * ordered[rank - 1]:.1f}" for rank in ranks)
+    return " / ".join(f"{quantile_ms(ordered, part):.1f}" for part in (0.5, 0.9, 0.99, 1))
 
 
-def waits(title: str, starts: list[Start]) -> str:
+def waits_s(starts: Iterable[Start]) -> list[float]:
     """A report is one datagram, so a lossy network leaves some starts without a time."""
-    timed = [start for start in starts if start.reported]
-    lost = f", {len(starts) - len(timed)} unreported" if len(timed) < len(starts) else ""
+    return [start.reported[0] - start.sent for start in starts if start.reported]
+
+
+def waits(title: str, lanes: list[list[Start]]) -> str:
+    """Tasks whose first peer was lost are given apart, as they must wait for its removal."""
+    starts = [start for lane in lanes for start in lane]
+    by_lane = [waits_s(start for start in lane if start.attempts <= 1) for lane in lanes]
+    repeated = waits_s(start for start in starts if start.attempts > 1)
+    unreported = sum(not start.reported for start in starts)
     return (
-        f"{title}: wait {spread(start.reported[0] - start.sent for start in timed)}"
+        f"{title}: wait {spread(wait for lane in by_lane for wait in lane)}"
+        f" | worst lane's p99 {max(quantile_ms(lane, 0.99) for lane in by_lane):.1f}"
         f" | ack {spread(start.acknowledged - start.sent for start in starts)}"
-        f" | launch {spread(start.launch_s for start in timed if start.launch_s is not None)}"
-        f" | {len(starts)} tasks{lost}"
+        f" | launch {spread(start.launch_s for start in starts if start.launch_s is not None)}"
+        f" | {len(starts)} tasks"
+        + (f", {unreported} unreported" if unreported else "")
+        + (f", {len(repeated)} on lost peers: {spread(repeated)}" if repeated else "")
     )
 
 
@@ -41,7 +55,7 @@ def each_job(starts: list[Start], began: float) -> list[str]:
         accepted_s = job[-1].acknowledged - sent
         running_s = max((start.reported[0] for start in job if start.reported), default=sent) - sent
         lines.append(
-            waits(f"job at {sent - began:.0f} s", job)
+            waits(f"job at {sent - began:.0f} s", [job])
             + f", all accepted after {accepted_s:.2f} s and started after {running_s:.2f} s"
         )
     return lines

@@ -13,7 +13,11 @@ from blackbox.record import Json
 from blackbox.starts.plain import PlainClient
 from blackbox.starts.team import Membership, Start, Submit, Team
 
-TRICKLE_PER_S = 5
+WAYS = ("http", "python", "keyed", "jobless")
+WAYS_HELP = (
+    "how trickles are sent: by plain HTTP, by the Python client, by that with keys of their own,"
+    " or so and in no job"
+)
 TOP_UP_EVERY_S = 0.5
 JOB_TASK_MS = 500
 TASKS_PER_REQUEST = 2_000
@@ -28,6 +32,10 @@ class Outcome:
     lane: str
     starts: list[Start]
     wrong: list[str]
+
+    @staticmethod
+    def from_json(saved: Json) -> "Outcome":
+        return Outcome(saved["lane"], [Start(**start) for start in saved["starts"]], saved["wrong"])
 
 
 def play(given: Membership, habit: Callable[[Team], None], until: float, cancel: bool) -> Outcome:
@@ -48,13 +56,14 @@ def backlog(team: Team, *, waiting: int, lengths_ms: tuple[float, float], until:
         time.sleep(random.uniform(0, 2 * TOP_UP_EVERY_S))
 
 
-def trickle(team: Team, *, official: bool, until: float) -> None:
+def trickle(team: Team, *, via: str, per_s: float, until: float) -> None:
     given = team.given
-    submit = official_client(given) if official else PlainClient(given.site, given.token).submit
+    plain = PlainClient(given.site, given.token).submit
+    submit = plain if via == "http" else official_client(given, keeps_keys=via != "python")
     with ThreadPoolExecutor(SENDS_AT_ONCE) as threads:
         sends = []
         due = time.time()
-        while (due := due + random.expovariate(TRICKLE_PER_S)) < until:
+        while (due := due + random.expovariate(per_s)) < until:
             sleep_until(due)
             sends.append(threads.submit(team.send, submit, [team.task(log_uniform(20, 200))]))
         for send in sends:
@@ -73,12 +82,13 @@ def jobs(team: Team, *, size: int, length_ms: float, times_and_urls: dict[float,
             team.send(client.submit, tasks[first : first + TASKS_PER_REQUEST])
 
 
-def official_client(given: Membership) -> Submit:
-    """It makes up the keys itself, as for most users, so the command names the task."""
+def official_client(given: Membership, *, keeps_keys: bool) -> Submit:
+    """It may make up the keys itself, as for most users, so the command names the task."""
+    changes = {} if keeps_keys else {"key": None}
     client = allot.Client(given.site.urls, given.token, ca_file=given.site.ca_file, patience_s=120)
 
     def submit(tasks: list[Json]) -> list[str]:
-        requests = [allot.TaskRequest(**(task | {"key": None})) for task in tasks]
+        requests = [allot.TaskRequest(**(task | changes)) for task in tasks]
         return [submission.id or "" for submission in client.submit(requests)]
 
     return submit

@@ -40,6 +40,7 @@ class Start:
     ran_by_own_clock: float = 0
     host: str = ""
     cpu_ms: int = 0
+    attempts: int = 0
 
 
 @dataclass(frozen=True)
@@ -51,6 +52,7 @@ class Membership:
     token: str
     report_host: str
     computes: bool
+    in_job: bool
 
 
 class Team:
@@ -59,6 +61,7 @@ class Team:
         self.starts: dict[str, Start] = {}
         self.reports = 0
         self._job = f"starts-{time.time_ns()}"
+        self._scope = {"lane": given.lane} | ({"job": self._job} if given.in_job else {})
         self._made = 0
         self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self._socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
@@ -72,7 +75,7 @@ class Team:
         script = REPORT + (COMPUTE if self.given.computes else SLEEP)
         arguments = [key, *map(str, self._socket.getsockname()), str(round(length_ms))]
         command = ["bash", "-c", script, *arguments]
-        return {"lane": self.given.lane, "key": key, "job": self._job, "command": command}
+        return {**self._scope, "key": key, "command": command}
 
     def send(self, submit: Submit, tasks: list[Json]) -> None:
         starts = [Start(time.time()) for _ in tasks]
@@ -85,10 +88,9 @@ class Team:
     def wrong_answers(self, *, cancel: bool) -> list[str]:
         """Waits for every result, and says what is wrong with any."""
         client = PlainClient(self.given.site, self.given.token, limit_s=30)
-        job = {"lane": self.given.lane, "job": self._job}
         if cancel:
-            client.call("POST", "/v1/jobs/cancel", job)
-        results = self._results(client, job)
+            client.call("POST", "/v1/jobs/cancel", self._scope)
+        results = self._results(client)
         counts = Counter(task["id"] for task in results)
         names = {start.id: name for name, start in self.starts.items()}
         wrong = [
@@ -101,23 +103,27 @@ class Team:
                 wrong.append(f"{task['id']} {fault}")
         return wrong
 
-    def _results(self, client: PlainClient, job: dict[str, str]) -> list[Json]:
+    def _results(self, client: PlainClient) -> list[Json]:
         results: list[Json] = []
-        query = job | {"wait": "1s"}
+        query = self._scope | {"wait": "1s"}
         deadline = time.monotonic() + RESULTS_WITHIN_S
         while time.monotonic() < deadline:
             page = client.call("GET", "/v1/results?" + urlencode(query))
-            results += page["tasks"]
+            results += filter(self._is_of_this_run, page["tasks"])
             query["after"] = page["next"]
             if len(results) >= len(self.starts) and not page["tasks"]:
                 break
         return results
 
+    def _is_of_this_run(self, task: Json) -> bool:
+        return self.given.in_job or str(task["key"]).startswith(self._job)
+
     def _fault_of(self, task: Json, name: str | None, *, may_be_cancelled: bool) -> str | None:
         if name is None:
             return "has a result, and was never accepted"
         start = self.starts[name]
-        if len(start.reported) > task["attempts"]:
+        start.attempts = task["attempts"]
+        if len(start.reported) > start.attempts:
             return f"ran {len(start.reported)} times in {task['attempts']} attempts"
         result = task["result"]
         start.host, start.cpu_ms = result.get("host", ""), result.get("cpu_ms", 0)
