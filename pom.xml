@@ -32,8 +32,10 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <argLine/>
-    <!-- Simulations make garbage quickly, and no pause can disturb them. -->
-    <simulation.flags>-XX:+UseParallelGC -XX:+UseCompactObjectHeaders</simulation.flags>
+    <!-- Simulations make garbage quickly, and no pause can disturb them. Each planted bug compiles a peer of its own. -->
+    <simulation.flags>-XX:+UseParallelGC -XX:+UseCompactObjectHeaders -XX:ReservedCodeCacheSize=1500m</simulation.flags>
+    <!-- Tests with this tag need many cores. `.ci/run` runs them too, with -DexcludedGroups=none. -->
+    <excludedGroups>sweep</excludedGroups>
   </properties>
 
   <dependencyManagement>

@@ -98,10 +98,15 @@ def _require_others_serve(stage: Stage, survivor: Peer) -> None:
     what = f"keys of the lost shard are refused at once, and others accepted: {statuses}"
     stage.require("shard waits", statuses == {"accepted", "refused"}, what)
     # No peer fits these, so they are charged nothing that the record could not account for.
-    job = {"lane": "struck", "job": "without-keys"}
-    keyless = client.submit(survivor.url, [job | {"sleep_ms": 10, "needs": ["nothing"]}] * 60)
+    task = {"lane": "struck", "sleep_ms": 10, "needs": ["nothing"]}
+    keyless = client.submit(survivor.url, [task] * 60)
     what = f"tasks without a key go to the other shards: {keyless.reply.get('error')}"
     stage.require("shard waits", keyless.status == 200, what)
+    # A job's record lies on one shard, by its name.
+    jobs = [client.submit(survivor.url, [task | {"job": f"job-{n}"}] * 8) for n in range(40)]
+    fates = {frozenset(outcome["status"] for outcome in outcomes(job)) for job in jobs}
+    what = f"jobs of the lost shard are refused whole, and others accepted whole: {fates}"
+    stage.require("shard waits", fates == {frozenset({"accepted"}), frozenset({"refused"})}, what)
 
 
 def _require_stranded_named(stage: Stage, survivor: Peer, ids: list[str]) -> None:

@@ -1,5 +1,8 @@
 package dev.allot.sim.swarm;
 
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.sim.check.Promise;
@@ -18,6 +21,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /**
  * The swarm's trials with preemptible tasks notice each way in which an eviction could go wrong.
  */
+@Tag("sweep")
 public class EvictionSwarmTest {
   private static final int MOST_SEEDS = 2000;
 
@@ -59,6 +63,7 @@ public class EvictionSwarmTest {
 
   @ParameterizedTest
   @EnumSource
+  @Execution(ExecutionMode.CONCURRENT)
   void theSwarmCatches(Mistake mistake, @TempDir Path folder) throws IOException {
     try (PatchedPeer peer = new PatchedPeer(List.of(mistake.patch), folder)) {
       OptionalLong caughtBy =

@@ -1,5 +1,6 @@
 package dev.allot.sim.swarm;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.sim.patch.PatchedPeer;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
+@Tag("sweep")
 class PlantedBugTest {
   private static final int MOST_SEEDS = 2000;
 
