@@ -1,5 +1,6 @@
 package dev.allot.node.net;
 
+import io.netty.util.concurrent.Future;
 import dev.allot.env.PeerId;
 import dev.allot.env.Release;
 import dev.allot.node.loop.NettyLoop;
@@ -51,7 +52,7 @@ final class Handover extends ChannelInboundHandlerAdapter {
       if (handshake.isSuccess()) {
         context
             .writeAndFlush(Hello.from(self, Release.OWN))
-            .addListener(_ -> context.deregister().addListener(_ -> move(context)));
+            .addListener(greeting -> greeted(context, greeting));
       } else {
         fail(context, handshake.cause());
       }
@@ -61,6 +62,15 @@ final class Handover extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     var _ = context.close();
+  }
+
+  /** A closed socket's context must not be deregistered, as Netty then recurses without end. */
+  private void greeted(ChannelHandlerContext context, Future<?> greeting) {
+    if (greeting.isSuccess()) {
+      context.deregister().addListener(_ -> move(context));
+    } else {
+      fail(context, greeting.cause());
+    }
   }
 
   private void move(ChannelHandlerContext context) {
