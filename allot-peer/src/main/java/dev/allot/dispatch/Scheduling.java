@@ -98,7 +98,7 @@ final class Scheduling {
     Router router = peer.router();
     pool.follow(
         view.charter().lanes(),
-        new Ring(view.members(), view.shards().sidelined()),
+        pool.ring().next(view.members(), view.shards().sidelined()),
         router.owners().stream().filter(router::answers).toList());
     deciders.viewChanged(
         (owner, shard) -> router.ownerOf(shard).equals(owner) && router.answers(owner));

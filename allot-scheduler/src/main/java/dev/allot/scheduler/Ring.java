@@ -1,5 +1,9 @@
 package dev.allot.scheduler;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import com.google.common.hash.Hashing;
 import dev.allot.env.PeerId;
 import dev.allot.task.Shape;
@@ -51,12 +55,11 @@ public final class Ring {
   private record Placed(long point, Member peer) {}
 
   public Ring(Collection<Member> members, Collection<PeerId> sidelined) {
-    List<Placed> sorted =
-        members.stream()
-            .filter(member -> member.takesTasks() && member.slots() > 0)
-            .map(member -> new Placed(pointOf(member.address().toString()), member))
-            .sorted(Comparator.comparingLong(Placed::point))
-            .toList();
+    this(members, sidelined, null);
+  }
+
+  private Ring(Collection<Member> members, Collection<PeerId> sidelined, @Nullable Ring before) {
+    List<Placed> sorted = place(members, before);
     points = sorted.stream().mapToLong(Placed::point).toArray();
     peers = sorted.stream().map(Placed::peer).toArray(Member[]::new);
     for (int place = 0; place < peers.length; place++) {
@@ -69,6 +72,30 @@ public final class Ring {
         sidelined.size() <= ShardTable.mostSidelined(peers.length)
             ? Set.copyOf(sidelined)
             : Set.of();
+  }
+
+  /** The ring of the next view. A fleet has several a second, each with nearly the same peers. */
+  public Ring next(Collection<Member> members, Collection<PeerId> sidelined) {
+    return new Ring(members, sidelined, this);
+  }
+
+  /** Peers that stay keep their points and their order, which leaves little to hash or sort. */
+  private static List<Placed> place(Collection<Member> members, @Nullable Ring before) {
+    List<Placed> placed = new ArrayList<>(Collections.nCopies(before == null ? 0 : before.size(), null));
+    for (Member member : members) {
+      if (!member.takesTasks() || member.slots() == 0) {
+        continue;
+      }
+      int place = before == null ? -1 : before.placeOf(member.id());
+      if (before != null && place >= 0 && before.at(place).address().equals(member.address())) {
+        placed.set(place, new Placed(before.points[place], member));
+      } else {
+        placed.add(new Placed(pointOf(member.address().toString()), member));
+      }
+    }
+    placed.removeIf(Objects::isNull);
+    placed.sort(Comparator.comparingLong(Placed::point).thenComparingLong(p -> p.peer().id().bits()));
+    return placed;
   }
 
   /** Those of the members that start nothing new. */
