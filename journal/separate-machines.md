@@ -8,3 +8,32 @@ One machine cannot answer these. With several peers on a core, a peer that waits
 2. Do nine stable peers with cores of their own carry 4,000 real worker-only peers at the brief's load? What are their CPU and links, the healthy wait, and the longest after 5% go silent?
 
 The smallest cluster for both has nine machines of four cores, 141 of two, and one for the clients. For the second question each small machine runs 28 or 29 workers.
+
+## The first runs
+
+`blackbox/starts --sleep --per-s 20 --via python keyed jobless --job 200` ran once on each pool, with f9b82265 as the new build. The Python client had nine URLs. No run had a wrong answer, in 232,000 tasks.
+
+| Median / worst lane's p99, ms | 0.6.0, 150 stable | New, 150 stable | New, 9 and 141 workers |
+| --- | --- | --- | --- |
+| Own keys, no job | 19 / 83 | 20 / 98 | 16 / 55 |
+| Own keys, added to a job | 19 / 81 | 29 / 150 | 22 / 69 |
+| No keys, added to a job | 20 / 88 | 27 / 92 | 22 / 58 |
+| Three jobs of 200: p99 | 148 to 322 | 137 to 203 | 72 to 108 |
+
+| Worst lane's p99; longest, ms | New, 150 stable | New, 9 and 141 workers |
+| --- | --- | --- |
+| 5% are cut off: own keys | not run | 95; 107 |
+| The same, no keys | not run | 902; 1,046 |
+| A zone is cut off: no job | 2,096; 2,561 | 979; 1,121 |
+| The same, in a job | 2,540; 2,805 | 4,105; 5,191 |
+
+- **The machines were much noisier than when 0.6.0 measured 13 / 29.** Their hosts withheld about as much CPU as the peers used, and `GET /healthz` alone took 4 / 10 ms. So only figures of one cluster can be compared.
+- **A job's record costs a request 6 to 9 ms**, as it opens with a commit and settles with a call. We thought of sending the tasks before the opening is committed. That saves one round trip of three, but if the home and the gateway both failed, a half-sent job could read as whole. We kept the cost.
+- A cut takes 1 to 2 s to reach every machine, and is one-way meanwhile. The simulator's cuts are instant, and gave 157; 273.
+- With 150 stable peers the first probation came 0.8 s after the first ordinary suspicion. With nine, a healthy peer was passed over 3 s after the cut.
+
+**The first run with 4,000 workers failed, by our own mistake.** A worker's JVM takes 8 s of CPU to start, half of it in the compiler, and then 1% of a core. We started 28 within 90 s on each machine of two cores, which were never idle again. Some 570 were suspects before the load began, so we took no waits. It still showed three things:
+
+- The stable peers bore six to eight views a second and the full load on 0.4 to 0.6 of their protocol threads, with 3,100 sockets and 600 MB each. Installing views took 15% of that time, and half of that went to hashing and sorting the ring. `Ring.next` now keeps the points of the peers that stay.
+- Young collections paused a stable peer for 8 to 30 ms, every 1.6 s.
+- 54 sockets closed between their handshake and their greeting. Netty then recursed until the stack overflowed, and the link was never told of the failure (`HandoverTest`).

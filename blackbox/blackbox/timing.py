@@ -12,6 +12,11 @@ def now() -> float:
     return time.monotonic() + _WALL_OFFSET
 
 
+def wall_clock_step_s() -> float:
+    """How far the host's clock has been set since the start, as after a pause of its machine."""
+    return time.time() - now()
+
+
 def wait_until(condition: Callable[[], object], limit_s: float) -> bool:
     deadline = now() + limit_s
     while not condition():

@@ -16,7 +16,7 @@ from blackbox.record import NO_REPLY, NOT_CONNECTED, Call, Json, Recorder
 from blackbox.rig.peer import Build, Peer
 from blackbox.rig.pool import HEAL_S, Pool, StuckError
 from blackbox.tasks import Tasks
-from blackbox.timing import now, wait_until
+from blackbox.timing import now, wait_until, wall_clock_step_s
 from blackbox.tree import leaf_shares
 
 MOST_PEERS_WITH_CLIENTS = 7
@@ -89,6 +89,9 @@ class Stage:
             probe.join()
         self.load.finish(HEAL_S)
         self._record_starts()
+        step_s = wall_clock_step_s()
+        what = f"times can be compared, but the host's clock was set by {step_s:.1f} s"
+        self.recorder.expect("checker", abs(step_s) < 1, what)
         self.recorder.mark("finished")
         self.pool.kill(*self.pool.peers)
         # A killed peer's helpers need a moment to remove its cgroups.
