@@ -1,23 +1,23 @@
 package dev.allot.scheduler;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import com.google.common.hash.Hashing;
 import dev.allot.env.PeerId;
 import dev.allot.task.Shape;
 import dev.allot.view.Member;
 import dev.allot.view.ShardTable;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The peers that take tasks, on a ring of consistent hashing. A peer's point comes from its
@@ -81,7 +81,8 @@ public final class Ring {
 
   /** Peers that stay keep their points and their order, which leaves little to hash or sort. */
   private static List<Placed> place(Collection<Member> members, @Nullable Ring before) {
-    List<Placed> placed = new ArrayList<>(Collections.nCopies(before == null ? 0 : before.size(), null));
+    List<Placed> placed =
+        new ArrayList<>(Collections.nCopies(before == null ? 0 : before.size(), null));
     for (Member member : members) {
       if (!member.takesTasks() || member.slots() == 0) {
         continue;
@@ -94,7 +95,8 @@ public final class Ring {
       }
     }
     placed.removeIf(Objects::isNull);
-    placed.sort(Comparator.comparingLong(Placed::point).thenComparingLong(p -> p.peer().id().bits()));
+    placed.sort(
+        Comparator.comparingLong(Placed::point).thenComparingLong(p -> p.peer().id().bits()));
     return placed;
   }
 

@@ -1,6 +1,5 @@
 package dev.allot.node.net;
 
-import io.netty.util.concurrent.Future;
 import dev.allot.env.PeerId;
 import dev.allot.env.Release;
 import dev.allot.node.loop.NettyLoop;
@@ -9,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.Future;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
 import java.util.List;
