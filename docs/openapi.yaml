@@ -821,6 +821,149 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Stops"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/audit:
+    get:
+      operationId: audit
+      summary: Who changed or cancelled what, oldest first.
+      parameters:
+        - $ref: "#/components/parameters/lane"
+        - name: by
+          in: query
+          description: A token's name, `(admin)`, or `(operator)` for the pool key.
+          schema: {type: string}
+        - name: action
+          in: query
+          description: An action such as `job.cancel`, or the part before its dot.
+          schema: {type: string}
+        - name: subject
+          in: query
+          description: A task, job, token, host, disk or shard.
+          schema: {type: string}
+        - name: since
+          in: query
+          description: A date such as 2027-01-31, or a time ago.
+          schema: {type: string}
+        - name: until
+          in: query
+          description: The last day, or a time ago.
+          schema: {type: string}
+        - name: after
+          in: query
+          description: The `next` of the last page.
+          schema: {type: string}
+      responses:
+        "200":
+          description: A page, which may be empty though more follow.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/AuditPage"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/backup:
+    get:
+      operationId: backupHead
+      summary: The pool's id, lanes, tokens and cordons. A backup keeps the reply that it reads after all shards.
+      responses:
+        "200":
+          description: The head of a backup.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/BackupHead"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/backup/{pool}/shards/{shard}:
+    get:
+      operationId: backupPage
+      summary: A page of a snapshot of one shard. After a 410, begin that shard again.
+      parameters:
+        - {name: pool, in: path, required: true, schema: {type: string}}
+        - {name: shard, in: path, required: true, schema: {type: integer}}
+        - name: after
+          in: query
+          description: The `next` of the last page. Without it, the call takes a new snapshot.
+          schema: {type: string}
+      responses:
+        "200":
+          description: The page.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/BackupPage"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/restore:
+    post:
+      operationId: restore
+      summary: Founds a pool whose shards wait for a backup's pages. It needs the operator token.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [state]
+              properties:
+                state: {type: string, contentEncoding: base64}
+      responses:
+        "200":
+          description: The backup's id.
+          content:
+            application/json:
+              schema: {type: object, required: [backup], properties: {backup: {type: string}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/refill:
+    post:
+      operationId: refill
+      summary: Gives up the disks that these shards wait for, and has them wait for a backup's pages.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [state, shards]
+              properties:
+                state: {type: string, contentEncoding: base64}
+                shards: {type: array, items: {type: integer}}
+      responses:
+        "200":
+          description: The backup's id.
+          content:
+            application/json:
+              schema: {type: object, required: [backup], properties: {backup: {type: string}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/restore/{backup}/shards/{shard}:
+    post:
+      operationId: restorePage
+      summary: Stores a page, if it is the shard's next.
+      parameters:
+        - {name: backup, in: path, required: true, schema: {type: string}}
+        - {name: shard, in: path, required: true, schema: {type: integer}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [rows]
+              properties:
+                rows: {type: string, contentEncoding: base64}
+      responses:
+        "200":
+          description: How many pages the shard has.
+          content:
+            application/json:
+              schema: {type: object, required: [pages], properties: {pages: {type: integer}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/restore/{backup}/finish:
+    post:
+      operationId: finishRestore
+      summary: Lets the shards serve, if each has all its pages.
+      parameters:
+        - {name: backup, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The backup's id.
+          content:
+            application/json:
+              schema: {type: object, required: [backup], properties: {backup: {type: string}}}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/drain:
     post:
       operationId: drain
@@ -1458,6 +1601,37 @@ components:
               lane: {type: string}
               job: {type: string}
               tasks: {type: integer}
+    AuditPage:
+      type: object
+      required: [entries, unreachable_shards]
+      properties:
+        entries: {type: array, items: {$ref: "#/components/schemas/AuditPage.Entry"}}
+        next: {type: string, description: Left out at the end.}
+        unreachable_shards: {type: array, items: {type: integer}}
+    AuditPage.Entry:
+      type: object
+      required: [at_ms, by, action]
+      properties:
+        at_ms: {type: integer}
+        by: {type: string}
+        action: {type: string}
+        lane: {type: string, description: Left out if it concerns the whole pool.}
+        subject: {type: string}
+        detail: {type: string}
+    BackupHead:
+      type: object
+      required: [pool, shards, taken_at_ms, state]
+      properties:
+        pool: {type: string}
+        shards: {type: integer}
+        taken_at_ms: {type: integer}
+        state: {type: string, contentEncoding: base64}
+    BackupPage:
+      type: object
+      required: [rows]
+      properties:
+        rows: {type: string, contentEncoding: base64}
+        next: {type: string, description: Left out on the last page.}
     Charges:
       type: object
       required: [from_ms, to_ms, rows, unreachable_shards]

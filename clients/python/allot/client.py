@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import IO, Literal
 from urllib.parse import quote, urlencode
 
-from allot import _batch, _follow
+from allot import _backup, _batch, _follow
 from allot._parts import Part
 from allot._transport import Transport
 from allot.files import LaneFiles
@@ -350,10 +350,7 @@ class Client:
 
         The first and the last day are each a date, or a time ago such as "90d".
         """
-        first, last = (
-            f"{day:%Y-%m-%d}" if isinstance(day, date) else day for day in (since, until)
-        )
-        target = _target("/v1/charges", lane=lane, by=by, since=first, until=last)
+        target = _target("/v1/charges", lane=lane, by=by, since=_day(since), until=_day(until))
         return self._transport.call("GET", target, hold_s=_CHARGES_HOLD_S, harmless_if_late=True)
 
     def create_token(
@@ -444,6 +441,38 @@ class Client:
         body = whom | terms | {"epoch": self.stops()["epoch"]}
         return self._transport.call("POST", path, body, harmless_if_late=True)
 
+    def audit(
+        self,
+        lane: str | None = None,
+        *,
+        by: str | None = None,
+        action: str | None = None,
+        subject: str | None = None,
+        since: date | str | None = None,
+        until: date | str | None = None,
+    ) -> Iterator[Json]:
+        """Who changed or cancelled what, oldest first. The times are given as for `charges`."""
+        query = {"lane": lane, "by": by, "action": action, "subject": subject}
+        query |= {"since": _day(since), "until": _day(until)}
+        while True:
+            page = self._get("/v1/audit", 0, **query)
+            _check_whole(page["unreachable_shards"])
+            yield from page["entries"]
+            if "next" not in page:
+                return
+            query["after"] = page["next"]
+
+    def backup(self, path: str | os.PathLike[str]) -> None:
+        """Saves all that the pool has accepted. The file appears once it is whole."""
+        _backup.save(self._transport, Path(path))
+
+    def restore(self, path: str | os.PathLike[str], shards: Sequence[int] | None = None) -> None:
+        """Founds a pool from a backup, with the operator's token, or refills destroyed shards.
+
+        It raises `ValueError`, and changes nothing, if the file is cut short or damaged.
+        """
+        _backup.restore(self._transport, Path(path), shards)
+
     def ledger(self) -> Json:
         return self._get("/v1/ledger")
 
@@ -525,6 +554,10 @@ class Client:
 def _target(path: str, **parameters: str | int | None) -> str:
     query = urlencode({name: value for name, value in parameters.items() if value is not None})
     return f"{path}?{query}" if query else path
+
+
+def _day(day: date | str | None) -> str | None:
+    return f"{day:%Y-%m-%d}" if isinstance(day, date) else day
 
 
 def _check_whole(unreachable_shards: Sequence[int]) -> None:

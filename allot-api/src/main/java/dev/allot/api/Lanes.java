@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -175,6 +177,21 @@ public record Lanes(
           suspend,
           preemptible,
           size);
+    }
+
+    /** Those that are set, by their names in the lane file. */
+    public Map<String, Object> settings() {
+      Map<String, Object> set = new LinkedHashMap<>();
+      set.put("weight", BigDecimal.valueOf(weight).stripTrailingZeros().toPlainString());
+      set.compute("cap", (_, _) -> cap);
+      set.compute("paused", (_, _) -> paused);
+      set.compute("shards", (_, _) -> shards);
+      set.compute("max_waiting", (_, _) -> maxWaiting);
+      set.compute("account", (_, _) -> account);
+      set.compute("time_limit", (_, _) -> timeLimit);
+      set.compute("suspend", (_, _) -> suspend);
+      set.compute("preemptible", (_, _) -> preemptible);
+      return set;
     }
 
     /** Empty for a leaf. */

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * @param account the Unix account that the token's tasks run under
  */
 public record Sender(String name, @Nullable String account) {
+  /** What the audit log calls the holder of the pool key. */
+  public static final String OPERATOR = "(operator)";
+
   /** The admin's token and the operator's. */
   public static final Sender ADMIN = new Sender("(admin)", null);
 }

@@ -12,6 +12,7 @@ import dev.allot.cli.command.WarmUp;
 import dev.allot.cli.command.local.DemoCommand;
 import dev.allot.cli.command.local.DownCommand;
 import dev.allot.cli.command.local.UpCommand;
+import dev.allot.cli.command.operate.BackupCommand;
 import dev.allot.cli.command.operate.CertCommand;
 import dev.allot.cli.command.operate.CordonCommand;
 import dev.allot.cli.command.operate.DrainCommand;
@@ -25,9 +26,11 @@ import dev.allot.cli.command.operate.RecoverCommand;
 import dev.allot.cli.command.operate.RestartCommand;
 import dev.allot.cli.command.operate.StopCommand;
 import dev.allot.cli.command.operate.StopsCommand;
+import dev.allot.cli.command.operate.RestoreCommand;
 import dev.allot.cli.command.operate.TokenCommand;
 import dev.allot.cli.command.operate.UncordonCommand;
 import dev.allot.cli.command.operate.UpgradeCommand;
+import dev.allot.cli.command.pool.AuditCommand;
 import dev.allot.cli.command.pool.LanesCommand;
 import dev.allot.cli.command.pool.LedgerCommand;
 import dev.allot.cli.command.pool.PeersCommand;
@@ -104,6 +107,9 @@ public final class Main implements CommandHost, Runnable {
           ForgetCommand.class,
           UpgradeCommand.class,
           RecoverCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          AuditCommand.class,
           FolderCommand.class,
           CompletionCommand.class);
 

@@ -3,6 +3,8 @@ package dev.allot.client;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiException;
+import dev.allot.api.AuditPage;
+import dev.allot.api.AuditQuery;
 import dev.allot.api.Charges;
 import dev.allot.api.Demand;
 import dev.allot.api.Explanation;
@@ -476,5 +478,24 @@ public final class AllotClient {
       throw ApiException.invalid("id: it is empty");
     }
     return "/v1/tasks/" + Call.escape(id);
+  }
+
+  /**
+   * A page of the audit log. The times are dates, or times ago such as {@code 7d}. {@code after} is
+   * null for the first page, and then the last page's cursor.
+   */
+  public AuditPage audit(
+      AuditQuery query, @Nullable String since, @Nullable String until, @Nullable String after) {
+    return failover
+        .send(
+            Call.get("/v1/audit")
+                .with("lane", query.lane())
+                .with("by", query.by())
+                .with("action", query.action())
+                .with("subject", query.subject())
+                .with("since", since)
+                .with("until", until)
+                .with("after", after))
+        .as(AuditPage.class);
   }
 }

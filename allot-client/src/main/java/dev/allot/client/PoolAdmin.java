@@ -38,6 +38,10 @@ public final class PoolAdmin {
     return failover.sendOnceListening(Call.post("/v1/init", lanes)).body().path("token").asText();
   }
 
+  public PoolBackups backups() {
+    return new PoolBackups(failover);
+  }
+
   public List<Token> tokens() {
     return failover.send(Call.get("/v1/tokens")).as(Tokens.class).tokens();
   }

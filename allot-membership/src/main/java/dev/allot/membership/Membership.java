@@ -5,6 +5,7 @@ import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.view.Amendment;
+import dev.allot.view.AuditStamp;
 import dev.allot.view.View;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +40,11 @@ public interface Membership {
   void heardOf(long epoch, PeerId member);
 
   /** Founds the pool from the waiting peers in the join list. */
-  void found(Lanes lanes, String adminTokenHash, int shards, Reply<View> reply);
+  void found(Founding founding, Reply<View> reply);
+
+  default void found(Lanes lanes, String adminTokenHash, int shards, Reply<View> reply) {
+    found(new Founding.OnLanes(lanes, adminTokenHash, shards), reply);
+  }
 
   /** Best effort: the caller watches the views, and asks again if it must. */
   void propose(Amendment amendment);
@@ -108,7 +113,7 @@ public interface Membership {
   List<String> waitingFor();
 
   /** The operator's word: recover from the voters' disks that can be heard now. */
-  void forceRecovery(boolean confirmed, Reply<String> whatCouldBeLost);
+  void forceRecovery(boolean confirmed, AuditStamp stamp, Reply<String> whatCouldBeLost);
 
   /**
    * What a peer knows of the others by itself.

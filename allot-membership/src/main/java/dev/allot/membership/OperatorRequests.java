@@ -1,7 +1,6 @@
 package dev.allot.membership;
 
 import dev.allot.api.ApiError;
-import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
@@ -11,6 +10,7 @@ import dev.allot.membership.consensus.ForcedRecovery;
 import dev.allot.membership.join.Founder;
 import dev.allot.membership.join.Joiner;
 import dev.allot.membership.spread.ViewFeed;
+import dev.allot.view.AuditStamp;
 import dev.allot.view.Member;
 import dev.allot.view.View;
 import java.util.Optional;
@@ -41,21 +41,21 @@ public final class OperatorRequests {
     knockers = new Expiring<>(self, MAX_KNOCKERS);
   }
 
-  void found(Lanes lanes, String adminTokenHash, int shards, Reply<View> reply) {
+  void found(Founding founding, Reply<View> reply) {
     if (founding().isPresent()) {
       reply.fail(new ApiError(ApiError.Code.UNAVAILABLE, "the pool is being founded already"));
       return;
     }
-    founder = new Founder(self, feed, lanes, adminTokenHash, shards, reply);
+    founder = new Founder(self, feed, founding, reply);
     founder.start();
   }
 
-  void forceRecovery(boolean confirmed, Reply<String> whatCouldBeLost) {
+  void forceRecovery(boolean confirmed, AuditStamp stamp, Reply<String> whatCouldBeLost) {
     if (rescuing().isPresent()) {
       whatCouldBeLost.fail(new ApiError(ApiError.Code.CONFLICT, "a recovery is under way"));
       return;
     }
-    recovery = new ForcedRecovery(self, this::waitingPeers, confirmed, whatCouldBeLost);
+    recovery = new ForcedRecovery(self, this::waitingPeers, confirmed, stamp, whatCouldBeLost);
     recovery.start();
   }
 

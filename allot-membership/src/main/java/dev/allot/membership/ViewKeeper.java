@@ -1,7 +1,6 @@
 package dev.allot.membership;
 
 import dev.allot.api.ApiError;
-import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.Context;
@@ -15,6 +14,7 @@ import dev.allot.membership.detector.Heartbeats;
 import dev.allot.membership.spread.ViewInstaller;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Amendment;
+import dev.allot.view.AuditStamp;
 import dev.allot.view.Decree;
 import dev.allot.view.ShardAmendment;
 import dev.allot.view.ShardTable;
@@ -237,9 +237,9 @@ public final class ViewKeeper implements Membership {
   }
 
   @Override
-  public void found(Lanes lanes, String adminTokenHash, int shards, Reply<View> reply) {
+  public void found(Founding founding, Reply<View> reply) {
     if (mayLead(reply)) {
-      parts.operator.found(lanes, adminTokenHash, shards, reply);
+      parts.operator.found(founding, reply);
     }
   }
 
@@ -378,9 +378,9 @@ public final class ViewKeeper implements Membership {
   }
 
   @Override
-  public void forceRecovery(boolean confirmed, Reply<String> whatCouldBeLost) {
+  public void forceRecovery(boolean confirmed, AuditStamp stamp, Reply<String> whatCouldBeLost) {
     if (mayLead(whatCouldBeLost)) {
-      parts.operator.forceRecovery(confirmed, whatCouldBeLost);
+      parts.operator.forceRecovery(confirmed, stamp, whatCouldBeLost);
     }
   }
 }

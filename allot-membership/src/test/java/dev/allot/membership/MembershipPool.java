@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
+import dev.allot.api.Sender;
 import dev.allot.codec.Codec;
 import dev.allot.env.Address;
 import dev.allot.env.NodeId;
@@ -13,6 +14,7 @@ import dev.allot.testkit.Disk;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.World;
 import dev.allot.view.AgreedView;
+import dev.allot.view.AuditStamp;
 import dev.allot.view.Member.State;
 import dev.allot.view.ShardTable;
 import dev.allot.view.View;
@@ -36,6 +38,7 @@ import java.util.stream.IntStream;
 
 /** Hosts in a simulated world, with the verbs that the tests are written in. */
 final class MembershipPool {
+  static final AuditStamp OPERATOR = new AuditStamp(Sender.OPERATOR, 0, 0);
   static final Lanes LANES = new Lanes(Map.of("a", Lanes.Node.of(1)));
   static final Codec CODEC = new Codec(List.of(MembershipMessage.class));
 

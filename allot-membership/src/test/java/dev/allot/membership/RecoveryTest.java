@@ -247,11 +247,15 @@ class RecoveryTest {
       pool.world.runForMs(5000);
       Machine paused = pool.machine(0);
       Answer<String> late =
-          pool.begin(paused, (keeper, reply) -> keeper.forceRecovery(true, reply));
+          pool.begin(
+              paused,
+              (keeper, reply) -> keeper.forceRecovery(true, MembershipPool.OPERATOR, reply));
       pool.world.runForMs(300 + 200 * seed);
       paused.pause();
       pool.world.runForMs(3000);
-      pool.<String>call(pool.machine(1), (keeper, reply) -> keeper.forceRecovery(true, reply));
+      pool.<String>call(
+          pool.machine(1),
+          (keeper, reply) -> keeper.forceRecovery(true, MembershipPool.OPERATOR, reply));
       pool.world.runForMs(2000);
       paused.resume();
 
@@ -298,12 +302,14 @@ class RecoveryTest {
         .contains("4 of their disks", "m1:7400", "m4:7400");
 
     Answer<String> warning =
-        pool.call(empty, (keeper, reply) -> keeper.forceRecovery(false, reply));
+        pool.call(
+            empty, (keeper, reply) -> keeper.forceRecovery(false, MembershipPool.OPERATOR, reply));
     assertThat(warning.value).contains("3 of its 5", "is lost");
     pool.world.runForMs(5000);
     assertThat(pool.latest().epoch()).isEqualTo(epoch);
 
-    pool.<String>call(empty, (keeper, reply) -> keeper.forceRecovery(true, reply));
+    pool.<String>call(
+        empty, (keeper, reply) -> keeper.forceRecovery(true, MembershipPool.OPERATOR, reply));
     pool.settlesWithinMs(17_000);
     pool.start(pool.machine(4));
     pool.settlesWithinMs(5000);
@@ -342,7 +348,8 @@ class RecoveryTest {
     }
 
     Machine survivor = pool.allBut(lost).getFirst();
-    pool.<String>call(survivor, (keeper, reply) -> keeper.forceRecovery(true, reply));
+    pool.<String>call(
+        survivor, (keeper, reply) -> keeper.forceRecovery(true, MembershipPool.OPERATOR, reply));
     pool.settlesWithinMs(30_000);
   }
 
@@ -357,7 +364,10 @@ class RecoveryTest {
 
       List<Answer<String>> answers = new ArrayList<>();
       for (Machine machine : pool.machines()) {
-        answers.add(pool.begin(machine, (keeper, reply) -> keeper.forceRecovery(true, reply)));
+        answers.add(
+            pool.begin(
+                machine,
+                (keeper, reply) -> keeper.forceRecovery(true, MembershipPool.OPERATOR, reply)));
         pool.world.runForMs(seed < 10 ? 0 : 1 << (seed - 9));
       }
       pool.withinMs(5000, () -> answers.stream().allMatch(Answer::arrived));
@@ -433,7 +443,9 @@ class RecoveryTest {
 
     assertThat(String.join(" ", pool.host(other).keeper().waitingFor()))
         .contains("after epoch " + epoch, proposer.address().toString(), "allot recover");
-    Answer<String> forced = pool.call(other, (keeper, reply) -> keeper.forceRecovery(true, reply));
+    Answer<String> forced =
+        pool.call(
+            other, (keeper, reply) -> keeper.forceRecovery(true, MembershipPool.OPERATOR, reply));
     assertThat(forced.value).contains("2 of its 3");
     pool.settlesWithinMs(20_000);
   }
@@ -448,7 +460,9 @@ class RecoveryTest {
     pool.start(newcomer);
     pool.world.runForMs(20_000);
 
-    Answer<String> forced = pool.call(last, (keeper, reply) -> keeper.forceRecovery(true, reply));
+    Answer<String> forced =
+        pool.call(
+            last, (keeper, reply) -> keeper.forceRecovery(true, MembershipPool.OPERATOR, reply));
 
     assertThat(forced.value).contains("1 of its 3");
     pool.settlesWithinMs(20_000);
@@ -459,7 +473,9 @@ class RecoveryTest {
     MembershipPool pool = MembershipPool.running(6, 5);
     long epoch = pool.latest().epoch();
     Answer<String> answer =
-        pool.call(pool.machine(4), (keeper, reply) -> keeper.forceRecovery(true, reply));
+        pool.call(
+            pool.machine(4),
+            (keeper, reply) -> keeper.forceRecovery(true, MembershipPool.OPERATOR, reply));
 
     assertThat(answer.value).startsWith("Nothing to force");
     assertThat(pool.latest().epoch()).isEqualTo(epoch);

@@ -134,7 +134,9 @@ final class Storms {
     if (diskLost && !pool.settled(pool.machines())) {
       Machine console = anyMachine();
       Answer<String> outcome =
-          pool.call(console, (keeper, reply) -> keeper.forceRecovery(true, reply));
+          pool.call(
+              console,
+              (keeper, reply) -> keeper.forceRecovery(true, MembershipPool.OPERATOR, reply));
       assertThat(String.valueOf(outcome.value))
           .doesNotContainPattern("of its ([4-9]|\\d\\d) voters");
     }

@@ -22,6 +22,12 @@ public interface Store {
    */
   void fetch(List<byte[]> keys, Consumer<List<Row>> onFound);
 
+  /**
+   * As {@link #scan}, without holding up the loop. A row that is written meanwhile may be found as
+   * it was at any time in between. If the store fails, it never calls back.
+   */
+  void fetchRange(byte[] from, byte[] to, int maxBytes, Consumer<List<Row>> onFound);
+
   void write(List<Mutation> mutations);
 
   /**

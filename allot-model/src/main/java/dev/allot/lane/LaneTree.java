@@ -216,6 +216,10 @@ public final class LaneTree {
     return new LaneTree(new Stored(next, renewed, size(), lastSerial(), stored.usedIdentities()));
   }
 
+  public long epochOfEra() {
+    return version() / VERSIONS_PER_ERA;
+  }
+
   /** The version at which the era of this one began: 0 until a recovery has been forced. */
   public static long eraOf(long version) {
     return version - version % VERSIONS_PER_ERA;

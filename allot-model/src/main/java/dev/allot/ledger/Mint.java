@@ -3,6 +3,7 @@ package dev.allot.ledger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 
 /** All that agreed decrees have minted for each shard. Nothing else makes a unit. */
 public record Mint(long round, List<Long> mintedMs) {
@@ -36,5 +37,12 @@ public record Mint(long round, List<Long> mintedMs) {
 
   public Counter counter(int shard) {
     return new Counter(Account.MINT, Account.root(shard), mintedMs.get(shard));
+  }
+
+  /** It counts as a round, or one that was worked out before it would take it back. */
+  public Mint plus(Map<Integer, Long> moreMs) {
+    List<Long> next = new ArrayList<>(mintedMs);
+    moreMs.forEach((shard, units) -> next.set(shard, next.get(shard) + units));
+    return new Mint(round + 1, List.copyOf(next));
   }
 }

@@ -8,7 +8,9 @@ import dev.allot.api.Times;
 import dev.allot.env.Release;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Mint;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param cordons the peers that start nothing new, each with its latest disk and node id. A cordon
  *     outlasts the member, so a peer that restarts or comes back from repair is still under it.
  * @param level of the formats that peers may send and store; see {@link Release}
+ * @param audit the latest records of the audit log, which a shard may not have yet
+ * @param restores the last restore of each shard that has had one
  */
 public record Charter(
     LaneTree lanes,
@@ -33,8 +37,11 @@ public record Charter(
     List<Long> recentChanges,
     long retentionMs,
     List<Member> cordons,
-    int level) {
+    int level,
+    List<AuditRecord> audit,
+    List<ShardRestore> restores) {
   private static final int CHANGES_REMEMBERED = 64;
+  private static final int MOST_AUDIT_RECORDS = 1_000;
   private static final long DEFAULT_RETENTION_MS = Lanes.DEFAULT_RETENTION.toMillis();
 
   /**
@@ -55,10 +62,14 @@ public record Charter(
     }
   }
 
-  /** Data format 1 has no retention, format 2 no cordons, and format 4 no level. */
+  /**
+   * Data format 1 has no retention, format 2 no cordons, and format 4 no level, audit or restores.
+   */
   public Charter {
     retentionMs = retentionMs == 0 ? DEFAULT_RETENTION_MS : retentionMs;
     cordons = requireNonNullElse(cordons, List.of());
+    audit = requireNonNullElse(audit, List.of());
+    restores = requireNonNullElse(restores, List.of());
     level = Math.max(level, Release.FIRST_LEVEL);
   }
 
@@ -79,7 +90,35 @@ public record Charter(
         List.of(),
         requireNonNullElse(retentionMsIn(lanes), DEFAULT_RETENTION_MS),
         List.of(),
-        level);
+        level,
+        List.of(),
+        List.of());
+  }
+
+  /** This charter for another pool, in which nothing has been minted or restored yet. */
+  public Charter forNewPool(int lowestLevel) {
+    Mint none = new Mint(0, Collections.nCopies(shardCount(), 0L));
+    return new Charter(
+        lanes,
+        none,
+        adminTokenHash,
+        tokens,
+        revision,
+        List.of(),
+        retentionMs,
+        cordons,
+        Math.max(level, lowestLevel),
+        audit,
+        List.of());
+  }
+
+  public @Nullable ShardRestore restoreOf(int shard) {
+    return restores.stream().filter(restore -> restore.shard() == shard).findFirst().orElse(null);
+  }
+
+  public boolean awaitsBackup(int shard) {
+    ShardRestore restore = restoreOf(shard);
+    return restore != null && restore.pending();
   }
 
   private static @Nullable Long retentionMsIn(Lanes valid) {
@@ -138,7 +177,9 @@ public record Charter(
               recentChanges,
               retentionMs,
               cordons,
-              level);
+              level,
+              audit,
+              restores);
       case CharterAmendment.Revised change when change.fromRevision() == revision ->
           revise(change.id(), change.parts());
       case CharterAmendment.CordonsMoved(List<Member> moved) ->
@@ -151,13 +192,43 @@ public record Charter(
               recentChanges,
               retentionMs,
               moved,
-              level);
+              level,
+              audit,
+              restores);
+      case CharterAmendment.AuditNoted(AuditRecord entry) -> withAudit(auditWith(List.of(entry)));
+      case CharterAmendment.AuditArchived(List<AuditStamp> stamps) -> {
+        Set<AuditStamp> archived = Set.copyOf(stamps);
+        yield withAudit(audit.stream().filter(entry -> !archived.contains(entry.stamp())).toList());
+      }
       case CharterAmendment.Leap(int steps) -> withLanes(lanes.leap(steps), steps);
       case CharterAmendment.Recovered(long epoch) -> withLanes(lanes.recoveredIn(epoch), 1);
       case CharterAmendment.MintRound old -> amend(StoredInputs.outcome(old, mint, slots), slots);
       case CharterAmendment.Revise old -> amend(StoredInputs.outcome(old, this), slots);
       default -> this;
     };
+  }
+
+  private Charter withAudit(List<AuditRecord> next) {
+    return next.equals(audit)
+        ? this
+        : new Charter(
+            lanes,
+            mint,
+            adminTokenHash,
+            tokens,
+            revision,
+            recentChanges,
+            retentionMs,
+            cordons,
+            level,
+            next,
+            restores);
+  }
+
+  private List<AuditRecord> auditWith(List<AuditRecord> more) {
+    return Stream.concat(audit.stream(), more.stream())
+        .skip(Math.max(0, audit.size() + more.size() - MOST_AUDIT_RECORDS))
+        .toList();
   }
 
   private Charter withLanes(LaneTree next, int revisions) {
@@ -170,20 +241,26 @@ public record Charter(
         recentChanges,
         retentionMs,
         cordons,
-        level);
+        level,
+        audit,
+        restores);
   }
 
   /** The next revision. The id is that of the change. */
   public Charter revise(long id, Revision parts) {
+    LaneTree tree = parts.lanes() == null ? lanes : lanes.with(parts.lanes());
+    ShardRestore.Step restore = parts.restore();
     return new Charter(
-        parts.lanes() == null ? lanes : lanes.with(parts.lanes()),
-        mint,
+        restore == null || restore.epoch() == 0 ? tree : tree.recoveredIn(restore.epoch()),
+        restore == null ? mint : mint.plus(restore.mintedMs()),
         requireNonNullElse(parts.adminTokenHash(), adminTokenHash),
         requireNonNullElse(parts.tokens(), tokens),
         revision + 1,
         Stream.concat(Stream.of(id), recentChanges.stream()).limit(CHANGES_REMEMBERED).toList(),
         requireNonNullElse(parts.retentionMs(), retentionMs),
         requireNonNullElse(parts.cordons(), cordons),
-        requireNonNullElse(parts.level(), level));
+        requireNonNullElse(parts.level(), level),
+        auditWith(parts.audit()),
+        restore == null ? restores : restore.shards());
   }
 }

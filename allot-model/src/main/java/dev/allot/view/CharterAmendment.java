@@ -33,7 +33,7 @@ public sealed interface CharterAmendment extends Amendment {
       int lanes = parts.lanes() == null ? 0 : parts.lanes().lanes().size();
       int tokens = parts.tokens() == null ? 0 : parts.tokens().size();
       int cordons = parts.cordons() == null ? 0 : parts.cordons().size();
-      return CharterAmendment.super.weight() + lanes + tokens + cordons;
+      return CharterAmendment.super.weight() + lanes + tokens + cordons + parts.audit().size();
     }
   }
 
@@ -45,6 +45,12 @@ public sealed interface CharterAmendment extends Amendment {
 
   /** A view or a shard was forced, so shards may have forgotten what they gave out. */
   record Recovered(long epoch) implements CharterAmendment {}
+
+  /** The record of what its decree does. Only the decree's proposer makes one. */
+  record AuditNoted(AuditRecord entry) implements CharterAmendment {}
+
+  /** A shard has committed these records, so the charter need not keep them. */
+  record AuditArchived(List<AuditStamp> stamps) implements CharterAmendment {}
 
   /** A round as 0.3.0 stored it. Nothing proposes one; see {@link StoredInputs}. */
   record MintRound(long round, List<Long> needs) implements CharterAmendment {}

@@ -1,5 +1,7 @@
 package dev.allot.view;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.lane.LaneTree;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +14,15 @@ public record Revision(
     @Nullable Long retentionMs,
     @Nullable List<Member> cordons,
     @Nullable LostDisk lostDisk,
-    @Nullable Integer level) {
+    @Nullable Integer level,
+    ShardRestore.@Nullable Step restore,
+    List<AuditRecord> audit) {
   /** It only takes a number, so that no change which was made for the last one can apply. */
   public static final Revision EMPTY = new Revision(null, null, null, null, null);
+
+  public Revision {
+    audit = requireNonNullElse(audit, List.of());
+  }
 
   /** An operator's word that a disk is lost, given in that epoch. The view acts on it. */
   public record LostDisk(long disk, long epoch) {}
@@ -25,11 +33,11 @@ public record Revision(
       @Nullable String adminTokenHash,
       @Nullable Long retentionMs,
       @Nullable List<Member> cordons) {
-    this(lanes, tokens, adminTokenHash, retentionMs, cordons, null, null);
+    this(lanes, tokens, adminTokenHash, retentionMs, cordons, null, null, null, List.of());
   }
 
   public static Revision forgetting(LostDisk lost, List<Member> cordons) {
-    return new Revision(null, null, null, null, cordons, lost, null);
+    return new Revision(null, null, null, null, cordons, lost, null, null, List.of());
   }
 
   public static Revision ofLanes(LaneTree.Change lanes) {
@@ -49,6 +57,15 @@ public record Revision(
   }
 
   public static Revision ofLevel(int level) {
-    return new Revision(null, null, null, null, null, null, level);
+    return new Revision(null, null, null, null, null, null, level, null, List.of());
+  }
+
+  public static Revision ofRestore(ShardRestore.Step step) {
+    return new Revision(null, null, null, null, null, null, null, step, List.of());
+  }
+
+  public Revision withAudit(List<AuditRecord> records) {
+    return new Revision(
+        lanes, tokens, adminTokenHash, retentionMs, cordons, lostDisk, level, restore, records);
   }
 }

@@ -40,5 +40,5 @@ public sealed interface ShardAmendment extends Amendment {
   record Waiting(int shard, long term, @Nullable String reason) implements ShardAmendment {}
 
   /** The operator's word: start a term from whatever disks can be reached. */
-  record Force(int shard, long term) implements ShardAmendment {}
+  record Force(int shard, long term, AuditStamp stamp) implements ShardAmendment {}
 }

@@ -40,6 +40,7 @@ public final class Dispatcher {
   private final Gossip gossip;
   private final Homed homed;
   private final Pace pace;
+  private final Consumer<Amendment> propose;
   private boolean roundPending;
   private boolean ticking;
   private long ticks;
@@ -47,6 +48,7 @@ public final class Dispatcher {
   public Dispatcher(Context context, Router router, Consumer<Amendment> propose) {
     this.context = context;
     this.router = router;
+    this.propose = propose;
     loadTable = new LoadTable(context, router);
     transfers = new Transfers(router, this::shard);
     treasury = new Treasury(context.loop(), router, loadTable, transfers, propose);
@@ -232,6 +234,7 @@ public final class Dispatcher {
     if (chores) {
       transfers.resend();
       treasury.mintIfLow(shards::containsKey);
+      shards.values().forEach(owned -> owned.shard.auditRows().archived().ifPresent(propose));
     }
     scheduleRound();
     context.loop().afterMs(TICK_MS, this::tick);

@@ -2,6 +2,7 @@ package dev.allot.gateway;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
+import dev.allot.api.AuditPage;
 import dev.allot.api.Charges;
 import dev.allot.api.Demand;
 import dev.allot.api.Explanation;
@@ -35,11 +36,14 @@ import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.env.Context;
 import dev.allot.env.Loop;
+import dev.allot.gateway.backup.BackupCalls;
+import dev.allot.gateway.backup.RestoreCalls;
 import dev.allot.gateway.forecast.Forecasts;
 import dev.allot.gateway.job.ChainRerunner;
 import dev.allot.gateway.job.JobCalls;
 import dev.allot.gateway.job.JobChanger;
 import dev.allot.gateway.job.Rerunner;
+import dev.allot.gateway.lane.AuditStamps;
 import dev.allot.gateway.lane.CharterEditor;
 import dev.allot.gateway.lane.LaneCalls;
 import dev.allot.gateway.lane.LaneReaper;
@@ -47,6 +51,7 @@ import dev.allot.gateway.lane.LaneSpreader;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.lane.RevisionWatch;
 import dev.allot.gateway.lane.TokenCalls;
+import dev.allot.gateway.pool.AuditReader;
 import dev.allot.gateway.pool.Auditor;
 import dev.allot.gateway.pool.ChargeReader;
 import dev.allot.gateway.pool.DemandReader;
@@ -69,6 +74,7 @@ import dev.allot.membership.Membership;
 import dev.allot.routing.Router;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.Shard;
+import dev.allot.shard.audit.AuditFilter;
 import dev.allot.view.Charter;
 import dev.allot.view.View;
 import java.util.List;
@@ -109,14 +115,20 @@ public final class Gateway {
   private final LaneSpreader spreader;
   private final LaneCalls lanes;
   private final TokenCalls tokens;
+  private final AuditStamps stamps;
+  private final AuditReader auditLog;
+  private final BackupCalls backups;
+  private final RestoreCalls restores;
 
   public Gateway(
       Context context,
       Router router,
       RpcClient rpc,
       Membership membership,
-      IntFunction<@Nullable Shard> ownShards) {
+      IntFunction<@Nullable Shard> ownShards,
+      AuditStamps stamps) {
     this.router = router;
+    this.stamps = stamps;
     loop = context.loop();
     fresh = new FreshViews(context.loop(), router, membership);
     whole = new WholeViews(context, router, rpc);
@@ -127,7 +139,7 @@ public final class Gateway {
     runs = new RunCalls(rpc, tasks);
     lister = new TaskLister(context.loop(), router, rpc, fresh);
     charges = new ChargeReader(context.loop(), router, rpc, fresh);
-    jobs = new JobCalls(context.loop(), router, rpc, fresh);
+    jobs = new JobCalls(context.loop(), router, rpc, fresh, stamps);
     forecasts = new Forecasts(context.loop(), router, rpc, whole);
     submitter = new Submitter(context, router, rpc, fresh);
     rerunner =
@@ -141,7 +153,10 @@ public final class Gateway {
     usage = new UsageReader(context.loop(), router, rpc);
     demand = new DemandReader(context.loop(), router, rpc);
     waits = new WaitsReader(context.loop(), router, rpc);
-    editor = new CharterEditor(context, membership, fresh, router.view());
+    editor = new CharterEditor(context, membership, fresh, stamps, router.view());
+    auditLog = new AuditReader(context.loop(), rpc, fresh);
+    backups = new BackupCalls(context, router, rpc, fresh);
+    restores = new RestoreCalls(context.loop(), router, rpc, fresh, whole, editor);
     peers = new PeerCalls(context.loop(), whole, membership, editor);
     upgrades = new UpgradeCalls(fresh, whole, editor);
     stops = new StopCalls(context.loop(), fresh, whole, membership);
@@ -182,7 +197,7 @@ public final class Gateway {
 
   public void cancel(String id, Precondition condition, Reply<Task> reply) {
     condition.check(router.view().charter());
-    tasks.cancel(id, reply);
+    tasks.cancel(id, stamps.next(condition), reply);
   }
 
   public void signal(String id, TaskSignal signal, Precondition condition, Reply<Task> reply) {
@@ -266,15 +281,15 @@ public final class Gateway {
   }
 
   public void cancelJob(String lane, String job, Precondition condition, Reply<List<Job>> reply) {
-    inLatestView(condition, reply, () -> jobs.cancel(lane, job, reply));
+    inLatestView(condition, reply, () -> jobs.cancel(lane, job, stamps.next(condition), reply));
   }
 
   public void changeJob(JobChange change, Precondition condition, Reply<List<Job>> reply) {
-    inLatestView(condition, reply, () -> changer.change(change, reply));
+    inLatestView(condition, reply, () -> changer.change(change, stamps.next(condition), reply));
   }
 
   public void closeJob(JobClose close, Precondition condition, Reply<List<Job>> reply) {
-    inLatestView(condition, reply, () -> jobs.close(close, reply));
+    inLatestView(condition, reply, () -> jobs.close(close, stamps.next(condition), reply));
   }
 
   public void rerunJob(
@@ -302,6 +317,18 @@ public final class Gateway {
 
   public void demand(Reply<Demand> reply) {
     whole.then(reply, view -> demand.read(view, reply));
+  }
+
+  public void audit(AuditFilter filter, @Nullable String after, Reply<AuditPage> reply) {
+    auditLog.read(filter, after, reply);
+  }
+
+  public BackupCalls backups() {
+    return backups;
+  }
+
+  public RestoreCalls restores() {
+    return restores;
   }
 
   public void waits(Reply<Waits> reply) {

@@ -1,5 +1,6 @@
 package dev.allot.gateway;
 
+import dev.allot.api.AuditPage;
 import dev.allot.api.Charges;
 import dev.allot.api.Demand;
 import dev.allot.api.Explanation;
@@ -34,6 +35,7 @@ import dev.allot.api.Waits;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.pool.PeerReadings;
 import dev.allot.lane.FileLane;
+import dev.allot.shard.audit.AuditFilter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -124,6 +126,12 @@ public interface PoolApi {
   void usage(long sinceMs, int steps, Reply<Usage> reply);
 
   void waits(Reply<Waits> reply);
+
+  /** A page of the audit log. {@code after} is the last page's cursor, for the same filter. */
+  void audit(AuditFilter filter, @Nullable String after, Reply<AuditPage> reply);
+
+  /** Throws {@link dev.allot.api.ApiException} for any token but the admin's. */
+  BackupApi backups();
 
   void demand(Reply<Demand> reply);
 

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
 import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.AuditPage;
 import dev.allot.api.Charges;
 import dev.allot.api.Demand;
 import dev.allot.api.Explanation;
@@ -41,6 +43,7 @@ import dev.allot.gateway.pool.PeerReadings;
 import dev.allot.lane.FileLane;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
+import dev.allot.shard.audit.AuditFilter;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -244,6 +247,19 @@ public final class TeamApi implements PoolApi {
   @Override
   public void usage(long sinceMs, int steps, Reply<Usage> reply) {
     pool.usage(sinceMs, steps, reply.mapping(this::ownUsage));
+  }
+
+  @Override
+  public void audit(AuditFilter filter, @Nullable String after, Reply<AuditPage> reply) {
+    if (allowed(filter.query().lane(), "lane", reply)) {
+      pool.audit(filter.forTeam(subtree), after, reply);
+    }
+  }
+
+  @Override
+  public BackupApi backups() {
+    throw new ApiException(
+        ApiError.Code.FORBIDDEN, "Authorization: this call needs the admin token");
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.allot.env.Message;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
+import dev.allot.gateway.lane.AuditStamps;
 import dev.allot.gateway.pool.PeerList;
 import dev.allot.gateway.pool.PeerReadings;
 import dev.allot.membership.Membership;
@@ -18,6 +19,7 @@ import dev.allot.routing.Router;
 import dev.allot.routing.RoutingMessage;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
+import dev.allot.rpc.RestoreServer;
 import dev.allot.rpc.RpcServer;
 import dev.allot.shard.ShardReadings;
 import dev.allot.task.OwnerMessage;
@@ -42,6 +44,7 @@ final class Duties {
   private final Membership membership;
 
   private final RpcServer rpcServer;
+  private final RestoreServer restores;
 
   Duties(
       Context machine,
@@ -50,7 +53,8 @@ final class Duties {
       Membership membership,
       View view,
       PeerConfig config,
-      OpenReplies replies) {
+      OpenReplies replies,
+      AuditStamps stamps) {
     this.membership = membership;
     this.clock = clock;
     clock.viewChanged(view);
@@ -60,10 +64,20 @@ final class Duties {
     worker = new Worker(context, runner, router, membership::inTouch, config, accounts);
     dispatcher = new Dispatcher(context, router, membership::propose);
     rpcServer = new RpcServer(context.loop(), router, dispatcher, runner);
-    keeper = new GatewayKeeper(context, router, membership, dispatcher::shard, replies);
+    keeper = new GatewayKeeper(context, router, membership, dispatcher::shard, replies, stamps);
+    restores = new RestoreServer(router, this::serve);
   }
 
   void open(int shard, ShardLog log) {
+    restores.open(shard, log);
+  }
+
+  void close(int shard) {
+    restores.close(shard);
+    dispatcher.close(shard);
+  }
+
+  private void serve(int shard, ShardLog log) {
     dispatcher.open(shard, log);
     keeper.opened(requireNonNull(dispatcher.shard(shard)));
   }
@@ -71,6 +85,7 @@ final class Duties {
   void viewChanged(View view) {
 
     clock.viewChanged(view);
+    restores.viewChanged();
     dispatcher.viewChanged(view);
     rpcServer.viewChanged(view);
     worker.viewChanged();
@@ -132,7 +147,12 @@ final class Duties {
         if (call.epoch() > router.view().epoch()) {
           membership.heardOf(call.epoch(), from);
         }
-        answer(() -> rpcServer.receive(from, call));
+        answer(
+            () -> {
+              if (!restores.receive(from, call)) {
+                rpcServer.receive(from, call);
+              }
+            });
       }
       default -> throw new IllegalArgumentException("no part takes " + message.getClass());
     }

@@ -6,6 +6,7 @@ import dev.allot.env.PeerId;
 import dev.allot.env.Scope;
 import dev.allot.gateway.Gateway;
 import dev.allot.gateway.job.JobErrands;
+import dev.allot.gateway.lane.AuditStamps;
 import dev.allot.membership.Membership;
 import dev.allot.routing.Router;
 import dev.allot.rpc.CallMessage;
@@ -32,6 +33,7 @@ final class GatewayKeeper {
   private final Membership membership;
   private final IntFunction<@Nullable Shard> ownShards;
   private final OpenReplies replies;
+  private final AuditStamps stamps;
 
   // These outlast a gateway, as calls' ids must keep growing and shards keep their errands.
   private final RpcClient rpc;
@@ -45,7 +47,9 @@ final class GatewayKeeper {
       Router router,
       Membership membership,
       IntFunction<@Nullable Shard> ownShards,
-      OpenReplies replies) {
+      OpenReplies replies,
+      AuditStamps stamps) {
+    this.stamps = stamps;
     this.context = context;
     this.router = router;
     this.membership = membership;
@@ -55,7 +59,7 @@ final class GatewayKeeper {
     rpc = new RpcClient(lasting, router, membership::inTouch);
     errands = new JobErrands(router, rpc);
     scope = new Scope(context.loop(), this::guarded);
-    gateway = new Gateway(context.on(scope), router, rpc, membership, ownShards);
+    gateway = new Gateway(context.on(scope), router, rpc, membership, ownShards, stamps);
   }
 
   Gateway gateway() {
@@ -69,7 +73,7 @@ final class GatewayKeeper {
       context.trace().bug("calls in progress were dropped after an internal error", defect);
       scope.close();
       scope = new Scope(context.loop(), this::guarded);
-      gateway = new Gateway(context.on(scope), router, rpc, membership, ownShards);
+      gateway = new Gateway(context.on(scope), router, rpc, membership, ownShards, stamps);
       // Its chores begin with a view. Not at once, as that may be what failed.
       scope.afterMs(CHORES_AFTER_MS, () -> gateway.viewChanged(router.view()));
       replies.abandon(FAILED);

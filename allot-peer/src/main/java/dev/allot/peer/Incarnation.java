@@ -11,6 +11,7 @@ import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
 import dev.allot.env.Scope;
 import dev.allot.gateway.pool.StopList;
+import dev.allot.gateway.lane.AuditStamps;
 import dev.allot.membership.Membership;
 import dev.allot.membership.MembershipMessage;
 import dev.allot.membership.ViewKeeper;
@@ -32,8 +33,9 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
   final Membership membership;
   final Replication replication;
   final OpenReplies replies = new OpenReplies();
+  final AuditStamps stamps;
 
-  private final PeerConfig config;
+  final PeerConfig config;
   private final Runner runner;
   private final Scope scope;
   private final PoolClock clock;
@@ -53,6 +55,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
         new Context(
             id, scope, world.network(), disk, disk, world.random(), world.trace(), this::pool);
     clock = new PoolClock(context);
+    stamps = new AuditStamps(id, clock);
     membership = new ViewKeeper(context.on(clock), config, runner.memoryMb(), this);
     replication =
         config.workerOnly() ? new NoReplicas() : new ReplicaManager(context, membership, this);
@@ -106,7 +109,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
   @Override
   public void viewChanged(View view) {
     if (duties == null) {
-      duties = new Duties(context, clock, runner, membership, view, config, replies);
+      duties = new Duties(context, clock, runner, membership, view, config, replies, stamps);
     }
     // Shards that this view takes away are closed before anything acts on it.
     duties.router.viewChanged(view);
@@ -137,7 +140,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
   @Override
   public void closed(int shard) {
     if (duties != null) {
-      duties.dispatcher.close(shard);
+      duties.close(shard);
     }
   }
 

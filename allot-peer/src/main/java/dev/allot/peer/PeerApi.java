@@ -3,6 +3,7 @@ package dev.allot.peer;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.AuditPage;
 import dev.allot.api.Charges;
 import dev.allot.api.Demand;
 import dev.allot.api.Explanation;
@@ -34,6 +35,7 @@ import dev.allot.api.Token;
 import dev.allot.api.Upgrade;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
+import dev.allot.gateway.BackupApi;
 import dev.allot.gateway.Gateway;
 import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.lane.Precondition;
@@ -41,6 +43,8 @@ import dev.allot.gateway.pool.PeerList;
 import dev.allot.gateway.pool.PeerReadings;
 import dev.allot.lane.FileLane;
 import dev.allot.lane.LaneTree;
+import dev.allot.shard.audit.AuditFilter;
+import dev.allot.view.AuditStamp;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -294,6 +298,16 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
+  public void audit(AuditFilter filter, @Nullable String after, Reply<AuditPage> reply) {
+    serve(reply, (gateway, once) -> gateway.audit(filter, after, once));
+  }
+
+  @Override
+  public BackupApi backups() {
+    return new PeerBackups(this, present, condition);
+  }
+
+  @Override
   public void waits(Reply<Waits> reply) {
     serve(reply, Gateway::waits);
   }
@@ -351,14 +365,28 @@ final class PeerApi implements PoolApi {
   @Override
   public void forceRecovery(@Nullable Integer shard, boolean confirmed, Reply<String> reply) {
     Incarnation life = present.get();
+    AuditStamp stamp = life.stamps.next(condition);
+    Duties duties = life.duties();
     if (shard == null) {
-      run(reply, once -> life.membership.forceRecovery(confirmed, once));
+      run(reply, once -> life.membership.forceRecovery(confirmed, stamp, once));
+    } else if (duties != null
+        && duties.router.view().charter().awaitsBackup(shard)
+        && duties.router.view().shards().set(shard).waiting() == null) {
+      String loss = "Shard " + shard + " waits for `allot restore`. Without that, it starts empty.";
+      if (confirmed) {
+        serve(
+            reply,
+            (gateway, once) ->
+                gateway.restores().abandon(shard, condition, once.mapping(_ -> loss)));
+      } else {
+        reply.ok(loss);
+      }
     } else {
-      run(reply, once -> life.replication.forceRecovery(shard, confirmed, once));
+      run(reply, once -> life.replication.forceRecovery(shard, confirmed, stamp, once));
     }
   }
 
-  private <T> void serve(Reply<T> reply, BiConsumer<Gateway, Reply<T>> call) {
+  <T> void serve(Reply<T> reply, BiConsumer<Gateway, Reply<T>> call) {
     Duties duties = present.get().duties();
     if (duties == null) {
       reply.fail(NOT_READY);
@@ -367,7 +395,7 @@ final class PeerApi implements PoolApi {
     }
   }
 
-  private <T> void run(Reply<T> reply, Consumer<Reply<T>> call) {
+  <T> void run(Reply<T> reply, Consumer<Reply<T>> call) {
     present.get().replies.run(reply, reply::fail, call);
   }
 

@@ -23,6 +23,11 @@ record ScopedDisk(Store store, StateFile stateFile, Scope scope) implements Stor
   }
 
   @Override
+  public void fetchRange(byte[] from, byte[] to, int maxBytes, Consumer<List<Row>> onFound) {
+    store.fetchRange(from, to, maxBytes, rows -> scope.guard(() -> onFound.accept(rows)).run());
+  }
+
+  @Override
   public void fetch(List<byte[]> keys, Consumer<List<Row>> onFound) {
     store.fetch(keys, rows -> scope.guard(() -> onFound.accept(rows)).run());
   }

@@ -1,8 +1,11 @@
 package dev.allot.rpc;
 
+import dev.allot.api.AuditAction;
+import dev.allot.api.JobChange;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.Shard;
 import dev.allot.shard.ShardJobs;
+import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.record.Opening;
 import dev.allot.shard.record.Settlement;
@@ -31,8 +34,9 @@ final class JobServer {
           case Request.CountJobs count -> count.lanes().stream().mapToInt(Integer::intValue);
           default -> IntStream.empty();
         };
-    if (!lanes.allMatch(jobs::hasRecordsOf)) {
-      return "shard " + shard.id() + " is still reading the jobs of an earlier release";
+    boolean byId = call.request() instanceof Request.FindJobs find && !find.ids().isEmpty();
+    if (!lanes.allMatch(jobs::hasRecordsOf) || (byId && jobs.restoreChecks.anyAwaited())) {
+      return "shard " + shard.id() + " is still reading the jobs of a backup or an earlier release";
     }
     // It could be a late copy of one that an earlier owner has seen settled.
     if (call.request() instanceof Request.OpenJobs && call.epoch() < shard.openedInEpoch()) {
@@ -45,7 +49,7 @@ final class JobServer {
 
   static void open(ShardJobs jobs, Request.OpenJobs open, Consumer<Response> reply) {
     List<Opening.Answer> answers =
-        open.jobs().stream().map(job -> jobs.home.registry.open(open.request(), job)).toList();
+        open.jobs().stream().map(job -> open(jobs, open.request(), job)).toList();
     Response response = new Response.JobsOpened(answers);
     if (open.local()
         && answers.stream()
@@ -55,6 +59,24 @@ final class JobServer {
     } else {
       jobs.afterCommit(() -> reply.accept(response));
     }
+  }
+
+  private static Opening.Answer open(ShardJobs jobs, long request, Opening job) {
+    Opening.Rerun rerun = job.rerun();
+    Opening.Answer answer = jobs.home.registry.open(request, job);
+    // A large rerun comes in many requests, between which its part stays open.
+    if (rerun != null
+        && answer.partsBefore().isEmpty()
+        && answer.refusal() == null
+        && !job.tasks().isEmpty()) {
+      jobs.auditRows.add(
+          rerun.stamp(),
+          AuditAction.JOB_RERUN,
+          rerun.origin().lane(),
+          rerun.origin().job(),
+          "as " + job.name().job());
+    }
+    return answer;
   }
 
   static void settle(ShardJobs jobs, Request.SettleJobs settle, Consumer<Response> reply) {
@@ -70,15 +92,39 @@ final class JobServer {
   }
 
   static Response close(ShardJobs jobs, Request.CloseJob close) {
+    if (close.part() == null && jobs.home.records.rowNamed(close.name()) != null) {
+      jobs.auditRows.add(
+          close.stamp(),
+          AuditAction.JOB_CLOSE,
+          close.name().lane(),
+          close.name().job(),
+          close.abandon() ? "as failed" : "");
+    }
     jobs.home.registry.close(close.name(), close.part(), close.abandon());
     return new Response.Noted();
   }
 
   static Response setControl(ShardJobs jobs, LaneTree lanes, Request.SetControl set) {
-    return new Response.Controlled(
-        jobs.home.setControl(set.job(), set.expected(), set.next()),
-        jobs.home.shardsOf(set.job()),
-        lanes.version());
+    JobRef job = set.job();
+    JobControl control = jobs.home.setControl(job, set.expected(), set.next());
+    JobChange asked = set.asked();
+    if (set.next().equals(control) && asked.held() != null) {
+      jobs.auditRows.add(
+          set.stamp(),
+          asked.held() ? AuditAction.JOB_HOLD : AuditAction.JOB_RELEASE,
+          job.lane(),
+          job.job(),
+          "");
+    }
+    if (set.next().equals(control) && asked.priority() != null) {
+      jobs.auditRows.add(
+          set.stamp().plus(1),
+          AuditAction.JOB_PRIORITY,
+          job.lane(),
+          job.job(),
+          "to " + asked.priority());
+    }
+    return new Response.Controlled(control, jobs.home.shardsOf(job), lanes.version());
   }
 
   static Response applyControl(ShardJobs jobs, Request.ApplyControl apply) {

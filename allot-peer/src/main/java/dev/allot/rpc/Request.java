@@ -1,7 +1,10 @@
 package dev.allot.rpc;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.allot.api.JobChange;
 import dev.allot.api.TaskQuery;
+import dev.allot.ledger.Counter;
+import dev.allot.shard.audit.AuditFilter;
 import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.Letter;
@@ -13,6 +16,7 @@ import dev.allot.shard.result.Bookmark;
 import dev.allot.shard.store.LaneKey;
 import dev.allot.shard.usage.ChargeHistory;
 import dev.allot.task.TaskRef;
+import dev.allot.view.AuditStamp;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +37,7 @@ public sealed interface Request {
   record Read(TaskRef task, long waitMs) implements Request {}
 
   /** Answered with {@link Response.Found}. */
-  record Cancel(TaskRef task) implements Request {}
+  record Cancel(TaskRef task, AuditStamp stamp) implements Request {}
 
   /** Answered with {@link Response.Explained}. */
   record Why(TaskRef task) implements Request {}
@@ -50,7 +54,7 @@ public sealed interface Request {
   record CountJobs(List<Integer> lanes, @Nullable String job, String from) implements Request {}
 
   /** Answered with {@link Response.Jobs}. */
-  record CancelJob(int lane, String job) implements Request {}
+  record CancelJob(int lane, String job, AuditStamp stamp) implements Request {}
 
   /** Answered with {@link Response.Permits}. */
   record ReportPermits(PermitReport report) implements Request {}
@@ -87,6 +91,22 @@ public sealed interface Request {
   /** Answered with {@link Response.WorkLeft}. */
   record ReadWork(int mostQueues) implements Request {}
 
+  /** Answered with {@link Response.AuditRead}, by an owner that knows this version of the tree. */
+  record ReadAudit(long laneVersion, AuditFilter filter, AuditStamp from) implements Request {}
+
+  /** Page 0 begins a new snapshot. Answered with {@link Response.SnapshotRead}. */
+  record ReadSnapshot(long snapshot, int page) implements Request {}
+
+  /** Answered with {@link Response.Restored}. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record LoadPage(long backup, byte[] page) implements Request {}
+
+  /** Gives the counters that cross the shard's border. Answered with {@link Response.Restored}. */
+  record SealRestore(long backup, List<Counter> border) implements Request {}
+
+  /** Answered with {@link Response.Tallied}. */
+  record ReadTallies(List<JobRef> jobs) implements Request {}
+
   // The calls to a job's home. One with a version of the tree needs an owner that knows it.
 
   /**
@@ -101,11 +121,18 @@ public sealed interface Request {
   record SettleJobs(long request, List<Settlement> jobs) implements Request {}
 
   /** Answered with {@link Response.Noted}. */
-  record CloseJob(long laneVersion, JobRef name, @Nullable String part, boolean abandon)
+  record CloseJob(
+      long laneVersion, JobRef name, @Nullable String part, boolean abandon, AuditStamp stamp)
       implements Request {}
 
   /** To the job's home. Answered with {@link Response.Controlled}. */
-  record SetControl(long laneVersion, JobRef job, long expected, JobControl next)
+  record SetControl(
+      long laneVersion,
+      JobRef job,
+      long expected,
+      JobControl next,
+      JobChange asked,
+      AuditStamp stamp)
       implements Request {}
 
   /** To a shard of the job's lane. Answered with {@link Response.Controlled}. */

@@ -9,6 +9,8 @@ import dev.allot.api.Task;
 import dev.allot.dispatch.SilentShard;
 import dev.allot.env.Runner;
 import dev.allot.shard.ShardAudit;
+import dev.allot.shard.audit.AuditRows;
+import dev.allot.shard.backup.ShardSnapshots;
 import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobCounts;
 import dev.allot.shard.job.JobRef;
@@ -103,6 +105,22 @@ public sealed interface Response {
       implements Response {}
 
   record Noted() implements Response {}
+
+  record AuditRead(AuditRows.Part part) implements Response {}
+
+  /** Null if the snapshot is gone. */
+  record SnapshotRead(ShardSnapshots.@Nullable Read read) implements Response {}
+
+  /** How many pages the shard has, or what it needs minted, unless it refuses. */
+  record Restored(int pages, long toMintMs, @Nullable ApiError refusal) implements Response {
+    public static final ApiError NOT_EMPTY =
+        new ApiError(
+            ApiError.Code.CONFLICT,
+            "the shard has opened with rows from one of its own disks, and keeps those; a restore never overwrites any");
+  }
+
+  /** In the order of the jobs. */
+  record Tallied(List<JobTally> tallies) implements Response {}
 
   /** For each part of the report, the permits that are added to those that it keeps. */
   record Permits(List<Integer> more) implements Response {}

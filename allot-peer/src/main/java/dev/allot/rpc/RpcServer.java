@@ -18,6 +18,7 @@ import dev.allot.shard.job.JobRef;
 import dev.allot.shard.queue.NewTask;
 import dev.allot.task.TaskRef;
 import dev.allot.view.AgreedView;
+import dev.allot.view.AuditStamp;
 import dev.allot.view.View;
 import java.util.HashMap;
 import java.util.List;
@@ -156,6 +157,7 @@ public final class RpcServer {
       case Request.ReadWaits read -> read.laneVersion() <= lanes.version();
       case Request.Deliver mail -> mail.laneVersion() <= lanes.version();
       case Request.ExportJobs export -> export.laneVersion() <= lanes.version();
+      case Request.ReadAudit read -> read.laneVersion() <= lanes.version();
       case Request.Retire retire -> retire.laneVersion() <= lanes.version();
       case Request.ListTasks list -> list.epoch() <= router.view().epoch();
       case Request.ReadCharges read -> read.laneVersion() <= lanes.version();
@@ -202,7 +204,8 @@ public final class RpcServer {
       case Request.Read read ->
           tasks.read(read.task(), read.waitMs(), task -> reply.accept(new Response.Found(task)));
       case Request.Cancel cancel ->
-          tasks.cancel(cancel.task(), task -> reply.accept(new Response.Found(task)));
+          tasks.cancel(
+              cancel.task(), cancel.stamp(), task -> reply.accept(new Response.Found(task)));
       case Request.ListTasks list ->
           shard
               .listing()
@@ -220,8 +223,8 @@ public final class RpcServer {
               count.job(),
               count.from(),
               counted -> reply.accept(new Response.Jobs(counted)));
-      case Request.CancelJob(int lane, String job) -> {
-        jobs.home.registry.cancel(JobRef.named(router.view().charter().lanes().get(lane), job));
+      case Request.CancelJob(int lane, String job, AuditStamp stamp) -> {
+        jobs.beginCancel(JobRef.named(router.view().charter().lanes().get(lane), job), stamp);
         tasks.cancelJob(
             lane,
             job,
@@ -261,6 +264,23 @@ public final class RpcServer {
               audit -> reply.accept(new Response.Audited(audit, dispatcher.silentShards())));
       case Request.UsageBetween usage ->
           reply.accept(new Response.Used(usage.firstStep(), shard.usageBetween(usage.wallMs())));
+      case Request.ReadAudit read ->
+          shard
+              .auditRows()
+              .read(read.filter(), read.from(), part -> reply.accept(new Response.AuditRead(part)));
+      case Request.ReadSnapshot read when read.page() == 0 ->
+          shard.snapshots().begin(page -> reply.accept(new Response.SnapshotRead(page)));
+      case Request.ReadSnapshot read ->
+          shard
+              .snapshots()
+              .read(
+                  read.snapshot(),
+                  read.page(),
+                  page -> reply.accept(new Response.SnapshotRead(page)));
+      case Request.LoadPage _, Request.SealRestore _ ->
+          reply.accept(new Response.Restored(0, 0, Response.Restored.NOT_EMPTY));
+      case Request.ReadTallies read ->
+          onceCommitted.accept(new Response.Tallied(jobs.talliesOf(read.jobs())));
       case Request.ReadDemand _ -> reply.accept(new Response.Demanded(shard.metrics().demand()));
       case Request.RecentWaits _ ->
           reply.accept(new Response.Waited(shard.metrics().recentWaits()));

@@ -11,6 +11,9 @@ import dev.allot.ledger.Currency;
 import dev.allot.ledger.Ledger;
 import dev.allot.replication.ShardLog;
 import dev.allot.routing.Router;
+import dev.allot.shard.audit.AuditRows;
+import dev.allot.shard.backup.ShardLoader;
+import dev.allot.shard.backup.ShardSnapshots;
 import dev.allot.shard.claim.Cancellations;
 import dev.allot.shard.claim.Claims;
 import dev.allot.shard.claim.WorkerOrders;
@@ -79,6 +82,8 @@ public final class Shard {
   private final long openedInEpoch;
   private final PermitIssuer issuer;
   private final Ageing ageing;
+  private final AuditRows auditRows;
+  private final ShardSnapshots snapshots;
   private final long openedAtAgeMs;
   private long sampledAtAgeMs;
   private long savedAtAgeMs;
@@ -93,13 +98,16 @@ public final class Shard {
     loop = new Scope(context.loop());
     batch = new ShardBatch(log, onChange);
     journal = new Journal(batch);
-    List<ShardRecord> records = journal.read();
+    List<ShardRecord> records =
+        ShardLoader.adopt(id, batch, journal.read(), router.view().charter().mint());
     state =
         new ShardState(
             id, log.term(), router.view().charter().lanes(), new TaskCache(batch), loop, records);
     state.openOn(router.view().shards().set(id).replicas(), context.random());
     this.onChange = onChange;
     openedInEpoch = router.view().epoch();
+    auditRows = new AuditRows(state, batch);
+    snapshots = new ShardSnapshots(id, log, batch, this::flush, context.on(loop));
     JobRows rows = new JobRows(state, batch, this::flush);
     parking = new Parking(state, batch, rows);
     backlog = new ShardBacklog(state, batch, rows);
@@ -121,6 +129,7 @@ public final class Shard {
             parking,
             results,
             cancellations,
+            auditRows,
             log.term(),
             router.view().shards().count(),
             this::flush,
@@ -171,6 +180,14 @@ public final class Shard {
 
   public ShardJobs jobs() {
     return jobs;
+  }
+
+  public AuditRows auditRows() {
+    return auditRows;
+  }
+
+  public ShardSnapshots snapshots() {
+    return snapshots;
   }
 
   public long openedInEpoch() {
@@ -230,7 +247,7 @@ public final class Shard {
           state.follow(view.charter());
           deadLanes.find();
           state.placeBy(view);
-          jobs.viewChanged();
+          jobs.viewChanged(view.charter());
           state.suspectAllBut(router::answers);
           if (claims.fence(view)) {
             batch.use();
@@ -345,6 +362,7 @@ public final class Shard {
         deadLanes.tick();
       }
       tally.tick(retentionMs);
+      auditRows.tick(router.view().charter());
     }
     batch.guarded(claims::payArrears);
     if (log.writable()) {
@@ -355,6 +373,7 @@ public final class Shard {
       history.sampleUsage(loop.wallMs());
     }
     outbox.tick();
+    snapshots.tick();
 
     state.limits.tick();
     issuer.tick();

@@ -1,9 +1,11 @@
 package dev.allot.shard;
 
+import dev.allot.api.AuditAction;
 import dev.allot.env.Context;
 import dev.allot.env.Room;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
+import dev.allot.shard.audit.AuditRows;
 import dev.allot.shard.claim.Cancellations;
 import dev.allot.shard.job.BeginTimes;
 import dev.allot.shard.job.Controls;
@@ -22,10 +24,13 @@ import dev.allot.shard.queue.Parking;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.record.JobHome;
 import dev.allot.shard.record.RecordRow;
+import dev.allot.shard.record.RestoreChecks;
 import dev.allot.shard.result.Results;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.shard.upgrade.OldRows;
+import dev.allot.view.AuditStamp;
+import dev.allot.view.Charter;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +58,8 @@ public final class ShardJobs {
   public final JobCounts counts;
   public final OldRows oldRows;
   public final Controls controls;
+  public final AuditRows auditRows;
+  public final RestoreChecks restoreChecks;
   final BeginTimes beginTimes;
   final JobReports reports;
   final Gates gates;
@@ -74,6 +81,7 @@ public final class ShardJobs {
       Parking parking,
       Results results,
       Cancellations cancellations,
+      AuditRows auditRows,
       long term,
       int shardCount,
       Runnable flush,
@@ -85,6 +93,8 @@ public final class ShardJobs {
     random = context.random();
     mail = new JobMail(term, batch, context.loop());
     home = new JobHome(state, batch, mail, shardCount, flush, context.loop());
+    this.auditRows = auditRows;
+    restoreChecks = new RestoreChecks(state, batch, home.records, random);
     counts = new JobCounts(state, batch, rows, home.records, results, context.loop());
     oldRows = new OldRows(state, batch, rows, flush);
     reports = new JobReports(state, batch, rows, mail);
@@ -145,6 +155,7 @@ public final class ShardJobs {
                       case Letter.Report report -> hasRecordsOf(report.job().lane());
                       case Letter.Follow follow -> hasRecordsOf(follow.on().lane());
                       case Letter.MayExpire question -> hasRecordsOf(question.sibling().lane());
+                      case Letter.Notify notify -> !restoreChecks.awaited(notify.job().lane());
                       case Letter.Verdict _ ->
                           cancellations.jobsUnderWay() + items.queuesToAsk() < MOST_CANCELS;
                       default -> true;
@@ -152,7 +163,16 @@ public final class ShardJobs {
   }
 
   public boolean hasRecordsOf(int lane) {
-    return !mark.toImport().contains(lane);
+    return !mark.toImport().contains(lane) && !restoreChecks.awaited(lane);
+  }
+
+  /** Each shard that has any of the job notes the cancel, as it may be the only one to get it. */
+  public void beginCancel(JobRef name, AuditStamp stamp) {
+    if (home.records.rowNamed(name) != null
+        || !rows.of(List.of(name.lane()), name.job()).nextPage().isEmpty()) {
+      auditRows.add(stamp, AuditAction.JOB_CANCEL, name.lane(), name.job(), "");
+    }
+    home.registry.cancel(name);
   }
 
   /** The opening of a new job may not have been committed, and have gone with the last owner. */
@@ -201,7 +221,8 @@ public final class ShardJobs {
     batch.afterCommit(answer);
   }
 
-  void viewChanged() {
+  void viewChanged(Charter charter) {
+    restoreChecks.follow(charter.restores());
     if (state.era() > mark.era() && (recovery == null || recovery.era < state.era())) {
       recovery = new Recovery();
       if (state.era() > 0) {

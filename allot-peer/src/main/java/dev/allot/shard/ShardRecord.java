@@ -58,6 +58,14 @@ public record ShardRecord(
   }
 
   public ShardRecord withClaims(List<Claim> others) {
+    return with(others, books);
+  }
+
+  public ShardRecord withBooks(List<Book> others) {
+    return with(claims, others);
+  }
+
+  private ShardRecord with(List<Claim> newClaims, List<Book> newBooks) {
     return new ShardRecord(
         sequence,
         ageMs,
@@ -68,10 +76,10 @@ public record ShardRecord(
         nextBlock,
         queues,
         shelvedQueues,
-        others,
+        newClaims,
         closedClaims,
         laneParts,
-        books,
+        newBooks,
         retiredLanes,
         upgradedAtAgeMs,
         era,

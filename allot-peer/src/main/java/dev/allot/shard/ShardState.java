@@ -22,6 +22,7 @@ import dev.allot.shard.store.QueueRow;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.task.TaskRef;
 import dev.allot.view.Charter;
+import dev.allot.view.ShardRestore;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -59,6 +60,9 @@ public final class ShardState {
   private long wholeEra;
   private boolean wholeEraUnsaved;
   private long firstOpenQueue;
+
+  /** Queues with lower numbers came from a backup. */
+  private long restoredInEra;
 
   /** Null in a new shard. */
   private @Nullable List<PeerId> replicas;
@@ -106,6 +110,8 @@ public final class ShardState {
 
   void follow(Charter charter) {
     ledgers.follow(charter);
+    ShardRestore restore = charter.restoreOf(shard);
+    restoredInEra = restore == null ? 0 : restore.era();
     if (charter.lanes().version() != lanes.version()) {
       lanes = charter.lanes();
       laneParts.values().forEach(lanePart -> lanePart.follow(lanes));
@@ -127,6 +133,11 @@ public final class ShardState {
   void placeBy(View view) {
     limits.placeBy(
         shape -> view.members().stream().anyMatch(peer -> peer.takesTasks() && shape.fits(peer)));
+  }
+
+  /** Whether the task may have run since a backup, without the shard knowing. */
+  public boolean cameFromBackup(TaskRef task) {
+    return task.queue() < restoredInEra;
   }
 
   public long era() {

@@ -3,6 +3,7 @@ package dev.allot.shard;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.AuditAction;
 import dev.allot.api.Explanation;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
@@ -32,6 +33,7 @@ import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.shard.store.TaskRow;
 import dev.allot.task.TaskRef;
+import dev.allot.view.AuditStamp;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -169,15 +171,21 @@ public final class Tasks {
   /**
    * Answers once the task has a result, or else once it is sure to get one and has had a moment.
    */
-  public void cancel(TaskRef ref, Consumer<@Nullable Task> reply) {
-    batch.whenThereIsRoom(reply, () -> cancelNow(ref, reply));
+  public void cancel(TaskRef ref, AuditStamp stamp, Consumer<@Nullable Task> reply) {
+    batch.whenThereIsRoom(reply, () -> cancelNow(ref, stamp, reply));
   }
 
-  private void cancelNow(TaskRef ref, Consumer<@Nullable Task> reply) {
+  private void cancelNow(TaskRef ref, AuditStamp stamp, Consumer<@Nullable Task> reply) {
     Task task = find(ref);
     if (task != null && task.result() == null) {
       new Watcher(ref, Cancellations.WORKER_PATIENCE_MS, reply).watch();
       parking.load(ref.queue());
+      jobs.auditRows.add(
+          stamp,
+          AuditAction.TASK_CANCEL,
+          state.queueOf(ref).key().lane(),
+          task.id(),
+          task.job() == null ? "" : "of job " + task.job());
       cancellations.cancel(backlog.load(ref));
     } else {
       batch.afterCommit(() -> reply.accept(task));

@@ -63,6 +63,11 @@ public final class MemoryLog implements ShardLog {
   }
 
   @Override
+  public void fetchRange(byte[] from, byte[] to, int maxBytes, Consumer<List<Store.Row>> onFound) {
+    uncommitted.add(() -> onFound.accept(scan(from, to, Integer.MAX_VALUE, maxBytes)));
+  }
+
+  @Override
   public void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
     throw new UnsupportedOperationException();
   }

@@ -4,6 +4,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
+import dev.allot.view.AuditStamp;
 import dev.allot.view.View;
 import java.util.List;
 
@@ -28,7 +29,8 @@ public final class NoReplicas implements Replication {
   }
 
   @Override
-  public void forceRecovery(int shard, boolean confirmed, Reply<String> whatCouldBeLost) {
+  public void forceRecovery(
+      int shard, boolean confirmed, AuditStamp stamp, Reply<String> whatCouldBeLost) {
     whatCouldBeLost.fail(
         new ApiError(
             ApiError.Code.INVALID, "this peer is worker-only; give the --url of a stable peer"));

@@ -17,6 +17,7 @@ import dev.allot.replication.repair.PatchLine;
 import dev.allot.replication.storage.DiskHealth;
 import dev.allot.replication.storage.GroupCommit;
 import dev.allot.replication.storage.PoolMark;
+import dev.allot.view.AuditStamp;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.Seat;
@@ -150,7 +151,8 @@ public final class ReplicaManager implements Replication {
   }
 
   @Override
-  public void forceRecovery(int shard, boolean confirmed, Reply<String> whatCouldBeLost) {
+  public void forceRecovery(
+      int shard, boolean confirmed, AuditStamp stamp, Reply<String> whatCouldBeLost) {
     if (view == null) {
       whatCouldBeLost.fail(
           new ApiError(ApiError.Code.UNAVAILABLE, "this peer is not a member of a pool yet"));
@@ -164,7 +166,7 @@ public final class ReplicaManager implements Replication {
       ReplicaSet set = view.shards().set(shard);
       if (confirmed) {
         context.trace().log("an operator forces the recovery of shard " + shard);
-        insist(new ShardAmendment.Force(shard, set.term()));
+        insist(new ShardAmendment.Force(shard, set.term(), stamp));
       }
       whatCouldBeLost.ok("Shard " + shard + " " + set.waiting() + ".");
     }

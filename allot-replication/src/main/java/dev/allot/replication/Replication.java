@@ -3,6 +3,7 @@ package dev.allot.replication;
 import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
+import dev.allot.view.AuditStamp;
 import dev.allot.view.View;
 import java.util.List;
 
@@ -22,7 +23,7 @@ public interface Replication {
   boolean caughtUp();
 
   /** The operator's word on a shard that waits for disks: go on with what can be reached. */
-  void forceRecovery(int shard, boolean confirmed, Reply<String> whatCouldBeLost);
+  void forceRecovery(int shard, boolean confirmed, AuditStamp stamp, Reply<String> whatCouldBeLost);
 
   /** Which shards wait for which disks, and any damage here, in sentences for an operator. */
   List<String> waitingFor();

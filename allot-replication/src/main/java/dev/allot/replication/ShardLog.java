@@ -28,6 +28,9 @@ public interface ShardLog {
   /** See {@link dev.allot.env.Store#fetch}. It does not call back once the log has closed. */
   void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound);
 
+  /** The same for {@link dev.allot.env.Store#fetchRange}. */
+  void fetchRange(byte[] from, byte[] to, int maxBytes, Consumer<List<Store.Row>> onFound);
+
   /**
    * Appends an atomic batch. Calls back, in order, once it is synced on three replicas, or never if
    * the log closes first; the batch may then still take effect.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.api.Reply;
+import dev.allot.api.Sender;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.Mutation;
@@ -12,6 +13,7 @@ import dev.allot.testkit.Disk;
 import dev.allot.testkit.Fabric;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
+import dev.allot.view.AuditStamp;
 import dev.allot.view.Member;
 import dev.allot.view.ShardTable;
 import java.util.ArrayList;
@@ -379,7 +381,10 @@ class ReplicationStoriesTest {
   private static String force(RigHost host, boolean confirmed) {
     List<String> answers = new ArrayList<>();
     Reply<String> reply = Reply.of(answers::add, error -> answers.add(error.toString()));
-    host.run(() -> host.replicas().forceRecovery(0, confirmed, reply));
+    host.run(
+        () ->
+            host.replicas()
+                .forceRecovery(0, confirmed, new AuditStamp(Sender.OPERATOR, 0, 0), reply));
     return answers.getFirst();
   }
 

@@ -2,7 +2,6 @@ package dev.allot.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.Context;
@@ -11,10 +10,12 @@ import dev.allot.env.Environment;
 import dev.allot.env.Network;
 import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
+import dev.allot.membership.Founding;
 import dev.allot.membership.Membership;
 import dev.allot.membership.MembershipMessage;
 import dev.allot.testkit.Machine;
 import dev.allot.view.Amendment;
+import dev.allot.view.AuditStamp;
 import dev.allot.view.Member;
 import dev.allot.view.ShardAmendment;
 import dev.allot.view.View;
@@ -165,7 +166,7 @@ final class RigHost implements Network.Listener, ShardLog.Listener, Membership {
   }
 
   @Override
-  public void found(Lanes lanes, String adminTokenHash, int shards, Reply<View> reply) {
+  public void found(Founding founding, Reply<View> reply) {
     throw new UnsupportedOperationException();
   }
 
@@ -263,7 +264,7 @@ final class RigHost implements Network.Listener, ShardLog.Listener, Membership {
   }
 
   @Override
-  public void forceRecovery(boolean confirmed, Reply<String> whatCouldBeLost) {
+  public void forceRecovery(boolean confirmed, AuditStamp stamp, Reply<String> whatCouldBeLost) {
     throw new UnsupportedOperationException();
   }
 }

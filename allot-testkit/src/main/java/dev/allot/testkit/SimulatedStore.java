@@ -41,6 +41,19 @@ final class SimulatedStore implements Store {
   }
 
   @Override
+  public void fetchRange(byte[] from, byte[] to, int maxBytes, Consumer<List<Row>> onFound) {
+    StoreRows rows = open();
+    // It reads late, so that it finds the writes that were made meanwhile.
+    loop.afterMicros(
+        FETCH_MICROS,
+        () -> {
+          if (failure() == null) {
+            onFound.accept(rows.scan(from, to, Integer.MAX_VALUE, maxBytes));
+          }
+        });
+  }
+
+  @Override
   public void fetch(List<byte[]> keys, Consumer<List<Row>> onFound) {
     List<Row> found = new ArrayList<>();
     for (byte[] key : keys) {

@@ -86,6 +86,11 @@ record SlowDisk(Loop loop, LongSupplier delayMs) {
     }
 
     @Override
+    public void fetchRange(byte[] from, byte[] to, int maxBytes, Consumer<List<Row>> onFound) {
+      real.fetchRange(from, to, maxBytes, onFound);
+    }
+
+    @Override
     public void fetch(List<byte[]> keys, Consumer<List<Row>> onFound) {
       real.fetch(keys, onFound);
     }

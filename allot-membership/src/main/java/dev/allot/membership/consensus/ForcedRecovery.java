@@ -1,6 +1,7 @@
 package dev.allot.membership.consensus;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.AuditAction;
 import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
@@ -11,6 +12,8 @@ import dev.allot.membership.MembershipMessage.WholeView;
 import dev.allot.membership.Petition.Application;
 import dev.allot.membership.Self;
 import dev.allot.view.AgreedView;
+import dev.allot.view.AuditRecord;
+import dev.allot.view.AuditStamp;
 import dev.allot.view.CharterAmendment;
 import dev.allot.view.Decree;
 import dev.allot.view.Member;
@@ -45,6 +48,7 @@ public final class ForcedRecovery {
   private final Self self;
   private final Supplier<Stream<Member>> waitingPeers;
   private final boolean confirmed;
+  private final AuditStamp stamp;
   private final Reply<String> reply;
   private final Map<Long, Present> byDisk = new LinkedHashMap<>();
   private long nonce;
@@ -53,10 +57,15 @@ public final class ForcedRecovery {
   private boolean done;
 
   public ForcedRecovery(
-      Self self, Supplier<Stream<Member>> waitingPeers, boolean confirmed, Reply<String> reply) {
+      Self self,
+      Supplier<Stream<Member>> waitingPeers,
+      boolean confirmed,
+      AuditStamp stamp,
+      Reply<String> reply) {
     this.self = self;
     this.waitingPeers = waitingPeers;
     this.confirmed = confirmed;
+    this.stamp = stamp;
     this.reply = reply;
     nonce = self.random().nextLong();
     calledAtMs = self.nowMs();
@@ -174,6 +183,9 @@ public final class ForcedRecovery {
     long epoch = base.epoch() + self.random().nextLong(EPOCH_LEAP, 2 * EPOCH_LEAP);
     draft.amend(new CharterAmendment.Leap(self.random().nextInt(SERIAL_LEAP, 2 * SERIAL_LEAP)));
     draft.amend(new CharterAmendment.Recovered(epoch));
+    draft.amend(
+        new CharterAmendment.AuditNoted(
+            AuditRecord.ofPool(stamp, AuditAction.POOL_RECOVER, "", "from epoch " + base.epoch())));
     return heard < 2 ? null : draft.finish(self.random().nextLong(), epoch, List.of());
   }
 

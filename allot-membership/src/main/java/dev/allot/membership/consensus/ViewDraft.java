@@ -1,6 +1,7 @@
 package dev.allot.membership.consensus;
 
 import com.google.common.collect.Iterables;
+import dev.allot.api.AuditAction;
 import dev.allot.api.Lanes;
 import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
@@ -8,6 +9,8 @@ import dev.allot.membership.Petition.Application;
 import dev.allot.view.AccountsRefused;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Amendment;
+import dev.allot.view.AuditRecord;
+import dev.allot.view.AuditStamp;
 import dev.allot.view.Charter;
 import dev.allot.view.CharterAmendment;
 import dev.allot.view.Decree;
@@ -66,11 +69,22 @@ public final class ViewDraft {
 
   public static Decree founding(
       long id, List<Member> members, Lanes lanes, String adminTokenHash, int shards) {
-    long epoch = 1;
-    Roster roster = Roster.EMPTY.with(members, List.of());
     int level =
         members.stream().mapToInt(peer -> peer.release().highestLevel()).min().orElseThrow();
-    ShardTable table = ShardPlanner.founding(shards, roster.all(), epoch);
+    int slots = Roster.EMPTY.with(members, List.of()).slots();
+    return founding(
+        id,
+        1,
+        members,
+        Charter.founding(lanes, adminTokenHash, shards, slots, level, new SplittableRandom(id)));
+  }
+
+  public static Decree founding(long id, long epoch, List<Member> members, Charter charter) {
+    Roster roster =
+        Roster.EMPTY.with(
+            members.stream().map(member -> member.withCordon(charter.cordons(member))).toList(),
+            List.of());
+    ShardTable table = ShardPlanner.founding(charter.shardCount(), roster.all(), epoch);
     return new Decree(
         id,
         0,
@@ -81,8 +95,7 @@ public final class ViewDraft {
         shardChanges(table, _ -> true),
         table.sidelined(),
         List.of(),
-        Charter.founding(
-            lanes, adminTokenHash, shards, roster.slots(), level, new SplittableRandom(id)),
+        charter,
         table.tightDisks(),
         0,
         false,
@@ -285,6 +298,7 @@ public final class ViewDraft {
     ShardTable table = ShardPlanner.next(noted, roster.stable(), ofShards, epoch);
     if (table.sets().stream().anyMatch(set -> set.forced() && set.term() == epoch)) {
       ofCharter.add(new CharterAmendment.Recovered(epoch));
+      ofCharter.addAll(notesOfForces(ofShards, table, epoch));
     }
     if (sameMembers() && ofCharter.isEmpty() && table.equals(before) && stops.excused().isEmpty()) {
       return null;
@@ -343,6 +357,23 @@ public final class ViewDraft {
             .allMatch(member -> member.release().speaks(level))
         ? asked
         : new CharterAmendment.Revised(change.fromRevision(), 0, Revision.EMPTY);
+  }
+
+  private List<CharterAmendment> notesOfForces(
+      List<ShardAmendment> asked, ShardTable table, long epoch) {
+    Map<Integer, CharterAmendment> notes = new LinkedHashMap<>();
+    for (ShardAmendment amendment : asked) {
+      if (amendment instanceof ShardAmendment.Force(int shard, long term, AuditStamp stamp)
+          && term == base.shards().set(shard).term()
+          && table.set(shard).forced()
+          && table.set(shard).term() == epoch) {
+        notes.putIfAbsent(
+            shard,
+            new CharterAmendment.AuditNoted(
+                AuditRecord.ofPool(stamp, AuditAction.SHARD_RECOVER, String.valueOf(shard), "")));
+      }
+    }
+    return List.copyOf(notes.values());
   }
 
   private boolean isBack(Revision.LostDisk lost) {

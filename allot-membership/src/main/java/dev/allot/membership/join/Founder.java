@@ -1,12 +1,12 @@
 package dev.allot.membership.join;
 
 import dev.allot.api.ApiError;
-import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
 import dev.allot.membership.Alarm;
+import dev.allot.membership.Founding;
 import dev.allot.membership.MembershipMessage;
 import dev.allot.membership.MembershipMessage.Invitation;
 import dev.allot.membership.MembershipMessage.NewerView;
@@ -14,7 +14,6 @@ import dev.allot.membership.Petition.Application;
 import dev.allot.membership.Self;
 import dev.allot.membership.consensus.PaxosRound;
 import dev.allot.membership.consensus.Quorums;
-import dev.allot.membership.consensus.ViewDraft;
 import dev.allot.membership.spread.ViewFeed;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Decree;
@@ -40,9 +39,7 @@ public final class Founder implements PaxosRound.Question {
 
   private final Self self;
   private final ViewFeed feed;
-  private final Lanes lanes;
-  private final String adminTokenHash;
-  private final int shards;
+  private final Founding founding;
   private final Reply<View> reply;
   private final Set<Address> named;
   private final Set<Address> electorate;
@@ -51,13 +48,10 @@ public final class Founder implements PaxosRound.Question {
   private boolean poolSeen;
   private boolean done;
 
-  public Founder(
-      Self self, ViewFeed feed, Lanes lanes, String adminTokenHash, int shards, Reply<View> reply) {
+  public Founder(Self self, ViewFeed feed, Founding founding, Reply<View> reply) {
     this.self = self;
     this.feed = feed;
-    this.lanes = lanes;
-    this.adminTokenHash = adminTokenHash;
-    this.shards = shards;
+    this.founding = founding;
     this.reply = reply;
     named = new LinkedHashSet<>(self.seeds());
     electorate = new LinkedHashSet<>(named);
@@ -116,12 +110,13 @@ public final class Founder implements PaxosRound.Question {
     List<Member> founders =
         fromVoters.stream()
             .map(Application::member)
+            .filter(founding::admits)
             .filter(peer -> addresses.add(peer.address()) && nodes.add(peer.node()))
             .toList();
     if (founders.size() < Quorums.MIN) {
       return null;
     }
-    return ViewDraft.founding(self.random().nextLong(), founders, lanes, adminTokenHash, shards);
+    return founding.decree(self.random().nextLong(), founders);
   }
 
   @Override
@@ -137,7 +132,7 @@ public final class Founder implements PaxosRound.Question {
 
   public void viewChanged() {
     AgreedView view = self.view();
-    if (view.charter().adminTokenHash().equals(adminTokenHash)) {
+    if (founding.made(view)) {
       finish();
       self.disk().whenDurable(() -> reply.ok(view));
     } else {
@@ -158,9 +153,7 @@ public final class Founder implements PaxosRound.Question {
   }
 
   private void failAsFounded() {
-    fail(
-        ApiError.Code.CONFLICT,
-        "the pool has been founded already; if you lack its admin token, run `allot token replace-admin`");
+    fail(ApiError.Code.CONFLICT, founding.conflict());
   }
 
   private void fail(ApiError.Code code, String message) {

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.allot.api.Sender;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.env.Room;
+import dev.allot.view.AuditStamp;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.ShardAmendment;
@@ -178,7 +180,7 @@ class ShardPlannerTest {
     List<ShardAmendment> amendments =
         List.of(
             new ShardAmendment.Lacks(0, term - 1, table.set(0).owner()),
-            new ShardAmendment.Force(0, term),
+            new ShardAmendment.Force(0, term, new AuditStamp(Sender.OPERATOR, 0, 0)),
             new ShardAmendment.Whole(SHARDS, term),
             new ShardAmendment.Whole(0, term));
 

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import dev.allot.api.ApiException;
+import dev.allot.api.AuditPage;
+import dev.allot.api.AuditQuery;
 import dev.allot.api.Charges;
 import dev.allot.api.Task;
 import dev.allot.api.TaskPage;
@@ -15,6 +17,7 @@ import dev.allot.node.http.Access;
 import dev.allot.node.http.ApiRequest;
 import dev.allot.node.http.ApiResponse;
 import dev.allot.node.http.Route;
+import dev.allot.shard.audit.AuditFilter;
 import dev.allot.shard.usage.ChargeHistory;
 import java.time.Duration;
 import java.time.Instant;
@@ -28,7 +31,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** Listing tasks, and what they were charged. */
+/** Listing tasks, what they were charged, and the audit log. */
 final class ListingRoutes {
   private final Secrets secrets;
 
@@ -50,7 +53,9 @@ final class ListingRoutes {
                 "after",
                 "limit"),
         Route.get("/v1/charges", Access.TEAM, ListingRoutes::charges)
-            .withQuery("lane", "by", "since", "until"));
+            .withQuery("lane", "by", "since", "until"),
+        Route.get("/v1/audit", Access.TEAM, ListingRoutes::audit)
+            .withQuery("lane", "by", "action", "subject", "since", "until", "after"));
   }
 
   private CompletableFuture<ApiResponse> tasks(ApiRequest request) {
@@ -105,6 +110,34 @@ final class ListingRoutes {
         .json(
             (api, reply) -> api.charges(request.query("lane"), by, sinceMs, untilMs, reply),
             Charges::rows);
+  }
+
+  private static CompletableFuture<ApiResponse> audit(ApiRequest request) {
+    return request
+        .pool()
+        .call(PoolApi::date)
+        .thenCompose(nowMs -> audit(request, Instant.ofEpochMilli(nowMs)));
+  }
+
+  private static CompletableFuture<ApiResponse> audit(ApiRequest request, Instant now) {
+    var query =
+        new AuditQuery(
+            request.query("lane"),
+            request.query("by"),
+            request.query("action"),
+            request.query("subject"));
+    String until = request.query("until");
+    // A date takes in all of that day, as it does for charges.
+    long untilMs =
+        until == null
+            ? Long.MAX_VALUE
+            : momentMs(request, "until", until, now)
+                + (Times.parse(until) == null ? Duration.ofDays(1).toMillis() : 1);
+    var filter =
+        new AuditFilter(query, momentMs(request, "since", "1970-01-01", now), untilMs, false);
+    return request
+        .pool()
+        .json((api, reply) -> api.audit(filter, request.query("after"), reply), AuditPage::entries);
   }
 
   /** A time ago, or a date in UTC. */

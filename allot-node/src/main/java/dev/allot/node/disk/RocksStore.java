@@ -85,6 +85,11 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   @Override
+  public void fetchRange(byte[] from, byte[] to, int maxBytes, Consumer<List<Row>> onFound) {
+    session().fetchRange(from, to, maxBytes, onFound);
+  }
+
+  @Override
   public void fetch(List<byte[]> keys, Consumer<List<Row>> onFound) {
     session().fetch(keys, onFound);
   }

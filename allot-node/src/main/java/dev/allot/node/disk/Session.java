@@ -74,6 +74,16 @@ final class Session {
     return backend.scan(from, to, maxRows, maxBytes);
   }
 
+  void fetchRange(byte[] from, byte[] to, int maxBytes, Consumer<List<Store.Row>> onFound) {
+    fetcher.execute(
+        () ->
+            inBackground(
+                () -> {
+                  List<Store.Row> found = backend.scan(from, to, Integer.MAX_VALUE, maxBytes);
+                  tellLoop(() -> onFound.accept(found));
+                }));
+  }
+
   void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
     fetcher.execute(
         () ->

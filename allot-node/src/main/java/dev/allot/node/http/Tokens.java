@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
+import dev.allot.api.Sender;
 import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.TeamApi;
 import dev.allot.gateway.lane.Precondition;
@@ -95,7 +96,7 @@ public final class Tokens {
   private void judge(Access needed, String given, PoolApi api, Reply<PoolApi> reply) {
     String admin = adminHash.get();
     if (isOperator(given)) {
-      reply.ok(api.onlyIf(_ -> requireOperator(given)));
+      reply.ok(api.onlyIf(new Precondition.Named(_ -> requireOperator(given), Sender.OPERATOR)));
     } else if (needed == Access.OPERATOR) {
       reply.fail(NEEDS_KEY);
     } else if (admin != null && same(given, admin)) {

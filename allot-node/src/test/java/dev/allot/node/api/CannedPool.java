@@ -1,6 +1,9 @@
 package dev.allot.node.api;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.AuditPage;
+import dev.allot.api.BackupHead;
+import dev.allot.api.BackupPage;
 import dev.allot.api.Charges;
 import dev.allot.api.Demand;
 import dev.allot.api.Explanation;
@@ -33,6 +36,7 @@ import dev.allot.api.Token;
 import dev.allot.api.Upgrade;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
+import dev.allot.gateway.BackupApi;
 import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.TeamApi;
 import dev.allot.gateway.lane.Precondition;
@@ -42,6 +46,7 @@ import dev.allot.lane.LaneTree;
 import dev.allot.rpc.Hearsay;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.ShardReadings;
+import dev.allot.shard.audit.AuditFilter;
 import dev.allot.shard.usage.WaitCounts;
 import java.util.Collections;
 import java.util.List;
@@ -354,6 +359,48 @@ final class CannedPool implements PoolApi {
     var wide =
         new Demand.OfShape(8, 1024, List.of("ssd"), Map.of("gpu", 2), "ann", false, 3, false);
     reply.ok(new Demand(List.of(wide), List.of()));
+  }
+
+  @Override
+  public void audit(AuditFilter filter, String after, Reply<AuditPage> reply) {
+    reply.ok(
+        new AuditPage(
+            List.of(new AuditPage.Entry(1, "ci", "job.hold", "a", "j", null)), null, List.of()));
+  }
+
+  @Override
+  public BackupApi backups() {
+    return new BackupApi() {
+      @Override
+      public void head(Reply<BackupHead> reply) {
+        reply.ok(new BackupHead("1", 1, 1, new byte[1]));
+      }
+
+      @Override
+      public void page(String pool, int shard, String after, Reply<BackupPage> reply) {
+        reply.ok(new BackupPage(new byte[1], "1"));
+      }
+
+      @Override
+      public void found(byte[] state, Reply<String> reply) {
+        reply.ok("1");
+      }
+
+      @Override
+      public void refill(byte[] state, List<Integer> shards, Reply<String> reply) {
+        reply.ok("1");
+      }
+
+      @Override
+      public void load(String backup, int shard, byte[] rows, Reply<Integer> reply) {
+        reply.ok(1);
+      }
+
+      @Override
+      public void finish(String backup, Reply<Boolean> reply) {
+        reply.ok(true);
+      }
+    };
   }
 
   @Override

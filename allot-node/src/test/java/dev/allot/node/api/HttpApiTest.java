@@ -233,7 +233,7 @@ class HttpApiTest {
     assertThat(server.send("GET", "/v1/results?lane=a", team, "").statusCode()).isEqualTo(403);
     for (Route route : server.routes) {
       if (route.access() == Access.ADMIN) {
-        String path = route.path().replace("{name}", "ci");
+        String path = route.path().replaceAll("\\{\\w+}", "ci");
         assertThat(server.send(route.method().name(), path, team, "{}").statusCode())
             .isEqualTo(403);
       }

@@ -15,6 +15,7 @@ import dev.allot.env.Loop;
 import dev.allot.gateway.FairGate;
 import dev.allot.gateway.FreshViews;
 import dev.allot.gateway.Gather;
+import dev.allot.gateway.lane.AuditStamps;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
@@ -27,6 +28,7 @@ import dev.allot.shard.job.JobRef;
 import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.RecordRow;
 import dev.allot.task.TaskRules;
+import dev.allot.view.AuditStamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,9 +47,11 @@ public final class JobCalls {
   private final RpcClient rpc;
   private final FreshViews fresh;
   final Homes homes;
+  final AuditStamps stamps;
   private final FairGate gate = new FairGate(256 << 20);
 
-  public JobCalls(Loop loop, Router router, RpcClient rpc, FreshViews fresh) {
+  public JobCalls(Loop loop, Router router, RpcClient rpc, FreshViews fresh, AuditStamps stamps) {
+    this.stamps = stamps;
     this.loop = loop;
     this.router = router;
     this.rpc = rpc;
@@ -157,13 +161,13 @@ public final class JobCalls {
   }
 
   /** The caller must have seen the latest view. */
-  public void close(JobClose close, Reply<List<Job>> reply) {
+  public void close(JobClose close, AuditStamp stamp, Reply<List<Job>> reply) {
     TaskRules.checkName("part", close.part());
     JobRef name = nameOf(close.lane(), close.job());
     rpc.call(
         name.homeIn(lanes()),
         new Request.CloseJob(
-            lanes().version(), name, close.part(), Boolean.TRUE.equals(close.abandon())),
+            lanes().version(), name, close.part(), Boolean.TRUE.equals(close.abandon()), stamp),
         0,
         Response.Noted.class,
         _ -> awaitRecount(name, loop.nowMs() + RECOUNT_PATIENCE_MS, reply),
@@ -184,12 +188,12 @@ public final class JobCalls {
   }
 
   /** The caller must have seen the latest view. */
-  public void cancel(String lane, String job, Reply<List<Job>> reply) {
-    cancel(nameOf(lane, job), reply);
+  public void cancel(String lane, String job, AuditStamp stamp, Reply<List<Job>> reply) {
+    cancel(nameOf(lane, job), stamp, reply);
   }
 
-  private void cancel(JobRef name, Reply<List<Job>> reply) {
-    Request request = new Request.CancelJob(name.lane(), name.job());
+  private void cancel(JobRef name, AuditStamp stamp, Reply<List<Job>> reply) {
+    Request request = new Request.CancelJob(name.lane(), name.job(), stamp);
     List<JobRef> reruns = new ArrayList<>();
     JobSums sums = new JobSums(lanes(), JobRange.ALL);
     Consumer<Response.Jobs> onAnswer =
@@ -211,7 +215,10 @@ public final class JobCalls {
               if (reruns.isEmpty() || !away.isEmpty()) {
                 answer(sums, away, reply.mapping(JobPage::jobs));
               } else {
-                cancel(reruns.getFirst(), Reply.of(_ -> countOne(name, reply), reply::fail));
+                cancel(
+                    reruns.getFirst(),
+                    stamp.plus(1),
+                    Reply.of(_ -> countOne(name, reply), reply::fail));
               }
             });
   }

@@ -13,6 +13,7 @@ import dev.allot.rpc.RpcClient;
 import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.record.JobRecord;
+import dev.allot.view.AuditStamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -36,16 +37,17 @@ public final class JobChanger {
   }
 
   /** The caller must have seen the latest view. */
-  public void change(JobChange change, Reply<List<Job>> reply) {
+  public void change(JobChange change, AuditStamp stamp, Reply<List<Job>> reply) {
     if (change.held() == null && change.priority() == null) {
       throw ApiException.invalid("held: give this, or priority, or both");
     }
     JobRef name = jobs.nameOf(change.lane(), change.job());
-    new Call(change, name, () -> jobs.countOne(name, reply), reply::fail).read();
+    new Call(change, stamp, name, () -> jobs.countOne(name, reply), reply::fail).read();
   }
 
   private final class Call {
     private final JobChange change;
+    private final AuditStamp stamp;
     private final JobRef name;
     private final Runnable then;
     private final Consumer<ApiError> onError;
@@ -54,8 +56,14 @@ public final class JobChanger {
     /** The highest version that a shard has shown. A home that was restored may be behind it. */
     private long floor;
 
-    Call(JobChange change, JobRef name, Runnable then, Consumer<ApiError> onError) {
+    Call(
+        JobChange change,
+        AuditStamp stamp,
+        JobRef name,
+        Runnable then,
+        Consumer<ApiError> onError) {
       this.change = change;
+      this.stamp = stamp;
       this.name = name;
       this.then = then;
       this.onError = onError;
@@ -83,7 +91,7 @@ public final class JobChanger {
       rpc.call(
           name.homeIn(jobs.lanes()),
           new Request.SetControl(
-              jobs.lanes().version(), record.ref, record.control().version(), next),
+              jobs.lanes().version(), record.ref, record.control().version(), next, change, stamp),
           0,
           Response.Controlled.class,
           answer -> {
@@ -140,7 +148,7 @@ public final class JobChanger {
               onError.accept(error);
             }
           };
-      new Call(change, rerun.name(), then, unlessExpired).read();
+      new Call(change, stamp.plus(2), rerun.name(), then, unlessExpired).read();
     }
   }
 }

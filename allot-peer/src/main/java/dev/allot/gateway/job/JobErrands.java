@@ -63,6 +63,17 @@ public final class JobErrands {
                     Response.Reminded.class,
                     _ -> {},
                     _ -> shard.scope().afterMicros(0, () -> shard.issuer().passOver(other))));
+    shard
+        .jobs()
+        .restoreChecks
+        .askBy(
+            (other, jobs, then) ->
+                insist(
+                    shard,
+                    other,
+                    new Request.ReadTallies(jobs),
+                    Response.Tallied.class,
+                    answer -> then.accept(answer.tallies())));
     for (int lane : shard.jobs().lanesToImport()) {
       shard.scope().afterMicros(0, () -> shard.guarded(() -> startImport(shard, lane)));
     }
@@ -118,23 +129,25 @@ public final class JobErrands {
                 home,
                 shard,
                 new Request.ExportJobs(lanes().version(), ids, job, from, home.id()),
+                Response.Exported.class,
                 page -> {
-                  pages.add(page);
+                  pages.add(page.shares());
                   answers.done();
                 }));
   }
 
-  private void insist(Shard home, int shard, Request request, Consumer<OldRows.Shares> then) {
+  private <R extends Response> void insist(
+      Shard home, int shard, Request request, Class<R> type, Consumer<R> then) {
     call(
         home,
         shard,
         request,
-        Response.Exported.class,
+        type,
         answer -> {
           if (answer != null) {
-            then.accept(answer.shares());
+            then.accept(answer);
           } else {
-            home.scope().afterMs(ASK_AGAIN_MS, () -> insist(home, shard, request, then));
+            home.scope().afterMs(ASK_AGAIN_MS, () -> insist(home, shard, request, type, then));
           }
         });
   }

@@ -216,7 +216,7 @@ public final class Rerunner {
       } else {
         boolean own = name.equals(Reruns.nameAfter(request.job()));
         unsuccessful = job.unsuccessful();
-        link = new Opening.Rerun(record.ref, own, 0);
+        link = new Opening.Rerun(record.ref, own, 0, jobs.stamps.next(condition));
         // If the job has changed since the last call, the listing must begin again.
         read(
             cursor != null && cursor.wanted() == wanted
@@ -337,7 +337,7 @@ public final class Rerunner {
         submitter.submit(
             new TaskBatch(tasks.stream().map(this::again).toList(), parts),
             caller,
-            new Opening.Rerun(to.origin(), to.own(), mends),
+            new Opening.Rerun(to.origin(), to.own(), mends, to.stamp()),
             condition,
             Reply.of(onAnswers, reply::fail));
       } catch (ApiException e) {

@@ -34,6 +34,7 @@ public final class CharterEditor {
   private final Context context;
   private final Membership membership;
   private final FreshViews fresh;
+  private final AuditStamps stamps;
   private final Set<Change> pending = new LinkedHashSet<>();
   private View view;
   private Charter latest;
@@ -47,7 +48,18 @@ public final class CharterEditor {
     }
   }
 
-  public CharterEditor(Context context, Membership membership, FreshViews fresh, View view) {
+  /** An edit that a caller asks for. */
+  record Guarded(Precondition condition, Edit edit) implements Edit {
+    @Override
+    public void on(Charter charter, Reply<Revision> revision) {
+      condition.check(charter);
+      edit.on(charter, revision);
+    }
+  }
+
+  public CharterEditor(
+      Context context, Membership membership, FreshViews fresh, AuditStamps stamps, View view) {
+    this.stamps = stamps;
     this.context = context;
     this.membership = membership;
     this.fresh = fresh;
@@ -113,7 +125,11 @@ public final class CharterEditor {
       }
     }
 
-    private void drafted(Charter charter, Revision parts) {
+    private void drafted(Charter charter, Revision draft) {
+      Revision parts =
+          edit instanceof Guarded asked
+              ? CharterDiff.recorded(charter, draft, stamps.next(asked.condition()))
+              : draft;
       Member full = fullDisk();
       if (!tooLargeForFullDisks(charter, parts)) {
         propose(charter, parts);

@@ -3,6 +3,7 @@ package dev.allot.gateway.lane;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.view.Charter;
+import org.jspecify.annotations.Nullable;
 
 /** What must hold when a call acts: for a revision, of the very charter to which it applies. */
 public interface Precondition {
@@ -11,19 +12,31 @@ public interface Precondition {
   /** Throws {@link ApiException} if the change may not be made. */
   void check(Charter charter);
 
-  default Precondition and(Precondition other) {
-    return charter -> {
-      check(charter);
-      other.check(charter);
-    };
+  /** Whose token it checks, for the audit log. */
+  default @Nullable String caller() {
+    return null;
   }
 
-  /** The edit, checked each time that it is worked out again. */
+  /** A check that knows its caller. */
+  record Named(Precondition rule, @Nullable String caller) implements Precondition {
+    @Override
+    public void check(Charter charter) {
+      rule.check(charter);
+    }
+  }
+
+  default Precondition and(Precondition other) {
+    Precondition both =
+        charter -> {
+          check(charter);
+          other.check(charter);
+        };
+    return new Named(both, caller() != null ? caller() : other.caller());
+  }
+
+  /** The edit, checked each time that it is worked out again, and entered in the audit log. */
   default CharterEditor.Edit guard(CharterEditor.Edit edit) {
-    return (charter, revision) -> {
-      check(charter);
-      edit.on(charter, revision);
-    };
+    return new CharterEditor.Guarded(this, edit);
   }
 
   static Precondition revisionIs(long revision) {

@@ -53,6 +53,9 @@ public final class TokenCalls {
     if (wanted.name().equals(Sender.ADMIN.name())) {
       throw ApiException.invalid("name: '" + wanted.name() + "' stands for the admin token");
     }
+    if (wanted.name().equals(Sender.OPERATOR)) {
+      throw ApiException.invalid("name: '" + wanted.name() + "' stands for the pool key");
+    }
     checkAccount(wanted.account(), readOnly);
     var token =
         new Charter.TeamToken(
@@ -135,7 +138,7 @@ public final class TokenCalls {
     }
     Charter.TeamToken token = valid(charter, hash);
     return new TeamApi(
-        pool.onlyIf(later -> valid(later, hash)),
+        pool.onlyIf(new Precondition.Named(later -> valid(later, hash), token.name())),
         token.lane(),
         token.readOnly(),
         new Sender(token.name(), token.account()));

@@ -16,6 +16,7 @@ import dev.allot.rpc.RpcClient;
 import dev.allot.shard.claim.Cancellations;
 import dev.allot.task.TaskId;
 import dev.allot.task.TaskRules;
+import dev.allot.view.AuditStamp;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -83,7 +84,7 @@ public final class TaskCalls {
   }
 
   /** Answers with the result, unless a long grace period keeps the task running. */
-  public void cancel(String text, Reply<Task> reply) {
+  public void cancel(String text, AuditStamp stamp, Reply<Task> reply) {
     TaskId id = parse(text);
     long untilMs = loop.nowMs() + Cancellations.ANSWER_UNSTOPPED_MS;
     Consumer<Task> awaitEnd =
@@ -96,7 +97,7 @@ public final class TaskCalls {
         };
     find(
         id,
-        new Request.Cancel(id.ref()),
+        new Request.Cancel(id.ref(), stamp),
         Cancellations.WORKER_PATIENCE_MS,
         Reply.of(awaitEnd, reply::fail));
   }

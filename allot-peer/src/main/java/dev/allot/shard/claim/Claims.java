@@ -140,6 +140,19 @@ public final class Claims {
             queue.key().jobId(),
             Retries.preemptible(
                 claim, task.spec().policy(), state.lanes.preemptible(queue.lanePart.lane()))));
+    if (task.spec().policy().runsAtMostOnce() && state.cameFromBackup(task.ref())) {
+      // It has no allowance, so it cannot start, and its worker's answer frees the slots.
+      Claim stopping = claim.stopped();
+      state.setClaim(task.ref(), stopping);
+      results.finish(
+          task,
+          Task.State.LOST,
+          waiting,
+          verdict(
+              waiting,
+              "it was restored from a backup and may have run since, and it may run at most once"));
+      check(stopping);
+    }
   }
 
   /** Its worker hears of a top-up once that is committed, so it never spends what was not given. */

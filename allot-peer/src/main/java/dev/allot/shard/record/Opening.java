@@ -6,6 +6,7 @@ import dev.allot.shard.job.DeclaredTask;
 import dev.allot.shard.job.JobControl;
 import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.JobTally;
+import dev.allot.view.AuditStamp;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ public record Opening(
    * @param own whether the job has the default name, and so must be a rerun of no other
    * @param mends how many tasks it repeats, if those are all that did not succeed; otherwise 0
    */
-  public record Rerun(JobRef origin, boolean own, long mends) {}
+  public record Rerun(JobRef origin, boolean own, long mends, AuditStamp stamp) {}
 
   /**
    * The home's answer.

@@ -31,6 +31,9 @@ public final class RecordStore {
 
   private static final int LONGEST_JUMP = 1 << 24;
 
+  /** More jobs than one shard makes between a backup and its restore. */
+  private static final int LEAP = 1 << 30;
+
   private record Counter(long next) {}
 
   /** The tasks of one of a record's gaps. */
@@ -58,6 +61,11 @@ public final class RecordStore {
   /** For a shard that may have been restored from a backup, and has forgotten ids that it gave. */
   public void skipIds(RandomGenerator random) {
     setNext(next + 1 + random.nextInt(LONGEST_JUMP));
+  }
+
+  /** For a shard that has been restored, from a backup of any age. */
+  void leapIds(RandomGenerator random) {
+    setNext(next + LEAP + random.nextInt(LEAP));
   }
 
   /** For a shard that may have lost everything. */

@@ -44,7 +44,11 @@ public final class RowKeys {
   private static final byte PARKED_IN_LINE = 'l';
   private static final byte PARKED = 'q';
   private static final byte SUCCESSOR = 's';
+  private static final byte RESTORE_CHECKS = 'v';
   private static final byte WATCHERS = 'w';
+  private static final byte RESTORE = 'x';
+  private static final byte AUDIT_HEAD = 'y';
+  private static final byte AUDIT = 'z';
 
   /** No UTF-8 text has this byte, so it sorts after every name. */
   private static final byte AFTER_TEXT = (byte) 0xff;
@@ -231,6 +235,30 @@ public final class RowKeys {
 
   public static byte[] mail(int shard, long term, long number) {
     return named(MAIL, shard, "", 2 * Long.BYTES).putLong(term).putLong(number).array();
+  }
+
+  public static byte[] restore() {
+    return new byte[] {RESTORE};
+  }
+
+  public static byte[] restoreChecks() {
+    return new byte[] {RESTORE_CHECKS};
+  }
+
+  public static byte[] auditHead(long stream) {
+    return numbered(AUDIT_HEAD, stream);
+  }
+
+  public static byte[] audit(long stream, long wallMs, long id) {
+    return Bytes.concat(paired(AUDIT, stream, Math.max(0, wallMs)), Longs.toByteArray(id));
+  }
+
+  public static byte[] beforeAll() {
+    return new byte[0];
+  }
+
+  public static byte[] afterAll() {
+    return new byte[] {AFTER_TEXT};
   }
 
   public static byte[] justAfter(byte[] key) {

@@ -37,6 +37,7 @@ public final class ShardBatch {
   private final SequencedMap<Object, Runnable> deferred = new LinkedHashMap<>();
   private List<Change> changes = new ArrayList<>();
   private List<Runnable> onCommit = new ArrayList<>();
+  private Consumer<List<Change>> beforeAppend = _ -> {};
   private long number;
   private int bytes;
   private int uncommitted;
@@ -196,7 +197,17 @@ public final class ShardBatch {
 
   /** Writes a row in a batch of its own, ahead of the open one, which must not have that row. */
   void putAhead(byte[] key, Object value) {
-    log.append(List.of(new Change(key, log.get(key), Codec.PLAIN.encode(value))), () -> {});
+    write(List.of(new Change(key, log.get(key), Codec.PLAIN.encode(value))), () -> {});
+  }
+
+  /** Names who sees every write before the log does. */
+  public void beforeAppend(Consumer<List<Change>> watcher) {
+    beforeAppend = watcher;
+  }
+
+  private void write(List<Change> writes, Runnable onCommitted) {
+    beforeAppend.accept(writes);
+    log.append(writes, onCommitted);
   }
 
   /** Runs once all that the shard now knows is on three disks, and it is still the owner. */
@@ -248,7 +259,7 @@ public final class ShardBatch {
     used = false;
     number++;
     uncommitted++;
-    log.append(writes, () -> committed(actions, size));
+    write(writes, () -> committed(actions, size));
   }
 
   private void committed(List<Runnable> actions, int size) {
@@ -268,7 +279,7 @@ public final class ShardBatch {
     return pending == null ? log.get(key) : pending.after();
   }
 
-  void add(Change change) {
+  public void add(Change change) {
     changes.add(change);
     bytes += change.bytes();
     latest.put(ByteBuffer.wrap(change.key()), change);

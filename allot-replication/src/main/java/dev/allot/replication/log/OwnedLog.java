@@ -217,6 +217,19 @@ public final class OwnedLog implements ShardLog {
   }
 
   @Override
+  public void fetchRange(byte[] from, byte[] to, int maxBytes, Consumer<List<Store.Row>> onFound) {
+    if (live()) {
+      disk.guard(
+          () ->
+              disk.fetchRange(
+                  local.keys().stored(from),
+                  local.keys().stored(to),
+                  maxBytes,
+                  rows -> confine(() -> onFound.accept(StoreKeys.plain(rows)))));
+    }
+  }
+
+  @Override
   public void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
     if (live()) {
       List<byte[]> stored = keys.stream().map(local.keys()::stored).toList();

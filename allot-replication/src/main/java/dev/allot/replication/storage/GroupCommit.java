@@ -64,6 +64,10 @@ public final class GroupCommit {
     return readable().scan(from, to, maxRows, maxBytes);
   }
 
+  public void fetchRange(byte[] from, byte[] to, int maxBytes, Consumer<List<Store.Row>> onFound) {
+    readable().fetchRange(from, to, maxBytes, rows -> guard(() -> onFound.accept(rows)));
+  }
+
   public void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
     readable().fetch(keys, rows -> guard(() -> onFound.accept(rows)));
   }

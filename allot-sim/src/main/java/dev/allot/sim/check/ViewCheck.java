@@ -173,6 +173,11 @@ public final class ViewCheck implements Observer {
     }
   }
 
+  /** For a pool that is restored from that one, whose members must all count as removed. */
+  public void succeed(View original) {
+    original.members().forEach(member -> lastEpochAsMember.put(member.id(), original.epoch()));
+  }
+
   /** The states of all the lanes that have had this name. */
   Set<Leaf> leavesNamed(String path) {
     return leaves.get(path);

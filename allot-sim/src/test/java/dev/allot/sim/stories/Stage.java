@@ -62,6 +62,9 @@ final class Stage implements Observer {
   private final Map<String, Double> speeds = new HashMap<>();
   private int keys;
 
+  /** Set it once a shard has gone back in time, and so gives attempts their numbers again. */
+  boolean attemptsRepeat;
+
   /** One start of a task. It ends at {@link Long#MAX_VALUE} while it runs. */
   record Run(Machine machine, String id, TaskRequest request, long fromMs, long toMs) {}
 
@@ -113,6 +116,16 @@ final class Stage implements Observer {
     disks.forEach(disk -> disk.writeTo(pool.add(group).machine(), world));
     pool.hosts().forEach(pool::start);
     world.runForMs(60_000);
+  }
+
+  /** Starts peers on empty disks, and founds no pool. */
+  Stage(World world, Workload.Group group) {
+    this.world = world;
+    pool = new SimulatedPool(world);
+    world.watch(this);
+    IntStream.range(0, group.peers()).forEach(_ -> pool.add(group));
+    pool.hosts().forEach(pool::start);
+    world.runForMs(1_000);
   }
 
   static Workload.Group peers(int count, int slots, String... labels) {
@@ -325,6 +338,9 @@ final class Stage implements Observer {
   public void runStarted(
       Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {
     Run run = new Run(machine, taskId, request, world.nowMs(), Long.MAX_VALUE);
+    if (attemptsRepeat) {
+      runs.remove(taskId + "#" + attempt);
+    }
     assertThat(runs.put(taskId + "#" + attempt, run)).isNull();
     runResumed(machine, peer, taskId, attempt);
   }

@@ -57,6 +57,10 @@ final class StoredFields {
           Map.entry("71", "shard.store.QueueRow"),
           Map.entry("73", "shard.record.Successors$Successor"),
           Map.entry("77", "shard.job.ItemWatches$Watchers"),
+          Map.entry("76", "shard.record.RestoreChecks$Mark"),
+          Map.entry("78", "shard.backup.ShardLoader$Progress"),
+          Map.entry("79", "shard.audit.AuditRows$Head"),
+          Map.entry("7a", "view.AuditRecord"),
           Map.entry("ffff50", "replication.storage.PoolMark$Origin"),
           Map.entry("ff00", "replication.storage.Replica$Header"),
           Map.entry("ff01", "replication.storage.UndoRecord"));
@@ -64,9 +68,12 @@ final class StoredFields {
   /** What the released samples call the components that have been renamed since. */
   private static final Map<String, String> RELEASED_NAMES = Map.of("laneParts", "holders");
 
-  /** Rows of older formats, and those of a busy moment, which {@code JobRowFormatTest} pins. */
+  /**
+   * Rows of older formats or of a restore, and those of a busy moment, which {@code
+   * JobRowFormatTest} pins.
+   */
   private static final Set<String> UNSAMPLED =
-      Set.of("47", "58", "77", "4d", "62", "68", "63", "6a", "6c", "71");
+      Set.of("47", "58", "77", "4d", "62", "68", "63", "6a", "6c", "71", "76", "78");
 
   private static final int SHARD_DIGITS = 4;
 

@@ -1,0 +1,40 @@
+package dev.allot.api;
+
+import java.util.Locale;
+
+/** What the audit log records. */
+public enum AuditAction {
+  LANE_ADD,
+  LANE_CHANGE,
+  LANE_REMOVE,
+  RETENTION_CHANGE,
+  TOKEN_CREATE,
+  TOKEN_REVOKE,
+  TOKEN_REPLACE,
+  PEER_CORDON,
+  PEER_UNCORDON,
+  DISK_FORGET,
+  POOL_UPGRADE,
+  POOL_RECOVER,
+  SHARD_RECOVER,
+  RESTORE_BEGIN,
+  RESTORE_FINISH,
+  RESTORE_ABANDON,
+  TASK_CANCEL,
+  JOB_CANCEL,
+  JOB_HOLD,
+  JOB_RELEASE,
+  JOB_PRIORITY,
+  JOB_CLOSE,
+  JOB_RERUN;
+
+  /** Such as {@code job.cancel}. It is stored, so it never changes. */
+  public String word() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '.');
+  }
+
+  /** Whether a filter, which is a word or the part before its dot, covers that word. */
+  public static boolean covers(String filter, String word) {
+    return word.equals(filter) || word.startsWith(filter + ".");
+  }
+}

@@ -1,0 +1,107 @@
+package dev.allot.node.api;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.ApiException;
+import dev.allot.api.BackupHead;
+import dev.allot.api.BackupPage;
+import dev.allot.node.http.Access;
+import dev.allot.node.http.ApiRequest;
+import dev.allot.node.http.ApiResponse;
+import dev.allot.node.http.Route;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Saving a pool, and restoring it. */
+final class BackupRoutes {
+  private record Found(String state) {}
+
+  private record Refill(String state, List<Integer> shards) {}
+
+  private record Page(String rows) {}
+
+  private record Named(String backup) {}
+
+  private record Loaded(int pages) {}
+
+  private BackupRoutes() {}
+
+  static List<Route> routes() {
+    return List.of(
+        Route.get(
+            "/v1/backup",
+            Access.ADMIN,
+            in -> in.pool().<BackupHead>largeJson((api, reply) -> api.backups().head(reply))),
+        Route.get("/v1/backup/{pool}/shards/{shard}", Access.ADMIN, BackupRoutes::page)
+            .withQuery("after"),
+        Route.post("/v1/restore", Access.OPERATOR, BackupRoutes::found),
+        Route.post("/v1/refill", Access.ADMIN, BackupRoutes::refill),
+        Route.post("/v1/restore/{backup}/shards/{shard}", Access.ADMIN, BackupRoutes::load),
+        Route.post("/v1/restore/{backup}/finish", Access.ADMIN, BackupRoutes::finish));
+  }
+
+  private static CompletableFuture<ApiResponse> page(ApiRequest request) {
+    String pool = request.path("pool");
+    int shard = shardIn(request);
+    return request
+        .pool()
+        .<BackupPage>largeJson(
+            (api, reply) -> api.backups().page(pool, shard, request.query("after"), reply));
+  }
+
+  private static CompletableFuture<ApiResponse> found(ApiRequest request) {
+    byte[] state = bytesOf(request.json(Found.class).state(), "state");
+    return request
+        .pool()
+        .<String>change((api, reply) -> api.backups().found(state, reply))
+        .thenApply(BackupRoutes::named);
+  }
+
+  private static CompletableFuture<ApiResponse> refill(ApiRequest request) {
+    Refill refill = request.json(Refill.class);
+    byte[] state = bytesOf(refill.state(), "state");
+    if (ApiRequest.required(refill.shards(), "shards").isEmpty()) {
+      throw ApiException.invalid("shards: must not be empty");
+    }
+    return request
+        .pool()
+        .<String>change((api, reply) -> api.backups().refill(state, refill.shards(), reply))
+        .thenApply(BackupRoutes::named);
+  }
+
+  private static CompletableFuture<ApiResponse> load(ApiRequest request) {
+    int shard = shardIn(request);
+    byte[] rows = bytesOf(request.json(Page.class).rows(), "rows");
+    return request
+        .pool()
+        .<Integer>change(
+            (api, reply) -> api.backups().load(request.path("backup"), shard, rows, reply))
+        .thenApply(pages -> ApiResponse.json(new Loaded(pages)));
+  }
+
+  private static CompletableFuture<ApiResponse> finish(ApiRequest request) {
+    String backup = request.path("backup");
+    return request
+        .pool()
+        .<Boolean>change((api, reply) -> api.backups().finish(backup, reply))
+        .thenApply(_ -> named(backup));
+  }
+
+  private static ApiResponse named(String backup) {
+    return ApiResponse.json(new Named(backup));
+  }
+
+  private static int shardIn(ApiRequest request) {
+    return requireNonNull(request.number("shard", 0, Integer.MAX_VALUE)).intValue();
+  }
+
+  private static byte[] bytesOf(@Nullable String base64, String field) {
+    try {
+      return Base64.getDecoder().decode(ApiRequest.required(base64, field));
+    } catch (IllegalArgumentException _) {
+      throw ApiException.invalid(field + ": must be base64");
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package dev.allot.peer;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.BackupHead;
+import dev.allot.api.BackupPage;
+import dev.allot.api.Reply;
+import dev.allot.gateway.BackupApi;
+import dev.allot.gateway.backup.SavedCharter;
+import dev.allot.gateway.lane.Precondition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Hands the calls of a backup or a restore to the present incarnation. */
+record PeerBackups(PeerApi api, Supplier<Incarnation> present, Precondition condition)
+    implements BackupApi {
+  @Override
+  public void head(Reply<BackupHead> reply) {
+    api.serve(reply, (gateway, once) -> gateway.backups().head(once));
+  }
+
+  @Override
+  public void page(String pool, int shard, @Nullable String after, Reply<BackupPage> reply) {
+    api.serve(reply, (gateway, once) -> gateway.backups().page(pool, shard, after, once));
+  }
+
+  @Override
+  public void found(byte[] state, Reply<String> reply) {
+    Incarnation life = present.get();
+    api.run(
+        reply,
+        once -> {
+          SavedCharter saved = SavedCharter.decode(state);
+          life.membership.found(
+              saved.founding(
+                  life.config.release(), life.stamps.next(condition), life.context.random()),
+              once.mapping(_ -> saved.name()));
+        });
+  }
+
+  @Override
+  public void refill(byte[] state, List<Integer> shards, Reply<String> reply) {
+    api.serve(
+        reply,
+        (gateway, once) -> {
+          SavedCharter saved = SavedCharter.decode(state);
+          gateway
+              .restores()
+              .refill(
+                  saved, shards, condition, Reply.of(_ -> force(shards, saved, once), once::fail));
+        });
+  }
+
+  /** A conflict means that the shard has been forced already. */
+  private void force(List<Integer> shards, SavedCharter saved, Reply<String> reply) {
+    Incarnation life = present.get();
+    List<ApiError> errors = new ArrayList<>();
+    shards.forEach(
+        shard ->
+            life.replication.forceRecovery(
+                shard, true, life.stamps.next(condition), Reply.of(_ -> {}, errors::add)));
+    errors.stream()
+        .filter(error -> error.code() != ApiError.Code.CONFLICT)
+        .findFirst()
+        .ifPresentOrElse(reply::fail, () -> reply.ok(saved.name()));
+  }
+
+  @Override
+  public void load(String backup, int shard, byte[] rows, Reply<Integer> reply) {
+    api.serve(
+        reply, (gateway, once) -> gateway.restores().load(backup, shard, rows, condition, once));
+  }
+
+  @Override
+  public void finish(String backup, Reply<Boolean> reply) {
+    api.serve(reply, (gateway, once) -> gateway.restores().finish(backup, condition, once));
+  }
+}

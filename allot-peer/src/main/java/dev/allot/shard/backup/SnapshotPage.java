@@ -1,0 +1,8 @@
+package dev.allot.shard.backup;
+
+import dev.allot.env.Store;
+import java.util.List;
+
+/** Some rows of a snapshot, in order. A large value goes on under the same key in the next page. */
+public record SnapshotPage(
+    int shard, long snapshot, int number, boolean last, List<Store.Row> rows) {}

@@ -1,0 +1,70 @@
+package dev.allot.shard.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import dev.allot.replication.Change;
+import dev.allot.shard.MemoryLog;
+import dev.allot.shard.store.RowKeys;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ShardSnapshotTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6})
+  void aLoaderGetsTheRowsAsTheyWereHoweverTheyChangeMeanwhile(int seed) {
+    var random = new SplittableRandom(seed);
+    MemoryLog log = new MemoryLog();
+    byte[] large = new byte[9 << 20];
+    random.nextBytes(large);
+    log.append(List.of(new Change(Ints.toByteArray(random.nextInt(2_000)), null, large)), () -> {});
+    change(log, random, 3_000, _ -> {});
+    List<HashCode> expected = digests(log);
+
+    ShardSnapshot snapshot = new ShardSnapshot(log, 0, seed);
+    MemoryLog copy = new MemoryLog();
+    ShardLoader loader = new ShardLoader(0, copy);
+    for (int page = 0; snapshot.has(page); page++) {
+      for (int repeat = 0; repeat < 2; repeat++) {
+        snapshot.read(
+            page,
+            read -> {
+              assertThat(read.page().length).isLessThan(5 << 20);
+              loader.load(1, BackupCodec.decode(read.page(), SnapshotPage.class, "rows"), _ -> {});
+            });
+        change(log, random, 50 * seed, snapshot::preserve);
+        log.commit();
+      }
+    }
+
+    assertThat(digests(copy)).isEqualTo(expected);
+    assertThat(snapshot.heldBytes()).isZero();
+  }
+
+  private static void change(
+      MemoryLog log, SplittableRandom random, int rows, Consumer<List<Change>> watcher) {
+    for (int i = 0; i < rows; i++) {
+      byte[] key = Ints.toByteArray(random.nextInt(2_000));
+      byte[] value = new byte[random.nextInt(4_000)];
+      random.nextBytes(value);
+      List<Change> batch =
+          List.of(new Change(key, log.get(key), random.nextInt(3) == 0 ? null : value));
+      watcher.accept(batch);
+      log.append(batch, () -> {});
+    }
+  }
+
+  private static List<HashCode> digests(MemoryLog log) {
+    return log
+        .scan(RowKeys.beforeAll(), RowKeys.restore(), Integer.MAX_VALUE, Integer.MAX_VALUE)
+        .stream()
+        .map(row -> Hashing.murmur3_128().hashBytes(Bytes.concat(row.key(), row.value())))
+        .toList();
+  }
+}
