@@ -74,6 +74,7 @@ class Peer:
         self._idle: deque[_Idle] = deque()
         self._watch = Watch()
         self._dial_at = 0.0
+        self.said_slow = False
         weakref.finalize(self, _close_all, self._idle)
 
     def send(self, request: Request) -> Reply:
@@ -122,7 +123,8 @@ class Peer:
         self, request: Request, silence_limit_s: float, reply_limit_s: float, *, watched: bool
     ) -> Reply:
         try:
-            connection = self._take_idle() or self._connect(silence_limit_s)
+            connect = self._connect_unless_silent if watched else self._connect
+            connection = self._take_idle() or connect(silence_limit_s)
         except OSError as failure:
             return self._no_reply(failure, was_sent=False)
         began = time.monotonic()
@@ -141,6 +143,7 @@ class Peer:
             connection.request(request.method, request.target, request.body, self._headers)
             response = connection.getresponse()
             reply = _read(response, self._url)
+            self.said_slow = reply.slow
             reusable = not response.will_close
             if watched and not request.hold_s:
                 self._scouts.call_took(time.monotonic() - began)
@@ -160,6 +163,13 @@ class Peer:
         if self._watch.process != os.getpid():
             self._watch = Watch()
         return self._watch
+
+    def _connect_unless_silent(self, limit_s: float) -> http.client.HTTPConnection:
+        with suppress(TimeoutError):
+            return self._connect(self._scouts.step_s)
+        if self._scouts.is_silent(self, limit_s):
+            raise TimeoutError("timed out")
+        return self._take_idle() or self._connect(limit_s)
 
     def _connect(self, limit_s: float) -> http.client.HTTPConnection:
         connection = (

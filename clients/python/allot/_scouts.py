@@ -18,6 +18,8 @@ _MOST_ROUNDS = 3
 
 
 class Probed(Protocol):
+    said_slow: bool
+
     def leaves_probe_unanswered(self, limit_s: float) -> bool: ...
 
     def is_well(self) -> bool: ...
@@ -59,14 +61,23 @@ class Scouts:
         rounds = 0
         while time.monotonic() - began < limit_s:
             with suppress(queue.Empty):
-                return verdict.get(timeout=self.step_s)
+                silent = verdict.get(timeout=self.step_s)
+                if silent or not late.said_slow:
+                    return silent
+                # It may answer clients and yet not reach its pool.
+                self._send(others)
+                time.sleep(self.step_s)
+                return self.found_since(began) in others
             if rounds and self.found_since(began) in others:
                 break
             rounds += 1
             if rounds <= _MOST_ROUNDS:
-                for index in random.sample(others, min(_A_ROUND, len(others))):
-                    _in_background(partial(self._scout, index))
+                self._send(others)
         return True
+
+    def _send(self, others: list[int]) -> None:
+        for index in random.sample(others, min(_A_ROUND, len(others))):
+            _in_background(partial(self._scout, index))
 
     def found_since(self, since: float) -> int | None:
         """The place among the peers of one that has answered a scout since then."""

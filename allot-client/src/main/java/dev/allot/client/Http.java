@@ -7,6 +7,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -112,12 +113,19 @@ final class Http {
   private boolean isSilent(URI peer, Duration limit) {
     long startNs = System.nanoTime();
     try (ClientExchange probe = start(peer, PROBE)) {
-      for (int round = 1; probe.await(scouts.step()) == null; round++) {
+      PeerReply reply;
+      for (int round = 1; (reply = probe.await(scouts.step())) == null; round++) {
         if (System.nanoTime() - startNs >= limit.toNanos()
             || (round > 1 && scouts.foundSince(startNs, peer) != null)) {
           return true;
         }
         scouts.send(peer, round);
+      }
+      if (reply.slow()) {
+        // It may answer clients and yet not reach its pool.
+        scouts.send(peer, 1);
+        LockSupport.parkNanos(scouts.step().toNanos());
+        return scouts.foundSince(startNs, peer) != null;
       }
       probedAtNs.put(peer, System.nanoTime());
     } catch (IOException _) {

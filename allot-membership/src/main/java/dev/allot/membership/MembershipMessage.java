@@ -48,8 +48,8 @@ public sealed interface MembershipMessage extends Message {
   /** Tells a sentinel that these peers have left the sender without an answer. */
   record Doubt(List<PeerId> peers) implements MembershipMessage {}
 
-  /** A sentinel asks for an answer at once, which echoes the time. */
-  record Poll(long sentAtMs) implements MembershipMessage {}
+  /** A sentinel asks for an answer at once, and passes on what false alarms have taught it. */
+  record Poll(long sentAtMs, long patienceMs, long zonePatienceMs) implements MembershipMessage {}
 
   /** The answer to a poll. */
   record Polled(long echoMs) implements MembershipMessage {}

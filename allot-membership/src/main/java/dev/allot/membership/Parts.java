@@ -9,6 +9,7 @@ import dev.allot.membership.detector.CheckIns;
 import dev.allot.membership.detector.Crowding;
 import dev.allot.membership.detector.Heartbeats;
 import dev.allot.membership.detector.LocalHealth;
+import dev.allot.membership.detector.OwnLoss;
 import dev.allot.membership.detector.RemovalPolicy;
 import dev.allot.membership.detector.Sentinel;
 import dev.allot.membership.detector.Sluggishness;
@@ -44,6 +45,7 @@ public final class Parts {
   public final Proposer proposer;
   final PetitionForwarder forwarder;
   final Sentinel sentinel;
+  final OwnLoss ownLoss;
   public final JoinSponsor sponsor;
   public final OwnStanding standing;
   public final ViewRefresher refresher;
@@ -71,6 +73,7 @@ public final class Parts {
         new JoinSponsor(self, joiner, forwarder::submit, proposer::waitingFor, standing::inTouch);
     sentinel =
         new Sentinel(self, health, petition -> proposer.take(List.of(petition)), this::submit);
+    ownLoss = new OwnLoss(self, this::submit);
     refresher = new ViewRefresher(self, forwarder);
     operator = new OperatorRequests(self, feed, joiner);
   }

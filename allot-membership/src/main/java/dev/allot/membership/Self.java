@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.env.Address;
 import dev.allot.env.Context;
 import dev.allot.env.Loop;
+import dev.allot.env.PacketLoss;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.env.Release;
@@ -208,6 +209,10 @@ public final class Self {
 
   public void probe(Member member, Consumer<Boolean> running) {
     context.network().probe(member.contact(), running);
+  }
+
+  public PacketLoss.Degree loss() {
+    return context.network().loss();
   }
 
   public long nowMs() {

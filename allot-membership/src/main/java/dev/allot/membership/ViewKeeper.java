@@ -148,7 +148,8 @@ public final class ViewKeeper implements Membership {
       // What held up a grant may have ended with the last view, and nobody asks for another.
       parts.forwarder.hail();
     }
-    parts.sentinel.tick();
+    parts.ownLoss.tick();
+    parts.sentinel.tick(parts.ownLoss.standsAside());
     // Peers that have all moved may know no address but those of their seeds.
     if (ticks % CHORE_TICKS == 0 && (parts.proposer.warm() || (self.seated() && !inTouch()))) {
       parts.sponsor.beckonMissingSeeds();
@@ -161,7 +162,8 @@ public final class ViewKeeper implements Membership {
 
   private void stepAsideIfSlow() {
     parts.sluggishness.judge(parts.heartbeats.reportedRoundTripsMs());
-    if (slow() != wasSlow) {
+    boolean slow = parts.sluggishness.slow();
+    if (slow != wasSlow) {
       self.log(
           wasSlow
               ? "this peer answers as quickly as its neighbours again"
@@ -169,7 +171,7 @@ public final class ViewKeeper implements Membership {
                   .formatted(parts.sluggishness.ownMs()));
     }
     ShardTable shards = self.view().shards();
-    if (slow()
+    if (slow
         && !self.workerOnly()
         && (!wasSlow || ticks % STEP_ASIDE_TICKS == 0)
         && shards.sidelined().size()
@@ -177,12 +179,12 @@ public final class ViewKeeper implements Membership {
         && !shards.sidelined().contains(self.id())) {
       propose(new ShardAmendment.Sideline(0, shards.set(0).term(), self.id(), false));
     }
-    wasSlow = slow();
+    wasSlow = slow;
   }
 
   @Override
   public boolean slow() {
-    return parts.sluggishness.slow();
+    return parts.sluggishness.slow() || (self.admitted() && self.member().silent());
   }
 
   private void watchSuspects(long elapsedMs) {

@@ -31,6 +31,11 @@ public interface Network {
    */
   void probe(Contact to, Consumer<Boolean> running);
 
+  /** Of the packets that this machine sends. */
+  default PacketLoss.Degree loss() {
+    return PacketLoss.Degree.NONE;
+  }
+
   /** The protocol's side of the network. */
   interface Listener {
     void receive(Envelope envelope);

@@ -13,22 +13,22 @@ import java.util.function.Consumer;
 
 /**
  * The links on which reports and orders pass by the homes. Relaying costs an owner as much as its
- * own work, so a worker opens links to the owners that it has much to say to, and they answer on
- * those links. Links thus grow with the traffic, and not with the pool.
+ * own work, so it opens links to the workers that report to it most, and they answer on those
+ * links. It dials them itself, as thousands that dialled it at once would swamp it.
  */
 final class BusyLinks {
   private static final long PERIOD_MS = 1_000;
   private static final int BUSY_MESSAGES_A_PERIOD = 3;
 
   /** Each handshake takes a millisecond or two of the owner's loop. */
-  private static final int NEW_LINKS_A_PERIOD = 2;
+  private static final int NEW_LINKS_A_PERIOD = 16;
 
   /** Well within the time for which an unused link stays open. */
   private static final long KEEP_MS = 10_000;
 
   private final Loop loop;
   private final Consumer<PeerId> open;
-  private final Multiset<PeerId> sent = LinkedHashMultiset.create();
+  private final Multiset<PeerId> reports = LinkedHashMultiset.create();
   private final Map<PeerId, Long> usableUntilMs = new HashMap<>();
   private final List<PeerId> opening = new ArrayList<>();
 
@@ -42,19 +42,19 @@ final class BusyLinks {
     return usableUntilMs.containsKey(peer);
   }
 
-  void sent(PeerId to) {
-    sent.add(to);
+  void reported(PeerId worker) {
+    reports.add(worker);
   }
 
   void keep(PeerId peer) {
     usableUntilMs.put(peer, loop.nowMs() + KEEP_MS);
   }
 
-  /** A link is used only a period after it was dialled, so that no message waits for it. */
+  /** A link is used only well after it was dialled, so that no message waits for it. */
   private void review() {
     opening.forEach(this::keep);
     opening.clear();
-    for (Multiset.Entry<PeerId> busiest : Multisets.copyHighestCountFirst(sent).entrySet()) {
+    for (Multiset.Entry<PeerId> busiest : Multisets.copyHighestCountFirst(reports).entrySet()) {
       PeerId peer = busiest.getElement();
       if (busiest.getCount() < BUSY_MESSAGES_A_PERIOD) {
         break;
@@ -62,10 +62,10 @@ final class BusyLinks {
         keep(peer);
       } else if (opening.size() < NEW_LINKS_A_PERIOD) {
         opening.add(peer);
-        open.accept(peer);
+        loop.afterMs(opening.size() * PERIOD_MS / 2 / NEW_LINKS_A_PERIOD, () -> open.accept(peer));
       }
     }
-    sent.clear();
+    reports.clear();
     long nowMs = loop.nowMs();
     usableUntilMs.values().removeIf(untilMs -> untilMs < nowMs);
   }

@@ -16,6 +16,7 @@ import dev.allot.view.ReplicaSet;
 import dev.allot.view.View;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -28,6 +29,9 @@ import java.util.stream.Stream;
  * goes around {@link BrokenLinks}.
  */
 public final class Router {
+  /** Within this time, peers that have yet to hear of new owners lose messages at the old. */
+  public static final long VIEW_SPREAD_MS = 50;
+
   /**
    * Peers whose views differ may disagree about homes; after this many hops a message goes direct.
    */
@@ -40,10 +44,12 @@ public final class Router {
   private final BiConsumer<PeerId, Message> local;
   private final Set<PeerId> owners = new LinkedHashSet<>();
   private final StandingLinks links;
+  private final StandbyLinks standbyLinks;
   private final BusyLinks busyLinks;
   private final BrokenLinks brokenLinks;
   private final SilenceWatch silences;
   private View view;
+  private boolean lostARelay;
 
   public Router(
       Context context, View view, BiConsumer<PeerId, Message> local, Consumer<List<PeerId>> doubt) {
@@ -56,6 +62,7 @@ public final class Router {
     this.local = local;
     this.view = view;
     links = new StandingLinks(context);
+    standbyLinks = new StandbyLinks(context);
     busyLinks = new BusyLinks(context.loop(), this::openLink);
     brokenLinks =
         new BrokenLinks(context, this::answers, to -> transmit(to, new RoutingMessage.Ping()));
@@ -65,11 +72,24 @@ public final class Router {
 
   public void viewChanged(View next) {
     boolean moved = !next.shards().equals(view.shards());
+    lostARelay =
+        next.large()
+            && owners.stream().anyMatch(owner -> sound(view, owner) && !sound(next, owner));
     view = next;
     if (moved) {
       findOwners();
     }
     links.keep(nextHopsToOwners());
+  }
+
+  private static boolean sound(View in, PeerId peer) {
+    Member member = in.member(peer);
+    return member != null && member.sound();
+  }
+
+  /** Whether the latest view shows that a home has failed, and may have swallowed messages. */
+  public boolean lostARelay() {
+    return lostARelay;
   }
 
   public View view() {
@@ -96,6 +116,10 @@ public final class Router {
         if (owners.contains(watcher.id()) && answers(watcher.id())) {
           return watcher.id();
         }
+      }
+      Optional<PeerId> standIn = view.watchers().standInFor(peer).map(Member::id);
+      if (standIn.filter(owners::contains).isPresent()) {
+        return standIn.get();
       }
     }
     int count = view.shards().count();
@@ -128,9 +152,7 @@ public final class Router {
       return;
     }
     PeerId next = nextHop(to);
-    if (!next.equals(to) && message instanceof OwnerMessage) {
-      busyLinks.sent(to);
-    }
+
     // Calls keep their way, as an owner drops a submission that another has overtaken.
     if ((message instanceof OwnerMessage || message instanceof WorkerMessage)
         && busyLinks.has(to)) {
@@ -153,6 +175,9 @@ public final class Router {
   private void forward(PeerId from, RoutingMessage.Relay relay) {
     if (relay.to().equals(context.self())) {
       silences.heard(relay.from());
+      if (relay.body() instanceof OwnerMessage && !nextHop(relay.from()).equals(relay.from())) {
+        busyLinks.reported(relay.from());
+      }
       local.accept(relay.from(), relay.body());
       return;
     }
@@ -168,6 +193,8 @@ public final class Router {
       brokenLinks.heard(from);
     }
     if (message instanceof OwnerMessage && !nextHop(from).equals(from)) {
+      busyLinks.reported(from);
+    } else if (message instanceof WorkerMessage && !nextHop(from).equals(from)) {
       busyLinks.keep(from);
     }
   }
@@ -276,5 +303,6 @@ public final class Router {
   private void findOwners() {
     owners.clear();
     view.shards().sets().forEach(set -> owners.add(set.owner()));
+    standbyLinks.viewChanged(view);
   }
 }

@@ -57,6 +57,9 @@ public sealed interface OwnerMessage extends Message {
             + " waits for tasks to end. Run it as root, or under systemd with Delegate=yes";
   }
 
+  /** A shard's last owner names the claims whose orders it never sent, and now never will. */
+  record NeverSent(int shard, List<Outcome> givenBack) implements OwnerMessage {}
+
   /** The answer to a {@link WorkerMessage.Notice}. */
   record Noticed(int shard, long upToClaim) implements OwnerMessage {}
 

@@ -173,6 +173,10 @@ public record Member(
     return probation == Probation.SILENT;
   }
 
+  public boolean sound() {
+    return state != State.SUSPECT && !silent();
+  }
+
   public boolean onProbation() {
     return probation != Probation.NONE;
   }
@@ -284,7 +288,12 @@ public record Member(
     /** It answers again and takes tasks, but owns no shard that another can. */
     ANSWERING,
     /** It owns no such shard, and takes no tasks either. */
-    SILENT
+    SILENT;
+
+    /** If more of so many peers keep failing, the network is at fault, and they go on working. */
+    public static int few(int peers) {
+      return Math.max(1, peers / 10);
+    }
   }
 
   /** A suspect and a draining peer get no new tasks and give up their shard duties. */

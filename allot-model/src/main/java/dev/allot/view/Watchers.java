@@ -3,6 +3,7 @@ package dev.allot.view;
 import dev.allot.env.PeerId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 
 /**
@@ -38,6 +39,14 @@ public record Watchers(List<Member> voters, List<Integer> zones) {
     return usual.isEmpty()
         ? rankedBy(worker).stream().filter(Watchers::trusted).limit(1).toList()
         : usual;
+  }
+
+  /** The voter that it turns to first, if the view shows that both its usual ones have failed. */
+  public Optional<Member> standInFor(PeerId worker) {
+    return voters.stream().allMatch(Member::sound)
+            || usualOf(worker).stream().anyMatch(Member::sound)
+        ? Optional.empty()
+        : rankedBy(worker).stream().filter(Member::sound).findFirst();
   }
 
   private static boolean trusted(Member voter) {

@@ -1,8 +1,11 @@
 package dev.allot.view;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** A zone is a path such as {@code building/rack}, whose outer level counts first. */
@@ -32,6 +35,23 @@ public final class Zones {
         .filter(level -> zones.stream().map(zone -> at(zone, level)).distinct().count() > 1)
         .findFirst()
         .orElse(LEVELS - 1);
+  }
+
+  /**
+   * Tells the members of those zones in which most of these peers have failed, and at least two.
+   */
+  public static Predicate<Member> failing(Collection<Member> peers, Predicate<Member> failed) {
+    int level = partingLevel(peers);
+    Multiset<String> all = HashMultiset.create();
+    Multiset<String> lost = HashMultiset.create();
+    for (Member peer : peers) {
+      all.add(at(peer.zone(), level));
+      lost.add(at(peer.zone(), level), failed.test(peer) ? 1 : 0);
+    }
+    lost.entrySet()
+        .removeIf(
+            zone -> zone.getCount() < 2 || 2 * zone.getCount() <= all.count(zone.getElement()));
+    return peer -> lost.contains(at(peer.zone(), level));
   }
 
   /** Drops the spaces and slashes that name no level. */

@@ -139,6 +139,12 @@ public final class Dispatcher {
           return;
         }
       }
+      case OwnerMessage.NeverSent word -> {
+        Shard shard = shard(word.shard());
+        if (shard != null) {
+          shard.receive(word);
+        }
+      }
       case OwnerMessage.Spare spare -> {
         homed.hear(from, spare);
         scheduler.offered(spare.offers(), -1);

@@ -28,11 +28,6 @@ public final class RpcClient {
   private static final long ATTEMPT_MS = 1_500;
   private static final long MAX_PAUSE_MS = 200;
 
-  /**
-   * Peers that have yet to hear of new owners lose messages at the old, so a call is followed up.
-   */
-  private static final long VIEW_SPREAD_MS = 50;
-
   private final Loop loop;
   private final Router router;
   private final Map<Long, Consumer<Response>> awaited = new HashMap<>();
@@ -157,7 +152,7 @@ public final class RpcClient {
   public void viewChanged(View view) {
     countPeers(view);
     if (!router.owners().containsAll(owners)) {
-      viewsDifferUntilMs = loop.nowMs() + VIEW_SPREAD_MS;
+      viewsDifferUntilMs = loop.nowMs() + Router.VIEW_SPREAD_MS;
     }
     owners = new LinkedHashSet<>(router.owners());
     silent.retainAll(router.owners());
@@ -247,7 +242,7 @@ public final class RpcClient {
         lastId = id;
         inDoubt = true;
         if (request instanceof Request.Submit && loop.nowMs() < viewsDifferUntilMs) {
-          retryAfter(VIEW_SPREAD_MS, this::attempt);
+          retryAfter(Router.VIEW_SPREAD_MS, this::attempt);
           return;
         }
         retryAfter(

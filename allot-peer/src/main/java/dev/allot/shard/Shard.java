@@ -239,6 +239,7 @@ public final class Shard {
 
   public void close() {
     loop.close();
+    outbox.unsent().handOver(id, router, context.loop());
   }
 
   public void viewChanged(View view) {
@@ -249,6 +250,12 @@ public final class Shard {
           state.placeBy(view);
           jobs.viewChanged(view.charter());
           state.suspectAllBut(router::answers);
+          if (router.lostARelay() && view.epoch() > openedInEpoch) {
+            long lostAtMs = loop.nowMs();
+            loop.afterMs(
+                Router.VIEW_SPREAD_MS,
+                () -> batch.guarded(() -> claims.checkUnconfirmedSince(lostAtMs)));
+          }
           if (claims.fence(view)) {
             batch.use();
           }
@@ -272,6 +279,10 @@ public final class Shard {
   /** Answers whether that lets the worker be given tasks again. */
   public boolean receive(PeerId worker, OwnerMessage.Noticed noticed) {
     return outbox.answered(worker, noticed.upToClaim());
+  }
+
+  public void receive(OwnerMessage.NeverSent word) {
+    batch.guarded(() -> claims.receive(word));
   }
 
   private void takeBack(PeerId worker, Assignment unsent) {

@@ -6,12 +6,14 @@ import dev.allot.task.Shape;
 import dev.allot.view.Member;
 import dev.allot.view.ShardTable;
 import java.util.ArrayList;
+import dev.allot.view.Zones;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +35,7 @@ public final class Ring {
   private final long slots;
   private final int fewestExtras;
   private final long closedSlots;
-  private final Set<PeerId> slow;
+  private final Set<PeerId> doubtful = new HashSet<>();
   private final Map<PeerId, Integer> places = new HashMap<>();
   private final Map<Shape, Fit> fits = new HashMap<>();
 
@@ -68,10 +70,15 @@ public final class Ring {
     slots = Arrays.stream(peers).mapToLong(Member::slots).sum();
     fewestExtras = Arrays.stream(peers).mapToInt(Ring::extras).min().orElse(0);
     closedSlots = members.stream().mapToLong(Member::slots).sum() - slots;
-    slow =
-        sidelined.size() <= ShardTable.mostSidelined(peers.length)
-            ? Set.copyOf(sidelined)
-            : Set.of();
+    if (sidelined.size() <= ShardTable.mostSidelined(peers.length)) {
+      doubtful.addAll(sidelined);
+    }
+    // Most of a silent zone is suspected only seconds after those that hold shards are passed over.
+    Arrays.stream(peers)
+        .filter(
+            Zones.failing(
+                members.stream().filter(peer -> !peer.workerOnly()).toList(), Member::onProbation))
+        .forEach(peer -> doubtful.add(peer.id()));
   }
 
   /** The ring of the next view. A fleet has several a second, each with nearly the same peers. */
@@ -146,9 +153,11 @@ public final class Ring {
     return best;
   }
 
-  /** A slow peer is the last to be sent a task unasked, unless few others fit it. */
+  /**
+   * A peer that is slow, or in a failing zone, is sent no task unasked, unless few others fit it.
+   */
   public boolean passesOver(Member peer, Shape shape) {
-    return slow.contains(peer.id()) && fit(shape).peers() > 2 * slow.size();
+    return doubtful.contains(peer.id()) && fit(shape).peers() > 2 * doubtful.size();
   }
 
   public Fit fit(Shape shape) {

@@ -2,6 +2,8 @@ package dev.allot.sim;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
@@ -9,6 +11,7 @@ import dev.allot.env.PeerId;
 import dev.allot.membership.MembershipFact;
 import dev.allot.routing.RoutingMessage;
 import dev.allot.task.Assignment;
+import dev.allot.task.TaskId;
 import dev.allot.task.WorkerMessage;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
@@ -39,11 +42,14 @@ import org.jspecify.annotations.Nullable;
 final class InsideWatch implements Observer {
   private record Order(long atMicros, String worker) {}
 
+  /** A new owner's question about a claim, which was granted in that term. */
+  private record Check(long atMicros, String worker, long term) {}
+
   /** A watched task, up to its first start. */
   private static final class Course {
     final List<Order> orders = new ArrayList<>(1);
     int shard;
-    int attempt;
+    List<Check> checks = List.of();
     long startedAt = TaskLog.NEVER;
   }
 
@@ -51,6 +57,7 @@ final class InsideWatch implements Observer {
   private final NavigableMap<Long, ShardTable> tablesByWorldTime = new TreeMap<>();
   private final Map<PeerId, String> addresses = new HashMap<>();
   private final Map<Integer, Course> courses = new HashMap<>();
+  private final ListMultimap<TaskId, Check> checks = ArrayListMultimap.create();
   private @Nullable History history;
   private long epoch;
 
@@ -84,10 +91,16 @@ final class InsideWatch implements Observer {
   }
 
   private void ordered(PeerId worker, WorkerMessage.Orders orders) {
+    for (WorkerMessage.Check check : orders.checks()) {
+      checks.put(
+          new TaskId(orders.shard(), check.task()),
+          new Check(now(), addresses.getOrDefault(worker, ""), check.claim() >>> Integer.SIZE));
+    }
     for (Assignment assignment : orders.assignments()) {
       Course course = unstarted(assignment.spec().key());
       if (course != null) {
         course.shard = orders.shard();
+        course.checks = List.copyOf(checks.get(new TaskId(orders.shard(), assignment.task())));
         course.orders.add(new Order(now(), addresses.getOrDefault(worker, "")));
       }
     }
@@ -99,7 +112,6 @@ final class InsideWatch implements Observer {
     Course course = unstarted(request.key());
     if (course != null) {
       course.startedAt = now();
-      course.attempt = attempt;
     }
   }
 
@@ -136,15 +148,21 @@ final class InsideWatch implements Observer {
                   .mapToLong(Span::fromMicros)
                   .min()
                   .orElse(0);
-          List<Seat> seats =
+          ReplicaSet set =
               requireNonNull(tablesByWorldTime.floorEntry(history().originMicros() + struckAt))
                   .getValue()
-                  .set(course.shard)
-                  .seats();
+                  .set(course.shard);
+          List<Seat> seats = set.seats();
           Predicate<Seat> gone = seat -> hidden.contains(seat.address().toString());
           boolean ownerHidden = gone.test(seats.getFirst());
           // An heir cannot know whether the owner sent the orders of a claim that it committed.
-          if ((ownerHidden && course.attempt > 1)
+          if ((ownerHidden
+                  && course.checks.stream()
+                      .anyMatch(
+                          check ->
+                              check.term() <= set.term()
+                                  && hiddenIn(new Span(check.atMicros(), course.startedAt), outages)
+                                      .contains(check.worker())))
               || course.orders.stream()
                   .anyMatch(
                       order ->

@@ -6,6 +6,7 @@ import dev.allot.env.Address;
 import dev.allot.env.Contact;
 import dev.allot.env.Envelope;
 import dev.allot.env.Network;
+import dev.allot.env.PacketLoss;
 import dev.allot.env.PeerId;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -25,6 +26,7 @@ final class Endpoint implements Network {
   private final ProcessLoop loop;
   private final Map<Address, Link> links = new LinkedHashMap<>();
   private final Set<Address> refusalsOnTheWay = new HashSet<>();
+  private final PacketLoss loss = new PacketLoss();
   private @Nullable Listener listener;
   private PeerId self = PeerId.ANY;
 
@@ -68,6 +70,7 @@ final class Endpoint implements Network {
     long now = world.nowMicros();
     long slowMicros = fabric.senderDelayMicros(machine, now - link.lastSentMicros);
     link.lastSentMicros = now;
+    loss.count(link, 1, slowMicros > fabric.steadyDelayMicros(machine) ? 1 : 0, world.nowMs());
     link.lastArrivalMicros =
         Math.max(
             link.lastArrivalMicros,
@@ -80,6 +83,11 @@ final class Endpoint implements Network {
           link.lastArrivalMicros - now + fabric.latenessMicros(envelope.body(), link.far.machine);
       world.schedule(delay, new Delivery(link.far.machine, arriving));
     }
+  }
+
+  @Override
+  public PacketLoss.Degree loss() {
+    return loss.degree(world.nowMs());
   }
 
   @Override

@@ -183,6 +183,12 @@ public final class Fabric {
     return delayMicros;
   }
 
+  /** The part of that which no loss causes. */
+  long steadyDelayMicros(Machine sender) {
+    SlowSender slow = slowSenders.isEmpty() ? null : slowSenders.get(sender);
+    return slow == null ? 0 : slow.delayMicros();
+  }
+
   long handshakeMicros(Machine one, Machine other) {
     long slowMicros =
         senderDelayMicros(one, Long.MAX_VALUE) + senderDelayMicros(other, Long.MAX_VALUE);

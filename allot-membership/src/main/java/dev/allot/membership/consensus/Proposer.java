@@ -165,6 +165,8 @@ public final class Proposer implements PaxosRound.Question {
       case Amend(AccountsRefused word) when isWorker(word.member()) -> workerSpacingLeftMs();
       case Amend(StopAmendment.ReadyToStop word) when isWorker(word.member()) ->
           workerSpacingLeftMs();
+      case Amend(ProbationChange change) when change.members().stream().allMatch(this::isWorker) ->
+          workerSpacingLeftMs();
       case Accusation _, Application _, Inquiry _, Presence _ ->
           Math.max(GATHER_MS, spacingLeftMs());
       case Amend(ProbationChange change) ->

@@ -257,6 +257,7 @@ public final class ViewDraft {
     List<CharterAmendment> ofCharter = new ArrayList<>();
     Charter charter = base.charter();
     ShardTable noted = base.shards();
+    ProbationLimits probation = new ProbationLimits(base, this);
     for (Amendment amendment : amendments) {
       switch (amendment) {
         case AccountsRefused(PeerId peer, List<String> accounts) -> {
@@ -265,8 +266,9 @@ public final class ViewDraft {
             changed.put(peer, member.refusing(accounts));
           }
         }
-        case ProbationChange change -> changeProbation(change);
         case StopAmendment _ -> {}
+        case ProbationChange change ->
+            probation.allowed(change).forEach(peer -> changed.put(peer.id(), peer));
         case ShardAmendment ofShard -> ofShards.add(ofShard);
         case CharterAmendment asked -> {
           CharterAmendment change = voidIfUnspoken(asked);
@@ -322,26 +324,6 @@ public final class ViewDraft {
     // Once it was chosen, a decree that makes no view would stop every peer at every start.
     base.next(decree);
     return decree;
-  }
-
-  /** Most of the pool stays off probation, or its duties would crowd onto the rest. */
-  private void changeProbation(ProbationChange change) {
-    List<Member> stable =
-        base.roster().stable().stream()
-            .map(peer -> member(peer.id()))
-            .filter(Objects::nonNull)
-            .toList();
-    Set<PeerId> named = Set.copyOf(change.members());
-    long after =
-        stable.stream().filter(peer -> peer.onProbation() || named.contains(peer.id())).count();
-    boolean mayBegin = change.stage() == Member.Probation.SILENT && 2 * after < stable.size();
-    for (Member peer : stable) {
-      if (named.contains(peer.id())
-          && peer.probation() != change.stage()
-          && (peer.onProbation() || mayBegin)) {
-        changed.put(peer.id(), peer.on(change.stage()));
-      }
-    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.allot.membership.detector;
 
 import dev.allot.env.Address;
+import dev.allot.env.PacketLoss;
 import dev.allot.env.PeerId;
 import dev.allot.membership.MembershipMessage.CheckIn;
 import dev.allot.membership.MembershipMessage.CheckedIn;
@@ -33,6 +34,9 @@ public final class CheckIns {
    */
   private static final long WIDEN_EVERY_MS = 20_000;
 
+  /** A worker that still has one watcher is in no hurry, so a lost zone's workers dial in turn. */
+  private static final long SPREAD_DIALS_MS = 20_000;
+
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private final Self self;
@@ -42,6 +46,7 @@ public final class CheckIns {
   private List<Member> ranked = List.of();
   private long warmAtMs = NEVER;
   private long answeredAtMs;
+  private long secondDueAtMs = NEVER;
 
   private static final class Link {
     long sentAtMs = NEVER;
@@ -77,11 +82,12 @@ public final class CheckIns {
     int hopeful = 0;
     long standInsLeft = Watchers.PER_WORKER + (self.nowMs() - answeredAtMs) / WIDEN_EVERY_MS;
     PeerId briefer = briefer();
+    int needed = watchersNeeded();
     for (int rank = 0; rank < ranked.size(); rank++) {
       Member watcher = ranked.get(rank);
       boolean usual = rank < Watchers.PER_WORKER;
       boolean trusted = watcher.state() != Member.State.SUSPECT;
-      boolean wanted = trusted && hopeful < Watchers.PER_WORKER;
+      boolean wanted = trusted && hopeful < needed;
       if (!usual && !(wanted && (standInsLeft-- > 0 || answeredBy(watcher.id())))) {
         links.remove(watcher.id());
         continue;
@@ -89,13 +95,27 @@ public final class CheckIns {
       Link link = links.computeIfAbsent(watcher.id(), _ -> new Link());
       boolean silent = silent(link);
 
-      hopeful += silent ? 0 : 1;
+      hopeful += silent || watcher.silent() ? 0 : 1;
       if (!briefer.equals(link.briefer)
           || heard(link) != link.hears
           || self.nowMs() - link.sentAtMs >= gapMs(link, usual) - Heartbeats.TICK_MS / 2) {
         checkIn(watcher, link, briefer);
       }
     }
+  }
+
+  private int watchersNeeded() {
+    long sound =
+        ranked.stream()
+            .limit(Watchers.PER_WORKER)
+            .filter(watcher -> watcher.sound() && answeredBy(watcher.id()))
+            .count();
+    if (sound != 1) {
+      secondDueAtMs = NEVER;
+    } else if (secondDueAtMs == NEVER) {
+      secondDueAtMs = self.nowMs() + self.random().nextLong(SPREAD_DIALS_MS);
+    }
+    return self.nowMs() < secondDueAtMs ? 1 : Watchers.PER_WORKER;
   }
 
   private PeerId briefer() {
@@ -111,7 +131,10 @@ public final class CheckIns {
     if (silent(link)) {
       return usual ? PERIOD_MS : RETRY_STAND_IN_MS;
     }
-    return link.unansweredSinceMs == NEVER ? PERIOD_MS : ASK_AGAIN_MS;
+    // More packets tell sooner whether this machine keeps losing them.
+    return link.unansweredSinceMs == NEVER && self.loss() != PacketLoss.Degree.SOME
+        ? PERIOD_MS
+        : ASK_AGAIN_MS;
   }
 
   private boolean silent(Link link) {

@@ -18,11 +18,6 @@ import java.util.Set;
  * measures their distances, so that a quick one can tell silence from either.
  */
 final class Polls {
-  static final long LEAST_PATIENCE_MS = 60;
-  private static final long MOST_PATIENCE_MS = 1000;
-
-  /** Halves what false alarms have added in about ten minutes. */
-  private static final double DECAY_PER_TICK = 0.9997;
 
   private static final int POLLS_PER_TICK = 8;
   private static final long LEAST_PERIOD_MS = 2000;
@@ -31,7 +26,10 @@ final class Polls {
   private final LocalHealth health;
   private final Map<PeerId, PolledPeer> peers = new LinkedHashMap<>();
   private long epoch;
-  private double learntPatienceMs;
+  final Patience withPeers = new Patience();
+
+  /** Machines seldom stall together, so one's stall must not slow the takeover from a zone. */
+  final Patience withZones = new Patience();
 
   Polls(Self self, LocalHealth health) {
     this.self = self;
@@ -60,7 +58,7 @@ final class Polls {
   }
 
   void tick() {
-    learntPatienceMs *= DECAY_PER_TICK;
+
     peers().entrySet().stream()
         .filter(peer -> peer.getValue().polledAtMs() <= self.nowMs() - LEAST_PERIOD_MS)
         .sorted(Comparator.comparingLong(peer -> peer.getValue().polledAtMs()))
@@ -77,7 +75,7 @@ final class Polls {
       self.send(
           requireNonNull(self.view().member(id)).address(),
           id,
-          new MembershipMessage.Poll(self.nowMs()));
+          new MembershipMessage.Poll(self.nowMs(), withPeers.ms(), withZones.ms()));
     }
   }
 
@@ -87,17 +85,8 @@ final class Polls {
     return peer == null ? Long.MAX_VALUE : peer.answered(echoMs, self.nowMs()) - peer.roundTripMs();
   }
 
-  /**
-   * A peer that was taken for silent answered this late. After much longer, it really was silent.
-   */
-  void learnFrom(long lateMs) {
-    if (lateMs < MOST_PATIENCE_MS) {
-      learntPatienceMs = Math.max(learntPatienceMs, Math.min(2.0 * lateMs, MOST_PATIENCE_MS));
-    }
-  }
-
   /** How overdue an answer may be. */
   long patienceMs() {
-    return Math.max(LEAST_PATIENCE_MS, (long) learntPatienceMs) + health.allowanceMs();
+    return withPeers.ms() + health.allowanceMs();
   }
 }

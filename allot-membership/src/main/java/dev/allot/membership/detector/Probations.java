@@ -30,11 +30,6 @@ final class Probations {
   /** After this, any sentinel gives it tasks, as its link to the first may be broken. */
   private static final long FALLBACK_RUN_MS = 10_000;
 
-  /**
-   * If more than one peer in so many keeps relapsing, the network is at fault, and work goes on.
-   */
-  private static final int FEW_ONE_IN = 10;
-
   private static final class Progress {
     Member.Probation stage = Member.Probation.SILENT;
     int run;
@@ -87,7 +82,7 @@ final class Probations {
             .toList();
     fewAreSilent =
         tried.stream().filter(Member::silent).count()
-            <= Math.max(1, self.view().roster().stable().size() / FEW_ONE_IN);
+            <= Member.Probation.few(self.view().roster().stable().size());
     Map<Member.Probation, List<PeerId>> changes = new EnumMap<>(Member.Probation.class);
     for (Member peer : tried) {
       Member.Probation due = judge(peer);
@@ -134,7 +129,7 @@ final class Probations {
     }
     // A lossy peer teaches the sentinels patience, and must not pass on that.
     boolean relapsed = made.stage == Member.Probation.SILENT && made.runNeeded > FIRST_RUN;
-    if (lateMs > (relapsed && fewAreSilent ? Polls.LEAST_PATIENCE_MS : polls.patienceMs())) {
+    if (lateMs > (relapsed && fewAreSilent ? Patience.LEAST_MS : polls.patienceMs())) {
       made.breakRun();
       return;
     }

@@ -43,9 +43,10 @@ public final class Sentinel {
   private final Probations probations;
   private final Alarm step;
   private final Set<PeerId> doubted = new LinkedHashSet<>();
-  private final Expiring<PeerId, PeerId> foundSilent;
+  private final Expiring<PeerId, Patience> foundSilent;
   private final Expiring<PeerId, PeerId> told;
   private boolean onDuty;
+  private boolean standsAside;
   private boolean polledAll;
   private long steppedAtMs;
 
@@ -79,14 +80,18 @@ public final class Sentinel {
         .toList();
   }
 
-  public void tick() {
+  /** A peer that stands aside judges nobody, and answers no poll. */
+  public void tick(boolean standingAside) {
+    standsAside = standingAside;
+    polls.withPeers.tick();
+    polls.withZones.tick();
     // A pool of three commits nothing without any one of them, whoever owns its shards.
     List<Member> stable = self.view().roster().stable();
     boolean useful =
         self.seated()
             && (stable.size() > ReplicaSet.COPIES || stable.stream().anyMatch(Member::onProbation));
     List<Member> sentinels = useful ? sentinels() : List.of();
-    onDuty = sentinels.contains(self.member());
+    onDuty = !standsAside && sentinels.contains(self.member());
     if (onDuty) {
       probations.tick(sentinels.getFirst().id().equals(self.id()));
       polls.tick();
@@ -113,16 +118,19 @@ public final class Sentinel {
 
   public void receive(PeerId from, MembershipMessage.Poll poll) {
     Member sentinel = self.admitted() ? self.view().member(from) : null;
-    if (sentinel != null) {
+    if (sentinel != null && !standsAside) {
+      polls.withPeers.raiseTo(poll.patienceMs());
+      polls.withZones.raiseTo(poll.zonePatienceMs());
       self.send(sentinel.address(), from, new MembershipMessage.Polled(poll.sentAtMs()));
     }
   }
 
   public void receive(PeerId from, MembershipMessage.Polled answer) {
     long lateMs = polls.answered(from, answer.echoMs());
-    if (foundSilent.has(from)) {
+    Patience tooShort = foundSilent.get(from);
+    if (tooShort != null) {
       foundSilent.remove(from);
-      polls.learnFrom(lateMs);
+      tooShort.learnFrom(lateMs);
     }
     probations.answered(from, lateMs);
     doubted.remove(from);
@@ -172,17 +180,26 @@ public final class Sentinel {
     }
     List<PeerId> owing =
         polls.peers().keySet().stream().filter(id -> open(id) && polled(id).owes()).toList();
+    Patience patience = patienceWith(owing);
     if (polledAll
         && !stalled
-        && owing.stream().allMatch(id -> overdueMs(id) >= polls.patienceMs())) {
-      conclude(owing);
+        && owing.stream().allMatch(id -> overdueMs(id) >= patience.ms() + health.allowanceMs())) {
+      conclude(owing, patience);
     } else {
       step.setInMs(STEP_MS);
     }
   }
 
-  private void conclude(List<PeerId> silent) {
-    silent.forEach(id -> foundSilent.put(id, id, VERDICT_LIFE_MS));
+  private Patience patienceWith(List<PeerId> owing) {
+    List<Member> polled =
+        polls.peers().keySet().stream().map(id -> requireNonNull(self.view().member(id))).toList();
+    return polled.stream().anyMatch(Zones.failing(polled, peer -> owing.contains(peer.id())))
+        ? polls.withZones
+        : polls.withPeers;
+  }
+
+  private void conclude(List<PeerId> silent, Patience patience) {
+    silent.forEach(id -> foundSilent.put(id, patience, VERDICT_LIFE_MS));
     MembershipMessage.FoundSilent finding =
         new MembershipMessage.FoundSilent(List.copyOf(doubted), silent);
     doubted.clear();

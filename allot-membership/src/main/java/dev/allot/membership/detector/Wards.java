@@ -16,6 +16,7 @@ import dev.allot.view.Member;
 import dev.allot.view.Watchers;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -54,6 +55,7 @@ public final class Wards {
   private final Alarm nextBriefings;
   private final SequencedSet<PeerId> untold = new LinkedHashSet<>();
   private final Map<PeerId, Ward> wards = new LinkedHashMap<>();
+  private final Set<PeerId> orphans = new HashSet<>();
   private Watchers watchers = Watchers.of(List.of());
   private boolean reportStands;
 
@@ -91,6 +93,7 @@ public final class Wards {
     watchers = self.view().watchers();
     if (reshuffled) {
       wards.keySet().removeIf(id -> self.view().member(id) == null);
+      orphans.removeIf(id -> self.view().member(id) == null);
       self.view().members().forEach(this::place);
       return;
     }
@@ -102,6 +105,7 @@ public final class Wards {
 
   /** A worker that has drained exits as soon as it hears this. */
   private void dismiss(PeerId worker) {
+    orphans.remove(worker);
     Ward ward = wards.remove(worker);
     if (ward != null && ward.heardAt != null && !missing(ward)) {
       self.send(ward.heardAt, worker, new Dismissed(self.address(), false));
@@ -118,6 +122,12 @@ public final class Wards {
     Ward ward = own ? wards.computeIfAbsent(member.id(), _ -> newWard()) : wards.get(member.id());
     if (ward != null) {
       ward.answeredFor = own;
+    }
+    if (watchers.standInFor(member.id()).filter(self.member()::equals).isEmpty()) {
+      orphans.remove(member.id());
+    } else if (orphans.add(member.id())) {
+      // Nobody else can tell it of its new home.
+      self.send(member.address(), member.id(), new NewerView(self.epoch(), self.address()));
     }
   }
 

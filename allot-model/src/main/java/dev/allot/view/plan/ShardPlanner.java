@@ -135,7 +135,7 @@ public final class ShardPlanner {
     drafts.stream()
         .filter(draft -> draft.needsOwner() || succession.shouldTakeOver(draft))
         .forEach(ownership::appoint);
-    if (drafts.stream().noneMatch(this::moving)) {
+    if (succession.calm() && drafts.stream().noneMatch(this::moving)) {
       ownership.spread();
     }
     return drafts.stream().map(draft -> draft.finish(epoch)).toList();

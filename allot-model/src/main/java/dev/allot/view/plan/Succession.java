@@ -16,6 +16,7 @@ final class Succession {
   private final Map<PeerId, Member> trusted = new HashMap<>();
   private final Multiset<String> onProbationByZone = HashMultiset.create();
   private final boolean severalZones;
+  private final boolean anySuspect;
 
   Succession(Collection<Member> members) {
     for (Member member : members) {
@@ -26,7 +27,13 @@ final class Succession {
         onProbationByZone.add(member.zone());
       }
     }
+    anySuspect = trusted.size() < members.size();
     severalZones = members.stream().map(Member::zone).distinct().limit(2).count() > 1;
+  }
+
+  /** Each move stops a shard for a moment, and for longer while a suspect's seats are copied. */
+  boolean calm() {
+    return !anySuspect;
   }
 
   Member.Probation probationOf(PeerId peer) {

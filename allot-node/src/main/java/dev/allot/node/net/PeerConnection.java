@@ -6,6 +6,7 @@ import dev.allot.codec.Codec;
 import dev.allot.env.Address;
 import dev.allot.env.Contact;
 import dev.allot.env.Network;
+import dev.allot.env.PacketLoss;
 import dev.allot.env.PeerId;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -51,6 +52,8 @@ final class PeerConnection extends ByteToMessageDecoder {
   private final Address self;
   private final @Nullable Contact dialled;
   private byte @Nullable [] frame;
+  private final TcpCounts packets = new TcpCounts();
+  private boolean sentSinceCount;
   private int filled;
   private int bytesToSkip;
   private @Nullable PeerId farId;
@@ -104,10 +107,18 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   /** Sends whole frames. The future ends when the kernel has them, or never will. */
   ChannelFuture send(ByteBuf frames) {
+    sentSinceCount = true;
     awaitsAnswer = true;
     owesAck = false;
     ticksOwing = 0;
     return channel.writeAndFlush(frames);
+  }
+
+  void countPackets(PacketLoss into, long nowMs) {
+    if (sentSinceCount && channel.isActive()) {
+      sentSinceCount = false;
+      packets.read(channel, into, nowMs);
+    }
   }
 
   void tick() {

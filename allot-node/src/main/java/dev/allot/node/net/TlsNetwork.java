@@ -9,6 +9,7 @@ import dev.allot.env.Address;
 import dev.allot.env.Contact;
 import dev.allot.env.Envelope;
 import dev.allot.env.Network;
+import dev.allot.env.PacketLoss;
 import dev.allot.env.PeerId;
 import dev.allot.env.SharedSpace;
 import dev.allot.log.Log;
@@ -46,6 +47,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
   private final SharedSpace queued;
   private final PeerTls tls;
   private final Sockets sockets;
+  private final PacketLoss loss = new PacketLoss();
   private final Pacer pacer = new Pacer();
   private final Events events = new Events();
   private final Map<Contact, Link> links = new HashMap<>();
@@ -127,6 +129,11 @@ public final class TlsNetwork implements Network, AutoCloseable {
     }
     sentBytes.addAndGet(frame.length);
     link.send(frame);
+  }
+
+  @Override
+  public PacketLoss.Degree loss() {
+    return loss.degree(loop.nowMs());
   }
 
   @Override
@@ -248,6 +255,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
   private void tick() {
     for (PeerConnection connection : List.copyOf(connections.keySet())) {
       connection.tick();
+      connection.countPackets(loss, loop.nowMs());
       Link link = connections.get(connection);
       boolean carriesLink = link != null && link.uses(connection);
 

@@ -135,14 +135,14 @@ public final class StatusReader {
   }
 
   private static Stream<PoolStatus.Trouble> silentPeers(View view) {
-    return view.roster().stable().stream()
+    return view.members().stream()
         .filter(peer -> peer.silent() && peer.state() == Member.State.UP)
         .map(
             peer ->
                 new PoolStatus.Trouble(
                     peer.id().toString(),
                     peer.host(),
-                    "has answered late or not at all, so it gets no tasks until it answers steadily. If this lasts, check its network and CPU"));
+                    "loses packets, or has answered late or not at all, so it gets no tasks until it answers steadily. If this lasts, check its network and CPU"));
   }
 
   /** A removed lane is unknown too, as a silent shard may still hold tasks of it. */

@@ -205,6 +205,15 @@ public final class Claims {
     receive(worker, Outcome.givenBack(unsent.task(), unsent.claim(), null, null));
   }
 
+  public void receive(OwnerMessage.NeverSent word) {
+    for (Outcome outcome : word.givenBack()) {
+      Claim claim = state.claims.get(outcome.task());
+      if (claim != null && claim.number() == outcome.claim()) {
+        receive(requireNonNull(claim.worker()), outcome);
+      }
+    }
+  }
+
   /** Whether the worker has left a notice unanswered, and has not been heard from since. */
   public boolean absent(PeerId worker) {
     return outbox.absent(worker);
@@ -286,7 +295,10 @@ public final class Claims {
   }
 
   public void checkOverdue() {
-    long oldest = loop.nowMs() - CHECK_AFTER_MS;
+    checkUnconfirmedSince(loop.nowMs() - CHECK_AFTER_MS);
+  }
+
+  public void checkUnconfirmedSince(long oldest) {
     List<Unconfirmed> overdue =
         unconfirmed.values().stream().takeWhile(entry -> entry.sinceMs() <= oldest).toList();
     for (Unconfirmed entry : overdue) {

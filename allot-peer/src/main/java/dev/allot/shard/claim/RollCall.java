@@ -25,9 +25,6 @@ final class RollCall {
   /** From the commit, which has itself taken a round trip. */
   private static final long LEAST_PATIENCE_MS = 25;
 
-  /** Until answers have been timed. */
-  private static final long FIRST_PATIENCE_MS = 150;
-
   private static final int PATIENCE_IN_ROUND_TRIPS = 4;
 
   /** A later answer tells of an outage, and not of distance. */
@@ -46,7 +43,10 @@ final class RollCall {
   private final Map<PeerId, Called> workers = new LinkedHashMap<>();
   private Map<PeerId, List<Assignment>> unannounced = new LinkedHashMap<>();
 
-  private double roundTripMs = (double) FIRST_PATIENCE_MS / PATIENCE_IN_ROUND_TRIPS;
+  final UnsentClaims unsent = new UnsentClaims();
+
+  /** The first commit or answer gives the first estimate. */
+  private double roundTripMs = Double.NaN;
 
   private static final class Called {
     /** Committed orders. None passes another, as a worker takes claims only in their order. */
@@ -76,6 +76,7 @@ final class RollCall {
       return;
     }
     Called called = workers.computeIfAbsent(worker, _ -> new Called());
+    unsent.add(assignment);
     called.askedUpTo = assignment.claim();
     called.askedAtMs = loop.nowMs();
     List<Assignment> shown = unannounced.computeIfAbsent(worker, _ -> new ArrayList<>());
@@ -108,8 +109,9 @@ final class RollCall {
   void send(PeerId worker, WorkerMessage.Orders orders) {
     Called called = workers.get(worker);
     if (called == null) {
-      router.send(worker, orders);
+      dispatch(worker, orders);
     } else {
+      estimateFrom(called);
       called.held.add(orders);
       release(worker, called);
     }
@@ -123,6 +125,7 @@ final class RollCall {
     }
     long sinceAskedMs = loop.nowMs() - called.askedAtMs;
     if (upToClaim == called.askedUpTo && upToClaim > called.answeredUpTo) {
+      estimateFrom(called);
       // One stalled worker says little of the others.
       double tookMs = Math.min((double) sinceAskedMs, 2 * roundTripMs + LEAST_PATIENCE_MS);
       roundTripMs += (tookMs - roundTripMs) / 4;
@@ -177,11 +180,22 @@ final class RollCall {
         }
         return;
       }
-      router.send(worker, called.held.removeFirst());
+      dispatch(worker, called.held.removeFirst());
       if (called.timeout != null) {
         called.timeout.cancel();
         called.timeout = null;
       }
+    }
+  }
+
+  private void dispatch(PeerId worker, WorkerMessage.Orders orders) {
+    orders.assignments().forEach(unsent::sent);
+    router.send(worker, orders);
+  }
+
+  private void estimateFrom(Called called) {
+    if (Double.isNaN(roundTripMs)) {
+      roundTripMs = (double) Math.min(loop.nowMs() - called.askedAtMs, LONGEST_ROUND_TRIP_MS);
     }
   }
 
@@ -196,10 +210,11 @@ final class RollCall {
     called.absent = true;
     while (!called.held.isEmpty()) {
       WorkerMessage.Orders orders = called.held.removeFirst();
-      List<Assignment> unsent = orders.assignments().stream().filter(called::unanswered).toList();
+      List<Assignment> withheld = orders.assignments().stream().filter(called::unanswered).toList();
       orders.assignments().removeIf(called::unanswered);
-      router.send(worker, orders);
-      unsent.forEach(assignment -> takeBack.accept(worker, assignment));
+      dispatch(worker, orders);
+      withheld.forEach(unsent::takenBack);
+      withheld.forEach(assignment -> takeBack.accept(worker, assignment));
     }
   }
 }

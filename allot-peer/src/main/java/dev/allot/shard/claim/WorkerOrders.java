@@ -128,6 +128,10 @@ public final class WorkerOrders {
     return rollCall.absent(worker);
   }
 
+  public UnsentClaims unsent() {
+    return rollCall.unsent;
+  }
+
   public void tick() {
     rollCall.tick();
   }

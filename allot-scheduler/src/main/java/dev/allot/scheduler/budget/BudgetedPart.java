@@ -269,14 +269,13 @@ public final class BudgetedPart {
             .evictions()
             .repay(pool.due(lane) * (double) (nowMs - tickedAtMs), pool.wastedMs(lane));
     tickedAtMs = nowMs;
-
+    calls.tick(nowMs);
     boolean active = meter.claimedSlots() > 0 || backlog.waitingTasks() > 0 || !pending.isEmpty();
     boolean toldActive = told != null && (!told.shapes().isEmpty() || told.waitingTasks() > 0);
     if (!active && !toldActive && !repays && Math.abs(lagMs()) < NO_LAG_MS) {
       return false;
     }
     followDecider();
-    calls.tick(nowMs);
     PartOrder.Budget now = budget();
     renewals.renew(run -> standing(now, run.shape()), topUps, nowMs);
     readLines();

@@ -86,7 +86,17 @@ final class UnwarnedClient {
     }
 
     private void probe(int probed, Runnable onAnswer) {
-      client.paths().<Peers>call(probed, PeerEndpoint::peers, _ -> onAnswer.run(), _ -> {});
+      client
+          .paths()
+          .<Peers>call(
+              probed,
+              PeerEndpoint::peers,
+              _ -> {
+                if (!client.driver().peer(probed).saysSlow()) {
+                  onAnswer.run();
+                }
+              },
+              _ -> {});
     }
 
     private void awaitProbe(int steps) {
