@@ -105,6 +105,9 @@ final class ScriptedPeer implements AutoCloseable {
   private void answerProbe(HttpExchange exchange) throws IOException {
     holdIfSilent();
     try (exchange) {
+      if (saysSlow) {
+        exchange.getResponseHeaders().set("Allot-Slow", "true");
+      }
       exchange.sendResponseHeaders(200, -1);
     }
     probes.release();

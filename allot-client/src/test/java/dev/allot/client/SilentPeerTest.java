@@ -18,6 +18,7 @@ import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 
 /** A socket that nobody accepts on is what a paused peer looks like. */
@@ -72,6 +73,26 @@ class SilentPeerTest {
         }
       }
       assertThat(slow.requests).hasSize(1);
+    }
+  }
+
+  @Test
+  void aCallThatASlowPeerHoldsGoesToAnother() throws IOException {
+    var released = new Semaphore(0);
+    ScriptedPeer.Step held =
+        tasks -> {
+          released.acquireUninterruptibly();
+          return all(ACCEPTED).apply(tasks);
+        };
+    try (var slow = new ScriptedPeer(held);
+        var healthy = new ScriptedPeer(all(ACCEPTED))) {
+      slow.saysSlow = true;
+      long startNs = System.nanoTime();
+      while (slow.requests.isEmpty()) {
+        assertThat(client(slow.url(), healthy.url()).submit(TASK).status()).isEqualTo(ACCEPTED);
+      }
+      released.release();
+      assertThat(System.nanoTime() - startNs).isLessThan(Http.REPLY_LIMIT.toNanos());
     }
   }
 

@@ -11,6 +11,12 @@ public final class PacketLoss {
   private static final long WINDOW_MS = 20_000;
   private static final long VERDICT_LIFE_MS = 30_000;
   private static final int LOSSY_ONE_IN = 20;
+
+  /** A machine that loses a tenth is still of use for work that it asks for. */
+  private static final int HEAVY_ONE_IN = 6;
+
+  private static final int LOST_BY_CHANCE = 6;
+  private static final long SPARSE_GAP_MS = 100;
   private static final long LASTING_MS = 1_500;
   private static final int PACKETS_TO_JUDGE = 3;
 
@@ -56,7 +62,7 @@ public final class PacketLoss {
   }
 
   public Degree degree(long nowMs) {
-    if (nowMs < windowEndsAtMs && mostLinksLose()) {
+    if (nowMs < windowEndsAtMs && mostLinksLose(nowMs)) {
       heavyUntilMs = nowMs + VERDICT_LIFE_MS;
       windowEndsAtMs = nowMs;
     }
@@ -66,7 +72,7 @@ public final class PacketLoss {
     return nowMs < windowEndsAtMs ? Degree.SOME : Degree.NONE;
   }
 
-  private boolean mostLinksLose() {
+  private boolean mostLinksLose(long nowMs) {
     long lossy =
         links.values().stream()
             .filter(link -> link.manyLost() && link.lastLossAtMs - link.firstLossAtMs >= LASTING_MS)
@@ -75,6 +81,14 @@ public final class PacketLoss {
         links.values().stream()
             .filter(link -> !link.manyLost() && link.sent >= PACKETS_TO_JUDGE)
             .count();
-    return lossy > Math.max(1, sound);
+    return lossy > Math.max(1, sound) && !mayBeMild(nowMs);
+  }
+
+  /** An idle worker sends too few packets to tell a tenth from a quarter in time. */
+  private boolean mayBeMild(long nowMs) {
+    long sent = links.values().stream().mapToLong(link -> link.sent).sum();
+    long lost = links.values().stream().mapToLong(link -> link.lost).sum();
+    boolean sparse = sent * SPARSE_GAP_MS < nowMs - (windowEndsAtMs - WINDOW_MS);
+    return !sparse && lost < sent / HEAVY_ONE_IN + LOST_BY_CHANCE;
   }
 }

@@ -77,7 +77,8 @@ public final class Ring {
     Arrays.stream(peers)
         .filter(
             Zones.failing(
-                members.stream().filter(peer -> !peer.workerOnly()).toList(), Member::onProbation))
+                members.stream().filter(peer -> !peer.workerOnly()).toList(),
+                peer -> !peer.sound()))
         .forEach(peer -> doubtful.add(peer.id()));
   }
 

@@ -45,6 +45,8 @@ enum PlantedBug {
       "orders.assignments().removeIf(called::unanswered);",
       "",
       Promise.ONE_RESULT),
+  TELL_THE_HEIR_THAT_SENT_CLAIMS_NEVER_LEFT(
+      "shard/claim/UnsentClaims", "held.remove(assignment.claim());", "", Promise.ONE_RESULT),
   START_ON_A_NOTICE(
       "worker/Worker",
       "prepare(notice.shard(), assignment));",
