@@ -18,13 +18,14 @@ from dataclasses import asdict
 from functools import partial
 from pathlib import Path
 
-from blackbox.starts import figures, habits
+from blackbox.starts import figures, habits, pollers
 from blackbox.starts.habits import Outcome
 from blackbox.starts.plain import PlainClient, Site
 from blackbox.starts.team import Membership, Team
 
 BACKLOGS = [f"backlog-{number}" for number in range(1, 13)]
 SILENT = "silent"
+POLLING = "polling"
 TRICKLES_OF_A_KIND = 3
 # The silent team's share of the pool is this much larger than its job.
 SHARE_TO_SPARE = 1.25
@@ -49,6 +50,8 @@ def arguments() -> argparse.Namespace:
     add("--sleep", action="store_true", help="commands sleep, and do not compute")
     add("--via", nargs="+", choices=habits.WAYS, default=["http"], help=habits.WAYS_HELP)
     add("--per-s", type=float, default=5, help="the tasks a second of each trickle; default 5")
+    add("--polls-at", type=int, metavar="SECOND", help="a team then polls for a minute")
+    add("--pollers", type=int, default=1000, help="that team's clients; default 1000")
     add("--save", type=Path, metavar="FILE", help="write every task's times, as JSON")
     add("--read", type=Path, metavar="FILE", help="report on a saved run, and run nothing")
     options = parser.parse_args()
@@ -74,7 +77,7 @@ def run(options: argparse.Namespace) -> int:
     slots = sum(peer["slots"] for peer in peers)
     job_size = options.job or slots // 5
     trickles = {f"{via}-{n + 1}": via for via in options.via for n in range(TRICKLES_OF_A_KIND)}
-    tokens = make_teams(admin, [*BACKLOGS, *trickles], job_size / slots)
+    tokens = make_teams(admin, [*BACKLOGS, *trickles, POLLING], job_size / slots)
 
     began = time.time()
     until = began + options.seconds
@@ -85,6 +88,9 @@ def run(options: argparse.Namespace) -> int:
     }
     for lane, via in trickles.items():
         plans[lane] = partial(habits.trickle, via=via, per_s=options.per_s, until=until)
+    if options.polls_at is not None:
+        since = began + options.polls_at
+        plans[POLLING] = partial(pollers.poll, clients=options.pollers, since=since)
     cold = dict(zip((began + s for s in options.jobs_at), options.urls[in_use:], strict=True))
     plans[SILENT] = partial(
         habits.jobs, size=job_size, length_ms=options.job_ms, times_and_urls=cold

@@ -38,6 +38,9 @@ class PlainClient:
         self._idle.append(self._open())
 
     def call(self, method: str, target: str, body: Json = None) -> Json:
+        return json.loads(self.fetch(method, target, body))
+
+    def fetch(self, method: str, target: str, body: Json = None) -> str:
         """Repeats the call for as long as the pool cannot serve it."""
         text = None if body is None else json.dumps(body)
         deadline = time.monotonic() + PATIENCE_S
@@ -58,7 +61,7 @@ class PlainClient:
         """The ids. The tasks have keys, so sending them again is safe."""
         return [task["id"] for task in self.call("POST", "/v1/tasks", {"tasks": tasks})["tasks"]]
 
-    def _exchange(self, method: str, target: str, text: str | None) -> tuple[int, Json]:
+    def _exchange(self, method: str, target: str, text: str | None) -> tuple[int, str]:
         idle = self._idle
         try:
             connection = idle.pop()
@@ -70,7 +73,7 @@ class PlainClient:
         idle.append(connection)
         if response.getheader("Allot-Slow"):
             self._move_on()
-        return response.status, json.loads(content)
+        return response.status, content
 
     def _move_on(self) -> None:
         self._url = random.choice(self._urls)

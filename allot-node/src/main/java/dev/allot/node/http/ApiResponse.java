@@ -1,5 +1,6 @@
 package dev.allot.node.http;
 
+import com.google.common.base.Suppliers;
 import dev.allot.api.ApiError;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -37,6 +38,11 @@ public record ApiResponse(
 
   static ApiResponse error(int status, String code, String message) {
     return json(status, new Failure(new Cause(code, message)), 1);
+  }
+
+  /** For a reply that goes to many. */
+  ApiResponse encodedOnce() {
+    return new ApiResponse(status, contentType, Suppliers.memoize(body::get), items, headers);
   }
 
   public ApiResponse withHeader(String name, String value) {

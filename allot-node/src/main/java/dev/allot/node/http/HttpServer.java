@@ -37,6 +37,7 @@ public final class HttpServer implements AutoCloseable {
   private final Duration idle;
   private final EventLoopGroup thread = Threads.eventLoop("http");
   private final ExecutorService longWork = Threads.onDemand("json", 2);
+  private final Polls polls = new Polls(thread.next());
   private final Accounts accounts = new Accounts(OpenFiles::forClients);
 
   public HttpServer(
@@ -91,6 +92,10 @@ public final class HttpServer implements AutoCloseable {
 
   Accounts accounts() {
     return accounts;
+  }
+
+  Polls polls() {
+    return polls;
   }
 
   RequestRouter router() {

@@ -1,5 +1,7 @@
 package dev.allot.node.http;
 
+import java.util.function.Consumer;
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiError;
@@ -60,8 +62,8 @@ final class ServerExchange {
   private int quotes;
   private boolean hasBody;
   private boolean decided;
-  private boolean inTurn;
   private boolean abandoned;
+  private BooleanSupplier unwanted = () -> abandoned;
   private boolean keepAlive;
   private @Nullable FullHttpResponse reply;
 
@@ -204,21 +206,55 @@ final class ServerExchange {
   /** Submissions and waits last long, and are paced where it is known what they cost. */
   private void awaitTurn(RequestRouter.Match match, PoolCalls pool) {
     if (match.tokenHash().isEmpty()) {
-      call(match, pool);
+      call(match, pool, this::answer);
     } else if (!affordable()) {
       finish(encode(overloaded("requests in progress; nothing was stored")));
     } else if (hasBody || match.parameters().containsKey("wait")) {
-      call(match, pool);
+      call(match, pool, this::answer);
+    } else if (match.route().method().equals(HttpMethod.GET)) {
+      server.polls().ask(match.tokenHash(), head.uri(), new Read(match, pool));
     } else {
-      inTurn = true;
-      tab.account().takeTurn(() -> call(match, pool));
+      callInTurn(match, pool, this::answer);
     }
   }
 
-  private void call(RequestRouter.Match match, PoolCalls pool) {
-    if ((abandoned && head.method().equals(HttpMethod.GET))
+  /** This request, as one whose call others may share. */
+  private final class Read implements Polls.Asker {
+    private final RequestRouter.Match match;
+    private final PoolCalls pool;
+
+    Read(RequestRouter.Match match, PoolCalls pool) {
+      this.match = match;
+      this.pool = pool;
+    }
+
+    @Override
+    public boolean hungUp() {
+      return abandoned;
+    }
+
+    @Override
+    public void call(BooleanSupplier allHungUp, Consumer<ApiResponse> onAnswer) {
+      unwanted = allHungUp;
+      callInTurn(match, pool, onAnswer);
+    }
+
+    @Override
+    public void answer(ApiResponse response) {
+      ServerExchange.this.answer(response);
+    }
+  }
+
+  private void callInTurn(RequestRouter.Match match, PoolCalls pool, Consumer<ApiResponse> onAnswer) {
+    Accounts.Account account = tab.account();
+    Consumer<ApiResponse> endTurn = _ -> account.endTurn();
+    account.takeTurn(() -> call(match, pool, endTurn.andThen(onAnswer)));
+  }
+
+  private void call(RequestRouter.Match match, PoolCalls pool, Consumer<ApiResponse> onAnswer) {
+    if ((unwanted.getAsBoolean() && head.method().equals(HttpMethod.GET))
         || (mustShed() && tab.account().routesShed.contains(routed.label()))) {
-      thread.execute(() -> answer(overloaded(UNREAD)));
+      thread.execute(() -> onAnswer.accept(overloaded(UNREAD)));
       return;
     }
     ApiRequest request =
@@ -229,13 +265,10 @@ final class ServerExchange {
         CompletableFuture.completedFuture(request)
             .thenComposeAsync(match.route().handler()::handle, parser)
             .exceptionally(this::explain)
-            .thenAcceptAsync(this::answer, thread);
+            .thenAcceptAsync(onAnswer, thread);
   }
 
   private void answer(ApiResponse response) {
-    if (inTurn) {
-      tab.account().endTurn();
-    }
     if (abandoned) {
       tab.releaseAll();
     } else if (response.items() <= LONG_REPLY_ITEMS) {

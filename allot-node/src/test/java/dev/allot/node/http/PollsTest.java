@@ -1,0 +1,113 @@
+package dev.allot.node.http;
+
+import java.util.function.BooleanSupplier;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.util.concurrent.MockTicker;
+import io.netty.util.concurrent.Ticker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class PollsTest {
+  private static final int CALL_MS = 10;
+
+  private final MockTicker clock = Ticker.newMockTicker();
+  private final EmbeddedChannel channel = EmbeddedChannel.builder().ticker(clock).build();
+  private final Polls polls = new Polls(channel.eventLoop());
+  private final List<Client> clients = new ArrayList<>();
+  private int nowMs;
+  private int calls;
+
+  /** The answer to its call says whose question that was, and when it was read. */
+  private final class Client implements Polls.Asker {
+    final String question;
+    final int askedAtMs = nowMs;
+    final List<String> answers = new ArrayList<>();
+    boolean hungUp;
+    int waitedMs;
+
+    Client(String question) {
+      this.question = question;
+    }
+
+    @Override
+    public boolean hungUp() {
+      return hungUp;
+    }
+
+    @Override
+    public void call(BooleanSupplier allHungUp, Consumer<ApiResponse> onAnswer) {
+      calls++;
+      ApiResponse read = ApiResponse.json(allHungUp.getAsBoolean() ? "dropped" : question + " at " + nowMs);
+      var _ = channel.eventLoop().schedule(() -> onAnswer.accept(read), CALL_MS, MILLISECONDS);
+    }
+
+    @Override
+    public void answer(ApiResponse response) {
+      answers.add(new String(response.body().get(), UTF_8).replace("\"", ""));
+      waitedMs = nowMs - askedAtMs;
+    }
+
+    void assertHasOwnFreshAnswer() {
+      assertThat(answers).singleElement().asString().startsWith(question + " at ");
+      assertThat(Integer.parseInt(answers.getFirst().replace(question + " at ", "")))
+          .isGreaterThanOrEqualTo(askedAtMs);
+    }
+  }
+
+  private Client ask(String token, String uri) {
+    Client client = new Client(token + uri);
+    clients.add(client);
+    polls.ask(token, uri, client);
+    return client;
+  }
+
+  private void passMs(int ms) {
+    for (int left = ms; left > 0; left--) {
+      nowMs++;
+      clock.advanceMillis(1);
+      channel.runPendingTasks();
+    }
+  }
+
+  @Test
+  void crowdsShareFewCallsAndNobodyGetsAnOldAnswerOrAnothers() {
+    for (int ms = 0; ms < 10_000; ms++) {
+      ask(ms % 2 == 0 ? "ann" : "bob", "/jobs");
+      passMs(1);
+    }
+    passMs(300);
+
+    clients.forEach(Client::assertHasOwnFreshAnswer);
+    assertThat(clients).allMatch(client -> client.waitedMs <= 250 + CALL_MS);
+    assertThat(calls).isLessThan(200);
+  }
+
+  @Test
+  void differentQuestionsAndAFewRepeatsDoNotWait() {
+    for (int page = 0; page < 1_000; page++) {
+      ask("ann", "/tasks?after=" + page / 20);
+      passMs(CALL_MS);
+    }
+
+    clients.forEach(Client::assertHasOwnFreshAnswer);
+    assertThat(clients).allMatch(client -> client.waitedMs == CALL_MS);
+  }
+
+  @Test
+  void oneWhoHangsUpDoesNotSpoilTheAnswerOfTheOthers() {
+    for (int early = 0; early < 8; early++) {
+      ask("ann", "/jobs").hungUp = true;
+    }
+    Client last = ask("ann", "/jobs");
+    passMs(300);
+
+    last.assertHasOwnFreshAnswer();
+    assertThat(clients).allMatch(client -> client.answers.size() == 1);
+  }
+}
