@@ -1,6 +1,5 @@
 package dev.allot.node.http;
 
-import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -10,6 +9,7 @@ import io.netty.util.concurrent.Future;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +51,8 @@ final class Polls {
   }
 
   void ask(String tokenHash, String uri, Asker asker) {
-    Question question = questions.computeIfAbsent(Tokens.hash(tokenHash + uri), _ -> new Question());
+    Question question =
+        questions.computeIfAbsent(Tokens.hash(tokenHash + uri), _ -> new Question());
     question.waiting.add(asker);
     question.goOn();
   }
@@ -91,15 +92,17 @@ final class Polls {
       waiting = new ArrayList<>();
       inProgress++;
       long beganNanos = nowNanos();
-      askers.getFirst().call(
-          () -> askers.stream().allMatch(Asker::hungUp),
-          response -> {
-            inProgress--;
-            charge(nowNanos() - beganNanos);
-            ApiResponse shared = response.encodedOnce();
-            askers.forEach(asker -> asker.answer(shared));
-            goOn();
-          });
+      askers
+          .getFirst()
+          .call(
+              () -> askers.stream().allMatch(Asker::hungUp),
+              response -> {
+                inProgress--;
+                charge(nowNanos() - beganNanos);
+                ApiResponse shared = response.encodedOnce();
+                askers.forEach(asker -> asker.answer(shared));
+                goOn();
+              });
     }
 
     private void charge(long tookNanos) {

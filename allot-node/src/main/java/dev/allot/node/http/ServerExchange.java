@@ -1,7 +1,5 @@
 package dev.allot.node.http;
 
-import java.util.function.Consumer;
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiError;
@@ -26,6 +24,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One request and its reply. It lives on the HTTP thread and sends only long work elsewhere. */
@@ -245,7 +245,8 @@ final class ServerExchange {
     }
   }
 
-  private void callInTurn(RequestRouter.Match match, PoolCalls pool, Consumer<ApiResponse> onAnswer) {
+  private void callInTurn(
+      RequestRouter.Match match, PoolCalls pool, Consumer<ApiResponse> onAnswer) {
     Accounts.Account account = tab.account();
     Consumer<ApiResponse> endTurn = _ -> account.endTurn();
     account.takeTurn(() -> call(match, pool, endTurn.andThen(onAnswer)));

@@ -1,6 +1,5 @@
 package dev.allot.node.http;
 
-import java.util.function.BooleanSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import io.netty.util.concurrent.MockTicker;
 import io.netty.util.concurrent.Ticker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -43,7 +43,8 @@ class PollsTest {
     @Override
     public void call(BooleanSupplier allHungUp, Consumer<ApiResponse> onAnswer) {
       calls++;
-      ApiResponse read = ApiResponse.json(allHungUp.getAsBoolean() ? "dropped" : question + " at " + nowMs);
+      ApiResponse read =
+          ApiResponse.json(allHungUp.getAsBoolean() ? "dropped" : question + " at " + nowMs);
       var _ = channel.eventLoop().schedule(() -> onAnswer.accept(read), CALL_MS, MILLISECONDS);
     }
 
