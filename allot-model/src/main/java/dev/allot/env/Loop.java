@@ -13,6 +13,11 @@ public interface Loop {
   /** The CPU time that this thread has used. */
   long cpuMicros();
 
+  /** The time for which it has had work. Unlike CPU time, that includes waits for a core. */
+  default long busyMicros() {
+    return cpuMicros();
+  }
+
   Timer afterMicros(long delayMicros, Runnable action);
 
   /** Runs the action once the input at hand is handled, so that its effects can be batched. */

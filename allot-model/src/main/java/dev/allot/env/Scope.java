@@ -42,7 +42,12 @@ public final class Scope implements Loop {
   }
 
   @Override
-  public long cpuMicros() {
+  public long busyMicros() {
+ return loop.busyMicros();
+}
+
+@Override
+public long cpuMicros() {
     return loop.cpuMicros();
   }
 

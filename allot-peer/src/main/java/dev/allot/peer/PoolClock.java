@@ -112,7 +112,12 @@ final class PoolClock implements Loop {
   }
 
   @Override
-  public long cpuMicros() {
+  public long busyMicros() {
+ return loop.busyMicros();
+}
+
+@Override
+public long cpuMicros() {
     return loop.cpuMicros();
   }
 

@@ -55,6 +55,7 @@ public final class Meter {
   private long allowanceMs;
   private double usedMs;
   private long meteredAtMs;
+  private long endedRuns;
   private long endedAtWallMs;
 
   public Meter(Loop loop) {
@@ -152,6 +153,7 @@ public final class Meter {
             + (slowing == null ? 0 : slowing.lostMs())
             + outcome.suspendedMs() * run.slots;
     long claimedMs = (loop.nowMs() - run.openedAtMs) * run.slots;
+    endedRuns += outcome.kind() == Outcome.Kind.GIVEN_BACK ? 0 : 1;
     endedAtWallMs = loop.wallMs();
     if (outcome.kind() == Outcome.Kind.PREEMPTED) {
       evictions.evicted(outcome.meteredMs());
@@ -265,6 +267,10 @@ public final class Meter {
     return lengths.usualMs(shape);
   }
 
+  public long endedRuns() {
+    return endedRuns;
+  }
+
   /** When a run last ended; 0 if none has. */
   public long endedAtWallMs() {
     return endedAtWallMs;
@@ -276,6 +282,11 @@ public final class Meter {
 
   public double efficiency() {
     return transit.efficiency();
+  }
+
+  /** Whether its claims spend much of their life in transit, whatever the cause. */
+  public boolean muchInTransit() {
+    return transit.much();
   }
 
   public boolean congested() {

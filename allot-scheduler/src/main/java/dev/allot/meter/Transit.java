@@ -59,9 +59,13 @@ final class Transit {
     return efficiency;
   }
 
+  boolean much() {
+    return efficiency < CONGESTED_BELOW;
+  }
+
   /** Whether claims spend much of their time in queues inside the peers. Distance is no queue. */
   boolean congested() {
-    return efficiency < CONGESTED_BELOW
+    return much()
         && transitMs > (DISTANCE * quickestMs + HICCUP_MS) * endedSlots;
   }
 

@@ -9,28 +9,38 @@ public final class OwnCpu {
   /** Work comes in bursts, so queues form well before a thread is always busy. */
   private static final double BUSY_FROM = 0.4;
 
+  /** Pacing empties the queues, and must not end as soon as it works. */
+  private static final long SHORT_FOR_MS = Integer.getInteger("x.S", 2_000);
+
   private final Loop loop;
   private long measuredAtMicros;
   private long usedMicros;
   private boolean busy;
+  private long shortUntilMs = Long.MIN_VALUE;
 
   public OwnCpu(Loop loop) {
     this.loop = loop;
     measuredAtMicros = loop.nowMicros();
-    usedMicros = loop.cpuMicros();
+    usedMicros = loop.busyMicros();
   }
 
   public void measure() {
     long passedMicros = loop.nowMicros() - measuredAtMicros;
     if (passedMicros >= SPAN_MICROS) {
       long beforeMicros = usedMicros;
-      usedMicros = loop.cpuMicros();
+      usedMicros = loop.busyMicros();
       measuredAtMicros += passedMicros;
       busy = usedMicros - beforeMicros > BUSY_FROM * passedMicros;
     }
   }
 
-  public boolean busy() {
-    return busy;
+  /** Notes that some lane's claims wait long. On an idle owner, that is the fault of a link. */
+  public void claimsQueue() {
+    shortUntilMs = busy ? loop.nowMs() + SHORT_FOR_MS : shortUntilMs;
+  }
+
+  /** Whether claims have lately queued here, behind the thread's other work. */
+  public boolean isShort() {
+    return loop.nowMs() < shortUntilMs;
   }
 }

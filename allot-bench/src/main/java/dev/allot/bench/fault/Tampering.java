@@ -80,7 +80,12 @@ final class Tampering {
     }
 
     @Override
-    public long cpuMicros() {
+    public long busyMicros() {
+ return real.loop().busyMicros();
+}
+
+@Override
+public long cpuMicros() {
       return real.loop().cpuMicros();
     }
 

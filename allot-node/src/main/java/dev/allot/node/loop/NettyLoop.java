@@ -40,7 +40,9 @@ public final class NettyLoop implements Loop, Executor, AutoCloseable {
   private final Consumer<Throwable> onFailure;
   private boolean turnOpen;
   private long shortestTurnMicros;
+  private long turnOpenedMicros;
   private long turnEndedMicros;
+  private long busyMicros;
   private volatile boolean stopped;
 
   /** After an action throws, {@code onFailure} is told and no other action ever runs. */
@@ -58,7 +60,12 @@ public final class NettyLoop implements Loop, Executor, AutoCloseable {
   }
 
   @Override
-  public long cpuMicros() {
+  public long busyMicros() {
+ return busyMicros;
+}
+
+@Override
+public long cpuMicros() {
     return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1000;
   }
 
@@ -128,6 +135,7 @@ public final class NettyLoop implements Loop, Executor, AutoCloseable {
   private void openTurn() {
     if (!turnOpen) {
       turnOpen = true;
+      turnOpenedMicros = nowMicros();
       thread.executeAfterEventLoopIteration(this::closeTurn);
     }
   }
@@ -140,6 +148,7 @@ public final class NettyLoop implements Loop, Executor, AutoCloseable {
       closers.forEach(this::guard);
     } while (!endOfTurn.isEmpty());
     turnOpen = false;
+    busyMicros += nowMicros() - turnOpenedMicros;
     restUntilTurnIsLongEnough();
   }
 

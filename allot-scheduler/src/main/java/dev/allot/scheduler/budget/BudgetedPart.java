@@ -264,6 +264,9 @@ public final class BudgetedPart {
   boolean tick(boolean topUps) {
     long nowMs = loop.nowMs();
     meter.tick(nowMs - tickedAtMs);
+    if (meter.congested()) {
+      owner.cpu.claimsQueue();
+    }
     boolean repays =
         meter
             .evictions()
@@ -332,6 +335,7 @@ public final class BudgetedPart {
             meter.suspendedSlots(),
             backlog.waitingTasks(),
             lagMs(),
+            meter.endedRuns(),
             meter.endedAtWallMs(),
             List.copyOf(avoid),
             meter
@@ -447,11 +451,11 @@ public final class BudgetedPart {
   }
 
   private boolean paced() {
-    return congested() && meter.heldSlots() >= budget().pacedSlots();
+    return congested() && meter.heldSlots() + meter.efficiency() / 2 > budget().pacedSlots();
   }
 
   private boolean congested() {
-    return meter.congested() && owner.cpu.busy();
+    return meter.muchInTransit() && owner.cpu.isShort();
   }
 
   private Standing standing(PartOrder.Budget now, Shape shape) {

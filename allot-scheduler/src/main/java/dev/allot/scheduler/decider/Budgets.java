@@ -82,6 +82,7 @@ public final class Budgets {
             && now.callSlots() >= held + 1
             && now.callSlots() > told.callSlots();
     return opens
+        || (part.report.congested() && paceDiffers(now.pacedSlots(), told.pacedSlots()))
         || Math.abs(now.slots() - told.slots()) > 1 + NOTICEABLE * told.slots()
         || (now.slots() == 0 && told.slots() > 0)
         || now.standing().firm() != told.standing().firm()
@@ -89,6 +90,10 @@ public final class Budgets {
         || ((part.report.slowed() > 0 || now.standing().weight() < 1)
             && Math.abs(now.standing().weight() - told.standing().weight())
                 > NOTICEABLE * told.standing().weight());
+  }
+
+  private static boolean paceDiffers(float now, float told) {
+    return Math.min(now, told) < (1 - NOTICEABLE) * Math.max(now, told);
   }
 
   private static double piece(double slots, PartState part, LaneTally tally, double ofWaiting) {

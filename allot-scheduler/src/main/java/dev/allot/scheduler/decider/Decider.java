@@ -89,7 +89,7 @@ final class Decider {
   boolean tick() {
     long nowMs = loop.nowMs();
     tally.forgetSilent(nowMs);
-    starts.tick(pool.shareOfStarts(lane), pool.running(lane), nowMs - tickedAtMs);
+    starts.tick(tally, pool.shareOfStarts(lane), pool.of(lane).startsPerMs(), nowMs, nowMs - tickedAtMs);
     dueOfClosedMs += account.modest ? 0 : pool.dueOfClosed(lane) * (nowMs - tickedAtMs);
     tickedAtMs = nowMs;
     tally.queues.forEach(
@@ -224,7 +224,7 @@ final class Decider {
         blocked.add(new LaneReport.Blocked(queue.shape, obstacle));
       }
     }
-    return gauges.report(order, special, blocked, loop);
+    return gauges.report(order, special, blocked, starts.report(loop.nowMs()), loop);
   }
 
   private void askPrices(ShapeQueue queue) {
@@ -353,8 +353,10 @@ final class Decider {
 
   private void renewBudget(PartState part) {
     List<ShapeQueue> waiting = tally.queues.stream().filter(queue -> queue.tasks > 0).toList();
+    // A lane that finds no room goes by grants, which a congested shard does not get.
     boolean open =
-        waiting.stream().noneMatch(queue -> order.barred(queue) || queue.search.obstacle() != null);
+        waiting.stream().noneMatch(order::barred)
+            && (part.report.congested() || waiting.stream().allMatch(queue -> queue.search.obstacle() == null));
     Budgets.Slots slots = Budgets.Slots.NONE;
     if (open && account.modest) {
       slots = Budgets.ofModest(part, order.spareSlots(), pool.settings(lane));
@@ -365,7 +367,7 @@ final class Decider {
         new PartOrder.Budget(
             slots.taken(),
             slots.called(),
-            starts.mostSlots(part, tally),
+            starts.mostSlots(tally),
             order.standing(0),
             waiting.stream().anyMatch(order::owed));
     long nowMs = loop.nowMs();

@@ -1,4 +1,5 @@
 package dev.allot.scheduler.decider;
+import org.jspecify.annotations.Nullable;
 
 import dev.allot.env.Loop;
 import dev.allot.scheduler.LaneReadings;
@@ -26,7 +27,7 @@ final class LaneGauges {
 
   /** Call it once in each tick. */
   LaneReport report(
-      FairOrder order, List<ShapeDemand> special, List<LaneReport.Blocked> blocked, Loop loop) {
+      FairOrder order, List<ShapeDemand> special, List<LaneReport.Blocked> blocked, LaneReport.@Nullable Starts starts, Loop loop) {
     LaneTally tally = order.tally;
     LaneAccount account = order.account;
     long wallMs = loop.wallMs();
@@ -71,9 +72,7 @@ final class LaneGauges {
         (long) tally.sum(PartReport::suspended),
         waitingTasks,
         stalled ? wallMs - movedAtMs : 0,
-        tally.congested()
-            ? tally.queues.stream().mapToLong(queue -> Math.max(1, queue.usualMs)).min().orElse(0)
-            : 0,
+        starts,
         (float) order.debt.owedMs(),
         tally.queues.stream().anyMatch(queue -> queue.tasks > 0 && order.barred(queue)),
         heldUpSinceMs <= wallMs - HELD_UP_AFTER_MS ? blocked : List.of(),

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param behindMs its lag, as time at its due
  * @param evensOut it has a backlog, and slowing can bring it level with other lanes
  * @param serving those that its tasks are given, as a mean over a few ticks
- * @param congestedTaskMs the usual length of its tasks if a shard of it is congested, or else 0
+ * @param starts null unless a shard of it has lately been congested
  * @param debtMs what it has had on loans that could not be called, for its next decider
  * @param barred that debt keeps a task from starting
  * @param surplus those that it has lately used beyond its share of the slots; negative if fewer
@@ -42,7 +42,7 @@ public record LaneReport(
     long suspended,
     long waitingTasks,
     long stalledForMs,
-    long congestedTaskMs,
+    @Nullable Starts starts,
     float debtMs,
     boolean barred,
     List<Blocked> blocked,
@@ -50,8 +50,11 @@ public record LaneReport(
 
   static final LaneReport NONE =
       new LaneReport(
-          0, 0, 0, List.of(), List.of(), 1, 0, false, 0, 0, 0, 0, List.of(), 0, 0, 0, 0, 0, false,
+          0, 0, 0, List.of(), List.of(), 1, 0, false, 0, 0, 0, 0, List.of(), 0, 0, 0, null, 0, false,
           List.of(), null);
+
+  /** The starts that a lane gets, and those that it could use if its claims took no time. */
+  public record Starts(float perMs, float wantedPerMs) {}
 
   /** What keeps tasks of one shape from starting. */
   public record Blocked(Shape shape, Obstacle obstacle) {}
@@ -67,7 +70,11 @@ public record LaneReport(
   }
 
   boolean congested() {
-    return congestedTaskMs > 0;
+    return starts != null;
+  }
+
+  double startsPerMs() {
+    return starts == null ? 0 : starts.perMs;
   }
 
   double slowedPart() {
@@ -79,6 +86,7 @@ public record LaneReport(
     return lane > 0
         && demand >= 0
         && Float.isFinite(fill + behindMs + serving + surplus + slowed + debtMs)
+        && (starts == null || Float.isFinite(starts.perMs + starts.wantedPerMs))
         && special.stream().allMatch(part -> part.slots() >= 0 && part.shape().slots() > 0)
         && bids.stream().allMatch(bid -> bid.slots() > 0 && Float.isFinite(bid.deadlineMs()));
   }

@@ -34,13 +34,26 @@ final class LaneTally {
 
   long pinnedClaimed;
 
+  private long runs;
+
   boolean post(PeerId from, PartReport report, long nowMs) {
     PartState part = parts.get(report.shard());
     if (part == null) {
       parts.put(report.shard(), new PartState(from, report, nowMs));
       return true;
     }
-    return part.post(from, report, nowMs);
+    // A new owner counts from nothing.
+    long before = from.equals(part.owner) ? part.report.runs() : 0;
+    boolean fresh = part.post(from, report, nowMs);
+    runs += fresh ? Math.max(0, report.runs() - before) : 0;
+    return fresh;
+  }
+
+  /** The runs that its shards have reported as ended since the last call. */
+  long takeRuns() {
+    long taken = runs;
+    runs = 0;
+    return taken;
   }
 
   void forgetSilent(long nowMs) {

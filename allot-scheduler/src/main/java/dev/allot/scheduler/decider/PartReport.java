@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param inTheWay another lane has lately been turned away for what one of its tasks holds
  * @param congested its owner is short of CPU, and its claims wait long inside the peers
  * @param lagMs the lane's balance in this shard's ledger, with what its workers still hold
+ * @param runs how many have ended under this owner
  * @param endedAtWallMs when a task last ended; 0 if none has
  * @param avoid workers that have just given a claim back, or that its next task shuns
  */
@@ -36,6 +37,7 @@ public record PartReport(
     long suspended,
     long waitingTasks,
     long lagMs,
+    long runs,
     long endedAtWallMs,
     List<PeerId> avoid,
     EvictionMeter.@Nullable Reading evictions) {

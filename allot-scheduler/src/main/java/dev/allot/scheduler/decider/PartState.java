@@ -114,7 +114,7 @@ final class PartState {
 
   /**
    * Grants would only lengthen a congested shard's queues, so it goes by its budget alone. That
-   * needs a budget, and running tasks whose slots it can refill.
+   * needs a budget, and running tasks whose slots it can refill, unless its pace allows none.
    */
   boolean takesGrants(ShapeQueue queue) {
     boolean refillsItself =
@@ -122,7 +122,7 @@ final class PartState {
             && queue.budgeted
             && budget != null
             && budget.slots() > 0
-            && heldSlots() >= 1;
+            && heldSlots() >= Math.min(1, budget.pacedSlots() - 0.5);
     return !doubted && !refillsItself && tasks(queue.shape) > 0;
   }
 

@@ -111,7 +111,7 @@ public final class PoolPicture implements LaneReadings {
     double closedInUse = Math.clamp(inUse - slots, 0, (double) ring.closedSlots());
     duesWithClosed =
         closedInUse > 0 ? scarcity.divide(tree, demand, slots + closedInUse).shares : dues.shares;
-    starts = divideStarts();
+    starts = StartDivision.of(tree, lanes, slots);
     entitlements = new double[lanes.length];
     Arrays.fill(entitlements, Double.NaN);
     heldUpLanes = heard.stream().filter(LaneReport::lacksRoom).count();
@@ -145,32 +145,6 @@ public final class PoolPicture implements LaneReadings {
 
   private boolean overDue(LaneReport report) {
     return !report.congested() && report.serving() > due(report.lane()) * (1 + CLEARLY_MORE) + 1;
-  }
-
-  /**
-   * Divides the starts that the congested lanes get in all, and answers the slots that each fills
-   * with its part.
-   */
-  private double[] divideStarts() {
-    List<LaneReport> congested = Arrays.stream(lanes).filter(LaneReport::congested).toList();
-    double[] slots = new double[lanes.length];
-    // Starts count as the slots that the shortest tasks would fill, so that no cap binds too soon.
-    double unitMs =
-        (double) congested.stream().mapToLong(LaneReport::congestedTaskMs).min().orElse(1);
-    double started = 0;
-    for (LaneReport each : congested) {
-      slots[each.lane()] = each.demand() * unitMs / each.congestedTaskMs();
-      started += each.serving() * unitMs / each.congestedTaskMs();
-    }
-    Shares shares = new Shares(tree, slots, started);
-    // A lane's part follows what it gets, so one with no rival would hold itself ever further back.
-    if (congested.stream().filter(each -> shares.shortOfDemand(each.lane())).count() < 2) {
-      return new double[lanes.length];
-    }
-    congested.forEach(
-        each ->
-            slots[each.lane()] = shares.entitlement(each.lane()) * each.congestedTaskMs() / unitMs);
-    return slots;
   }
 
   /** Lanes cannot all be repaid for slots that idled, and only that much of their lag is drift. */
@@ -301,7 +275,7 @@ public final class PoolPicture implements LaneReadings {
     return dues.shares.usable(Lane.ROOT) >= ring.slots();
   }
 
-  /** Its part of the slots that the peers' CPU lets congested lanes fill; 0 if it is not one. */
+  /** Its part of the congested lanes' starts in a millisecond; 0 if it need not be paced. */
   double shareOfStarts(int lane) {
     return lane < lanes.length ? starts[lane] : 0;
   }

@@ -1,29 +1,70 @@
 package dev.allot.scheduler.decider;
 
+import org.jspecify.annotations.Nullable;
+
 /**
- * Shares the starts by weight among lanes whose claims queue inside the peers. Slots are then free,
- * so deadlines decide nothing. A lane that is ahead keeps fewer claims in those queues, which
+ * Keeps one lane to its part of the starts, while the peers' CPU limits those. Slots are then free,
+ * so deadlines decide nothing. A lane that is ahead keeps fewer claims in the peers' queues, which
  * shortens them for the others.
  */
 final class StartShare {
   /** A lane gives its lead back in about this time. */
-  private static final double LEVELLED_MS = 4_000;
+  private static final double LEVELLED_MS = Integer.getInteger("x.L", 2_000);
 
-  private double leadMs;
-  private double mostSlots = Double.POSITIVE_INFINITY;
+  /** A lead or a lag is bounded at this much of the lane's part. */
+  private static final double BOUND_MS = Integer.getInteger("x.B", 3_000);
 
-  /** {@code share} is the lane's part of the slots that all such lanes fill. */
-  void tick(double share, double serving, long elapsedMs) {
-    double boundMs = share * LEVELLED_MS * 0.75;
-    leadMs = Math.clamp(leadMs + (serving - share) * elapsedMs, -boundMs, boundMs);
-    mostSlots = leadMs > 0 ? share - leadMs / LEVELLED_MS : Double.POSITIVE_INFINITY;
+  /** Its other shards may keep it ahead, and the congested ones must not stand still for that. */
+  private static final double LEAST_PACE = 0.05;
+
+  /** Queues come and go, and a lane must not lose its lead or its place each time. */
+  private static final long REMEMBERED_MS = 5_000;
+
+  private static final double RATE_SMOOTHED_MS = 400;
+
+  private long congestedUntilMs = Long.MIN_VALUE;
+  private double perMs;
+  private double usualPartPerMs;
+  private double demand;
+  private double taskMs = 1;
+  double lead;
+  double mostSlots = Double.POSITIVE_INFINITY;
+
+  /** Both rates are as last gossiped, so that all lanes' leads add up to nothing. */
+  void tick(LaneTally tally, double partPerMs, double hadPerMs, long nowMs, long elapsedMs) {
+    congestedUntilMs = tally.congested() ? nowMs + REMEMBERED_MS : congestedUntilMs;
+    perMs += (tally.takeRuns() - perMs * elapsedMs) / Math.max(RATE_SMOOTHED_MS, elapsedMs);
+    // Much of a backlog is now and then with its client, or on the way in.
+    demand =
+        Math.max(
+            tally.sum(PartReport::demand), demand * (1 - (double) elapsedMs / REMEMBERED_MS));
+    taskMs =
+        tally.queues.stream()
+            .mapToDouble(queue -> (double) queue.usualMs)
+            .filter(ms -> ms > 0)
+            .min()
+            .orElse(taskMs);
+
+    // After a stall of the whole pool, the pace must not hold the lanes to what they had in it.
+    usualPartPerMs += (partPerMs - usualPartPerMs) * Math.min(1, elapsedMs / LEVELLED_MS);
+    double pace = partPerMs > 0 ? Math.max(partPerMs, usualPartPerMs) : 0;
+    double bound = pace * BOUND_MS;
+    lead = Math.clamp(lead + (hadPerMs - partPerMs) * elapsedMs, -bound, bound);
+    mostSlots =
+        lead > 0
+            ? Math.max(LEAST_PACE * pace, pace * Integer.getInteger("x.f", 100) / 100 - lead / LEVELLED_MS) * taskMs
+            : Double.POSITIVE_INFINITY;
   }
 
-  /**
-   * The most that a shard may hold while it is congested. Its demand may have grown since it told.
-   */
-  float mostSlots(PartState part, LaneTally tally) {
-    double ofDemand = part.report.demand() / Math.max(1, tally.sum(PartReport::demand));
-    return (float) (mostSlots * Math.max(ofDemand, 1.0 / tally.parts.size()));
+  /** Null unless the lane has lately been congested. */
+  LaneReport.@Nullable Starts report(long nowMs) {
+    return nowMs < congestedUntilMs
+        ? new LaneReport.Starts((float) perMs, (float) (demand / taskMs))
+        : null;
+  }
+
+  /** The most that each shard may hold while it is congested. Keys spread the tasks evenly. */
+  float mostSlots(LaneTally tally) {
+    return (float) (mostSlots / tally.parts.size());
   }
 }

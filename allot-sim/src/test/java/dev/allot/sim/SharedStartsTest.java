@@ -1,0 +1,54 @@
+package dev.allot.sim;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.workload.format.WorkloadFile;
+import dev.allot.workload.report.LaneShare;
+import dev.allot.workload.report.Report;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The peers have CPU for 1,500 starts a second, and slots for 4,800. */
+class SharedStartsTest {
+  private static final List<Integer> WEIGHTS = List.of(80, 40, 27, 20, 16, 13, 11, 9, 8, 7, 5, 4);
+
+  private static final String WORKLOAD =
+      """
+      {"seed": %d, "run_s": 40, "warmup_s": 10,
+       "pool": [{"peers": 6, "slots": 40, "cpu_ms_per_task": 4}],
+       "lanes": {%s}, "streams": [%s]}
+      """;
+
+  private static final String STREAM =
+      """
+      {"lane": "w%d", "arrival": {"outstanding": %d}, "duration_ms": {"fixed": 50}}
+      """;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void manyLanesShareTheStartsByWeight(int seed) {
+    String lanes =
+        WEIGHTS.stream().map(weight -> "\"w%1$d\": %1$d".formatted(weight)).collect(joining(","));
+    // Light lanes keep more tasks outstanding for their weight, which must not win them starts.
+    String streams =
+        WEIGHTS.stream()
+            .map(weight -> STREAM.formatted(weight, 30 + 3 * weight))
+            .collect(joining(","));
+
+    Report report = Simulation.run(WorkloadFile.parse(WORKLOAD.formatted(seed, lanes, streams)));
+
+    assertThat(report.violations()).isEmpty();
+    double served = report.lanes().stream().mapToDouble(LaneShare::servedSlots).sum();
+    assertThat(served).as("of the 75 slots that the CPU can fill").isGreaterThan(55);
+    double weights = WEIGHTS.stream().mapToInt(Integer::intValue).sum();
+    assertThat(report.lanes())
+        .hasSameSizeAs(WEIGHTS)
+        .allSatisfy(
+            lane -> {
+              double part = served * Integer.parseInt(lane.lane().substring(1)) / weights;
+              assertThat(lane.servedSlots() / part).as(lane.lane()).isBetween(0.95, 1.05);
+            });
+  }
+}
