@@ -10,7 +10,7 @@ public final class OwnCpu {
   private static final double BUSY_FROM = 0.4;
 
   /** Pacing empties the queues, and must not end as soon as it works. */
-  private static final long SHORT_FOR_MS = Integer.getInteger("x.S", 2_000);
+  private static final long SHORT_FOR_MS = 2_000;
 
   private final Loop loop;
   private long measuredAtMicros;
@@ -34,13 +34,13 @@ public final class OwnCpu {
     }
   }
 
-  /** Notes that some lane's claims wait long. On an idle owner, that is the fault of a link. */
+  /** Notes that some lane's claims wait long. */
   public void claimsQueue() {
-    shortUntilMs = busy ? loop.nowMs() + SHORT_FOR_MS : shortUntilMs;
+    shortUntilMs = loop.nowMs() + SHORT_FOR_MS;
   }
 
-  /** Whether claims have lately queued here, behind the thread's other work. */
+  /** Whether claims have lately waited long. On an idle owner, that is the fault of a link. */
   public boolean isShort() {
-    return loop.nowMs() < shortUntilMs;
+    return busy && loop.nowMs() < shortUntilMs;
   }
 }

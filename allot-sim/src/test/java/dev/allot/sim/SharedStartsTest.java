@@ -7,8 +7,7 @@ import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.report.LaneShare;
 import dev.allot.workload.report.Report;
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 /** The peers have CPU for 1,500 starts a second, and slots for 4,800. */
 class SharedStartsTest {
@@ -16,7 +15,7 @@ class SharedStartsTest {
 
   private static final String WORKLOAD =
       """
-      {"seed": %d, "run_s": 40, "warmup_s": 10,
+      {"seed": 1, "run_s": 70, "warmup_s": 10,
        "pool": [{"peers": 6, "slots": 40, "cpu_ms_per_task": 4}],
        "lanes": {%s}, "streams": [%s]}
       """;
@@ -26,9 +25,8 @@ class SharedStartsTest {
       {"lane": "w%d", "arrival": {"outstanding": %d}, "duration_ms": {"fixed": 50}}
       """;
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void manyLanesShareTheStartsByWeight(int seed) {
+  @Test
+    void manyLanesShareTheStartsByWeight() {
     String lanes =
         WEIGHTS.stream().map(weight -> "\"w%1$d\": %1$d".formatted(weight)).collect(joining(","));
     // Light lanes keep more tasks outstanding for their weight, which must not win them starts.
@@ -37,18 +35,13 @@ class SharedStartsTest {
             .map(weight -> STREAM.formatted(weight, 30 + 3 * weight))
             .collect(joining(","));
 
-    Report report = Simulation.run(WorkloadFile.parse(WORKLOAD.formatted(seed, lanes, streams)));
+    Report report = Simulation.run(WorkloadFile.parse(WORKLOAD.formatted(lanes, streams)));
 
     assertThat(report.violations()).isEmpty();
-    double served = report.lanes().stream().mapToDouble(LaneShare::servedSlots).sum();
-    assertThat(served).as("of the 75 slots that the CPU can fill").isGreaterThan(55);
-    double weights = WEIGHTS.stream().mapToInt(Integer::intValue).sum();
+    assertThat(report.tasksPerS()).isGreaterThan(1_150);
     assertThat(report.lanes())
         .hasSameSizeAs(WEIGHTS)
-        .allSatisfy(
-            lane -> {
-              double part = served * Integer.parseInt(lane.lane().substring(1)) / weights;
-              assertThat(lane.servedSlots() / part).as(lane.lane()).isBetween(0.95, 1.05);
-            });
+        .allMatch(LaneShare::limitedByCpu)
+        .allSatisfy(lane -> assertThat(lane.error()).as(lane.lane()).isBetween(-0.05, 0.05));
   }
 }

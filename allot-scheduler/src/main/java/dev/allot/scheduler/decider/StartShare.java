@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class StartShare {
   /** A lane gives its lead back in about this time. */
-  private static final double LEVELLED_MS = Integer.getInteger("x.L", 2_000);
+  private static final double LEVELLED_MS = 2_000;
 
   /** A lead or a lag is bounded at this much of the lane's part. */
-  private static final double BOUND_MS = Integer.getInteger("x.B", 3_000);
+  private static final double BOUND_MS = 3_000;
 
   /** Its other shards may keep it ahead, and the congested ones must not stand still for that. */
   private static final double LEAST_PACE = 0.05;
@@ -27,8 +27,8 @@ final class StartShare {
   private double usualPartPerMs;
   private double demand;
   private double taskMs = 1;
-  double lead;
-  double mostSlots = Double.POSITIVE_INFINITY;
+  private double lead;
+  private double mostSlots = Double.POSITIVE_INFINITY;
 
   /** Both rates are as last gossiped, so that all lanes' leads add up to nothing. */
   void tick(LaneTally tally, double partPerMs, double hadPerMs, long nowMs, long elapsedMs) {
@@ -52,7 +52,7 @@ final class StartShare {
     lead = Math.clamp(lead + (hadPerMs - partPerMs) * elapsedMs, -bound, bound);
     mostSlots =
         lead > 0
-            ? Math.max(LEAST_PACE * pace, pace * Integer.getInteger("x.f", 100) / 100 - lead / LEVELLED_MS) * taskMs
+            ? Math.max(LEAST_PACE * pace, pace - lead / LEVELLED_MS) * taskMs
             : Double.POSITIVE_INFINITY;
   }
 
