@@ -43,11 +43,11 @@ public final class Scope implements Loop {
 
   @Override
   public long busyMicros() {
- return loop.busyMicros();
-}
+    return loop.busyMicros();
+  }
 
-@Override
-public long cpuMicros() {
+  @Override
+  public long cpuMicros() {
     return loop.cpuMicros();
   }
 

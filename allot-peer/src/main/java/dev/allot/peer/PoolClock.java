@@ -113,11 +113,11 @@ final class PoolClock implements Loop {
 
   @Override
   public long busyMicros() {
- return loop.busyMicros();
-}
+    return loop.busyMicros();
+  }
 
-@Override
-public long cpuMicros() {
+  @Override
+  public long cpuMicros() {
     return loop.cpuMicros();
   }
 

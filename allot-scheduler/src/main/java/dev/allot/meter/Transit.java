@@ -65,8 +65,7 @@ final class Transit {
 
   /** Whether claims spend much of their time in queues inside the peers. Distance is no queue. */
   boolean congested() {
-    return much()
-        && transitMs > (DISTANCE * quickestMs + HICCUP_MS) * endedSlots;
+    return much() && transitMs > (DISTANCE * quickestMs + HICCUP_MS) * endedSlots;
   }
 
   /** Whether more claims would only lengthen those queues. */

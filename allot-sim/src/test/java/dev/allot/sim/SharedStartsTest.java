@@ -26,7 +26,7 @@ class SharedStartsTest {
       """;
 
   @Test
-    void manyLanesShareTheStartsByWeight() {
+  void manyLanesShareTheStartsByWeight() {
     String lanes =
         WEIGHTS.stream().map(weight -> "\"w%1$d\": %1$d".formatted(weight)).collect(joining(","));
     // Light lanes keep more tasks outstanding for their weight, which must not win them starts.

@@ -81,11 +81,11 @@ final class Tampering {
 
     @Override
     public long busyMicros() {
- return real.loop().busyMicros();
-}
+      return real.loop().busyMicros();
+    }
 
-@Override
-public long cpuMicros() {
+    @Override
+    public long cpuMicros() {
       return real.loop().cpuMicros();
     }
 

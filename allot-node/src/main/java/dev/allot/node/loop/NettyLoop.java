@@ -61,11 +61,11 @@ public final class NettyLoop implements Loop, Executor, AutoCloseable {
 
   @Override
   public long busyMicros() {
- return busyMicros;
-}
+    return busyMicros;
+  }
 
-@Override
-public long cpuMicros() {
+  @Override
+  public long cpuMicros() {
     return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1000;
   }
 

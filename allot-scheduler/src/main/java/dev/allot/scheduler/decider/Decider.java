@@ -89,7 +89,8 @@ final class Decider {
   boolean tick() {
     long nowMs = loop.nowMs();
     tally.forgetSilent(nowMs);
-    starts.tick(tally, pool.shareOfStarts(lane), pool.of(lane).startsPerMs(), nowMs, nowMs - tickedAtMs);
+    starts.tick(
+        tally, pool.shareOfStarts(lane), pool.of(lane).startsPerMs(), nowMs, nowMs - tickedAtMs);
     dueOfClosedMs += account.modest ? 0 : pool.dueOfClosed(lane) * (nowMs - tickedAtMs);
     tickedAtMs = nowMs;
     tally.queues.forEach(
@@ -356,7 +357,8 @@ final class Decider {
     // A lane that finds no room goes by grants, which a congested shard does not get.
     boolean open =
         waiting.stream().noneMatch(order::barred)
-            && (part.report.congested() || waiting.stream().allMatch(queue -> queue.search.obstacle() == null));
+            && (part.report.congested()
+                || waiting.stream().allMatch(queue -> queue.search.obstacle() == null));
     Budgets.Slots slots = Budgets.Slots.NONE;
     if (open && account.modest) {
       slots = Budgets.ofModest(part, order.spareSlots(), pool.settings(lane));

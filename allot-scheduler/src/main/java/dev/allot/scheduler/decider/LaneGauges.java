@@ -1,5 +1,4 @@
 package dev.allot.scheduler.decider;
-import org.jspecify.annotations.Nullable;
 
 import dev.allot.env.Loop;
 import dev.allot.scheduler.LaneReadings;
@@ -8,6 +7,7 @@ import dev.allot.scheduler.Shares;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Steadies a lane's figures for gossip, as users read them too. */
 final class LaneGauges {
@@ -27,7 +27,11 @@ final class LaneGauges {
 
   /** Call it once in each tick. */
   LaneReport report(
-      FairOrder order, List<ShapeDemand> special, List<LaneReport.Blocked> blocked, LaneReport.@Nullable Starts starts, Loop loop) {
+      FairOrder order,
+      List<ShapeDemand> special,
+      List<LaneReport.Blocked> blocked,
+      LaneReport.@Nullable Starts starts,
+      Loop loop) {
     LaneTally tally = order.tally;
     LaneAccount account = order.account;
     long wallMs = loop.wallMs();

@@ -15,7 +15,9 @@ final class StartDivision {
 
   private record Claimant(int lane, double weight, LaneReport.Starts starts) {}
 
-  /** Each lane's part in starts a millisecond, or 0 if it need not be paced. Both are by lane id. */
+  /**
+   * Each lane's part in starts a millisecond, or 0 if it need not be paced. Both are by lane id.
+   */
   static double[] of(LaneTree tree, LaneReport[] lanes, double slots) {
     double[] parts = new double[lanes.length];
     List<Claimant> rivals = claimants(tree, lanes, slots);
