@@ -13,18 +13,6 @@ import org.junit.jupiter.api.Test;
 class SharedStartsTest {
   private static final List<Integer> WEIGHTS = List.of(80, 40, 27, 20, 16, 13, 11, 9, 8, 7, 5, 4);
 
-  private static final String WORKLOAD =
-      """
-      {"seed": 1, "run_s": 70, "warmup_s": 10,
-       "pool": [{"peers": 6, "slots": 40, "cpu_ms_per_task": 4}],
-       "lanes": {%s}, "streams": [%s]}
-      """;
-
-  private static final String STREAM =
-      """
-      {"lane": "w%d", "arrival": {"outstanding": %d}, "duration_ms": {"fixed": 50}}
-      """;
-
   @Test
   void manyLanesShareTheStartsByWeight() {
     String lanes =
@@ -32,10 +20,16 @@ class SharedStartsTest {
     // Light lanes keep more tasks outstanding for their weight, which must not win them starts.
     String streams =
         WEIGHTS.stream()
-            .map(weight -> STREAM.formatted(weight, 30 + 3 * weight))
+            .map(weight -> """
+      {"lane": "w%d", "arrival": {"outstanding": %d}, "duration_ms": {"fixed": 50}}
+      """.formatted(weight, 30 + 3 * weight))
             .collect(joining(","));
 
-    Report report = Simulation.run(WorkloadFile.parse(WORKLOAD.formatted(lanes, streams)));
+    Report report = Simulation.run(WorkloadFile.parse("""
+      {"seed": 1, "run_s": 70, "warmup_s": 10,
+       "pool": [{"peers": 6, "slots": 40, "cpu_ms_per_task": 4}],
+       "lanes": {%s}, "streams": [%s]}
+      """.formatted(lanes, streams)));
 
     assertThat(report.violations()).isEmpty();
     assertThat(report.tasksPerS()).isGreaterThan(1_150);

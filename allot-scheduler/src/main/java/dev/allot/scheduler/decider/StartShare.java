@@ -33,7 +33,8 @@ final class StartShare {
   /** Both rates are as last gossiped, so that all lanes' leads add up to nothing. */
   void tick(LaneTally tally, double partPerMs, double hadPerMs, long nowMs, long elapsedMs) {
     congestedUntilMs = tally.congested() ? nowMs + REMEMBERED_MS : congestedUntilMs;
-    perMs += (tally.takeRuns() - perMs * elapsedMs) / Math.max(RATE_SMOOTHED_MS, (double) elapsedMs);
+    perMs +=
+        (tally.takeRuns() - perMs * elapsedMs) / Math.max(RATE_SMOOTHED_MS, (double) elapsedMs);
     // Much of a backlog is now and then with its client, or on the way in.
     demand =
         Math.max(tally.sum(PartReport::demand), demand * (1 - (double) elapsedMs / REMEMBERED_MS));
