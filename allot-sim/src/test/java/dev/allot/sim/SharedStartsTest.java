@@ -20,16 +20,23 @@ class SharedStartsTest {
     // Light lanes keep more tasks outstanding for their weight, which must not win them starts.
     String streams =
         WEIGHTS.stream()
-            .map(weight -> """
+            .map(
+                weight ->
+                    """
       {"lane": "w%d", "arrival": {"outstanding": %d}, "duration_ms": {"fixed": 50}}
-      """.formatted(weight, 30 + 3 * weight))
+      """
+                        .formatted(weight, 30 + 3 * weight))
             .collect(joining(","));
 
-    Report report = Simulation.run(WorkloadFile.parse("""
+    Report report =
+        Simulation.run(
+            WorkloadFile.parse(
+                """
       {"seed": 1, "run_s": 70, "warmup_s": 10,
        "pool": [{"peers": 6, "slots": 40, "cpu_ms_per_task": 4}],
        "lanes": {%s}, "streams": [%s]}
-      """.formatted(lanes, streams)));
+      """
+                    .formatted(lanes, streams)));
 
     assertThat(report.violations()).isEmpty();
     assertThat(report.tasksPerS()).isGreaterThan(1_150);
