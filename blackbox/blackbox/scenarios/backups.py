@@ -152,6 +152,9 @@ def shard_refilled(stage: Stage) -> None:
         and after.get(id, {}).get("result", {}).get("output", "").strip() != task["key"][7:]
     ]
     stage.require("durability", not wrong, f"each saved task printed its item once: {wrong[:5]}")
+    stage.watch(only_lane="web/ads")
+    stage.load.mix(["web/ads"])
+    stage.wait(3)
 
 
 @scenario()

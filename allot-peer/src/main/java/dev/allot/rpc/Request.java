@@ -107,6 +107,9 @@ public sealed interface Request {
   /** Answered with {@link Response.Tallied}. */
   record ReadTallies(List<JobRef> jobs) implements Request {}
 
+  /** Answered with {@link Response.Records}, even while those are being checked. */
+  record ReadUnchecked(List<JobRef> names) implements Request {}
+
   // The calls to a job's home. One with a version of the tree needs an owner that knows it.
 
   /**

@@ -281,6 +281,9 @@ public final class RpcServer {
           reply.accept(new Response.Restored(0, 0, Response.Restored.NOT_EMPTY));
       case Request.ReadTallies read ->
           onceCommitted.accept(new Response.Tallied(jobs.talliesOf(read.jobs())));
+      case Request.ReadUnchecked read ->
+          onceCommitted.accept(
+              JobServer.find(jobs, new Request.FindJobs(0, read.names(), List.of())));
       case Request.ReadDemand _ -> reply.accept(new Response.Demanded(shard.metrics().demand()));
       case Request.RecentWaits _ ->
           reply.accept(new Response.Waited(shard.metrics().recentWaits()));

@@ -222,7 +222,7 @@ public final class ShardJobs {
   }
 
   void viewChanged(Charter charter) {
-    restoreChecks.follow(charter.restores());
+    restoreChecks.follow(charter);
     if (state.era() > mark.era() && (recovery == null || recovery.era < state.era())) {
       recovery = new Recovery();
       if (state.era() > 0) {

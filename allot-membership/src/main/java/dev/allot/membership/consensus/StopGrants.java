@@ -3,8 +3,12 @@ package dev.allot.membership.consensus;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import dev.allot.api.AuditAction;
 import dev.allot.env.PeerId;
 import dev.allot.view.AgreedView;
+import dev.allot.view.AuditRecord;
+import dev.allot.view.AuditStamp;
+import dev.allot.view.CharterAmendment;
 import dev.allot.view.Member;
 import dev.allot.view.Member.State;
 import dev.allot.view.PlannedStop;
@@ -14,6 +18,7 @@ import dev.allot.view.Roster;
 import dev.allot.view.ShardOverview;
 import dev.allot.view.StopAmendment;
 import dev.allot.view.View;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves the {@link PlannedStop}s of a draft through their stages. It keeps nothing between views,
@@ -33,6 +39,7 @@ public final class StopGrants {
   private final long epoch;
   private final long wallMs;
   private final Set<PeerId> excused = new LinkedHashSet<>();
+  private final List<CharterAmendment> notes = new ArrayList<>();
 
   StopGrants(AgreedView base, ViewDraft draft, long epoch, long wallMs) {
     this.base = base;
@@ -45,10 +52,32 @@ public final class StopGrants {
     return List.copyOf(excused);
   }
 
+  /** The audit log's records of the operators' requests that took effect. */
+  List<CharterAmendment> notes() {
+    return notes;
+  }
+
+  private void note(@Nullable AuditStamp stamp, AuditAction action, List<Member> peers) {
+    if (stamp != null && !peers.isEmpty()) {
+      List<String> hosts = peers.stream().map(Member::host).distinct().toList();
+      String subject = hosts.size() == 1 ? hosts.getFirst() : hosts.size() + " hosts";
+      notes.add(
+          new CharterAmendment.AuditNoted(
+              AuditRecord.ofPool(
+                  stamp, action, subject, hosts.size() == 1 ? "" : String.join(", ", hosts))));
+    }
+  }
+
   void amend(StopAmendment amendment) {
     switch (amendment) {
-      case StopAmendment.AskLeave ask ->
-          unchangedSince(ask.epoch(), ask.members()).forEach(peer -> ask(peer, ask.terms()));
+      case StopAmendment.AskLeave ask -> {
+        List<Member> named = unchangedSince(ask.epoch(), ask.members()).toList();
+        named.forEach(peer -> ask(peer, ask.terms()));
+        note(
+            ask.stamp(),
+            ask.terms().kind() == Kind.RESTART ? AuditAction.PEER_RESTART : AuditAction.PEER_STOP,
+            named.stream().filter(peer -> !peer.equals(draft.member(peer.id()))).toList());
+      }
       case StopAmendment.CancelLeave cancel -> cancel(cancel);
       case StopAmendment.ReadyToStop ready ->
           unchangedSince(ready.epoch(), List.of(ready.member()))
@@ -81,7 +110,13 @@ public final class StopGrants {
     }
     named.stream().filter(peer -> peer.plannedStop().requested()).forEach(this::callOff);
     Set<PeerId> ids = Set.copyOf(cancel.peers());
-    base.away().stream().map(Member::id).filter(ids::contains).forEach(excused::add);
+    List<Member> away = base.away().stream().filter(peer -> ids.contains(peer.id())).toList();
+    away.forEach(peer -> excused.add(peer.id()));
+    note(
+        cancel.stamp(),
+        AuditAction.STOP_CANCEL,
+        Stream.concat(named.stream().filter(peer -> peer.plannedStop().requested()), away.stream())
+            .toList());
   }
 
   private void endPoolStop() {

@@ -254,7 +254,7 @@ public final class ViewDraft {
       return null;
     }
     List<ShardAmendment> ofShards = new ArrayList<>();
-    List<CharterAmendment> ofCharter = new ArrayList<>();
+    List<CharterAmendment> ofCharter = new ArrayList<>(stops.notes());
     Charter charter = base.charter();
     ShardTable noted = base.shards();
     ProbationLimits probation = new ProbationLimits(base, this);

@@ -9,6 +9,10 @@ import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.Shard;
+import dev.allot.shard.job.JobRef;
+import dev.allot.shard.job.JobTally;
+import dev.allot.shard.record.RecordRow;
+import dev.allot.shard.record.RestoreChecks;
 import dev.allot.shard.upgrade.LaneImport;
 import dev.allot.shard.upgrade.OldRows;
 import java.util.ArrayList;
@@ -63,17 +67,7 @@ public final class JobErrands {
                     Response.Reminded.class,
                     _ -> {},
                     _ -> shard.scope().afterMicros(0, () -> shard.issuer().passOver(other))));
-    shard
-        .jobs()
-        .restoreChecks
-        .askBy(
-            (other, jobs, then) ->
-                insist(
-                    shard,
-                    other,
-                    new Request.ReadTallies(jobs),
-                    Response.Tallied.class,
-                    answer -> then.accept(answer.tallies())));
+    shard.jobs().restoreChecks.askBy(sourceOfChecks(shard));
     for (int lane : shard.jobs().lanesToImport()) {
       shard.scope().afterMicros(0, () -> shard.guarded(() -> startImport(shard, lane)));
     }
@@ -94,6 +88,30 @@ public final class JobErrands {
         type,
         answer -> inTerm.accept(() -> onAnswer.accept(answer)),
         _ -> inTerm.accept(() -> onAnswer.accept(null)));
+  }
+
+  private RestoreChecks.Source sourceOfChecks(Shard home) {
+    return new RestoreChecks.Source() {
+      @Override
+      public void tallies(int shard, List<JobRef> jobs, Consumer<List<JobTally>> then) {
+        insist(
+            home,
+            shard,
+            new Request.ReadTallies(jobs),
+            Response.Tallied.class,
+            answer -> then.accept(answer.tallies()));
+      }
+
+      @Override
+      public void records(int shard, List<JobRef> names, Consumer<List<RecordRow>> then) {
+        insist(
+            home,
+            shard,
+            new Request.ReadUnchecked(names),
+            Response.Records.class,
+            answer -> then.accept(answer.rows()));
+      }
+    };
   }
 
   private void startImport(Shard shard, int id) {

@@ -14,8 +14,10 @@ import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.gateway.FreshViews;
 import dev.allot.gateway.WholeViews;
+import dev.allot.gateway.lane.AuditStamps;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.membership.Membership;
+import dev.allot.view.AuditStamp;
 import dev.allot.view.Member;
 import dev.allot.view.PlannedStop;
 import dev.allot.view.PlannedStop.Kind;
@@ -40,8 +42,11 @@ public final class StopCalls {
   private final FreshViews fresh;
   private final WholeViews whole;
   private final Membership membership;
+  private final AuditStamps stamps;
 
-  public StopCalls(Loop loop, FreshViews fresh, WholeViews whole, Membership membership) {
+  public StopCalls(
+      Loop loop, FreshViews fresh, WholeViews whole, Membership membership, AuditStamps stamps) {
+    this.stamps = stamps;
     this.loop = loop;
     this.fresh = fresh;
     this.whole = whole;
@@ -77,7 +82,13 @@ public final class StopCalls {
                   }
                   long epoch =
                       Math.min(view.epoch(), requireNonNullElse(request.epoch(), Long.MAX_VALUE));
-                  insist(epoch, named(view, request), terms, loop.nowMs() + DEADLINE_MS, reply);
+                  insist(
+                      epoch,
+                      named(view, request),
+                      terms,
+                      stamps.next(condition),
+                      loop.nowMs() + DEADLINE_MS,
+                      reply);
                 }));
   }
 
@@ -115,6 +126,7 @@ public final class StopCalls {
       long epoch,
       Set<PeerId> named,
       PlannedStop.@Nullable Terms terms,
+      AuditStamp stamp,
       long deadlineMs,
       Reply<Stops> reply) {
     whole.then(
@@ -139,9 +151,9 @@ public final class StopCalls {
           }
           membership.propose(
               terms == null
-                  ? new StopAmendment.CancelLeave(epoch, left)
-                  : new StopAmendment.AskLeave(epoch, left, terms));
-          loop.afterMs(REPEAT_MS, () -> insist(epoch, named, terms, deadlineMs, reply));
+                  ? new StopAmendment.CancelLeave(epoch, left, stamp)
+                  : new StopAmendment.AskLeave(epoch, left, terms, stamp));
+          loop.afterMs(REPEAT_MS, () -> insist(epoch, named, terms, stamp, deadlineMs, reply));
         });
   }
 

@@ -12,8 +12,10 @@ import dev.allot.shard.job.JobRef;
 import dev.allot.shard.job.JobTally;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
+import dev.allot.view.Charter;
 import dev.allot.view.ShardRestore;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +23,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,14 +33,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A job that has the tasks that its record counted goes on from the state of those tasks. A job
  * with fewer or more was being sent meanwhile, and the backup may have any part of that, so it is
- * marked as damaged.
+ * marked as damaged. So is one whose part in another lane does not know of it.
  */
 public final class RestoreChecks {
   private static final int RECORDS_PER_STEP = 100;
 
-  /** Asks a shard for its committed tallies, until it answers or this shard closes. */
+  /** Asks a shard, until it answers or this shard closes. */
   public interface Source {
-    void ask(int shard, List<JobRef> jobs, Consumer<List<JobTally>> then);
+    void tallies(int shard, List<JobRef> jobs, Consumer<List<JobTally>> then);
+
+    void records(int shard, List<JobRef> names, Consumer<List<RecordRow>> then);
   }
 
   /** The lanes that are still to be checked, since these shards were restored up to that era. */
@@ -47,6 +53,7 @@ public final class RestoreChecks {
   private final RecordStore records;
   private final RandomGenerator random;
   private Mark mark;
+  private long retentionMs;
   private @Nullable Source source;
 
   public RestoreChecks(
@@ -73,8 +80,10 @@ public final class RestoreChecks {
     start();
   }
 
-  public void follow(List<ShardRestore> restores) {
-    List<ShardRestore> news = restores.stream().filter(each -> each.era() > mark.era()).toList();
+  public void follow(Charter charter) {
+    retentionMs = charter.retentionMs();
+    List<ShardRestore> news =
+        charter.restores().stream().filter(each -> each.era() > mark.era()).toList();
     if (news.isEmpty()) {
       return;
     }
@@ -108,10 +117,8 @@ public final class RestoreChecks {
     if (era != mark.era()) {
       return;
     }
-    List<JobRef> jobs =
-        records.page(lane, JobRange.ALL, after, RECORDS_PER_STEP).stream()
-            .map(RecordRow::ref)
-            .toList();
+    List<RecordRow> page = records.page(lane, JobRange.ALL, after, RECORDS_PER_STEP);
+    List<JobRef> jobs = page.stream().map(RecordRow::ref).toList();
     if (jobs.isEmpty() || !state.lanes.has(lane)) {
       setMark(
           new Mark(
@@ -123,19 +130,40 @@ public final class RestoreChecks {
             .filter(shard -> homeRestored() || mark.shards().contains(shard))
             .toList();
     Map<Integer, List<JobTally>> found = new TreeMap<>();
+    Map<Integer, List<JobRef>> siblingsByHome =
+        page.stream()
+            .flatMap(row -> youngSiblings(new JobRecord(row)))
+            .distinct()
+            .collect(
+                Collectors.groupingBy(
+                    sibling -> sibling.homeIn(state.lanes), TreeMap::new, Collectors.toList()));
+    Map<JobRef, List<JobRef>> namedBy = new HashMap<>();
     Countdown answers =
         new Countdown(
-            shards.size(),
+            shards.size() + siblingsByHome.size(),
             () -> {
               for (int i = 0; i < jobs.size() && era == mark.era(); i++) {
                 int place = i;
-                correct(jobs.get(i), Maps.transformValues(found, tallies -> tallies.get(place)));
+                correct(
+                    jobs.get(i),
+                    Maps.transformValues(found, tallies -> tallies.get(place)),
+                    namedBy);
               }
               batch.afterCommit(() -> check(era, lane, jobs.getLast().job()));
             });
+    siblingsByHome.forEach(
+        (home, names) ->
+            requireNonNull(source)
+                .records(
+                    home,
+                    names,
+                    rows -> {
+                      rows.forEach(row -> namedBy.put(row.ref().name(), row.siblings()));
+                      answers.done();
+                    }));
     for (int shard : shards) {
       requireNonNull(source)
-          .ask(
+          .tallies(
               shard,
               jobs,
               tallies -> {
@@ -145,7 +173,16 @@ public final class RestoreChecks {
     }
   }
 
-  private void correct(JobRef job, Map<Integer, JobTally> found) {
+  /** Its parts in other lanes, unless it is so old that those may just have expired. */
+  private Stream<JobRef> youngSiblings(JobRecord record) {
+    boolean young = homeRestored() && state.ageMs - record.sentAtAgeMs < retentionMs / 2;
+    return record.siblings.stream()
+        .filter(job -> young && job.livesIn(state.lanes) && !record.expiredSiblings.contains(job))
+        .map(JobRef::name);
+  }
+
+  private void correct(
+      JobRef job, Map<Integer, JobTally> found, Map<JobRef, List<JobRef>> namedBy) {
     JobRecord record = job.livesIn(state.lanes) ? records.find(job) : null;
     if (record == null) {
       return;
@@ -159,10 +196,15 @@ public final class RestoreChecks {
         homeRestored()
             && found.values().stream().mapToLong(JobTally::tasks).sum()
                 > record.total().tasks() + uncounted;
+    boolean halved =
+        found.values().stream().anyMatch(tally -> tally.tasks() > 0)
+            && youngSiblings(record)
+                .anyMatch(
+                    sibling -> !namedBy.getOrDefault(sibling, List.of()).contains(job.name()));
     found.forEach(
         (shard, tally) -> {
           JobTally known = record.tallies.getOrDefault(shard, JobTally.NONE);
-          if (grown || known.damaged() || tally.tasks() < known.tasks()) {
+          if (grown || halved || known.damaged() || tally.tasks() < known.tasks()) {
             record.count(shard, tally.asDamaged());
           } else {
             // Tasks that ended after their shard was saved run again, so these counts may fall.

@@ -14,6 +14,8 @@ import dev.allot.api.Job;
 import dev.allot.api.JobChange;
 import dev.allot.api.Peers;
 import dev.allot.api.Reply;
+import dev.allot.api.StopRequest;
+import dev.allot.api.Stops;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
@@ -203,6 +205,20 @@ class AuditLogStoriesTest {
     assertThat(log.subList(2, log.size()))
         .isNotEmpty()
         .isEqualTo(waiting.stream().map(shard -> "(admin) shard.recover " + shard).toList());
+  }
+
+  @Test
+  void aStopThatIsAskedForOrCalledOffIsEnteredOnlyIfItChangesAnything() {
+    String host = stage.pool.host(3).name();
+    var request = new StopRequest(List.of(host), false, null, null, null);
+    for (StopRequest.Action action :
+        List.of(StopRequest.Action.RESTART, StopRequest.Action.CANCEL)) {
+      stage.<Stops>call((api, reply) -> api.planStops(action, request, reply));
+      stage.<Stops>call((api, reply) -> api.planStops(action, request, reply));
+    }
+
+    assertThat(read(null, AuditQuery.ALL))
+        .containsExactly("(admin) peer.restart " + host, "(admin) stop.cancel " + host);
   }
 
   private void cancel(String id) {

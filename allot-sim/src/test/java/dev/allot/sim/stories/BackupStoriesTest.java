@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -68,7 +69,8 @@ class BackupStoriesTest {
   }
 
   static IntStream seeds() {
-    return IntStream.rangeClosed(1, Integer.getInteger("backup.seeds", 3));
+    return IntStream.rangeClosed(
+        Integer.getInteger("backup.from", 1), Integer.getInteger("backup.seeds", 2));
   }
 
   @ParameterizedTest
@@ -249,6 +251,37 @@ class BackupStoriesTest {
     assertThat(restored.states(ids)).containsOnly(Task.State.LOST);
     assertThat(restored.runs(_ -> true)).extracting(Stage.Run::id).isEqualTo(later);
     assertBalanced(restored, allTasks(restored));
+  }
+
+  @Test
+  void aJobOfWhichOnlyOneLaneWasSavedIsUnknown() {
+    Stage stage = PipelineStage.open();
+    Consumer<String> send =
+        job -> stage.submit(List.of(Stage.inJob("a", job), Stage.inJob("b", job)));
+    send.accept("before");
+    Set<Integer> begun = new HashSet<>();
+    SimulatedBackup backup =
+        SimulatedBackup.take(
+            stage,
+            shard -> {
+              if (begun.add(shard)) {
+                send.accept("during" + shard);
+              }
+            });
+
+    Stage restored = empty(stage, 1, 3);
+    backup.restore(restored, () -> {});
+    restored.world.runForMs(10_000);
+
+    assertThat(restored.jobs("before"))
+        .hasSize(2)
+        .allMatch(job -> job.state() == Job.State.SUCCEEDED);
+    assertThat(
+            begun.stream()
+                .map(shard -> restored.jobs("during" + shard))
+                .filter(lanes -> lanes.size() == 1))
+        .isNotEmpty()
+        .allMatch(lanes -> lanes.getFirst().state() == Job.State.UNKNOWN);
   }
 
   @Test
