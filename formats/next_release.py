@@ -8,11 +8,11 @@ edits go by the names of records and calls, so they outlast changes to the lines
 import argparse
 import re
 import shutil
-import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
+NOT_SOURCES = shutil.ignore_patterns(".git", "out", "target", "node_modules", ".*_cache")
 NULLABLE = "org.jspecify.annotations.Nullable"
 
 
@@ -65,14 +65,6 @@ class Source:
 def java(tree: Path, name: str) -> Source:
     (path,) = tree.glob(f"allot-*/src/main/java/**/{name}.java")
     return Source(path)
-
-
-def copy_tree(tree: Path) -> None:
-    command = ["git", "ls-files", "-z", "--cached", "--others", "--exclude-standard"]
-    for name in subprocess.check_output(command, cwd=ROOT, text=True).split("\0"):
-        if (ROOT / name).is_file():
-            (tree / name).parent.mkdir(parents=True, exist_ok=True)
-            shutil.copy(ROOT / name, tree / name)
 
 
 def open_level(tree: Path) -> int:
@@ -131,10 +123,10 @@ def add_option(tree: Path, level: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path, help="an empty or new one, outside this tree")
-    tree: Path = parser.parse_args().folder.absolute()
-    if tree.exists() and any(tree.iterdir()):
-        parser.error(f"{tree} is not empty")
-    copy_tree(tree)
+    tree: Path = parser.parse_args().folder.resolve()
+    if tree.is_relative_to(ROOT) or (tree.exists() and any(tree.iterdir())):
+        parser.error(f"{tree} must be empty, and outside {ROOT}")
+    shutil.copytree(ROOT, tree, ignore=NOT_SOURCES, dirs_exist_ok=True)
     level = open_level(tree)
     for change in (add_message, add_stored_field, add_option):
         change(tree, level)

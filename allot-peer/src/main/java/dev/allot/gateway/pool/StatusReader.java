@@ -83,7 +83,7 @@ public final class StatusReader {
                                 list.slotsOpen(),
                                 list.unavailable(),
                                 risksOf(view),
-                                view.isExcerpt() ? null : new UpgradeProgress(view).unfinished()));
+                                new UpgradeProgress(view).unfinished()));
                       }));
         });
   }

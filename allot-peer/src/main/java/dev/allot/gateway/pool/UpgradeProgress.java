@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** How far an upgrade has come in a whole view. */
+/** How far an upgrade has come in a view. An excerpt can tell only that it is unfinished. */
 final class UpgradeProgress {
   private static final int MOST_NAMED = 3;
 
@@ -57,6 +57,9 @@ final class UpgradeProgress {
           ? null
           : "The members run different releases: %s. `allot upgrade status` lists them."
               .formatted(String.join(", ", names));
+    }
+    if (view.isExcerpt()) {
+      return "The upgrade is unfinished. `allot upgrade status` says what is left.";
     }
     return behind.isEmpty()
         ? "The upgrade is unfinished. Every member speaks level %d, so run `allot upgrade finish` once you will not go back. Until then new options are refused."

@@ -1,5 +1,10 @@
 package dev.allot.sim.stories;
 
+import java.util.stream.Stream;
+import dev.allot.membership.consensus.FolderState;
+import dev.allot.testkit.Disk;
+import dev.allot.codec.Codec;
+import java.util.Arrays;
 import static dev.allot.sim.stories.Stage.assertFails;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
@@ -193,6 +198,29 @@ class UpgradeStoriesTest {
 
     assertThat(fresh.call(PoolApi::upgrade).level()).isEqualTo(LEVEL + 1);
     assertThat(fresh.pool.hosts()).allMatch(host -> host.machine().disk().stamp() == LEVEL + 1);
+  }
+
+  @Test
+  void votesOfALaterLevelAreNotTakenForDamage() {
+    Disk disk = gateway.machine().disk();
+    gateway.machine().crash();
+    disk.editFile(FolderState.FILE, file -> Codec.PLAIN.encode(Stream.concat(Arrays.stream(Codec.PLAIN.decode(file, Object[].class)), Stream.of("new")).toList()));
+
+    stage.pool.start(gateway);
+    stage.world.runForMs(10_000);
+
+    assertThat(gateway.ready()).isFalse();
+    assertThat(stage.waitingFor(gateway)).contains("a later release of allot wrote");
+  }
+
+  @Test
+  void aWorkerThatIsCutOffStillSaysThatTheUpgradeIsUnfinished() {
+    roll(List.of(gateway), SECOND);
+    stage.world.runForMs(2000);
+
+    stage.world.network().split(List.of(worker.machine()));
+
+    assertThat(stage.call(worker, PoolApi::status).upgrade()).contains("unfinished");
   }
 
   private void assertIsRefusedUntilUpgraded(SimulatedHost late) {
