@@ -50,7 +50,7 @@ The test finds its records by who calls the decoder, as a list of them would go 
 
 ## Trials
 
-TRIALS
+The first run of `upgrade-live` found that a worker which could not borrow a whole view left the upgrade out of its status. It now tells what its excerpt shows.
 
 ## What is left
 

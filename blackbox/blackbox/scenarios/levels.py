@@ -9,6 +9,7 @@ from blackbox.crew import Crew
 from blackbox.record import Call, Json
 from blackbox.rig.peer import Peer
 from blackbox.rig.pool import HEAL_S, StuckError
+from blackbox.scenarios.restarts import begin_full, operate
 from blackbox.scenarios.stage import Stage, scenario
 from blackbox.timing import wait_until
 
@@ -157,3 +158,19 @@ def upgrade_live(stage: Stage) -> None:
     for peer in pool.peers[:STABLE]:
         stage.require_log("upgrade", [peer], NEW_MESSAGE)
     _require_said(stage, "upgrade status", 0, f"at level {level + 1}\\. Nothing is left")
+
+
+@scenario(by_default=False)
+def upgrade_by_the_manual(stage: Stage) -> None:
+    """With --next: the manual's steps, with a trial that goes back. No task runs twice."""
+    pool, later = stage.pool, _next(stage)
+    begin_full(stage, stable=4)
+    trial = stage.pick(2)
+    for peers, release in ((trial, later), (trial, stage.build.allot), (pool.peers, later)):
+        for peer in peers:
+            peer.allot = release
+        done = operate(stage, peers, "restart", *(peer.host for peer in peers))
+        stage.require("upgrade", done.returncode == 0, f"the roll succeeds: {done.stderr}")
+    _require_said(stage, "upgrade status", 0, "Every member speaks")
+    _require_said(stage, "upgrade finish", 0, "Nothing is left")
+    stage.store([_greeter(stage) for _ in range(10)])

@@ -14,7 +14,7 @@ RESTART_CODE = 76
 COMMAND_LIMIT_S = 400
 
 
-def _begin(stage: Stage, stable: int) -> None:
+def begin_full(stage: Stage, stable: int) -> None:
     """The pool is full of commands that outlast each peer's grace, so SIGTERM would kill them."""
     for number, peer in enumerate(stage.pool.peers):
         peer.slots = 4
@@ -37,7 +37,7 @@ def _probe(stage: Stage) -> None:
         stage.require("restarts", stored, f"{peer.host} accepts a task at the first try")
 
 
-def _operate(
+def operate(
     stage: Stage, peers: list[Peer], *command: str, broken: Sequence[Peer] = (), probes: bool = True
 ) -> subprocess.CompletedProcess[str]:
     """Runs a command that stops `peers`, and is the service manager of those that have one."""
@@ -59,10 +59,10 @@ def _operate(
 @scenario(peers=8)
 def roll(stage: Stage) -> None:
     """One command restarts five stable peers and three workers. Nothing is killed or refused."""
-    _begin(stage, stable=5)
+    begin_full(stage, stable=5)
     pool, since = stage.pool, now()
     before = pool.members(pool.peers[0]).keys()
-    done = _operate(stage, pool.peers, "restart", "--all", "--percent", "25")
+    done = operate(stage, pool.peers, "restart", "--all", "--percent", "25")
     stage.figure(f"the roll took {now() - since:.0f} s")
     stage.require("restarts", done.returncode == 0, f"the roll succeeds: {done.stderr}")
     pool.await_health()
@@ -73,25 +73,25 @@ def roll(stage: Stage) -> None:
 @scenario()
 def roll_is_held(stage: Stage) -> None:
     """A peer does not come back. The roll halts and names it, and goes on once it is excused."""
-    _begin(stage, stable=5)
+    begin_full(stage, stable=5)
     lost, follower = stage.pick(2)
-    _operate(stage, [lost], "restart", "--no-wait", lost.host, broken=[lost])
-    held = _operate(stage, [follower], "restart", follower.host)
+    operate(stage, [lost], "restart", "--no-wait", lost.host, broken=[lost])
+    held = operate(stage, [follower], "restart", follower.host)
     named = held.returncode == 1 and lost.host in held.stderr
     stage.require("restarts", named, f"the command fails, and names {lost.host}: {held.stderr}")
     status = str(stage.pool.status(follower)["waiting_for"])
     stage.require("restarts", lost.host in status, f"so does the status: {status}")
     stage.pool.allot("stops", "cancel", lost.host)
-    done = _operate(stage, [follower], "restart", follower.host)
+    done = operate(stage, [follower], "restart", follower.host)
     stage.require("restarts", done.returncode == 0, f"the roll goes on: {done.stderr}")
 
 
 @scenario(peers=4)
 def stop_one_machine(stage: Stage) -> None:
     """`allot stop` on a machine returns once its peer is out, though it was given no other URL."""
-    _begin(stage, stable=4)
+    begin_full(stage, stable=4)
     for peer in stage.pick(2):
-        done = _operate(stage, [peer], "stop", peer.host, "--url", peer.url)
+        done = operate(stage, [peer], "stop", peer.host, "--url", peer.url)
         stage.require("restarts", done.returncode == 0, f"the stop succeeds: {done.stderr}")
         stage.pool.await_exit(peer)
         stage.require("restarts", peer.exit_code() == 0, f"it exits with 0: {peer.exit_code()}")
@@ -102,9 +102,9 @@ def stop_one_machine(stage: Stage) -> None:
 @scenario(peers=6)
 def stop_the_pool(stage: Stage) -> None:
     """One command stops a full pool. It comes back by itself, even without one disk."""
-    _begin(stage, stable=4)
+    begin_full(stage, stable=4)
     peers = stage.pool.peers
-    done = _operate(stage, peers, "stop", "--all", probes=False)
+    done = operate(stage, peers, "stop", "--all", probes=False)
     stage.require("restarts", done.returncode == 0, f"the stop succeeds: {done.stderr}")
     for peer in peers:
         stage.pool.await_exit(peer)
