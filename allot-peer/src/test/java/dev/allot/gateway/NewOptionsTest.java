@@ -1,12 +1,14 @@
 package dev.allot.gateway;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.allot.api.ApiException;
 import dev.allot.api.Since;
 import dev.allot.env.Release;
 import org.jspecify.annotations.Nullable;
-import dev.allot.api.ApiException;
+import org.junit.jupiter.api.Test;
+
 class NewOptionsTest {
   private static final int LEVEL = Release.FIRST_LEVEL;
 

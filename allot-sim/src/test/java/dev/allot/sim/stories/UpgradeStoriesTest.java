@@ -1,10 +1,5 @@
 package dev.allot.sim.stories;
 
-import java.util.stream.Stream;
-import dev.allot.membership.consensus.FolderState;
-import dev.allot.testkit.Disk;
-import dev.allot.codec.Codec;
-import java.util.Arrays;
 import static dev.allot.sim.stories.Stage.assertFails;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
@@ -17,13 +12,18 @@ import dev.allot.api.ApiError;
 import dev.allot.api.Reply;
 import dev.allot.api.Task;
 import dev.allot.api.Upgrade;
+import dev.allot.codec.Codec;
 import dev.allot.env.Release;
 import dev.allot.gateway.PoolApi;
 import dev.allot.membership.MembershipMessage;
 import dev.allot.membership.Petition;
+import dev.allot.membership.consensus.FolderState;
 import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.testkit.Disk;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -204,7 +204,13 @@ class UpgradeStoriesTest {
   void votesOfALaterLevelAreNotTakenForDamage() {
     Disk disk = gateway.machine().disk();
     gateway.machine().crash();
-    disk.editFile(FolderState.FILE, file -> Codec.PLAIN.encode(Stream.concat(Arrays.stream(Codec.PLAIN.decode(file, Object[].class)), Stream.of("new")).toList()));
+    disk.editFile(
+        FolderState.FILE,
+        file ->
+            Codec.PLAIN.encode(
+                Stream.concat(
+                        Arrays.stream(Codec.PLAIN.decode(file, Object[].class)), Stream.of("new"))
+                    .toList()));
 
     stage.pool.start(gateway);
     stage.world.runForMs(10_000);
