@@ -15,14 +15,17 @@ final class SilenceWatch {
   private static final long LEAST_PATIENCE_MS = 30;
   private static final long MOST_PATIENCE_MS = 1000;
 
-  /** At growing intervals, which span the time until a silent peer is suspected. */
+  private static final long HALF_LIFE_MS = 2000;
+
+/** At growing intervals, which span the time until a silent peer is suspected. */
   private static final int MOST_DOUBTS = 6;
 
   private final Loop loop;
   private final Consumer<PeerId> ask;
   private final Consumer<PeerId> doubt;
   private final Map<PeerId, Loop.Timer> awaited = new HashMap<>();
-  private long patienceMs = LEAST_PATIENCE_MS;
+  private long learntMs;
+private long learntAtMs;
 
   SilenceWatch(Loop loop, Consumer<PeerId> ask, Consumer<PeerId> doubt) {
     this.loop = loop;
@@ -32,7 +35,7 @@ final class SilenceWatch {
 
   void expect(PeerId peer) {
     awaited.computeIfAbsent(
-        peer, _ -> loop.afterMs(Math.max(ASK_AFTER_MS, patienceMs / 2), () -> ask(peer, 0)));
+        peer, _ -> loop.afterMs(Math.max(ASK_AFTER_MS, patienceMs() / 2), () -> ask(peer, 0)));
   }
 
   private void ask(PeerId peer, int doubts) {
@@ -44,7 +47,7 @@ final class SilenceWatch {
     awaited.put(
         peer,
         loop.afterMs(
-            patienceMs << doubts,
+            patienceMs() << doubts,
             () -> {
               doubt.accept(peer);
               ask(peer, doubts + 1);
@@ -60,6 +63,13 @@ final class SilenceWatch {
 
   /** One late answer at most doubles the patience. */
   void answerTookMs(long tookMs) {
-    patienceMs = Math.clamp(2 * Math.min(tookMs, patienceMs), LEAST_PATIENCE_MS, MOST_PATIENCE_MS);
+    learntMs = Math.min(2 * Math.min(tookMs, patienceMs()), MOST_PATIENCE_MS);
+    learntAtMs = loop.nowMs();
+  }
+
+  /** It fades by itself, as a patient peer asks nobody, and so would never learn better. */
+  private long patienceMs() {
+    long halvings = Math.min((loop.nowMs() - learntAtMs) / HALF_LIFE_MS, Long.SIZE - 1);
+    return Math.max(LEAST_PATIENCE_MS, learntMs >> halvings);
   }
 }

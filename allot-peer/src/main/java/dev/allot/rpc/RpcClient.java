@@ -218,11 +218,7 @@ public final class RpcClient {
         fail("this peer is cut off from most of the pool");
       } else if (loop.nowMs() >= deadlineMs) {
         fail(reason != null ? reason : silenceOf(set));
-      } else if ((request instanceof Request.Submit
-              || request instanceof Request.FindKeys
-              || request instanceof Request.ReadCharges
-              || request instanceof Request.OpenJobs
-              || request instanceof Request.FindJobs)
+      } else if ((holdsUpAStart() || request instanceof Request.ReadCharges)
           && set.waiting() != null) {
         // That can last for minutes, and answers from the lane's other shards wait for this one.
         fail("shard " + shard + " " + set.waiting());
@@ -241,7 +237,7 @@ public final class RpcClient {
         }
         lastId = id;
         inDoubt = true;
-        if (request instanceof Request.Submit && loop.nowMs() < viewsDifferUntilMs) {
+        if (holdsUpAStart() && loop.nowMs() < viewsDifferUntilMs) {
           retryAfter(Router.VIEW_SPREAD_MS, this::attempt);
           return;
         }
@@ -279,6 +275,13 @@ public final class RpcClient {
               attempt();
             }
           });
+    }
+
+    private boolean holdsUpAStart() {
+      return request instanceof Request.Submit
+          || request instanceof Request.FindKeys
+          || request instanceof Request.OpenJobs
+          || request instanceof Request.FindJobs;
     }
 
     private String silenceOf(ReplicaSet set) {

@@ -5,21 +5,32 @@ final class Patience {
   static final long LEAST_MS = 60;
   private static final long MOST_MS = 1000;
 
-  /** Halves what false alarms have added in about ten minutes. */
-  private static final double DECAY_PER_TICK = 0.9997;
+  /** Halves what false alarms have added in about five minutes. */
+  private static final double DECAY_PER_TICK = 0.9994;
+
+  /** One slow answer, as from a cold JVM, must not make the next real takeover take a second. */
+  private static final int MOST_GROWTH = 4;
 
   private double learntMs;
+
+  /** A peer was taken for silent after this long. */
+  record Verdict(Patience patience, long waitedMs) {
+    /** After much longer, it really was silent. */
+    void answeredAfter(long lateMs) {
+      if (lateMs < MOST_MS) {
+        patience.raiseTo(Math.min(2 * lateMs, MOST_GROWTH * waitedMs));
+      }
+    }
+  }
 
   void tick() {
     learntMs *= DECAY_PER_TICK;
   }
 
-  /**
-   * A peer that was taken for silent answered this late. After much longer, it really was silent.
-   */
-  void learnFrom(long lateMs) {
-    if (lateMs < MOST_MS) {
-      raiseTo(2 * lateMs);
+  /** While stalls go on, these keep it from falling to the next false alarm. */
+  void nearMiss(long lateMs) {
+    if (lateMs < ms()) {
+      raiseTo(lateMs * 3 / 2);
     }
   }
 

@@ -43,12 +43,13 @@ public final class Sentinel {
   private final Probations probations;
   private final Alarm step;
   private final Set<PeerId> doubted = new LinkedHashSet<>();
-  private final Expiring<PeerId, Patience> foundSilent;
+  private final Expiring<PeerId, Patience.Verdict> foundSilent;
   private final Expiring<PeerId, PeerId> told;
   private boolean onDuty;
   private boolean standsAside;
   private boolean polledAll;
-  private long steppedAtMs;
+  private long polledAllAtMs;
+private long steppedAtMs;
 
   /** {@code propose} starts a ballot here, and {@code submit} at the usual proposer. */
   public Sentinel(
@@ -127,10 +128,12 @@ public final class Sentinel {
 
   public void receive(PeerId from, MembershipMessage.Polled answer) {
     long lateMs = polls.answered(from, answer.echoMs());
-    Patience tooShort = foundSilent.get(from);
-    if (tooShort != null) {
+    Patience.Verdict verdict = foundSilent.get(from);
+    if (verdict != null) {
       foundSilent.remove(from);
-      tooShort.learnFrom(lateMs);
+      verdict.answeredAfter(lateMs);
+    } else if (doubted.contains(from)) {
+      polls.withPeers.nearMiss(lateMs);
     }
     probations.answered(from, lateMs);
     doubted.remove(from);
@@ -176,15 +179,18 @@ public final class Sentinel {
     }
     if (!polledAll && doubted.stream().anyMatch(peer -> overdueMs(peer) >= STEP_MS / 2)) {
       polledAll = true;
+polledAllAtMs = self.nowMs();
       polls.peers().keySet().stream().filter(this::open).forEach(polls::poll);
     }
     List<PeerId> owing =
         polls.peers().keySet().stream().filter(id -> open(id) && polled(id).owes()).toList();
     Patience patience = patienceWith(owing);
-    if (polledAll
-        && !stalled
-        && owing.stream().allMatch(id -> overdueMs(id) >= patience.ms() + health.allowanceMs())) {
-      conclude(owing, patience);
+    long limitMs = patience.ms() + health.allowanceMs();
+    List<PeerId> silent = owing.stream().filter(id -> overdueMs(id) >= limitMs).toList();
+    // While a cut spreads, somebody has always only just fallen silent.
+    boolean due = silent.size() == owing.size() || doubted.stream().anyMatch(id -> silent.contains(id) && self.nowMs() - polledAllAtMs >= polled(id).roundTripMs() + limitMs + STEP_MS);
+    if (polledAll && !stalled && due) {
+      conclude(silent, patience);
     } else {
       step.setInMs(STEP_MS);
     }
@@ -199,7 +205,7 @@ public final class Sentinel {
   }
 
   private void conclude(List<PeerId> silent, Patience patience) {
-    silent.forEach(id -> foundSilent.put(id, patience, VERDICT_LIFE_MS));
+    silent.forEach(id -> foundSilent.put(id, new Patience.Verdict(patience, patience.ms()), VERDICT_LIFE_MS));
     MembershipMessage.FoundSilent finding =
         new MembershipMessage.FoundSilent(List.copyOf(doubted), silent);
     doubted.clear();

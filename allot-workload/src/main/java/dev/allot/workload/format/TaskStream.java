@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param watchWait its tasks count toward the start wait
  * @param devices how many each task needs of each kind
  * @param preemptible its tasks may be evicted, and run again
+ * @param job the job that all its tasks belong to
  */
 public record TaskStream(
     String lane,
@@ -40,7 +41,7 @@ public record TaskStream(
     double resubmit,
     boolean watchWait,
     Map<String, Integer> devices,
-    boolean preemptible) {
+    boolean preemptible, @Nullable String job) {
   private static final int DEFAULT_MEMORY_MB = 100;
 
   /** What a task does for its duration. */
@@ -98,8 +99,7 @@ public record TaskStream(
         near,
         resubmit,
         watchWait,
-        devices,
-        true);
+        devices, true, job);
   }
 
   public int slotsOrDefault() {

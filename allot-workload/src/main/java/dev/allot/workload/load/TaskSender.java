@@ -229,7 +229,7 @@ final class TaskSender {
         .memoryMb(client.workload().memoryLimitMb(stream))
         .suspend(stream.suspend())
         .preemptible(stream.preemptible() ? true : null)
-        .near(stream.near())
+        .near(stream.near()).job(stream.job())
         .slots(stream.slots())
         .needs(needs)
         .devices(stream.devices().isEmpty() ? null : stream.devices())
