@@ -17,7 +17,7 @@ final class SilenceWatch {
 
   private static final long HALF_LIFE_MS = 2000;
 
-/** At growing intervals, which span the time until a silent peer is suspected. */
+  /** At growing intervals, which span the time until a silent peer is suspected. */
   private static final int MOST_DOUBTS = 6;
 
   private final Loop loop;
@@ -25,7 +25,7 @@ final class SilenceWatch {
   private final Consumer<PeerId> doubt;
   private final Map<PeerId, Loop.Timer> awaited = new HashMap<>();
   private long learntMs;
-private long learntAtMs;
+  private long learntAtMs;
 
   SilenceWatch(Loop loop, Consumer<PeerId> ask, Consumer<PeerId> doubt) {
     this.loop = loop;

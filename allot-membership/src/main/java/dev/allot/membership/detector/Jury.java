@@ -25,8 +25,10 @@ final class Jury {
   private static final long TURN_MS = 60;
 
   private static final int BALLOT_ROUND_TRIPS = 3;
+
   /** A sentinel that has lately stalled takes longer than the others. */
-private static final long FINDING_LIFE_MS = 500;
+  private static final long FINDING_LIFE_MS = 500;
+
   private static final int MAX_FINDINGS = 16;
 
   private final Self self;

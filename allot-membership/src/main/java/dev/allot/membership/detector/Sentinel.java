@@ -49,7 +49,7 @@ public final class Sentinel {
   private boolean standsAside;
   private boolean polledAll;
   private long polledAllAtMs;
-private long steppedAtMs;
+  private long steppedAtMs;
 
   /** {@code propose} starts a ballot here, and {@code submit} at the usual proposer. */
   public Sentinel(
@@ -179,7 +179,7 @@ private long steppedAtMs;
     }
     if (!polledAll && doubted.stream().anyMatch(peer -> overdueMs(peer) >= STEP_MS / 2)) {
       polledAll = true;
-polledAllAtMs = self.nowMs();
+      polledAllAtMs = self.nowMs();
       polls.peers().keySet().stream().filter(this::open).forEach(polls::poll);
     }
     List<PeerId> owing =
@@ -188,7 +188,14 @@ polledAllAtMs = self.nowMs();
     long limitMs = patience.ms() + health.allowanceMs();
     List<PeerId> silent = owing.stream().filter(id -> overdueMs(id) >= limitMs).toList();
     // While a cut spreads, somebody has always only just fallen silent.
-    boolean due = silent.size() == owing.size() || doubted.stream().anyMatch(id -> silent.contains(id) && self.nowMs() - polledAllAtMs >= polled(id).roundTripMs() + limitMs + STEP_MS);
+    boolean due =
+        silent.size() == owing.size()
+            || doubted.stream()
+                .anyMatch(
+                    id ->
+                        silent.contains(id)
+                            && self.nowMs() - polledAllAtMs
+                                >= polled(id).roundTripMs() + limitMs + STEP_MS);
     if (polledAll && !stalled && due) {
       conclude(silent, patience);
     } else {
@@ -205,7 +212,8 @@ polledAllAtMs = self.nowMs();
   }
 
   private void conclude(List<PeerId> silent, Patience patience) {
-    silent.forEach(id -> foundSilent.put(id, new Patience.Verdict(patience, patience.ms()), VERDICT_LIFE_MS));
+    silent.forEach(
+        id -> foundSilent.put(id, new Patience.Verdict(patience, patience.ms()), VERDICT_LIFE_MS));
     MembershipMessage.FoundSilent finding =
         new MembershipMessage.FoundSilent(List.copyOf(doubted), silent);
     doubted.clear();

@@ -41,7 +41,8 @@ public record TaskStream(
     double resubmit,
     boolean watchWait,
     Map<String, Integer> devices,
-    boolean preemptible, @Nullable String job) {
+    boolean preemptible,
+    @Nullable String job) {
   private static final int DEFAULT_MEMORY_MB = 100;
 
   /** What a task does for its duration. */
@@ -99,7 +100,9 @@ public record TaskStream(
         near,
         resubmit,
         watchWait,
-        devices, true, job);
+        devices,
+        true,
+        job);
   }
 
   public int slotsOrDefault() {
