@@ -52,6 +52,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   private static final int REVIEW_PERIOD_SECONDS = 5;
   private static final int HIDING_PERIOD_MS = 200;
   private static final int REHEARSAL_MEMORY_MB = 64;
+  private static final long BRIEF_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   private final ExecConfig config;
   private final IsolationSource isolation;
@@ -81,6 +82,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
   private volatile @Nullable Launcher launcher;
   private volatile @Nullable FileSupply files;
+  private volatile long briefEndAtNanos = System.nanoTime() - BRIEF_NANOS;
   private @Nullable String place;
   private boolean closed;
 
@@ -164,16 +166,22 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   @Override
   public Run start(Launch launch, Consumer<Exit> onExit) {
     admitPeer();
-    Attempt attempt = new Attempt(launch);
-    Run run = attempt.go(launch.speed(), onExit);
-    var _ = attempt.begin();
-    return run;
+    return new Attempt(launch).go(launch.speed(), onExit);
   }
 
   @Override
   public Prepared prepare(Launch launch) {
     admitPeer();
-    return new Attempt(launch).begin();
+    Attempt attempt = new Attempt(launch);
+    return isFlooded() ? attempt : attempt.begin();
+  }
+
+  /**
+   * Whether brief commands fill the slots. They wait for the CPU, and one that is prepared takes
+   * more of that, in a cell of its own, though it may yet go to another peer.
+   */
+  private boolean isFlooded() {
+    return runs.size() >= config.slots() && System.nanoTime() - briefEndAtNanos < BRIEF_NANOS;
   }
 
   /** Left until the first command, so that a peer which runs none stays where it was started. */
@@ -188,6 +196,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     private final RunOutput output;
     private final CommandRun run;
     private final CompletableFuture<Consumer<Exit>> listener = new CompletableFuture<>();
+    private boolean begun;
 
     Attempt(Launch launch) {
       output = outputs.create(launch);
@@ -195,11 +204,15 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     }
 
     Attempt begin() {
+      begun = true;
       runs.add(run);
       background.execute(
           () -> {
             Exit exit = execute(run, true);
             runs.remove(run);
+            if (run.endedWithin(BRIEF_NANOS)) {
+              briefEndAtNanos = System.nanoTime();
+            }
             // A report may write to the disk, so it never runs on the thread that says go.
             Executor reporter = listener.isDone() ? Runnable::run : background;
             var _ = listener.thenAcceptAsync(onExit -> report(exit, onExit), reporter);
@@ -212,6 +225,9 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       run.go(speed);
       outputs.begin(output);
       listener.complete(onExit);
+      if (!begun) {
+        var _ = begin();
+      }
       return run;
     }
 

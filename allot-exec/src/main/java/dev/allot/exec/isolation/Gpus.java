@@ -31,7 +31,10 @@ public final class Gpus {
    * other GPU to be kept from, or if the listing leaves any doubt which they are.
    */
   public static Set<Integer> minorsOf(String names) {
-    List<Gpu> all = names.isEmpty() ? List.of() : usable();
+    if (names.isEmpty()) {
+ return Set.of();
+}
+    List<Gpu> all = usable();
     Set<Integer> minors = new TreeSet<>();
     for (String name : Splitter.on(',').split(names)) {
       Gpu gpu = find(name, all);

@@ -15,7 +15,7 @@ public final class WeightScale {
     if (shares > mostShares) {
       excess.merge(task, shares / mostShares, Math::max);
     }
-    return shares / excess.values().stream().reduce(1.0, Math::max);
+    return excess.isEmpty() ? shares : shares / excess.values().stream().reduce(1.0, Math::max);
   }
 
   void release(CellGroups task) {

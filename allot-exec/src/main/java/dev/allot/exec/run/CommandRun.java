@@ -163,6 +163,12 @@ public final class CommandRun implements Runner.Run {
     return seen != null && seen.started() && !refusedByCell;
   }
 
+  /** Whether it ran, and for less than this. Only the thread that executed it may ask. */
+  public boolean endedWithin(long nanos) {
+    Supervision seen = supervision;
+    return seen != null && seen.started() && seen.lifeNanos() < nanos;
+  }
+
   /** Blocks until no process of the run is left. Throws if the peer, not the task, is at fault. */
   public Runner.Exit execute(Launcher launcher) throws IOException {
     try {

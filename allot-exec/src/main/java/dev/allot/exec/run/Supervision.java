@@ -83,6 +83,10 @@ final class Supervision {
     return terminated;
   }
 
+  long lifeNanos() {
+    return spawn.wholeLifeNanos();
+  }
+
   Cell cell() {
     return cell;
   }
@@ -131,7 +135,9 @@ final class Supervision {
       wishes.setAlarm(alarm);
       try {
         follow(stdout, stderr, alarm);
-        passOnSpills(List.of(stdout, stderr), alarm);
+        if (stdout.hasSpill() || stderr.hasSpill()) {
+ passOnSpills(List.of(stdout, stderr), alarm);
+}
       } finally {
         wishes.setAlarm(null);
         limits.end();
