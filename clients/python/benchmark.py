@@ -109,6 +109,14 @@ def time_commands(options: argparse.Namespace) -> None:
     rate("/bin/true on a new pool", run_all, expected, 1)
     rate("/bin/true after that", run_all, expected, 3)
 
+    def start_wait() -> float:
+        time.sleep(0.02)
+        sent = time.time()
+        task = pool.submit([TaskRequest(LANE, ["/bin/date", "+%s.%N"])])[0]
+        return float(output_of(pool, task.id)) - sent
+
+    report("start wait on an idle pool", [start_wait() for _ in range(200)])
+
 
 def time_client(options: argparse.Namespace) -> None:
     pool, job = Client(), uuid.uuid4().hex
@@ -145,6 +153,11 @@ def time_cli(options: argparse.Namespace) -> None:
     check([output_of(pool, each) for each in ids], ["hi\n"] * 7)
     latency("submit --wait", lambda: allot(*submit, "--wait", "--", "echo", "hi"), "hi\n", 7)
     latency("status", lambda: "slots" in allot("status"), True, 5)
+    sbatch = "slurm", "sbatch", "--parsable", "--hold", "-A", LANE, "-o/dev/null", "--wrap=true"
+    jobs: list[str] = []
+    latency("sbatch", lambda: jobs.append(allot(*sbatch).strip()), None, 7)
+    latency("squeue", lambda: set(allot("slurm", "squeue", "-ho%i").split()), set(jobs), 7)
+    allot("slurm", "scancel", *jobs)
 
     source = f"seq 1000000000 | head -c {options.output_mib}M"
 

@@ -35,7 +35,7 @@ public final class Program {
     command.addAll(
         options.detached() ? List.of("setsid") : List.of("setpriv", "--pdeathsig", "KILL"));
     command.addAll(
-        javaCommand(flags, requireNonNullElse(options.mainClass(), MAIN_CLASS), arguments));
+        javaCommand(flags, wholeClassPath(), requireNonNullElse(options.mainClass(), MAIN_CLASS), arguments));
     var builder =
         new ProcessBuilder(command)
             .redirectInput(Path.of("/dev/null").toFile())
@@ -46,7 +46,7 @@ public final class Program {
 
   /** Runs a short command to its end, and returns its standard output. */
   static String run(List<String> arguments) {
-    return outputOf(javaCommand(flagsOf("command"), MAIN_CLASS, arguments));
+    return outputOf(javaCommand(flagsOf("command"), commandsJar() + ":" + wholeClassPath(), MAIN_CLASS, arguments));
   }
 
   /**
@@ -59,7 +59,7 @@ public final class Program {
       Map<String, String> variables) {
     var flags = new ArrayList<>(flagsOf("command"));
     flags.addAll(moreFlags);
-    var builder = new ProcessBuilder(javaCommand(flags, main.getName(), arguments));
+    var builder = new ProcessBuilder(javaCommand(flags, commandsJar(), main.getName(), arguments));
     builder.environment().clear();
     builder.environment().putAll(variables);
     builder.environment().put("LC_ALL", "C.UTF-8");
@@ -109,16 +109,25 @@ public final class Program {
         : Files.readAllLines(file).stream().filter(line -> line.startsWith("-")).toList();
   }
 
+  /** A cache serves only a class path that begins as it did in training. */
+  private static String wholeClassPath() {
+    return System.getProperty("java.class.path").replace(commandsJar() + ":", "");
+  }
+
+  private static String commandsJar() {
+    return home() + "/lib/commands.jar";
+  }
+
   private static Path home() {
     return Path.of(requireNonNull(System.getProperty("allot.home"), "allot.home is not set"));
   }
 
   private static List<String> javaCommand(
-      List<String> flags, String mainClass, List<String> arguments) {
+      List<String> flags, String classPath, String mainClass, List<String> arguments) {
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(flags);
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
+    command.addAll(List.of("-cp", classPath, mainClass));
     command.addAll(arguments);
     return command;
   }

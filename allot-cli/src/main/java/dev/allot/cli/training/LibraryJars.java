@@ -1,4 +1,11 @@
 package dev.allot.cli.training;
+import com.google.common.base.Splitter;
+import java.util.stream.Collectors;
+import java.io.OutputStream;
+import java.io.ByteArrayInputStream;
+import java.util.jar.Attributes;
+import java.util.jar.Manifest;
+import java.util.jar.JarFile;
 
 import com.google.common.collect.ImmutableList;
 import java.io.IOException;
@@ -28,6 +35,8 @@ final class LibraryJars {
                           ? ClassFileVersion.of(ClassFile.JAVA_8_VERSION, 0)
                           : element));
 
+  private static final String OF_COMMANDS = "(allot|failureaccess|guava|jackson|picocli|snakeyaml)-.*";
+
   private interface Edit {
     void apply(FileSystem jar) throws IOException;
   }
@@ -40,6 +49,24 @@ final class LibraryJars {
     edit(folder, "picocli-*.jar", LibraryJars::addStackMaps);
     edit(folder, "bc*-jdk18on-*.jar", LibraryJars::removeSignature);
     edit(folder, "rocksdbjni-*.jar", LibraryJars::removeNativeLibraries);
+    Files.copy(folder.resolve("allot.jar"), folder.resolve("commands.jar"));
+    edit(folder, "commands.jar", LibraryJars::dropPeersLibraries);
+  }
+
+  /** The JDK opens every jar on the class path to look for services, and most are a peer's. */
+  private static void dropPeersLibraries(FileSystem jar) throws IOException {
+    Path file = jar.getPath(JarFile.MANIFEST_NAME);
+    var manifest = new Manifest(new ByteArrayInputStream(Files.readAllBytes(file)));
+    Attributes main = manifest.getMainAttributes();
+    main.put(
+        Attributes.Name.CLASS_PATH,
+        Splitter.on(' ')
+            .splitToStream(main.getValue(Attributes.Name.CLASS_PATH))
+            .filter(name -> name.matches(OF_COMMANDS))
+            .collect(Collectors.joining(" ")));
+    try (OutputStream out = Files.newOutputStream(file)) {
+      manifest.write(out);
+    }
   }
 
   private static void edit(Path folder, String glob, Edit edit) throws IOException {
