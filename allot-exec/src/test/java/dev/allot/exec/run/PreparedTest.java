@@ -61,6 +61,19 @@ class PreparedTest extends RunnerCase {
   }
 
   @Test
+  void inAFloodOfBriefCommandsAGoStillRunsItAndADiscardNever() {
+    for (int slot = 0; slot < slots(); slot++) {
+      var _ = peer.start(shell("a", "sleep 300"));
+    }
+    for (int round = 0; round < 40; round++) {
+      assertEnded(peer.run(shell("a", ":")), 0, "");
+      prepareMarking().discard();
+      assertEnded(go(prepare(shell("a", "echo $1", round))).exit().join(), 0, round + "\n");
+    }
+    assertThat(marks).isEmptyDirectory();
+  }
+
+  @Test
   void aGoAtAnyMomentRunsItOnceAndADiscardNever() throws InterruptedException {
     for (int micros = 0; micros < 4000; micros += 100) {
       Runner.Prepared discarded = prepareMarking();
