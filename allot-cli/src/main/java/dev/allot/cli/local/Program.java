@@ -35,7 +35,11 @@ public final class Program {
     command.addAll(
         options.detached() ? List.of("setsid") : List.of("setpriv", "--pdeathsig", "KILL"));
     command.addAll(
-        javaCommand(flags, wholeClassPath(), requireNonNullElse(options.mainClass(), MAIN_CLASS), arguments));
+        javaCommand(
+            flags,
+            wholeClassPath(),
+            requireNonNullElse(options.mainClass(), MAIN_CLASS),
+            arguments));
     var builder =
         new ProcessBuilder(command)
             .redirectInput(Path.of("/dev/null").toFile())
@@ -46,7 +50,9 @@ public final class Program {
 
   /** Runs a short command to its end, and returns its standard output. */
   static String run(List<String> arguments) {
-    return outputOf(javaCommand(flagsOf("command"), commandsJar() + ":" + wholeClassPath(), MAIN_CLASS, arguments));
+    return outputOf(
+        javaCommand(
+            flagsOf("command"), commandsJar() + ":" + wholeClassPath(), MAIN_CLASS, arguments));
   }
 
   /**

@@ -1,14 +1,10 @@
 package dev.allot.cli.training;
-import com.google.common.base.Splitter;
-import java.util.stream.Collectors;
-import java.io.OutputStream;
-import java.io.ByteArrayInputStream;
-import java.util.jar.Attributes;
-import java.util.jar.Manifest;
-import java.util.jar.JarFile;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassFileVersion;
 import java.lang.classfile.ClassModel;
@@ -20,6 +16,10 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.jar.Attributes;
+import java.util.jar.JarFile;
+import java.util.jar.Manifest;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Repacks the libraries whose packing costs time or space. Their code stays the same. */
@@ -35,7 +35,8 @@ final class LibraryJars {
                           ? ClassFileVersion.of(ClassFile.JAVA_8_VERSION, 0)
                           : element));
 
-  private static final String OF_COMMANDS = "(allot|failureaccess|guava|jackson|picocli|snakeyaml)-.*";
+  private static final String OF_COMMANDS =
+      "(allot|failureaccess|guava|jackson|picocli|snakeyaml)-.*";
 
   private interface Edit {
     void apply(FileSystem jar) throws IOException;

@@ -32,8 +32,8 @@ public final class Gpus {
    */
   public static Set<Integer> minorsOf(String names) {
     if (names.isEmpty()) {
- return Set.of();
-}
+      return Set.of();
+    }
     List<Gpu> all = usable();
     Set<Integer> minors = new TreeSet<>();
     for (String name : Splitter.on(',').split(names)) {

@@ -136,8 +136,8 @@ final class Supervision {
       try {
         follow(stdout, stderr, alarm);
         if (stdout.hasSpill() || stderr.hasSpill()) {
- passOnSpills(List.of(stdout, stderr), alarm);
-}
+          passOnSpills(List.of(stdout, stderr), alarm);
+        }
       } finally {
         wishes.setAlarm(null);
         limits.end();
