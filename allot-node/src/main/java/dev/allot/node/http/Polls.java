@@ -27,9 +27,8 @@ final class Polls {
   /** Someone who asks a few times in a row is no crowd. */
   private static final long BURST_NANOS = 20 * LONGEST_REST_NANOS;
 
-  /** A call is charged only as it ends, so a crowd must not start many meanwhile. */
-  private static final int MOST_IN_PROGRESS = 4;
-
+  private static final long NANOS_PER_ITEM = 20_000;
+  private static final int MOST_ITEMS_COUNTED = 1_000;
   private static final int QUESTIONS_REMEMBERED = 4096;
 
   /** One request. */
@@ -65,17 +64,13 @@ final class Polls {
   private final class Question {
     private List<Asker> waiting = new ArrayList<>();
     private long restedAtNanos = nowNanos();
-    private int inProgress;
     private @Nullable Future<?> alarm;
 
     void goOn() {
       if (waiting.isEmpty()) {
         return;
       }
-      long restNanos =
-          inProgress < MOST_IN_PROGRESS
-              ? restedAtNanos - BURST_NANOS - nowNanos()
-              : LONGEST_REST_NANOS;
+      long restNanos = restedAtNanos - BURST_NANOS - nowNanos();
       if (restNanos <= 0) {
         call();
       } else if (alarm == null) {
@@ -90,26 +85,30 @@ final class Polls {
       }
       List<Asker> askers = waiting;
       waiting = new ArrayList<>();
-      inProgress++;
       long beganNanos = nowNanos();
+      // It pays the most in advance, or a crowd could start many calls before the first one ends.
+      restedAtNanos = beganNanos + Math.max(0, restedAtNanos - beganNanos) + LONGEST_REST_NANOS;
       askers
           .getFirst()
           .call(
               () -> askers.stream().allMatch(Asker::hungUp),
               response -> {
-                inProgress--;
-                charge(nowNanos() - beganNanos);
-                ApiResponse shared = response.encodedOnce();
-                askers.forEach(asker -> asker.answer(shared));
-                goOn();
-              });
-    }
+                long restNanos = REST_PER_WORK * (nowNanos() - beganNanos);
+restedAtNanos -= Math.max(0, LONGEST_REST_NANOS - restNanos);
+                share(response.encodedOnce(), askers);
+goOn();
+});
+}
 
-    private void charge(long tookNanos) {
-      long owedNanos =
-          Math.max(0, restedAtNanos - nowNanos())
-              + Math.min(LONGEST_REST_NANOS, REST_PER_WORK * tookNanos);
-      restedAtNanos = nowNanos() + Math.min(owedNanos, BURST_NANOS + LONGEST_REST_NANOS);
-    }
+/** Copies of a long answer are spaced out, as submissions wait while this thread writes one. */
+private void share(ApiResponse response, List<Asker> askers) {
+  long gapNanos = NANOS_PER_ITEM * Math.min(response.items(), MOST_ITEMS_COUNTED);
+  askers.getFirst().answer(response);
+  for (int place = 1; place < askers.size(); place++) {
+    Asker asker = askers.get(place);
+    var _ = thread.schedule(() -> asker.answer(response), place * gapNanos, NANOSECONDS);
+    restedAtNanos += gapNanos;
+  }
+}
   }
 }

@@ -139,7 +139,7 @@ final class CannedPool implements PoolApi {
   @Override
   public void task(String id, long waitMs, Reply<Task> reply) {
     asked.add(id + " " + waitMs);
-    switch (id) {
+    switch (id.startsWith("slow") ? "slow" : id) {
       case "missing" -> reply.fail(new ApiError(ApiError.Code.NOT_FOUND, "no such task"));
       case "slow" -> held.add(reply);
       default -> reply.ok(TASK);

@@ -97,7 +97,7 @@ class HttpLimitsTest {
   @Test
   void aTokensCallsPastTheFirst64WaitTheirTurn() throws Exception {
     for (int i = 0; i < 65; i++) {
-      open(head("GET /v1/tasks/slow", ADMIN, 0));
+      open(head("GET /v1/tasks/slow" + i, ADMIN, 0));
     }
     List<Reply<Task>> held = new ArrayList<>();
     while (held.size() < 64) {

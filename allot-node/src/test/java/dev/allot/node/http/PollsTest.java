@@ -22,6 +22,7 @@ class PollsTest {
   private final List<Client> clients = new ArrayList<>();
   private int nowMs;
   private int calls;
+  private int items = 1;
 
   /** The answer to its call says whose question that was, and when it was read. */
   private final class Client implements Polls.Asker {
@@ -44,7 +45,7 @@ class PollsTest {
     public void call(BooleanSupplier allHungUp, Consumer<ApiResponse> onAnswer) {
       calls++;
       ApiResponse read =
-          ApiResponse.json(allHungUp.getAsBoolean() ? "dropped" : question + " at " + nowMs);
+          ApiResponse.json(200, allHungUp.getAsBoolean() ? "dropped" : question + " at " + nowMs, items);
       var _ = channel.eventLoop().schedule(() -> onAnswer.accept(read), CALL_MS, MILLISECONDS);
     }
 
@@ -98,6 +99,19 @@ class PollsTest {
 
     clients.forEach(Client::assertHasOwnFreshAnswer);
     assertThat(clients).allMatch(client -> client.waitedMs == CALL_MS);
+  }
+
+  @Test
+  void copiesOfALongAnswerAreSpacedOut() {
+    items = 1_000;
+    for (int client = 0; client < 200; client++) {
+      ask("ann", "/jobs");
+    }
+    passMs(1_000);
+    assertThat(clients).filteredOn(client -> client.answers.isEmpty()).hasSizeBetween(125, 150);
+
+    passMs(3_000);
+    clients.forEach(Client::assertHasOwnFreshAnswer);
   }
 
   @Test
