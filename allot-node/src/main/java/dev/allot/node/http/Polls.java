@@ -94,21 +94,21 @@ final class Polls {
               () -> askers.stream().allMatch(Asker::hungUp),
               response -> {
                 long restNanos = REST_PER_WORK * (nowNanos() - beganNanos);
-restedAtNanos -= Math.max(0, LONGEST_REST_NANOS - restNanos);
+                restedAtNanos -= Math.max(0, LONGEST_REST_NANOS - restNanos);
                 share(response.encodedOnce(), askers);
-goOn();
-});
-}
+                goOn();
+              });
+    }
 
-/** Copies of a long answer are spaced out, as submissions wait while this thread writes one. */
-private void share(ApiResponse response, List<Asker> askers) {
-  long gapNanos = NANOS_PER_ITEM * Math.min(response.items(), MOST_ITEMS_COUNTED);
-  askers.getFirst().answer(response);
-  for (int place = 1; place < askers.size(); place++) {
-    Asker asker = askers.get(place);
-    var _ = thread.schedule(() -> asker.answer(response), place * gapNanos, NANOSECONDS);
-    restedAtNanos += gapNanos;
-  }
-}
+    /** Copies of a long answer are spaced out, as submissions wait while this thread writes one. */
+    private void share(ApiResponse response, List<Asker> askers) {
+      long gapNanos = NANOS_PER_ITEM * Math.min(response.items(), MOST_ITEMS_COUNTED);
+      askers.getFirst().answer(response);
+      for (int place = 1; place < askers.size(); place++) {
+        Asker asker = askers.get(place);
+        var _ = thread.schedule(() -> asker.answer(response), place * gapNanos, NANOSECONDS);
+        restedAtNanos += gapNanos;
+      }
+    }
   }
 }

@@ -45,7 +45,8 @@ class PollsTest {
     public void call(BooleanSupplier allHungUp, Consumer<ApiResponse> onAnswer) {
       calls++;
       ApiResponse read =
-          ApiResponse.json(200, allHungUp.getAsBoolean() ? "dropped" : question + " at " + nowMs, items);
+          ApiResponse.json(
+              200, allHungUp.getAsBoolean() ? "dropped" : question + " at " + nowMs, items);
       var _ = channel.eventLoop().schedule(() -> onAnswer.accept(read), CALL_MS, MILLISECONDS);
     }
 
