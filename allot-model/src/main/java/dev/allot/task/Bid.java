@@ -5,6 +5,7 @@ package dev.allot.task;
  *
  * @param deadlineMs the virtual deadline of the next task. The earliest goes first.
  * @param gatheringMs for how long it has had reservations without a break
+ * @param starved the part of its due that its lane has lately gone without
  * @param width the fewest slots that each task takes
  * @param slots those that it would take at about this deadline
  * @param firm the tasks will not be slowed
@@ -15,8 +16,7 @@ public record Bid(
     int lane,
     Shape shape,
     float deadlineMs,
-    float gatheringMs,
-    int width,
+    float gatheringMs, float starved, int width,
     int slots,
     boolean firm,
     boolean blocked,
@@ -35,7 +35,7 @@ public record Bid(
 
   /** For a task that a shard starts within its budget. */
   public static Bid unasked(int lane, Shape shape, boolean firm, long usualMs) {
-    return new Bid(lane, shape, 0, 0, 1, 1, firm, false, usualMs);
+    return new Bid(lane, shape, 0, 0, 0, 1, 1, firm, false, usualMs);
   }
 
   /**
@@ -43,10 +43,11 @@ public record Bid(
    * that freely, it would never clear.
    */
   public boolean overrules(Bid other) {
-    return lane != other.lane
+    if (other.standsBy()) { return lane != other.lane && owed() && starved > 0.25; }
+ return lane != other.lane
         && deadlineMs < other.deadlineMs
         && (width > other.width
-            || (modest() ? !other.overdue() : deadlineMs < other.deadlineMs - CLEARLY_MS));
+            || (modest() ? !other.overdue() : deadlineMs < other.deadlineMs - CLEARLY_MS && starved > other.starved + X.v("ov", -9)));
   }
 
   /** Whether it has gathered room for so long that others must stop passing it. */
@@ -54,9 +55,14 @@ public record Bid(
     return gatheringMs > PATIENT_MS;
   }
 
+  /** Whether it keeps room for a task that has yet to come. */
+  public boolean standsBy() {
+    return slots == 0;
+  }
+
   /** The same, once a peer has had no room for it. */
   public Bid turnedAway() {
-    return new Bid(lane, shape, deadlineMs, gatheringMs, width, slots, firm, true, usualMs);
+    return new Bid(lane, shape, deadlineMs, gatheringMs, starved, width, slots, firm, true, usualMs);
   }
 
   /** Whether its tasks will surely be out of the way soon. */

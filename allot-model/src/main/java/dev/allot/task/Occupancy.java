@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param idleSlots those that no task is given now
  * @param slowable the tasks that could be slowed, by lane
+ * @param crowding the weight that a further task would need, to run at full speed
  * @param reserved null unless it keeps what comes free for a wide task
  */
-public record Occupancy(float idleSlots, List<Tenancy> slowable, @Nullable Reserved reserved) {
+public record Occupancy(float idleSlots, List<Tenancy> slowable, float crowding, @Nullable Reserved reserved) {
   /**
    * One lane's tasks that could be slowed.
    *
@@ -42,7 +43,7 @@ public record Occupancy(float idleSlots, List<Tenancy> slowable, @Nullable Reser
           !other.firm() || (other.width() <= spareSlots && other.shape().devices().isEmpty());
       long lengthMs = other.usualMs();
       return isFor(other)
-          || (leavesSlots && limitMb <= spareMb && other.owed() && clearsInMs != 0)
+          || (leavesSlots && limitMb <= spareMb && (bid.standsBy() || ((X.on("bf") || other.owed()) && clearsInMs != 0)))
           || (backfills && lengthMs > 0 && lengthMs < BACKFILLS_MS && 2 * lengthMs < clearsInMs);
     }
 
@@ -60,8 +61,7 @@ public record Occupancy(float idleSlots, List<Tenancy> slowable, @Nullable Reser
   public Occupancy less(int slots, long memoryMb) {
     return new Occupancy(
         Math.max(0, idleSlots - slots),
-        slowable,
-        reserved == null
+        slowable, crowding, reserved == null
             ? null
             : new Reserved(
                 reserved.bid,

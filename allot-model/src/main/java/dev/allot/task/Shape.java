@@ -120,6 +120,12 @@ public record Shape(
     return Math.clamp(Math.ceilDiv(memoryMb, eachMb), slots, peer.slots());
   }
 
+  /** Whether no second such task would fit on the peer. */
+  public boolean takesMostOf(Member peer) {
+    return 2 * slotsOn(peer) > peer.slots()
+        || devices.entrySet().stream().anyMatch(need -> 2 * need.getValue() > peer.devices().getOrDefault(need.getKey(), 0));
+  }
+
   public long limitMb(long peerMemoryMb, int peerSlots) {
     return memoryMb > 0
         ? memoryMb

@@ -1,5 +1,6 @@
 package dev.allot.worker;
 
+import dev.allot.task.X;
 import com.google.common.base.Functions;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
@@ -48,8 +49,8 @@ final class Banker {
   }
 
   /** Whether it fits, if the {@code squeezable} tasks count only for what they hold. */
-  boolean fits(Tenant newcomer, Predicate<Tenant> squeezable) {
-    return hasRoom(newcomer.limitMb(), squeezable)
+  boolean fits(Tenant newcomer, long neededMb, Predicate<Tenant> squeezable) {
+    return hasRoom(neededMb, squeezable)
         || (newcomer.pausable() && nothingHeld(squeezable));
   }
 
@@ -183,6 +184,13 @@ final class Banker {
 
     void favourLenders() {
       int count = order.size();
+      if (X.on("bank")) {
+      for (int i = 0; i < count; i++) {
+        raise(i, Math.min(headroomMb(i), squeezedMb(order.get(i)) - ceilingsMb[i]));
+      }
+      for (int i = 0; i < count && precedence(order.get(i)).compareTo(Precedence.NEW) <= 0; i++) {
+        raise(i, spareMb);
+      }}
       for (int i = 0; i < count; i++) {
         raise(i, headroomMb(i));
       }

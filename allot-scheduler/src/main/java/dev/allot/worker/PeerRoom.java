@@ -1,5 +1,6 @@
 package dev.allot.worker;
 
+import dev.allot.task.X;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Loop;
@@ -58,7 +59,9 @@ final class PeerRoom {
 
   private static final double ROUNDING = 1e-6;
 
-  private final Loop loop;
+  final MemoryPeaks peaks;
+
+ private final Loop loop;
   private final int slots;
   private final LongSupplier memoryMb;
   private final Banker banker;
@@ -105,7 +108,8 @@ final class PeerRoom {
     this.memoryMb = memoryMb;
     this.devices = devices;
     banker = new Banker(memoryMb);
-    growth = new MemoryGrowth(loop);
+    peaks = new MemoryPeaks(loop);
+ growth = new MemoryGrowth(loop);
     clearing = new Clearing(loop);
     starvation = new Starvation(slots);
   }
@@ -126,11 +130,19 @@ final class PeerRoom {
         round,
         obstacle,
         freeSlots() - promised,
-        obstacle == null ? 0 : forecast(task).riskedMs(),
+        obstacle == null ? 0 : forecast(task).riskedMs() + inVainMs(task),
         occupancy(true).less(promised, 0),
         obstacle != null && task.bid().blocked() && !clearedFrom(task.lane())
             ? clearance(task)
             : null);
+  }
+
+  private long reservedAtMs;
+  private long inVainMs(Prospect task) {
+    Prospect before = awaited();
+    boolean refilled = X.on("vain") && before != null && before.alike(task) && forecast(task).clearsInMs() > 0 && RoomForecast.of(
+      tasks.stream().filter(each -> each.alike(task) || (latecomers.contains(each) && !Bid.brief(each.standing().usualMs()))).toList(), task, slots, memoryMb.getAsLong(), task.devices(), each -> countedMb(each, task)).clearsInMs() > 0;
+    return refilled ? 4 * (loop.nowMs() - reservedAtMs) : 0;
   }
 
   private @Nullable Clearance clearance(Prospect task) {
@@ -161,7 +173,7 @@ final class PeerRoom {
     }
     if (before == null || before.lane() == task.lane() || task.bid().overrules(before.bid())) {
       if (before == null) {
-        latecomers.clear();
+        latecomers.clear(); reservedAtMs = loop.nowMs();
         misjudged = false;
       }
       awaited = task;
@@ -335,9 +347,25 @@ final class PeerRoom {
     }
     // Lanes that are due part of a slot could otherwise use up all the room for lenders.
     boolean crowds = task.borrows() && freeSlots() < 0 && !banker.halfFree();
-    return !crowds && banker.fits(task, other -> yieldsMemory(other, task))
+    return !crowds && banker.fits(task, neededMb(task), other -> yieldsMemory(other, task))
         ? null
         : Obstacle.MEMORY;
+  }
+
+  /**
+   * A task that may be slowed lends the memory that it does not use. If it will probably do so, it
+   * needs room only for the rest, and for any other task to reach its limit.
+   */
+  private long neededMb(Tenant task) {
+    long expectedMb = task.firm() ? task.limitMb() : peaks.expectedMb(task);
+    if (expectedMb == task.limitMb()) {
+      return expectedMb;
+    }
+    long growthMb = 0;
+    for (Tenant other : tasks) {
+      growthMb = Math.max(growthMb, other.limitMb() - countedMb(other, task));
+    }
+    return Math.min(task.limitMb(), expectedMb + growthMb);
   }
 
   private boolean stopsOthers(Tenant task) {
@@ -426,7 +454,7 @@ final class PeerRoom {
 
   private Occupancy occupancy(boolean withTenants) {
     if (!withTenants) {
-      return new Occupancy(Math.max(0, freeSlots()), List.of(), reserved());
+      return new Occupancy(Math.max(0, freeSlots()), List.of(), 0, reserved());
     }
     double idle = slots;
     long spareMb = memoryMb.getAsLong();
@@ -442,11 +470,13 @@ final class PeerRoom {
     for (List<Tenant> ofLane : byLane.values()) {
       slowable.add(tenancy(ofLane, spareMb));
     }
-    return new Occupancy((float) Math.max(0, idle), slowable, reserved());
+    List<Tenant> running = tasks.stream().filter(task -> !task.firm() && !task.paused()).toList();
+    float crowding = Speeds.weightForFullSpeed(running, Math.max(Standing.FLOOR, unfirmSlots() - 1));
+    return new Occupancy((float) Math.max(0, idle), slowable, crowding, reserved());
   }
 
-  /** The successor of each of the widest will need its whole limit. */
-  private static Occupancy.Tenancy tenancy(List<Tenant> ofLane, long peersSpareMb) {
+  /** The successor of each of the widest will need more than that holds now. */
+  private Occupancy.Tenancy tenancy(List<Tenant> ofLane, long peersSpareMb) {
     int widest = ofLane.stream().mapToInt(Tenant::slots).max().orElseThrow();
     double given = 0;
     int held = 0;
@@ -454,7 +484,7 @@ final class PeerRoom {
     for (Tenant task : ofLane) {
       given += task.givenSlots();
       held += task.slots();
-      spareMb -= task.slots() == widest ? task.limitMb() - leastMb(task) : 0;
+      spareMb -= task.slots() == widest ? peaks.expectedMb(task) - leastMb(task) : 0;
     }
     return new Occupancy.Tenancy(ofLane.getFirst().lane(), (float) given, held, widest, spareMb);
   }

@@ -1,6 +1,8 @@
 package dev.allot.worker;
 
 import dev.allot.task.Standing;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -54,6 +56,26 @@ final class Speeds {
     }
     fill(speeds, slots, weights, floors, low);
     return speeds;
+  }
+
+  /** The least weight that gives full speed if the tasks share this room, leaving floors aside. */
+  static float weightForFullSpeed(List<? extends Tenant> tasks, double room) {
+    List<Tenant> heaviestFirst = new ArrayList<>(tasks);
+    heaviestFirst.sort(Comparator.comparingDouble(task -> -task.standing().weight()));
+    double weights = 0;
+    for (Tenant task : tasks) {
+      weights += task.slots() * (double) task.standing().weight();
+    }
+    double left = room;
+    for (Tenant task : heaviestFirst) {
+      double weight = task.standing().weight();
+      if (weight * left <= weights) {
+        return (float) (weights / left);
+      }
+      weights -= task.slots() * weight;
+      left -= task.slots();
+    }
+    return 0;
   }
 
   /** Its lane is far behind, and may have no other peer to go to. */

@@ -1,5 +1,6 @@
 package dev.allot.worker;
 
+import dev.allot.task.X;
 import dev.allot.env.Context;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
@@ -439,6 +440,9 @@ public final class Worker {
   }
 
   private void ended(Execution execution, Outcome outcome) {
+    if (X.on("peak") && outcome.kind() == Outcome.Kind.RAN && outcome.exitCode() == 0) {
+      room.peaks.ended(execution, Math.max(outcome.peakMemoryMb(), execution.heldMb()));
+    }
     room.remove(execution);
     ShardLink link = links.to(execution.shard);
     if (TaskRun.PEER_STOPPED.equals(outcome.reason())) {

@@ -62,6 +62,11 @@ final class CapFamily {
     return room;
   }
 
+  /** Those of the claimed slots that brief tasks will soon give back for such a task. */
+  long backfilled(ShapeQueue waiting) {
+    return contenders.stream().mapToLong(each -> each.order.tally.briefSlots(queue -> queue != waiting)).sum();
+  }
+
   /** Whether a cap below the highest would stop such a task, whatever that one leaves. */
   boolean stoppedBelow(int lane, int width) {
     return pool.tree().capsOn(lane).stream()
@@ -79,7 +84,7 @@ final class CapFamily {
       long left = left(capped) - order.keptInCaps(deadlineMs, queue);
       for (Decider each : contenders) {
         if (left > 0 && each.order != order && under(each.order, capped)) {
-          left -= each.order.keptInCaps(deadlineMs, null);
+          left -= each.order.keptInCaps(deadlineMs, queue);
         }
       }
       room = Math.min(room, left);

@@ -92,7 +92,8 @@ final class Decider {
     starts.tick(
         tally, pool.shareOfStarts(lane), pool.of(lane).startsPerMs(), nowMs, nowMs - tickedAtMs);
     dueOfClosedMs += account.modest ? 0 : pool.dueOfClosed(lane) * (nowMs - tickedAtMs);
-    tickedAtMs = nowMs;
+    for (ShapeQueue queue : tally.queues) { queue.standby.tick(queue, nowMs - tickedAtMs, nowMs); }
+ tickedAtMs = nowMs;
     tally.queues.forEach(
         queue ->
             queue.search.tick(
@@ -117,15 +118,17 @@ final class Decider {
           PRICES_AWAITED_MS, quotes -> prices(queue).bestStops(quotes), loop.nowMs())) {
         usePrices(queue, queue.search.end());
       }
-      if (queue.search.reserves()
-          && order.presses(queue)
-          && loop.nowMs() - queue.search.renewedAtMs > RESERVATION_RENEWED_MS) {
-        reserve(queue, queue.search.reserved.stream().limit(order.peersWanted(queue)).toList());
-      }
-      if (!order.presses(queue)) {
+      boolean seeks = order.presses(queue) || order.lendsLimits(queue);
+      if (!seeks) {
         queue.search.reset();
-        reserve(queue, List.of());
-      } else if (queue.search.mayAsk(queue.fit) && loop.nowMs() >= askAgainAtMs) {
+      }
+      if (queue.search.reserves()) {
+        long wanted = Math.max(seeks ? order.peersWanted(queue) : 0, order.standby(queue));
+        if ((!seeks && wanted == 0) || loop.nowMs() - queue.search.renewedAtMs > RESERVATION_RENEWED_MS) {
+          reserve(queue, queue.search.reserved.stream().limit(wanted).toList());
+        }
+      }
+      if (seeks && queue.search.mayAsk(queue.fit) && loop.nowMs() >= askAgainAtMs) {
         askPrices(queue);
       }
       searches += queue.search.hopeful() ? 1 : 0;
@@ -192,6 +195,11 @@ final class Decider {
         return offer.less(queue.shape, worker);
       }
     }
+    for (ShapeQueue queue : tally.queues) {
+      if (queue.tasks == 0 && queue.shape.fits(worker) && queue.shape.slotsOn(worker) == terms.keptSlots() && (rival == null || rival.bid().lane() == lane || !rival.bid().modest()) && order.standby(queue) > 0) {
+        return reserveFreed(queue, offer);
+      }
+    }
     return offer;
   }
 
@@ -244,21 +252,24 @@ final class Decider {
 
   private void usePrices(ShapeQueue queue, List<RoomSearch.Quote> quotes) {
 
+    if (order.lendsLimits(queue)) {
+      RoomSearch.Quote ready = prices(queue).best(quotes);
+      if (ready == null) {
+        gather(queue, quotes);
+      } else {
+        // With no obstacle on a peer, it lets no more tasks pass.
+        queue.search.reset();
+        reserve(queue, List.of(ready.peer().id()));
+      }
+    }
     double least = Double.NEGATIVE_INFINITY;
     while (order.presses(queue)) {
       quotes.removeIf(quote -> avoids(queue, quote.peer().id()));
-      quotes.removeIf(quote -> queue.shape.slotsOn(quote.peer()) > order.roomInCaps(queue));
+      quotes.removeIf(quote -> queue.shape.slotsOn(quote.peer()) > order.roomInLimits(queue));
       Prices prices = prices(queue);
       RoomSearch.Quote best = prices.best(quotes);
       if (best == null && least == Double.NEGATIVE_INFINITY) {
-        boolean lastRound = queue.search.exhausted(queue.fit);
-        queue.search.failed(quotes, commonObstacle(queue, quotes), loop.nowMs());
-        if (lastRound) {
-          List<RoomSearch.Quote> inVain = queue.search.inVain();
-          List<PeerId> gathering =
-              queue.wide() ? prices.toReserve(inVain, order.peersWanted(queue)) : List.of();
-          reserve(queue, evictor.makeRoom(queue, prices, inVain, gathering));
-        }
+        gather(queue, quotes);
       }
       // The next round may find more of the better kind.
       if (best == null || prices.worth(best) < least) {
@@ -275,6 +286,19 @@ final class Decider {
         peer.decideAgain(this, CLAIM_ARRIVES_MS);
       }
       grant(queue, best.peer(), Offer.NONE, prices.urgency(best), -1);
+    }
+  }
+
+  /** None of these peers has room. Once it has asked enough of them, it has some make room. */
+  private void gather(ShapeQueue queue, List<RoomSearch.Quote> quotes) {
+    Prices prices = prices(queue);
+    boolean lastRound = queue.search.exhausted(queue.fit);
+    queue.search.failed(quotes, commonObstacle(queue, quotes), loop.nowMs());
+    if (lastRound) {
+      List<RoomSearch.Quote> inVain = queue.search.inVain();
+      long wanted = Math.max(order.peersWanted(queue), order.standby(queue));
+      List<PeerId> gathering = queue.wide() ? prices.toReserve(inVain, wanted) : List.of();
+      reserve(queue, evictor.makeRoom(queue, prices, inVain, gathering));
     }
   }
 

@@ -98,7 +98,7 @@ final class EvictionPlan {
       }
     }
     int free = with(step.runs).slots();
-    var after = new Occupancy(Math.max(idle, free), left, null);
+    var after = new Occupancy(Math.max(idle, free), left, now.crowding(), null);
     return new RoomSearch.Quote(
         peer, new OwnerMessage.Price(price.lane(), price.round(), null, free, 0, after, null));
   }

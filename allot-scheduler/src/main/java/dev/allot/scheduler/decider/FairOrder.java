@@ -1,5 +1,6 @@
 package dev.allot.scheduler.decider;
 
+import dev.allot.task.X;
 import dev.allot.env.Loop;
 import dev.allot.scheduler.LaneSettings;
 import dev.allot.scheduler.Scarcity;
@@ -187,7 +188,7 @@ final class FairOrder {
     boolean holdsFast =
         tally.queues.stream().anyMatch(queue -> !queue.slowable && queue.claimed > 0)
             || tally.parts.values().stream().anyMatch(part -> part.report.inTheWay());
-    debt.tick(account, tally.served, holdsFast && pool.othersHeldUp(lane), loop.nowMs());
+    debt.tick(account, tally.served, holdsFast && pool.othersHeldUp(lane) && !(X.on("nb") && account.latelyShort > 0), loop.nowMs());
   }
 
   /** Those of the shapes that could start, in the order of their turns. */
@@ -206,15 +207,15 @@ final class FairOrder {
   }
 
   /** The slots under caps that its owed tasks, of an earlier deadline than this, must be left. */
-  long keptInCaps(float deadlineMs, @Nullable ShapeQueue asker) {
+  long keptInCaps(float deadlineMs, ShapeQueue asker) {
+ boolean own = tally.queues.contains(asker);
     long kept = 0;
     long room = caps().room(lane);
     for (ShapeQueue queue : tally.queues) {
       if (queue == asker) {
         break;
       }
-      if (queue.tasks > 0 && withinPinnedLimit(queue) && !barred(queue) && owed(queue)) {
-        if (asker == null && deadlineInCapsMs(queue) >= deadlineMs) {
+      if (queue.tasks > 0 && !asker.mayPass(queue) && withinPinnedLimit(queue) && !barred(queue) && owed(queue)) { if (!own && deadlineInCapsMs(queue) >= deadlineMs) {
           break; // Those behind it wait for it, and it may wait for the asker.
         }
         long tasksDue = (long) ((account.due - tally.held) / queue.width());
@@ -223,7 +224,7 @@ final class FairOrder {
             Math.max(
                 kept,
                 lacks || queue.search.obstacle() == null || queue.search.reserves()
-                    ? queue.width() * (asker == null ? Math.clamp(tasksDue, 1, queue.tasks) : 1)
+                    ? queue.width() * (own ? 1 : Math.clamp(tasksDue, 1, queue.tasks))
                     : 0);
       }
     }
@@ -246,13 +247,19 @@ final class FairOrder {
     double room = account.due - tally.served;
     if (comesWhole(queue)) {
       return fitsInDue(queue)
-          || (account.behindMs() > 0 && room > NEARLY * Math.min(1, account.due));
+          || (account.behindMs() > overshootMs(queue) && room > NEARLY * Math.min(1, account.due));
     }
     if (account.behindMs() < -LaneAccount.BOUND_MS - 1) {
       return tally.held + queue.width() <= account.due;
     }
     // A long task would outlast the lag that it was started for.
     return (room > 0 || queue.brief()) && halfwayFill(queue.width()) < 1;
+  }
+
+  private double overshootMs(ShapeQueue queue) {
+    if (!X.on("len") || queue.slowable || tally.claimed == 0 || !queue.fit.scarce()) { return 0; }
+    double over = Math.clamp(tally.served + queue.width() - account.due, 0, queue.width()) / Math.max(account.due, 0.1);
+    return Math.min(200_000, X.v("len",0) * over * (queue.usualMs == 0 ? 200_000 : queue.usualMs));
   }
 
   private boolean fitsInDue(ShapeQueue queue) {
@@ -284,7 +291,7 @@ final class FairOrder {
       return true;
     }
     return hasLittleElse()
-        ? account.latelyShort > PATIENCE || account.behindMs() > -2 * KEEPS_AHEAD_MS
+        ? account.latelyShort > X.v("ks", PATIENCE) || account.behindMs() > -2 * KEEPS_AHEAD_MS
         : account.due - tally.served > NEARLY && account.behindMs() > -KEEPS_AHEAD_MS;
   }
 
@@ -315,7 +322,7 @@ final class FairOrder {
   boolean presses(ShapeQueue queue) {
     return mayStart(queue)
         && owed(queue)
-        && (modest(queue) || !queue.fluid() || (shortOfOthers() && !awaitsOffers()));
+        && (modest(queue) || !queue.fluid() || (shortOfOthers() && !awaitsOffers()) || (pool.anyUnslowed && account.latelyShort > -0.01));
   }
 
   /** A lane that is short by chance alone is soon made up by the ends of others' tasks. */
@@ -342,7 +349,7 @@ final class FairOrder {
     if (!owed) {
       // Loans go first to tasks that will give them back.
       fill += queue.slowable || queue.brief() ? 0 : MOST_FILL / 2;
-      fill += (account.boundedMs() - account.behindMs()) / LaneAccount.REPAID_MS;
+      fill += (account.boundedMs() - account.behindMs() + 2*overshootMs(queue)) / LaneAccount.REPAID_MS;
     }
     double deadlineMs = Math.clamp(fill - 1, -MOST_FILL, MOST_FILL) * LaneAccount.REPAID_MS;
     return (float) (deadlineMs + (modest(queue) ? -Bid.CLASS_MS : owed ? 0 : Bid.CLASS_MS));
@@ -366,7 +373,7 @@ final class FairOrder {
    * other, none borrows what it could not give back.
    */
   boolean awaitsNews(ShapeQueue queue, @Nullable Member peer) {
-    return loop.nowMs() - wokeAtMs < PoolPicture.NEWS_MS
+    return loop.nowMs() - wokeAtMs < PoolPicture.NEWS_MS * (X.on("fn") && !queue.slowable && peer != null && pool.ring().wastedOn(queue.shape, peer) ? 2 : 1)
         && tally.claimed > 0
         && demand > account.sure
         && ((!queue.fluid() && tally.claimed + queue.width() > account.sure)
@@ -381,19 +388,38 @@ final class FairOrder {
     return settings.capped() ? caps().room(this, queue, deadlineInCapsMs(queue)) : Long.MAX_VALUE;
   }
 
-  /** A task that is wider than the whole sure share runs alone. */
+  /** What its caps, and its limit on tasks that are never slowed, leave for such tasks. */
+  long roomInLimits(ShapeQueue queue) {
+    return Math.min(roomInCaps(queue), pinnedRoom(queue, tally.pinnedClaimed));
+  }
+
   private boolean withinPinnedLimit(ShapeQueue queue) {
+    return pinnedRoom(queue, tally.pinnedClaimed) >= queue.width();
+  }
+
+  /** A task that is wider than the whole sure share runs alone. */
+  private long pinnedRoom(ShapeQueue queue, long claimed) {
     if (!queue.shape.pinned()) {
-      return true;
+      return Long.MAX_VALUE;
     }
-    long taken = tally.pinnedClaimed;
+    long taken = claimed;
     for (ShapeQueue other : tally.queues) {
-      taken +=
-          other != queue && other.first && other.shape.pinned() && other.outweighs(queue)
-              ? other.width()
-              : 0;
+      boolean before = other.first && other.shape.pinned() && other.outweighs(queue);
+      taken += before && !queue.mayPass(other) ? other.width() : 0;
     }
-    return taken == 0 || taken + queue.width() <= pool.sureShares().pinnedSlots(lane);
+    return taken == 0 ? Long.MAX_VALUE : pool.sureShares().pinnedSlots(lane) - taken;
+  }
+
+  /** Whether it goes on gathering room on a peer, while brief tasks fill its limits. */
+  boolean lendsLimits(ShapeQueue queue) {
+    if (!queue.search.reserves() || !queue.grantable || mayStart(queue)) {
+      return false;
+    }
+    long pinned = tally.briefSlots(other -> other != queue && other.shape.pinned());
+    return owed(queue)
+        && !barred(queue)
+        && pinnedRoom(queue, tally.pinnedClaimed - pinned) >= queue.width()
+        && (!settings.capped() || caps().room(lane) + caps().backfilled(queue) >= queue.width());
   }
 
   /** Limits are rounded down to whole tasks. */
@@ -447,9 +473,7 @@ final class FairOrder {
         deadlineMs(queue),
         queue.search.reserves() && (hasLittleElse() || !roundsUp(queue))
             ? (float) (loop.nowMs() - queue.search.reservingSinceMs)
-            : 0,
-        queue.width(),
-        Math.clamp(
+            : 0, (float) account.starved(), queue.width(), queue.tasks == 0 && standby(queue) > 0 ? 0 : Math.clamp(
             Math.min(Math.round(wanted), queue.tasks * queue.width()),
             queue.width(),
             Integer.MAX_VALUE),
@@ -480,7 +504,16 @@ final class FairOrder {
     if (roundsUp(queue) && tally.claimed > 0 && account.latelyShort < WORTH_GATHERING) {
       return 0;
     }
-    return Math.min(Math.min(queue.tasks, roomInCaps(queue) / queue.width()), Math.max(1, lacking));
+    long allowed = lendsLimits(queue) ? 1 : roomInCaps(queue) / queue.width();
+    return Math.min(Math.min(queue.tasks, allowed), Math.max(1, lacking));
+  }
+
+  /** The peers that it keeps for tasks which have yet to come. They count against its sure share. */
+  long standby(ShapeQueue queue) {
+    if (!X.on("hold") || !queue.wide() || queue.fit.peers() == 0 || !queue.shape.takesMostOf(pool.ring().at(queue.fit.places().nextSetBit(0))) || (!X.on("any") && !queue.shape.holdsDevices())) { return 0; }
+    long running = queue.claimed / queue.width();
+    long sure = (long) ((account.sure - tally.claimed) / queue.width());
+    return Math.clamp(Math.min(queue.standby.tasks() - running, sure), 0, queue.fit.peers() / (int) X.v("per", 6));
   }
 
   @Nullable Obstacle obstacleTo(ShapeQueue queue) {

@@ -74,7 +74,7 @@ final class LaneAccount {
   private double reportedSurplus;
   private double chargedSurplus;
   private double served;
-  private double held;
+  double held;
   private double lagMs;
   private double undelegatedMs;
   private double unreportedDueMs;

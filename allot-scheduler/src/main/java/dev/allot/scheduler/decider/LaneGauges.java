@@ -66,7 +66,7 @@ final class LaneGauges {
         special,
         order.bids(),
         (float) Math.clamp(account.givenFill(), -1e6, 1e6),
-        (float) account.behindMs(),
+        (float) account.behindMs(), (float) account.latelyShort,
         evensOut,
         (float) serving,
         (float) account.surplus(),

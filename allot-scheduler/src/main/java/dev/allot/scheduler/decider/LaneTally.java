@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
 /** One lane's tasks, summed over its shards' reports and the grants that are on their way. */
@@ -112,6 +113,10 @@ final class LaneTally {
       lagMs += part.lagMs(nowMs);
     }
     return lagMs;
+  }
+
+  long briefSlots(Predicate<ShapeQueue> which) {
+    return queues.stream().filter(which.and(ShapeQueue::brief)).mapToLong(queue -> queue.claimed).sum();
   }
 
   boolean congested() {

@@ -1,5 +1,6 @@
 package dev.allot.scheduler.decider;
 
+import dev.allot.task.X;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -60,7 +61,7 @@ public final class PoolPicture implements LaneReadings {
   private double driftMs;
   private double commonLagMs;
   private double stretch = 1;
-  private boolean anyFarAhead;
+  private boolean anyFarAhead; boolean anyUnslowed;
   private boolean anyOverDue;
   private boolean anyEvictable;
   private @Nullable Vacancies vacancies;
@@ -165,8 +166,10 @@ public final class PoolPicture implements LaneReadings {
     }
     double meanMs = Math.clamp(lagMs / slots, -LaneAccount.BOUND_MS, LaneAccount.BOUND_MS);
     commonLagMs = Math.max(0, meanMs);
-    anyFarAhead = earliestMs < meanMs - FAR_AHEAD_MS;
+    anyUnslowed = X.on("far") && heard.stream().anyMatch(r -> r.evensOut() && r.latelyShort() < -0.04 && r.behindMs() < -7000);
+ anyFarAhead = earliestMs < meanMs - FAR_AHEAD_MS;
     driftMs = Math.min(meanMs, Math.max(0, idle / slots) * LaneAccount.DRIFT_FADES_MS);
+ driftMs = Math.max(driftMs, meanMs - X.v("dr", 99) * 1000);
   }
 
   /** Slowed tasks fill the slots that their widths leave over, and commands that wait need none. */

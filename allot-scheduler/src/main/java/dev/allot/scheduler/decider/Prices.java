@@ -1,9 +1,11 @@
 package dev.allot.scheduler.decider;
 
+import dev.allot.task.X;
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.Shares;
 import dev.allot.task.Bid;
 import dev.allot.task.Occupancy;
+import dev.allot.task.Standing;
 import dev.allot.task.Urgency;
 import dev.allot.view.Member;
 import java.util.BitSet;
@@ -147,21 +149,26 @@ final class Prices {
         boolean shuts =
             limitMb > tenants.spareMb()
                 && other.serving() - tenants.widest() < due - Shares.ROUNDING;
-        if (shuts && !bid.brief() && level > other.fill() - FAR_WORSE_OFF) {
+        if (X.on("turn") && shuts && !bid.modest() && account.held >= account.due / 2 && account.latelyShort < other.latelyShort() + X.v("turn",0)) { return -1; }
+if (shuts && !bid.brief() && level > other.fill() - FAR_WORSE_OFF) {
           return -1;
         }
         surplus -= 2 * tenants.widest() + (shuts ? LAST_RESORT * peer.slots() : 0);
       }
-      surplus += other.behindMs() < pool.commonLagMs() - UNSLOWED_MS ? peer.slots() : 0;
+      if (!X.on("price")) surplus += other.behindMs() < pool.commonLagMs() - UNSLOWED_MS ? peer.slots() : 0;
       boolean modest = !pool.backlogged(tenants.lane());
       // Its own count may not have this peer's latest speeds yet.
       double fill = Math.max(other.fill(), given / due - other.behindMs() / LaneAccount.REPAID_MS);
       double yields = modest && !bid.firm() ? 0 : (fill - level) * due;
       // A lane that is worse off has the first right to the idle slots, too.
       supply += Math.clamp(yields, -slowed, stops && strands(other, slowed, width) ? 0 : given);
-      surplus += given + Math.clamp((other.fill() - 1) * due - (modest ? given : 0), -given, given);
+      if (!X.on("price")) surplus += given + Math.clamp((other.fill() - 1) * due - (modest ? given : 0), -given, given);
     }
-    return supply >= need - 1e-3
+    if (X.on("price")) {
+ boolean buys = X.on("adm") && queue.fluid() && !bid.modest() && account.weight(width) >= X.v("adm",1) * need * occupancy.crowding() && occupancy.crowding() > 0;
+ return supply >= need - 1e-3 || buys ? Math.max(0.1, BY_SLOWING + (surplus + Math.min(width, occupancy.idleSlots())) / peer.slots() - StrictMath.log(Math.max(Standing.LEAST_WEIGHT, occupancy.crowding())) / 5) : -1;
+}
+return supply >= need - 1e-3
         ? Math.max(0.1, BY_SLOWING + (surplus + supply) / peer.slots())
         : -1;
   }
@@ -222,7 +229,11 @@ final class Prices {
     if (worth < 0) {
       return Double.NEGATIVE_INFINITY;
     }
-    worth -= pool.ring().wastedOn(queue.shape, quote.peer()) ? NEEDED / 2 : 0;
+    if (X.on("lab") && !free(quote) && !bid.firm() && queue.fluid()) {
+ return worth - (needed(quote.peer()) ? X.v("need", NEEDED) : 0) - (admitted ? 0 : 2 * FREE);
+}
+if (X.on("fn") && free(quote) && !queue.slowable && !bid.brief() && needed(quote.peer())) { worth -= FREE - 2*BY_SLOWING; }
+worth -= pool.ring().wastedOn(queue.shape, quote.peer()) ? NEEDED / 2 : 0;
     worth -= hasChoice() && stops(quote) ? ALIKE : 0;
     return worth - (needed(quote.peer()) ? NEEDED : 0) - (admitted ? 0 : 2 * FREE);
   }

@@ -15,7 +15,8 @@ final class ShapeQueue {
   final Shape shape;
   final RoomSearch search = new RoomSearch();
 
-  Ring.Fit fit;
+  final Standby standby = new Standby();
+ Ring.Fit fit;
 
   /** Neither its shape nor its lane forbids slowing. */
   boolean slowable;
@@ -49,8 +50,7 @@ final class ShapeQueue {
   }
 
   boolean unused() {
-    return tasks + claimed == 0 && !search.reserves();
-  }
+    return tasks + claimed == 0 && !search.reserves(); }
 
   int width() {
     return fit.width();
@@ -80,6 +80,14 @@ final class ShapeQueue {
 
   boolean brief() {
     return Bid.brief(usualMs);
+  }
+
+  /**
+   * Whether it may use what a limit keeps for the other, while that waits for a peer. One task must
+   * run to show that they are brief.
+   */
+  boolean mayPass(ShapeQueue other) {
+    return other.search.reserves() && other.search.obstacle() != null && (brief() || (usualMs == 0 && claimed == 0 && !search.reserves()));
   }
 
   long demand() {
