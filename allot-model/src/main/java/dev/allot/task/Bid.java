@@ -11,16 +11,20 @@ package dev.allot.task;
  * @param firm the tasks will not be slowed
  * @param blocked it is owed a start, and has asked peers for room in vain
  * @param usualMs how long such tasks have lately taken; 0 if none has ended
+ * @param peakMb the most memory that they have lately held; 0 if that is not known
  */
 public record Bid(
     int lane,
     Shape shape,
     float deadlineMs,
-    float gatheringMs, float starved, int width,
+    float gatheringMs,
+    float starved,
+    int width,
     int slots,
     boolean firm,
     boolean blocked,
-    long usualMs) {
+    long usualMs,
+    long peakMb) {
 
   /** The deadlines of modest lanes, of owed ones and of borrowers lie this far apart. */
   public static final float CLASS_MS = 1e7f;
@@ -33,9 +37,12 @@ public record Bid(
   /** A lane whose deadline is earlier by this much lacks a quarter more of its due. */
   public static final float CLEARLY_MS = 2_500;
 
+  /** A lane that has lately lacked this part of its due may have room that only stands by. */
+  private static final float WELL_SHORT = 0.25f;
+
   /** For a task that a shard starts within its budget. */
   public static Bid unasked(int lane, Shape shape, boolean firm, long usualMs) {
-    return new Bid(lane, shape, 0, 0, 0, 1, 1, firm, false, usualMs);
+    return new Bid(lane, shape, 0, 0, 0, 1, 1, firm, false, usualMs, 0);
   }
 
   /**
@@ -43,11 +50,13 @@ public record Bid(
    * that freely, it would never clear.
    */
   public boolean overrules(Bid other) {
-    if (other.standsBy()) { return lane != other.lane && owed() && starved > 0.25; }
- return lane != other.lane
+    if (other.standsBy()) {
+      return lane != other.lane && owed() && starved > WELL_SHORT;
+    }
+    return lane != other.lane
         && deadlineMs < other.deadlineMs
         && (width > other.width
-            || (modest() ? !other.overdue() : deadlineMs < other.deadlineMs - CLEARLY_MS && starved > other.starved + X.v("ov", -9)));
+            || (modest() ? !other.overdue() : deadlineMs < other.deadlineMs - CLEARLY_MS));
   }
 
   /** Whether it has gathered room for so long that others must stop passing it. */
@@ -62,7 +71,8 @@ public record Bid(
 
   /** The same, once a peer has had no room for it. */
   public Bid turnedAway() {
-    return new Bid(lane, shape, deadlineMs, gatheringMs, starved, width, slots, firm, true, usualMs);
+    return new Bid(
+        lane, shape, deadlineMs, gatheringMs, starved, width, slots, firm, true, usualMs, peakMb);
   }
 
   /** Whether its tasks will surely be out of the way soon. */

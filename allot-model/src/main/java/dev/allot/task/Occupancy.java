@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param idleSlots those that no task is given now
  * @param slowable the tasks that could be slowed, by lane
- * @param crowding the weight that a further task would need, to run at full speed
+ * @param crowding in a price, the weight that would give full speed once the task has started
  * @param reserved null unless it keeps what comes free for a wide task
  */
-public record Occupancy(float idleSlots, List<Tenancy> slowable, float crowding, @Nullable Reserved reserved) {
+public record Occupancy(
+    float idleSlots, List<Tenancy> slowable, float crowding, @Nullable Reserved reserved) {
   /**
    * One lane's tasks that could be slowed.
    *
@@ -43,7 +44,9 @@ public record Occupancy(float idleSlots, List<Tenancy> slowable, float crowding,
           !other.firm() || (other.width() <= spareSlots && other.shape().devices().isEmpty());
       long lengthMs = other.usualMs();
       return isFor(other)
-          || (leavesSlots && limitMb <= spareMb && (bid.standsBy() || ((X.on("bf") || other.owed()) && clearsInMs != 0)))
+          || (leavesSlots
+              && limitMb <= spareMb
+              && (bid.standsBy() || (other.owed() && clearsInMs != 0)))
           || (backfills && lengthMs > 0 && lengthMs < BACKFILLS_MS && 2 * lengthMs < clearsInMs);
     }
 
@@ -61,7 +64,9 @@ public record Occupancy(float idleSlots, List<Tenancy> slowable, float crowding,
   public Occupancy less(int slots, long memoryMb) {
     return new Occupancy(
         Math.max(0, idleSlots - slots),
-        slowable, crowding, reserved == null
+        slowable,
+        crowding,
+        reserved == null
             ? null
             : new Reserved(
                 reserved.bid,

@@ -33,13 +33,19 @@ public record Offer(
    *
    * @param freedBy the lane whose task has just ended there, or a negative number
    * @param keptSlots the width of that task, if its lane has the first right to its room; or 0
+   * @param peakMb the most memory that such wide tasks have lately held there, or 0
    * @param idleMs for how long its slots have been free
    * @param waiter the earliest bid that the worker has just turned away, which gossip may lack
    */
   public record Terms(
-      int freedBy, int keptSlots, long idleMs, @Nullable Bid waiter, Occupancy occupancy) {
+      int freedBy,
+      int keptSlots,
+      long peakMb,
+      long idleMs,
+      @Nullable Bid waiter,
+      Occupancy occupancy) {
     Terms less(int slots, long memoryMb) {
-      return new Terms(freedBy, keptSlots, idleMs, waiter, occupancy.less(slots, memoryMb));
+      return new Terms(freedBy, keptSlots, peakMb, idleMs, waiter, occupancy.less(slots, memoryMb));
     }
   }
 

@@ -123,7 +123,8 @@ public record Shape(
   /** Whether no second such task would fit on the peer. */
   public boolean takesMostOf(Member peer) {
     return 2 * slotsOn(peer) > peer.slots()
-        || devices.entrySet().stream().anyMatch(need -> 2 * need.getValue() > peer.devices().getOrDefault(need.getKey(), 0));
+        || devices.entrySet().stream()
+            .anyMatch(need -> 2 * need.getValue() > peer.devices().getOrDefault(need.getKey(), 0));
   }
 
   public long limitMb(long peerMemoryMb, int peerSlots) {

@@ -1,6 +1,5 @@
 package dev.allot.worker;
 
-import dev.allot.task.X;
 import com.google.common.base.Functions;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
@@ -50,8 +49,7 @@ final class Banker {
 
   /** Whether it fits, if the {@code squeezable} tasks count only for what they hold. */
   boolean fits(Tenant newcomer, long neededMb, Predicate<Tenant> squeezable) {
-    return hasRoom(neededMb, squeezable)
-        || (newcomer.pausable() && nothingHeld(squeezable));
+    return hasRoom(neededMb, squeezable) || (newcomer.pausable() && nothingHeld(squeezable));
   }
 
   private boolean hasRoom(long neededMb, Predicate<Tenant> squeezable) {
@@ -184,13 +182,13 @@ final class Banker {
 
     void favourLenders() {
       int count = order.size();
-      if (X.on("bank")) {
+      // A new task was admitted on this little headroom for the others, so it goes before the rest.
       for (int i = 0; i < count; i++) {
         raise(i, Math.min(headroomMb(i), squeezedMb(order.get(i)) - ceilingsMb[i]));
       }
       for (int i = 0; i < count && precedence(order.get(i)).compareTo(Precedence.NEW) <= 0; i++) {
         raise(i, spareMb);
-      }}
+      }
       for (int i = 0; i < count; i++) {
         raise(i, headroomMb(i));
       }

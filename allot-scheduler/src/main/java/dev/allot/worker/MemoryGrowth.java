@@ -12,11 +12,13 @@ final class MemoryGrowth {
   private static final long SLOW_GROWTH_MS = 20_000;
 
   private final Loop loop;
+  private final MemoryPeaks earlier;
   private final Map<Tenant, Peak> peaks = new HashMap<>();
 
   private record Peak(long heldMb, long sinceMs) {}
 
-  MemoryGrowth(Loop loop) {
+  MemoryGrowth(Loop loop, MemoryPeaks earlier) {
+    this.earlier = earlier;
     this.loop = loop;
   }
 
@@ -27,7 +29,7 @@ final class MemoryGrowth {
     }
     long heldMb = task.heldMb();
     boolean slow = heldMb * SLOW_GROWTH_MS < (task.limitMb() - heldMb) * task.doneMs();
-    return (task.borrows() && slow) || steady(task);
+    return (task.borrows() && slow && !earlier.willGrow(task)) || steady(task);
   }
 
   boolean steady(Tenant task) {

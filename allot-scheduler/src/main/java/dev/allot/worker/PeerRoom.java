@@ -1,6 +1,5 @@
 package dev.allot.worker;
 
-import dev.allot.task.X;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Loop;
@@ -59,15 +58,14 @@ final class PeerRoom {
 
   private static final double ROUNDING = 1e-6;
 
-  final MemoryPeaks peaks;
-
- private final Loop loop;
+  private final Loop loop;
   private final int slots;
   private final LongSupplier memoryMb;
   private final Banker banker;
   private final Devices devices;
   private final Starvation starvation;
   private final MemoryGrowth growth;
+  private final MemoryPeaks peaks;
   private final Clearing clearing;
   private final Set<Tenant> tasks = new LinkedHashSet<>();
 
@@ -109,13 +107,14 @@ final class PeerRoom {
     this.devices = devices;
     banker = new Banker(memoryMb);
     peaks = new MemoryPeaks(loop);
- growth = new MemoryGrowth(loop);
+    growth = new MemoryGrowth(loop, peaks);
     clearing = new Clearing(loop);
     starvation = new Starvation(slots);
   }
 
   /** {@code promised} counts the slots of claims that wait here, and of open offers. */
   OwnerMessage.Price price(long round, Prospect task, int promised) {
+    peaks.learn(task, task.bid().peakMb());
     Obstacle obstacle = keptFrom(task) ? Obstacle.SLOTS : obstacleTo(task);
     Bid before = waiter();
     if (obstacle != null
@@ -130,19 +129,11 @@ final class PeerRoom {
         round,
         obstacle,
         freeSlots() - promised,
-        obstacle == null ? 0 : forecast(task).riskedMs() + inVainMs(task),
-        occupancy(true).less(promised, 0),
+        obstacle == null ? 0 : forecast(task).riskedMs(),
+        occupancy(true, crowding(task)).less(promised, 0),
         obstacle != null && task.bid().blocked() && !clearedFrom(task.lane())
             ? clearance(task)
             : null);
-  }
-
-  private long reservedAtMs;
-  private long inVainMs(Prospect task) {
-    Prospect before = awaited();
-    boolean refilled = X.on("vain") && before != null && before.alike(task) && forecast(task).clearsInMs() > 0 && RoomForecast.of(
-      tasks.stream().filter(each -> each.alike(task) || (latecomers.contains(each) && !Bid.brief(each.standing().usualMs()))).toList(), task, slots, memoryMb.getAsLong(), task.devices(), each -> countedMb(each, task)).clearsInMs() > 0;
-    return refilled ? 4 * (loop.nowMs() - reservedAtMs) : 0;
   }
 
   private @Nullable Clearance clearance(Prospect task) {
@@ -173,7 +164,7 @@ final class PeerRoom {
     }
     if (before == null || before.lane() == task.lane() || task.bid().overrules(before.bid())) {
       if (before == null) {
-        latecomers.clear(); reservedAtMs = loop.nowMs();
+        latecomers.clear();
         misjudged = false;
       }
       awaited = task;
@@ -254,6 +245,12 @@ final class PeerRoom {
     }
   }
 
+  void succeeded(Tenant task, long peakMb) {
+    if (task.slots() > 1) {
+      peaks.add(task, peakMb > 0 ? peakMb : task.heldMb());
+    }
+  }
+
   /** Call it when a task is paused, or before it goes on. Then call {@link #rebalance}. */
   void pauseChanged(Tenant task, boolean paused) {
     busySlots += paused ? -task.slots() : task.slots();
@@ -320,7 +317,8 @@ final class PeerRoom {
 
   Offer.Terms terms(@Nullable Tenant ended) {
     if (ended == null) {
-      return new Offer.Terms(NO_LENDER, 0, loop.nowMs() - fullAtMs, waiter(), occupancy(false));
+      return new Offer.Terms(
+          NO_LENDER, 0, 0, loop.nowMs() - fullAtMs, waiter(), occupancy(false, 0));
     }
     boolean keeps = ended.slots() > 1;
     if (keeps) {
@@ -328,7 +326,12 @@ final class PeerRoom {
       keptUntilMs = loop.nowMs() + KEPT_MS;
     }
     return new Offer.Terms(
-        ended.lane(), keeps ? ended.slots() : 0, 0, waiter(), occupancy(anySlowed));
+        ended.lane(),
+        keeps ? ended.slots() : 0,
+        peaks.peakMb(ended),
+        0,
+        waiter(),
+        occupancy(anySlowed, 0));
   }
 
   private @Nullable Obstacle obstacleTo(Tenant task) {
@@ -452,7 +455,17 @@ final class PeerRoom {
     return Bid.brief(usualMs) && !Bid.brief(1 + task.doneMs()) && task.doneMs() > 2 * usualMs;
   }
 
-  private Occupancy occupancy(boolean withTenants) {
+  private float crowding(Tenant newcomer) {
+    if (freeSlots() >= newcomer.slots()) {
+      return 0;
+    }
+    List<Tenant> yielding = tasks.stream().filter(task -> !task.firm() && !task.paused()).toList();
+    return Speeds.weightForFullSpeed(
+        yielding,
+        Math.max(Standing.FLOOR, unfirmSlots() - Math.min(newcomer.slots(), slots / 2.0)));
+  }
+
+  private Occupancy occupancy(boolean withTenants, float crowding) {
     if (!withTenants) {
       return new Occupancy(Math.max(0, freeSlots()), List.of(), 0, reserved());
     }
@@ -470,8 +483,6 @@ final class PeerRoom {
     for (List<Tenant> ofLane : byLane.values()) {
       slowable.add(tenancy(ofLane, spareMb));
     }
-    List<Tenant> running = tasks.stream().filter(task -> !task.firm() && !task.paused()).toList();
-    float crowding = Speeds.weightForFullSpeed(running, Math.max(Standing.FLOOR, unfirmSlots() - 1));
     return new Occupancy((float) Math.max(0, idle), slowable, crowding, reserved());
   }
 

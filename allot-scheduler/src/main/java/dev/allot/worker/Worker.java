@@ -1,6 +1,5 @@
 package dev.allot.worker;
 
-import dev.allot.task.X;
 import dev.allot.env.Context;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
@@ -440,8 +439,8 @@ public final class Worker {
   }
 
   private void ended(Execution execution, Outcome outcome) {
-    if (X.on("peak") && outcome.kind() == Outcome.Kind.RAN && outcome.exitCode() == 0) {
-      room.peaks.ended(execution, Math.max(outcome.peakMemoryMb(), execution.heldMb()));
+    if (outcome.kind() == Outcome.Kind.RAN && outcome.exitCode() == 0) {
+      room.succeeded(execution, outcome.peakMemoryMb());
     }
     room.remove(execution);
     ShardLink link = links.to(execution.shard);

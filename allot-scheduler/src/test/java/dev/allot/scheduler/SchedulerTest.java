@@ -253,6 +253,6 @@ class SchedulerTest {
         slots,
         Map.of(),
         0,
-        new Offer.Terms(-1, 0, 0, null, new Occupancy(slots, List.of(), null)));
+        new Offer.Terms(-1, 0, 0, 0, null, new Occupancy(slots, List.of(), 0, null)));
   }
 }

@@ -305,6 +305,47 @@ class PeerRoomTest {
     }
   }
 
+  @Test
+  void aWideTaskNeedsRoomOnlyForWhatItsLikeHaveUsed() {
+    fillWithSteadyTasks();
+    FakeTenant wide = new FakeTenant(2, SLOTS, MEMORY_MB, borrowing(1), Urgency.INSISTS);
+    assertThat(room.admit(wide)).isEqualTo(Obstacle.MEMORY);
+
+    room.succeeded(wide, 2_000);
+
+    assertThat(room.admit(new FakeTenant(2, SLOTS, MEMORY_MB, SURE, Urgency.INSISTS)))
+        .isEqualTo(Obstacle.MEMORY);
+    assertThat(room.admit(new FakeTenant(3, SLOTS, MEMORY_MB, borrowing(1), Urgency.INSISTS)))
+        .isEqualTo(Obstacle.MEMORY);
+    assertThat(room.admit(wide)).isNull();
+    assertThat(wide.ceilingMb).isBetween(2_000L, MEMORY_MB - 3 * 100 - 750);
+  }
+
+  @Test
+  void aWideTaskMustLeaveAnyOtherRoomToReachItsLimit() {
+    fillWithSteadyTasks();
+    FakeTenant wide = new FakeTenant(2, SLOTS, MEMORY_MB, borrowing(1), Urgency.INSISTS);
+
+    room.succeeded(wide, 3_000);
+
+    assertThat(room.admit(wide)).isEqualTo(Obstacle.MEMORY);
+  }
+
+  @Test
+  void aLenderThatJustFitsMayReachItsLimit() {
+    fill(100);
+    FakeTenant lender = new FakeTenant(2, 1, 3_580, SURE, Urgency.INSISTS);
+
+    assertThat(room.admit(lender)).isNull();
+    assertThat(lender.ceilingMb).isEqualTo(3_580);
+  }
+
+  private void fillWithSteadyTasks() {
+    fill(100);
+    room.setCeilings();
+    loop.runForMs(1_000);
+  }
+
   private void reserveBothGpus() {
     Shape shape = new Shape(1, List.of(), 100, false, Map.of("gpu", 2), null);
     room.reserve(new Prospect(Bid.unasked(2, shape, true, 0), 1, 100));

@@ -64,7 +64,9 @@ final class CapFamily {
 
   /** Those of the claimed slots that brief tasks will soon give back for such a task. */
   long backfilled(ShapeQueue waiting) {
-    return contenders.stream().mapToLong(each -> each.order.tally.briefSlots(queue -> queue != waiting)).sum();
+    return contenders.stream()
+        .mapToLong(each -> each.order.tally.briefSlots(queue -> queue != waiting))
+        .sum();
   }
 
   /** Whether a cap below the highest would stop such a task, whatever that one leaves. */

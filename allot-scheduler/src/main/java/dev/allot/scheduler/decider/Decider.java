@@ -92,8 +92,10 @@ final class Decider {
     starts.tick(
         tally, pool.shareOfStarts(lane), pool.of(lane).startsPerMs(), nowMs, nowMs - tickedAtMs);
     dueOfClosedMs += account.modest ? 0 : pool.dueOfClosed(lane) * (nowMs - tickedAtMs);
-    for (ShapeQueue queue : tally.queues) { queue.standby.tick(queue, nowMs - tickedAtMs, nowMs); }
- tickedAtMs = nowMs;
+    for (ShapeQueue queue : tally.queues) {
+      queue.standby.tick(queue, pool.ring(), nowMs - tickedAtMs, nowMs);
+    }
+    tickedAtMs = nowMs;
     tally.queues.forEach(
         queue ->
             queue.search.tick(
@@ -123,8 +125,9 @@ final class Decider {
         queue.search.reset();
       }
       if (queue.search.reserves()) {
-        long wanted = Math.max(seeks ? order.peersWanted(queue) : 0, order.standby(queue));
-        if ((!seeks && wanted == 0) || loop.nowMs() - queue.search.renewedAtMs > RESERVATION_RENEWED_MS) {
+        long wanted = Math.max(seeks ? order.peersWanted(queue) : 0, order.peersOnStandby(queue));
+        if ((!seeks && wanted == 0)
+            || loop.nowMs() - queue.search.renewedAtMs > RESERVATION_RENEWED_MS) {
           reserve(queue, queue.search.reserved.stream().limit(wanted).toList());
         }
       }
@@ -157,9 +160,11 @@ final class Decider {
     Occupancy occupancy = offer.terms().occupancy();
     // Only by asking prices would it find the lane that nothing slows.
     boolean asks = pool.anyFarAhead() && !bid.brief() && !bid.blocked();
-    return order.presses(queue)
-        && !asks
-        && new Prices(pool, queue, account, bid).beside(worker, occupancy) > 0;
+    if (!order.presses(queue)) {
+      return false;
+    }
+    Prices prices = new Prices(pool, queue, order, bid);
+    return (!asks || prices.servesOverserved(occupancy)) && prices.beside(worker, occupancy) > 0;
   }
 
   /** Starts a task in an offer's room, and answers what is left. */
@@ -175,7 +180,8 @@ final class Decider {
   /** Puts a wide task where one has just ended, whatever the other bids. Answers what is left. */
   Offer keep(Member worker, Offer offer, int shard) {
     Offer.Terms terms = offer.terms();
-    Occupancy.Reserved rival = terms.occupancy().reserved();
+    learnPeak(worker, terms);
+
     for (ShapeQueue queue : tally.queues) {
       if (queue.width() > 1
           && queue.shape.fits(worker)
@@ -183,7 +189,7 @@ final class Decider {
           && !avoids(queue, worker.id())
           && order.mayStart(queue)
           && !pool.dues().excludes(queue.shape, pool.ring().placeOf(worker.id()))
-          && order.keeps(queue, rival == null ? null : rival.bid())) {
+          && order.keeps(queue, rivalOf(queue, terms))) {
         if (!holds(offer, order.bid(queue), worker)) {
           return reserveFreed(queue, offer);
         }
@@ -196,11 +202,45 @@ final class Decider {
       }
     }
     for (ShapeQueue queue : tally.queues) {
-      if (queue.tasks == 0 && queue.shape.fits(worker) && queue.shape.slotsOn(worker) == terms.keptSlots() && (rival == null || rival.bid().lane() == lane || !rival.bid().modest()) && order.standby(queue) > 0) {
+      Occupancy.Reserved rival = terms.occupancy().reserved();
+      if (queue.tasks == 0
+          && order.peersOnStandby(queue) > 0
+          && queue.shape.fits(worker)
+          && queue.shape.slotsOn(worker) == terms.keptSlots()
+          && (rival == null || rival.bid().lane() == lane || !rival.bid().modest())) {
         return reserveFreed(queue, offer);
       }
     }
     return offer;
+  }
+
+  /** An offer names only the width of the task that ended, so that must tell its shape. */
+  private void learnPeak(Member worker, Offer.Terms terms) {
+    if (terms.peakMb() > 0) {
+      List<ShapeQueue> alike =
+          tally.queues.stream()
+              .filter(
+                  queue ->
+                      queue.shape.fits(worker) && queue.shape.slotsOn(worker) == terms.keptSlots())
+              .toList();
+      if (alike.size() == 1) {
+        alike.getFirst().peakMb = Math.max(alike.getFirst().peakMb, terms.peakMb());
+      }
+    }
+  }
+
+  /** A narrow task reserves no peer. It is a rival all the same, if fewer peers fit it. */
+  private @Nullable Bid rivalOf(ShapeQueue queue, Offer.Terms terms) {
+    Occupancy.Reserved reserved = terms.occupancy().reserved();
+    Bid waiter = terms.waiter();
+    if (reserved != null) {
+      return reserved.bid();
+    }
+    return waiter != null
+            && waiter.lane() != lane
+            && pool.ring().fit(waiter.shape()).peers() < queue.fit.peers()
+        ? waiter
+        : null;
   }
 
   /** A task that has just started beside the room counts for its whole limit, for a moment. */
@@ -221,19 +261,23 @@ final class Decider {
   }
 
   LaneReport report() {
+    long standbySlots = 0;
     List<ShapeDemand> special = new ArrayList<>(0);
     List<LaneReport.Blocked> blocked = new ArrayList<>(0);
     for (ShapeQueue queue : tally.queues) {
+      // Other lanes are not due the devices that stand by.
+      long kept = queue.width() * Math.max(0, queue.search.reserved.size() - queue.tasks);
+      standbySlots += kept;
       boolean even = !queue.fit.scarce() && queue.fit.usable().even() && !queue.shape.pinned();
       if (!even && special.size() < FairOrder.SHAPES_TOLD) {
-        special.add(new ShapeDemand(queue.shape, order.demandOf(queue), queue.claimed));
+        special.add(new ShapeDemand(queue.shape, order.demandOf(queue) + kept, queue.claimed));
       }
       Obstacle obstacle = blocked.size() < FairOrder.SHAPES_TOLD ? order.obstacleTo(queue) : null;
       if (obstacle != null) {
         blocked.add(new LaneReport.Blocked(queue.shape, obstacle));
       }
     }
-    return gauges.report(order, special, blocked, starts.report(loop.nowMs()), loop);
+    return gauges.report(order, order.demand() + standbySlots, special, blocked, starts.report(loop.nowMs()), loop);
   }
 
   private void askPrices(ShapeQueue queue) {
@@ -247,7 +291,7 @@ final class Decider {
   }
 
   private Prices prices(ShapeQueue queue) {
-    return new Prices(pool, queue, account, order.bid(queue));
+    return new Prices(pool, queue, order, order.bid(queue));
   }
 
   private void usePrices(ShapeQueue queue, List<RoomSearch.Quote> quotes) {
@@ -257,8 +301,7 @@ final class Decider {
       if (ready == null) {
         gather(queue, quotes);
       } else {
-        // With no obstacle on a peer, it lets no more tasks pass.
-        queue.search.reset();
+        queue.search.found();
         reserve(queue, List.of(ready.peer().id()));
       }
     }
@@ -296,7 +339,7 @@ final class Decider {
     queue.search.failed(quotes, commonObstacle(queue, quotes), loop.nowMs());
     if (lastRound) {
       List<RoomSearch.Quote> inVain = queue.search.inVain();
-      long wanted = Math.max(order.peersWanted(queue), order.standby(queue));
+      long wanted = Math.max(order.peersWanted(queue), order.peersOnStandby(queue));
       List<PeerId> gathering = queue.wide() ? prices.toReserve(inVain, wanted) : List.of();
       reserve(queue, evictor.makeRoom(queue, prices, inVain, gathering));
     }

@@ -1,6 +1,5 @@
 package dev.allot.scheduler.decider;
 
-import dev.allot.task.X;
 import dev.allot.env.Loop;
 import dev.allot.scheduler.LaneSettings;
 import dev.allot.scheduler.Scarcity;
@@ -41,6 +40,15 @@ final class FairOrder {
 
   /** A lane that has lately been short by less gathers no room to round its due up. */
   private static final double WORTH_GATHERING = 0.04;
+
+  /** Tasks of which none has ended are taken to be this long. */
+  private static final double UNKNOWN_LENGTH_MS = 200_000;
+
+  /** Lag must be able to reach half of this. */
+  private static final double MOST_OVERSHOOT_MS = 400_000;
+
+  /** Few lanes are due this part of the pool, so their searches cost little. */
+  private static final double LARGE = 1.0 / 16;
 
   /** Keeps a deadline within its class. */
   private static final double MOST_FILL = 100;
@@ -188,7 +196,12 @@ final class FairOrder {
     boolean holdsFast =
         tally.queues.stream().anyMatch(queue -> !queue.slowable && queue.claimed > 0)
             || tally.parts.values().stream().anyMatch(part -> part.report.inTheWay());
-    debt.tick(account, tally.served, holdsFast && pool.othersHeldUp(lane) && !(X.on("nb") && account.latelyShort > 0), loop.nowMs());
+    // What only makes up for its own wait is no loan.
+    debt.tick(
+        account,
+        tally.served,
+        holdsFast && pool.othersHeldUp(lane) && account.latelyShort <= 0,
+        loop.nowMs());
   }
 
   /** Those of the shapes that could start, in the order of their turns. */
@@ -208,14 +221,19 @@ final class FairOrder {
 
   /** The slots under caps that its owed tasks, of an earlier deadline than this, must be left. */
   long keptInCaps(float deadlineMs, ShapeQueue asker) {
- boolean own = tally.queues.contains(asker);
+    boolean own = tally.queues.contains(asker);
     long kept = 0;
     long room = caps().room(lane);
     for (ShapeQueue queue : tally.queues) {
       if (queue == asker) {
         break;
       }
-      if (queue.tasks > 0 && !asker.mayPass(queue) && withinPinnedLimit(queue) && !barred(queue) && owed(queue)) { if (!own && deadlineInCapsMs(queue) >= deadlineMs) {
+      if (queue.tasks > 0
+          && !asker.mayPass(queue)
+          && withinPinnedLimit(queue)
+          && !barred(queue)
+          && owed(queue)) {
+        if (!own && deadlineInCapsMs(queue) >= deadlineMs) {
           break; // Those behind it wait for it, and it may wait for the asker.
         }
         long tasksDue = (long) ((account.due - tally.held) / queue.width());
@@ -247,7 +265,8 @@ final class FairOrder {
     double room = account.due - tally.served;
     if (comesWhole(queue)) {
       return fitsInDue(queue)
-          || (account.behindMs() > overshootMs(queue) && room > NEARLY * Math.min(1, account.due));
+          || (account.behindMs() > overshootMs(queue) / 2
+              && room > NEARLY * Math.min(1, account.due));
     }
     if (account.behindMs() < -LaneAccount.BOUND_MS - 1) {
       return tally.held + queue.width() <= account.due;
@@ -256,10 +275,17 @@ final class FairOrder {
     return (room > 0 || queue.brief()) && halfwayFill(queue.width()) < 1;
   }
 
+  /**
+   * How far ahead one more task on scarce peers would put a lane that has some. It must be half as
+   * far behind, or long tasks would take every turn from short ones.
+   */
   private double overshootMs(ShapeQueue queue) {
-    if (!X.on("len") || queue.slowable || tally.claimed == 0 || !queue.fit.scarce()) { return 0; }
-    double over = Math.clamp(tally.served + queue.width() - account.due, 0, queue.width()) / Math.max(account.due, 0.1);
-    return Math.min(200_000, X.v("len",0) * over * (queue.usualMs == 0 ? 200_000 : queue.usualMs));
+    if (queue.slowable || tally.claimed == 0 || !queue.fit.scarce()) {
+      return 0;
+    }
+    double over = Math.clamp(tally.served + queue.width() - account.due, 0, queue.width());
+    double lengthMs = queue.usualMs == 0 ? UNKNOWN_LENGTH_MS : (double) queue.usualMs;
+    return Math.min(MOST_OVERSHOOT_MS, lengthMs * over / Math.max(account.due, NEARLY));
   }
 
   private boolean fitsInDue(ShapeQueue queue) {
@@ -291,7 +317,7 @@ final class FairOrder {
       return true;
     }
     return hasLittleElse()
-        ? account.latelyShort > X.v("ks", PATIENCE) || account.behindMs() > -2 * KEEPS_AHEAD_MS
+        ? account.latelyShort > PATIENCE || account.behindMs() > -2 * KEEPS_AHEAD_MS
         : account.due - tally.served > NEARLY && account.behindMs() > -KEEPS_AHEAD_MS;
   }
 
@@ -320,9 +346,17 @@ final class FairOrder {
 
   /** Whether it should look for room, and not only wait to be offered some. */
   boolean presses(ShapeQueue queue) {
-    return mayStart(queue)
-        && owed(queue)
-        && (modest(queue) || !queue.fluid() || (shortOfOthers() && !awaitsOffers()) || (pool.anyUnslowed && account.latelyShort > -0.01));
+    return mayStart(queue) && owed(queue) && (maySlowAny(queue) || curbsOverserved());
+  }
+
+  /** If not, it starts only in free slots, and beside overserved lanes. */
+  boolean maySlowAny(ShapeQueue queue) {
+    return modest(queue) || !queue.fluid() || (shortOfOthers() && !awaitsOffers());
+  }
+
+  /** What a small lane has too much is too little for a large one to count as short. */
+  private boolean curbsOverserved() {
+    return pool.anyOverserved() && account.due >= LARGE * pool.ring().slots();
   }
 
   /** A lane that is short by chance alone is soon made up by the ends of others' tasks. */
@@ -349,7 +383,8 @@ final class FairOrder {
     if (!owed) {
       // Loans go first to tasks that will give them back.
       fill += queue.slowable || queue.brief() ? 0 : MOST_FILL / 2;
-      fill += (account.boundedMs() - account.behindMs() + 2*overshootMs(queue)) / LaneAccount.REPAID_MS;
+      fill +=
+          (account.boundedMs() - account.behindMs() + overshootMs(queue)) / LaneAccount.REPAID_MS;
     }
     double deadlineMs = Math.clamp(fill - 1, -MOST_FILL, MOST_FILL) * LaneAccount.REPAID_MS;
     return (float) (deadlineMs + (modest(queue) ? -Bid.CLASS_MS : owed ? 0 : Bid.CLASS_MS));
@@ -373,11 +408,13 @@ final class FairOrder {
    * other, none borrows what it could not give back.
    */
   boolean awaitsNews(ShapeQueue queue, @Nullable Member peer) {
-    return loop.nowMs() - wokeAtMs < PoolPicture.NEWS_MS * (X.on("fn") && !queue.slowable && peer != null && pool.ring().wastedOn(queue.shape, peer) ? 2 : 1)
+    boolean wastes = peer != null && pool.ring().wastedOn(queue.shape, peer);
+    // A lane that needs the peer waits too, and must then have the first choice.
+    long waitsMs = (wastes && !queue.slowable ? 2 : 1) * PoolPicture.NEWS_MS;
+    return loop.nowMs() - wokeAtMs < waitsMs
         && tally.claimed > 0
         && demand > account.sure
-        && ((!queue.fluid() && tally.claimed + queue.width() > account.sure)
-            || (peer != null && pool.ring().wastedOn(queue.shape, peer)));
+        && (wastes || (!queue.fluid() && tally.claimed + queue.width() > account.sure));
   }
 
   boolean barred(ShapeQueue queue) {
@@ -405,7 +442,7 @@ final class FairOrder {
     long taken = claimed;
     for (ShapeQueue other : tally.queues) {
       boolean before = other.first && other.shape.pinned() && other.outweighs(queue);
-      taken += before && !queue.mayPass(other) ? other.width() : 0;
+      taken += before && owed(other) && !queue.mayPass(other) ? other.width() : 0;
     }
     return taken == 0 ? Long.MAX_VALUE : pool.sureShares().pinnedSlots(lane) - taken;
   }
@@ -473,13 +510,19 @@ final class FairOrder {
         deadlineMs(queue),
         queue.search.reserves() && (hasLittleElse() || !roundsUp(queue))
             ? (float) (loop.nowMs() - queue.search.reservingSinceMs)
-            : 0, (float) account.starved(), queue.width(), queue.tasks == 0 && standby(queue) > 0 ? 0 : Math.clamp(
-            Math.min(Math.round(wanted), queue.tasks * queue.width()),
-            queue.width(),
-            Integer.MAX_VALUE),
+            : 0,
+        (float) account.starved(),
+        queue.width(),
+        queue.tasks == 0 && peersOnStandby(queue) > 0
+            ? 0
+            : Math.clamp(
+                Math.min(Math.round(wanted), queue.tasks * queue.width()),
+                queue.width(),
+                Integer.MAX_VALUE),
         !queue.slowable || demand <= account.sure,
         owed && queue.search.obstacle() != null,
-        queue.usualMs);
+        queue.usualMs,
+        queue.peakMb);
   }
 
   Standing standing(double more) {
@@ -508,12 +551,11 @@ final class FairOrder {
     return Math.min(Math.min(queue.tasks, allowed), Math.max(1, lacking));
   }
 
-  /** The peers that it keeps for tasks which have yet to come. They count against its sure share. */
-  long standby(ShapeQueue queue) {
-    if (!X.on("hold") || !queue.wide() || queue.fit.peers() == 0 || !queue.shape.takesMostOf(pool.ring().at(queue.fit.places().nextSetBit(0))) || (!X.on("any") && !queue.shape.holdsDevices())) { return 0; }
-    long running = queue.claimed / queue.width();
+  /** The peers that it keeps for tasks which have yet to come, within its sure share. */
+  long peersOnStandby(ShapeQueue queue) {
+    long spare = queue.standby.tasks(queue.fit.peers()) - queue.claimed / queue.width();
     long sure = (long) ((account.sure - tally.claimed) / queue.width());
-    return Math.clamp(Math.min(queue.standby.tasks() - running, sure), 0, queue.fit.peers() / (int) X.v("per", 6));
+    return Math.max(0, Math.min(spare, sure));
   }
 
   @Nullable Obstacle obstacleTo(ShapeQueue queue) {

@@ -43,6 +43,8 @@ final class LaneAccount {
   /** What it had beyond its due is set against that only up to this part. */
   private static final double MOST_LATELY_OVER = 0.2;
 
+  private static final double OVERSERVED = 0.03;
+
   /** How much of its lag a lane keeps. */
   enum Memory {
     SHORT,
@@ -74,7 +76,7 @@ final class LaneAccount {
   private double reportedSurplus;
   private double chargedSurplus;
   private double served;
-  double held;
+  private double held;
   private double lagMs;
   private double undelegatedMs;
   private double unreportedDueMs;
@@ -190,6 +192,10 @@ final class LaneAccount {
   /** What comes off its fill where lanes must take turns. It is never repaid. */
   double starved() {
     return Math.max(0, latelyShort);
+  }
+
+  boolean overserved() {
+    return latelyShort < -OVERSERVED && behindMs() < -BOUND_MS / 4;
   }
 
   /** The slots that it can pay for. */

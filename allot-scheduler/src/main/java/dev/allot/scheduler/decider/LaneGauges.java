@@ -28,6 +28,7 @@ final class LaneGauges {
   /** Call it once in each tick. */
   LaneReport report(
       FairOrder order,
+      long demand,
       List<ShapeDemand> special,
       List<LaneReport.Blocked> blocked,
       LaneReport.@Nullable Starts starts,
@@ -61,13 +62,14 @@ final class LaneGauges {
             && wallMs - movedAtMs >= LaneReadings.STALLED_AFTER_MS;
     return new LaneReport(
         order.lane,
-        order.demand(),
+        demand,
         tally.claimed,
         special,
         order.bids(),
         (float) Math.clamp(account.givenFill(), -1e6, 1e6),
-        (float) account.behindMs(), (float) account.latelyShort,
+        (float) account.behindMs(),
         evensOut,
+        evensOut && account.overserved(),
         (float) serving,
         (float) account.surplus(),
         (float) slowed,

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param special the parts of that demand that not every slot can meet
  * @param fill how well off it is, lag included: 1 at its due, and more above it
  * @param behindMs its lag, as time at its due
- * @param latelyShort the part of its due that it has lately gone without; negative if it had more
  * @param evensOut it has a backlog, and slowing can bring it level with other lanes
+ * @param overserved it could be slowed, and yet has long had more than its due
  * @param serving those that its tasks are given, as a mean over a few ticks
  * @param starts null unless a shard of it has lately been congested
  * @param debtMs what it has had on loans that could not be called, for its next decider
@@ -33,8 +33,9 @@ public record LaneReport(
     List<ShapeDemand> special,
     List<Bid> bids,
     float fill,
-    float behindMs, float latelyShort,
+    float behindMs,
     boolean evensOut,
+    boolean overserved,
     float serving,
     float surplus,
     float slowed,
@@ -51,7 +52,7 @@ public record LaneReport(
 
   static final LaneReport NONE =
       new LaneReport(
-          0, 0, 0, List.of(), List.of(), 1, 0, 0, false, 0, 0, 0, 0, List.of(), 0, 0, 0, null, 0,
+          0, 0, 0, List.of(), List.of(), 1, 0, false, false, 0, 0, 0, 0, List.of(), 0, 0, 0, null, 0,
           false, List.of(), null);
 
   /** The starts that a lane gets, and those that it could use if its claims took no time. */

@@ -116,7 +116,10 @@ final class LaneTally {
   }
 
   long briefSlots(Predicate<ShapeQueue> which) {
-    return queues.stream().filter(which.and(ShapeQueue::brief)).mapToLong(queue -> queue.claimed).sum();
+    return queues.stream()
+        .filter(which.and(ShapeQueue::brief))
+        .mapToLong(queue -> queue.claimed)
+        .sum();
   }
 
   boolean congested() {

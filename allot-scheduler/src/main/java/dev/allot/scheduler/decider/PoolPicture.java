@@ -1,6 +1,5 @@
 package dev.allot.scheduler.decider;
 
-import dev.allot.task.X;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -61,7 +60,8 @@ public final class PoolPicture implements LaneReadings {
   private double driftMs;
   private double commonLagMs;
   private double stretch = 1;
-  private boolean anyFarAhead; boolean anyUnslowed;
+  private boolean anyFarAhead;
+  private boolean anyOverserved;
   private boolean anyOverDue;
   private boolean anyEvictable;
   private @Nullable Vacancies vacancies;
@@ -117,6 +117,7 @@ public final class PoolPicture implements LaneReadings {
     Arrays.fill(entitlements, Double.NaN);
     heldUpLanes = heard.stream().filter(LaneReport::lacksRoom).count();
     anyEvictable = heard.stream().anyMatch(report -> report.evictable() != null);
+    anyOverserved = heard.stream().anyMatch(LaneReport::overserved);
     measureDrift();
     measureStretch(closedInUse);
     anyOverDue = heard.stream().anyMatch(this::overDue);
@@ -166,10 +167,8 @@ public final class PoolPicture implements LaneReadings {
     }
     double meanMs = Math.clamp(lagMs / slots, -LaneAccount.BOUND_MS, LaneAccount.BOUND_MS);
     commonLagMs = Math.max(0, meanMs);
-    anyUnslowed = X.on("far") && heard.stream().anyMatch(r -> r.evensOut() && r.latelyShort() < -0.04 && r.behindMs() < -7000);
- anyFarAhead = earliestMs < meanMs - FAR_AHEAD_MS;
+    anyFarAhead = earliestMs < meanMs - FAR_AHEAD_MS;
     driftMs = Math.min(meanMs, Math.max(0, idle / slots) * LaneAccount.DRIFT_FADES_MS);
- driftMs = Math.max(driftMs, meanMs - X.v("dr", 99) * 1000);
   }
 
   /** Slowed tasks fill the slots that their widths leave over, and commands that wait need none. */
@@ -318,6 +317,10 @@ public final class PoolPicture implements LaneReadings {
     return anyFarAhead;
   }
 
+  boolean anyOverserved() {
+    return anyOverserved;
+  }
+
   /** The work that the lane has lost to evictions, and that still counts against its budget. */
   public double wastedMs(int lane) {
     Evictable evictable = of(lane).evictable();
@@ -340,11 +343,6 @@ public final class PoolPicture implements LaneReadings {
         && (awaited.get(place) || (!bid.modest() && idleMs < NEWS_MS))
         && !bid.brief()
         && dues.excludes(bid.shape(), place);
-  }
-
-  /** Whether the lane's backlog may run out, and leave it within its sure share. */
-  boolean nearlySure(int lane) {
-    return of(lane).demand() <= 2 * sureShares().of(lane);
   }
 
   public boolean backlogged(int lane) {

@@ -1,6 +1,5 @@
 package dev.allot.scheduler.decider;
 
-import dev.allot.task.X;
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.Shares;
 import dev.allot.task.Bid;
@@ -20,7 +19,7 @@ final class Prices {
 
   private static final double BY_SLOWING = 15;
 
-  /** This is more than the lanes on a peer can add to its worth by being well off. */
+  /** This is more than a peer's crowding can add to its worth. */
   private static final double LAST_RESORT = 3;
 
   /** Both are parts of a due. */
@@ -28,8 +27,13 @@ final class Prices {
 
   private static final double WELL_SHORT = 0.15;
 
-  /** A lane this far ahead of the others has tasks that nothing slows. */
-  private static final double UNSLOWED_MS = 5_000;
+  /**
+   * The logarithm of a peer's crowding is divided by this, so that it counts for about 1 at most.
+   */
+  private static final double CROWDING_SCALE = 5;
+
+  /** Slowing undoes what a plain task takes, so a peer that others need only seems more crowded. */
+  private static final double NEEDED_IF_SLOWING = 0.7;
 
   /**
    * A reservation moves only to a peer that should clear in this part of the time, and sooner
@@ -50,12 +54,14 @@ final class Prices {
   private final ShapeQueue queue;
   private final LaneAccount account;
   private final Bid bid;
+  private final boolean maySlowAny;
   private final BitSet needed;
 
-  Prices(PoolPicture pool, ShapeQueue queue, LaneAccount account, Bid bid) {
+  Prices(PoolPicture pool, ShapeQueue queue, FairOrder order, Bid bid) {
     this.pool = pool;
     this.queue = queue;
-    this.account = account;
+    account = order.account;
+    maySlowAny = order.maySlowAny(queue);
     this.bid = bid;
     needed = pool.dues().neededByOthers(queue.shape);
   }
@@ -109,10 +115,13 @@ final class Prices {
   }
 
   /**
-   * Positive if the task may start beside those on the peer, and the more so the better off their
-   * lanes are. It may slow only lanes that stay better off than its own.
+   * Positive if the task may start beside those on the peer, and the more so the less crowded it
+   * is. It may slow only lanes that stay better off than its own.
    */
   double beside(Member peer, Occupancy occupancy) {
+    if (!maySlowAny && !servesOverserved(occupancy)) {
+      return -1;
+    }
     int width = queue.shape.slotsOn(peer);
     long limitMb = queue.shape.limitMb(peer.memoryMb(), peer.slots());
     double least = Math.min(Math.min(account.due, 1) / 2, width);
@@ -129,7 +138,7 @@ final class Prices {
                 - (queue.fluid() ? 0 : account.starved());
     double supply = occupancy.idleSlots();
     boolean stops = stops(peer, occupancy);
-    double surplus = stops ? -LAST_RESORT * peer.slots() : 0;
+    double harm = stops ? LAST_RESORT * peer.slots() : 0;
     for (Occupancy.Tenancy tenants : occupancy.slowable()) {
       double given = tenants.givenSlots();
       double slowed = Math.max(0, tenants.slots() - given);
@@ -149,28 +158,33 @@ final class Prices {
         boolean shuts =
             limitMb > tenants.spareMb()
                 && other.serving() - tenants.widest() < due - Shares.ROUNDING;
-        if (X.on("turn") && shuts && !bid.modest() && account.held >= account.due / 2 && account.latelyShort < other.latelyShort() + X.v("turn",0)) { return -1; }
-if (shuts && !bid.brief() && level > other.fill() - FAR_WORSE_OFF) {
+        if (shuts && !bid.brief() && level > other.fill() - FAR_WORSE_OFF) {
           return -1;
         }
-        surplus -= 2 * tenants.widest() + (shuts ? LAST_RESORT * peer.slots() : 0);
+        harm += 2 * tenants.widest() + (shuts ? LAST_RESORT * peer.slots() : 0);
       }
-      if (!X.on("price")) surplus += other.behindMs() < pool.commonLagMs() - UNSLOWED_MS ? peer.slots() : 0;
+
       boolean modest = !pool.backlogged(tenants.lane());
       // Its own count may not have this peer's latest speeds yet.
       double fill = Math.max(other.fill(), given / due - other.behindMs() / LaneAccount.REPAID_MS);
       double yields = modest && !bid.firm() ? 0 : (fill - level) * due;
       // A lane that is worse off has the first right to the idle slots, too.
       supply += Math.clamp(yields, -slowed, stops && strands(other, slowed, width) ? 0 : given);
-      if (!X.on("price")) surplus += given + Math.clamp((other.fill() - 1) * due - (modest ? given : 0), -given, given);
     }
-    if (X.on("price")) {
- boolean buys = X.on("adm") && queue.fluid() && !bid.modest() && account.weight(width) >= X.v("adm",1) * need * occupancy.crowding() && occupancy.crowding() > 0;
- return supply >= need - 1e-3 || buys ? Math.max(0.1, BY_SLOWING + (surplus + Math.min(width, occupancy.idleSlots())) / peer.slots() - StrictMath.log(Math.max(Standing.LEAST_WEIGHT, occupancy.crowding())) / 5) : -1;
-}
-return supply >= need - 1e-3
-        ? Math.max(0.1, BY_SLOWING + (surplus + supply) / peer.slots())
-        : -1;
+    double worth =
+        BY_SLOWING
+            + (Math.min(width, occupancy.idleSlots()) - harm) / peer.slots()
+            - StrictMath.log(Math.max(Standing.LEAST_WEIGHT, occupancy.crowding()))
+                / CROWDING_SCALE;
+    return supply >= need - 1e-3 ? Math.max(0.1, worth) : -1;
+  }
+
+  boolean servesOverserved(Occupancy occupancy) {
+    return occupancy.slowable().stream()
+        .filter(tenants -> tenants.lane() != bid.lane() && pool.of(tenants.lane()).overserved())
+        .anyMatch(
+            tenants ->
+                tenants.givenSlots() + Math.min(tenants.slots(), occupancy.idleSlots()) > 0.5);
   }
 
   /**
@@ -229,13 +243,19 @@ return supply >= need - 1e-3
     if (worth < 0) {
       return Double.NEGATIVE_INFINITY;
     }
-    if (X.on("lab") && !free(quote) && !bid.firm() && queue.fluid()) {
- return worth - (needed(quote.peer()) ? X.v("need", NEEDED) : 0) - (admitted ? 0 : 2 * FREE);
-}
-if (X.on("fn") && free(quote) && !queue.slowable && !bid.brief() && needed(quote.peer())) { worth -= FREE - 2*BY_SLOWING; }
-worth -= pool.ring().wastedOn(queue.shape, quote.peer()) ? NEEDED / 2 : 0;
     worth -= hasChoice() && stops(quote) ? ALIKE : 0;
-    return worth - (needed(quote.peer()) ? NEEDED : 0) - (admitted ? 0 : 2 * FREE);
+    return worth - costOfScarcity(quote) - (admitted ? 0 : 2 * FREE);
+  }
+
+  /** What it costs that other tasks may need this peer, and this one does not. */
+  private double costOfScarcity(RoomSearch.Quote quote) {
+    if (!free(quote) && queue.fluid() && !bid.firm()) {
+      return needed(quote.peer()) ? NEEDED_IF_SLOWING : 0;
+    }
+    double cost = pool.ring().wastedOn(queue.shape, quote.peer()) ? NEEDED / 2 : 0;
+    // A task that would never make way had better slow others elsewhere than take a free slot here.
+    boolean stays = free(quote) && !queue.slowable && !bid.brief();
+    return needed(quote.peer()) ? cost + (stays ? FREE : NEEDED) : cost;
   }
 
   boolean mayOverrule(RoomSearch.Quote quote) {

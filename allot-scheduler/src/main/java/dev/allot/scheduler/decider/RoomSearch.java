@@ -160,6 +160,12 @@ final class RoomSearch {
     seen = 0;
   }
 
+  /** A peer has room that cannot be used yet. It asks again in the next tick. */
+  void found() {
+    reset();
+    roundsInVain = ROUNDS_AT_ONCE;
+  }
+
   /** The latest price of each peer that it has asked in vain in this tick. */
   List<Quote> inVain() {
     return List.copyOf(inVain.values());

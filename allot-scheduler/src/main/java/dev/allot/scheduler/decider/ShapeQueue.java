@@ -16,7 +16,7 @@ final class ShapeQueue {
   final RoomSearch search = new RoomSearch();
 
   final Standby standby = new Standby();
- Ring.Fit fit;
+  Ring.Fit fit;
 
   /** Neither its shape nor its lane forbids slowing. */
   boolean slowable;
@@ -38,6 +38,9 @@ final class ShapeQueue {
   long point;
   long usualMs;
 
+  /** The most memory that they have lately held, if they are wide; 0 if none has ended. */
+  long peakMb;
+
   /** Since its last start, or since it had no task. */
   long waitsSinceMs;
 
@@ -50,7 +53,8 @@ final class ShapeQueue {
   }
 
   boolean unused() {
-    return tasks + claimed == 0 && !search.reserves(); }
+    return tasks + claimed == 0 && !search.reserves();
+  }
 
   int width() {
     return fit.width();
@@ -87,7 +91,9 @@ final class ShapeQueue {
    * run to show that they are brief.
    */
   boolean mayPass(ShapeQueue other) {
-    return other.search.reserves() && other.search.obstacle() != null && (brief() || (usualMs == 0 && claimed == 0 && !search.reserves()));
+    return other.search.reserves()
+        && other.search.obstacle() != null
+        && (brief() || (usualMs == 0 && claimed == 0 && !search.reserves()));
   }
 
   long demand() {

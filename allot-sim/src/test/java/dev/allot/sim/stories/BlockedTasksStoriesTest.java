@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task that must wait for long keeps nothing from tasks that could run meanwhile. */
 class BlockedTasksStoriesTest {
@@ -42,7 +41,6 @@ class BlockedTasksStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("a wide task keeps its room under a cap for as long as it reserves a peer")
   void aCapIsUsedWhileAWideTaskWaitsForDevices() {
     Lanes.Node team = new Lanes.Node(1, 4, null, null, Map.of("x", lane(1), "y", lane(1)));
     Stage stage = stage(Map.of("team", team, "other", lane(1)));
@@ -50,7 +48,6 @@ class BlockedTasksStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("nothing backfills the sure share that a wide task keeps")
   void theSureShareIsUsedWhileAWideTaskWaitsForDevices() {
     assertUsedMeanwhile(
         stage(Map.of("a", lane(1), "other", lane(3))),
