@@ -379,7 +379,8 @@ final class FairOrder {
   private float deadlineMs(ShapeQueue queue) {
     boolean owed = owed(queue);
     double fill = halfwayFill(queue.width());
-    fill -= !queue.fluid() || queue.search.obstacle() != null ? account.starved() : 0;
+    boolean takesTurns = !queue.fluid() || comesWhole(queue) || queue.search.obstacle() != null;
+ fill -= takesTurns ? account.starved() : 0;
     if (!owed) {
       // Loans go first to tasks that will give them back.
       fill += queue.slowable || queue.brief() ? 0 : MOST_FILL / 2;

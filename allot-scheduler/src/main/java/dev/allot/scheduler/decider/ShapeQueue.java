@@ -53,7 +53,7 @@ final class ShapeQueue {
   }
 
   boolean unused() {
-    return tasks + claimed == 0 && !search.reserves();
+    return tasks + claimed == 0 && !search.reserves() && standby.tasks(fit.peers()) == 0;
   }
 
   int width() {
