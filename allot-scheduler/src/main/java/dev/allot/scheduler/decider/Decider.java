@@ -277,7 +277,8 @@ final class Decider {
         blocked.add(new LaneReport.Blocked(queue.shape, obstacle));
       }
     }
-    return gauges.report(order, order.demand() + standbySlots, special, blocked, starts.report(loop.nowMs()), loop);
+    return gauges.report(
+        order, order.demand() + standbySlots, special, blocked, starts.report(loop.nowMs()), loop);
   }
 
   private void askPrices(ShapeQueue queue) {

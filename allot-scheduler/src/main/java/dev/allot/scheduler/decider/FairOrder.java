@@ -380,7 +380,7 @@ final class FairOrder {
     boolean owed = owed(queue);
     double fill = halfwayFill(queue.width());
     boolean takesTurns = !queue.fluid() || comesWhole(queue) || queue.search.obstacle() != null;
- fill -= takesTurns ? account.starved() : 0;
+    fill -= takesTurns ? account.starved() : 0;
     if (!owed) {
       // Loans go first to tasks that will give them back.
       fill += queue.slowable || queue.brief() ? 0 : MOST_FILL / 2;

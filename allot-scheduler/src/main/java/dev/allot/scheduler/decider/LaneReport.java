@@ -52,8 +52,8 @@ public record LaneReport(
 
   static final LaneReport NONE =
       new LaneReport(
-          0, 0, 0, List.of(), List.of(), 1, 0, false, false, 0, 0, 0, 0, List.of(), 0, 0, 0, null, 0,
-          false, List.of(), null);
+          0, 0, 0, List.of(), List.of(), 1, 0, false, false, 0, 0, 0, 0, List.of(), 0, 0, 0, null,
+          0, false, List.of(), null);
 
   /** The starts that a lane gets, and those that it could use if its claims took no time. */
   public record Starts(float perMs, float wantedPerMs) {}

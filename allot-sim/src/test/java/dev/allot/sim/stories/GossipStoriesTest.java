@@ -54,8 +54,8 @@ class GossipStoriesTest {
     var load = new ShardLoad(shard, 0, 0, new ShardLoad.Need(1, 0), List.of(), 1, 0);
     var report =
         new LaneReport(
-            lane, 1, 1, List.of(), List.of(), 1, 0, false, false, serving, 0, 0, 0, List.of(), 0, 0, 0,
-            null, 0, false, List.of(), null);
+            lane, 1, 1, List.of(), List.of(), 1, 0, false, false, serving, 0, 0, 0, List.of(), 0, 0,
+            0, null, 0, false, List.of(), null);
     return new DispatchMessage.LoadReport(
         Long.MAX_VALUE, List.of(load), List.of(), List.of(), List.of(report));
   }
