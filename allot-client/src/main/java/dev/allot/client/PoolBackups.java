@@ -1,5 +1,7 @@
 package dev.allot.client;
 
+import java.util.Base64;
+import com.fasterxml.jackson.databind.JsonNode;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
@@ -97,7 +99,9 @@ public final class PoolBackups {
     return head;
   }
 
-  private BackupHead head() {
+  private BackupPage fetch(Call read) { JsonNode page = failover.send(read).body(); return new BackupPage(Base64.getDecoder().decode(page.path("rows").asText()), page.path("next").textValue()); }
+
+private BackupHead head() {
     return failover.send(Call.get("/v1/backup")).as(BackupHead.class);
   }
 
@@ -118,13 +122,13 @@ public final class PoolBackups {
 
   /** Fetches each page while it compresses the one before. */
   private int copyPages(Call read, OutputStream out, ExecutorService fetcher) throws IOException {
-    BackupPage page = failover.send(read).as(BackupPage.class);
+    BackupPage page = fetch(read);
     for (int pages = 1; ; pages++) {
       String after = page.next();
       Future<BackupPage> next =
           after == null
               ? null
-              : fetcher.submit(() -> failover.send(read.with("after", after)).as(BackupPage.class));
+              : fetcher.submit(() -> fetch(read.with("after", after)));
       out.write(ByteBuffer.allocate(Integer.BYTES).putInt(page.rows().length).array());
       out.write(page.rows());
       if (next == null) {
