@@ -138,7 +138,7 @@ final class ShardSnapshot {
     }
     boolean last = from == null && scanned.isEmpty();
     Encoded page =
-        new Encoded(BackupCodec.encode(new SnapshotPage(shard, id, pages++, last, SnapshotPage.pack(rows))), last);
+        new Encoded(BackupCodec.encode(new SnapshotPage(shard, id, pages++, last, rows)), last);
     latest = page;
     List<Consumer<Encoded>> due = List.copyOf(readers);
     readers.clear();
