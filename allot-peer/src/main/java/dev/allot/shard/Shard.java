@@ -107,7 +107,7 @@ public final class Shard {
     this.onChange = onChange;
     openedInEpoch = router.view().epoch();
     auditRows = new AuditRows(state, batch);
-    snapshots = new ShardSnapshots(id, log, batch, this::flush, context.on(loop));
+    snapshots = new ShardSnapshots(id, log, batch, this::flushForSnapshot, context.on(loop));
     JobRows rows = new JobRows(state, batch, this::flush);
     parking = new Parking(state, batch, rows);
     backlog = new ShardBacklog(state, batch, rows);
@@ -410,7 +410,10 @@ public final class Shard {
     }
   }
 
-  private void flush() {
+  /** The charter may let go of its audit records before a backup reads it. */
+private void flushForSnapshot() { auditRows.tick(router.view().charter()); flush(); }
+
+private void flush() {
     if (!batch.used() || batch.lost()) {
       return;
     }
