@@ -1,9 +1,8 @@
 package dev.allot.client;
 
-import java.util.Base64;
-import com.fasterxml.jackson.databind.JsonNode;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.BackupHead;
@@ -20,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -99,9 +99,13 @@ public final class PoolBackups {
     return head;
   }
 
-  private BackupPage fetch(Call read) { JsonNode page = failover.send(read).body(); return new BackupPage(Base64.getDecoder().decode(page.path("rows").asText()), page.path("next").textValue()); }
+  private BackupPage fetch(Call read) {
+    JsonNode page = failover.send(read).body();
+    return new BackupPage(
+        Base64.getDecoder().decode(page.path("rows").asText()), page.path("next").textValue());
+  }
 
-private BackupHead head() {
+  private BackupHead head() {
     return failover.send(Call.get("/v1/backup")).as(BackupHead.class);
   }
 
@@ -126,9 +130,7 @@ private BackupHead head() {
     for (int pages = 1; ; pages++) {
       String after = page.next();
       Future<BackupPage> next =
-          after == null
-              ? null
-              : fetcher.submit(() -> fetch(read.with("after", after)));
+          after == null ? null : fetcher.submit(() -> fetch(read.with("after", after)));
       out.write(ByteBuffer.allocate(Integer.BYTES).putInt(page.rows().length).array());
       out.write(page.rows());
       if (next == null) {

@@ -411,9 +411,12 @@ public final class Shard {
   }
 
   /** The charter may let go of its audit records before a backup reads it. */
-private void flushForSnapshot() { auditRows.tick(router.view().charter()); flush(); }
+  private void flushForSnapshot() {
+    auditRows.tick(router.view().charter());
+    flush();
+  }
 
-private void flush() {
+  private void flush() {
     if (!batch.used() || batch.lost()) {
       return;
     }
