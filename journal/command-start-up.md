@@ -70,3 +70,35 @@ the pool, 339. Much of what is left is the JDK generating a proxy class for each
 
 Hand-written JSON and option parsing for `submit` would remove most of what is left, at the price of writing both twice.
 A native image needs another toolchain.
+
+## HTTPS, and the jars of a peer
+
+The aim is now 100 ms, where a bare JVM takes 24. It is **missed**. All figures above were for plain HTTP, which only a local pool speaks. Over HTTPS a call took more than twice as long.
+
+These ran on four cores of a machine at a load of 50 to 100, where `java -version` took 54 to 56 ms. A stub answered the request. Each is the median of seven calls in turn. Compare only within a group.
+
+| ms: wall and CPU | HTTP | HTTPS |
+| --- | --- | --- |
+| `f9b82265` | 261, 452 | 605, 877 |
+| A cache with the classes of TLS, no list of locales, and `BigDecimal` prepared early | 248, 425 | 475, 710 |
+| Also no public authorities, the curve's table made early, and options modelled on two threads | 240, 414 | 390, 741 |
+| The same, compiling four times later. Not adopted. | 229, 400 | 411, 708 |
+| | | |
+| 0.6.0 | 245, 451 | 625, 873 |
+| `f9b82265` | 273, 458 | 618, 877 |
+| The changes above, with 60 jars | 255, 432 | |
+| **With `commands.jar`**, after the build had grown to 96 | 240, 408 | 397, 725 |
+
+So HTTPS gained a third, and plain HTTP a tenth of its CPU and little that shows in its time. The changes within a row were not timed apart. Profiles gave their sizes, at several speeds of the machine:
+
+- Every `HttpsURLConnection` asks for the default TLS context, which parsed all the public authorities: 150 ms of the main thread's 420.
+- The first P-256 key computes a table: 120 ms. We meant to offer only X25519, but checking the certificate needs the curve too.
+- Jackson makes a `SimpleDateFormat`, which listed the JDK's locales: 28 ms of 320, and now 9.
+- `BigDecimal` computes tables as it loads: 14 ms, after the reply had come.
+- The first URL opened every jar: 33 ms. Commands about tasks now have a class path without a peer's libraries. They are trained on it, so a missing library fails the training.
+
+A checkout also read all its sources for each call. It now compares their inodes, sizes and change times first, which took its scripts from 58 to 37 ms. An installation's take 12.
+
+**Wrong guesses.** Training in a JVM that runs nothing but commands left the cache as large as it was. Huge pages and `-Xint` did not help.
+
+**The roofline.** The JVM links all 4,000 cached classes before `main`, which takes as long again as a bare JVM. That is why TLS has a cache of its own. picocli then takes 1.5 times a bare JVM, much of it to generate proxies for its annotations. So about 3.5 times a bare JVM is spent before any of our code runs, and the aim is 4.2. Only building the options without annotations would leave room.
