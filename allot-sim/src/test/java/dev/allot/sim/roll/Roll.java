@@ -1,5 +1,8 @@
 package dev.allot.sim.roll;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -37,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** Restarts every peer of a simulated pool under a workload's load, and counts what that costs. */
 final class Roll implements Observer {
   private static final long REPORT_EVERY_S = 60;
+  private static final long LIMIT_S = 4 * 3600;
 
   /** Simulated disks are in memory, which an hour of results would fill. */
   private static final String RETENTION = "2m";
@@ -74,9 +78,11 @@ final class Roll implements Observer {
     pool = new SimulatedPool(world);
   }
 
-  /** Takes a workload file, whose load must outlast the roll, and the percent that may be out. */
-  public static void main(String[] arguments) {
-    Roll roll = new Roll(WorkloadFile.read(Path.of(arguments[0])));
+  /** Takes a workload file, and the percent that may be out. The file's faults are left out. */
+  public static void main(String[] arguments) throws IOException {
+    ObjectNode file = (ObjectNode) new ObjectMapper().readTree(Path.of(arguments[0]).toFile());
+    file.put("run_s", file.path("warmup_s").asLong() + LIMIT_S).putArray("faults");
+    Roll roll = new Roll(WorkloadFile.parse(file.toString()));
     System.out.println("done: " + roll.run(Integer.parseInt(arguments[1]), System.out::println));
   }
 
