@@ -814,6 +814,11 @@ paths:
     get:
       operationId: stops
       summary: How far stops and restarts are, and what holds them up.
+      parameters:
+        - name: disk
+          in: query
+          description: Lists only the peer with this disk. After `/v1/stop`, that peer itself answers for 5 s after it has left.
+          schema: {type: string}
       responses:
         "200":
           description: The peers that have asked for leave to stop, and are not back yet.

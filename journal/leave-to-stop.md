@@ -33,4 +33,5 @@ MEASUREMENTS
 ## What went wrong
 
 - A story killed a second peer at fixed times around the grant, and found the first one gone. In the simulator a handover is over in milliseconds, so both deaths seem to have come after it. The story now strikes at the event. A failure after a peer has left is an ordinary second failure, which a pool of four does not survive.
+- `allot stop` first learnt from the other peers that its peer had left. In the black box, where each serves clients on loopback only, it reached none, and failed with a refused connection after a good stop. The peer now stays for 5 s to answer for itself.
 - I expected to simulate 4,000 peers of 8 slots through a whole roll. That runs at about half of real time, with a flat profile, so it needs over two hours of a core. It was not run.

@@ -11,8 +11,14 @@ import java.util.List;
  * @param stuck nothing will change until peers that are overdue come back, or are cancelled
  */
 public record Stops(long epoch, String pool, List<Stop> stops, List<String> heldBy, boolean stuck) {
-  /** The peers of a stopped pool exit after this long, in which its last view reaches them all. */
+  /** A peer that is to stay down exits this long after it has stopped, so that others hear of it. */
   public static final Duration LINGER = Duration.ofSeconds(5);
+
+  /** With only the stop of the peer that has this disk. */
+  public Stops of(String disk) {
+    List<Stop> own = stops.stream().filter(stop -> stop.disk().equals(disk)).toList();
+    return new Stops(epoch, pool, own, heldBy, stuck);
+  }
 
   /**
    * One peer's stop.

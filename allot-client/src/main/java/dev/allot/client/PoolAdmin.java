@@ -166,6 +166,11 @@ public final class PoolAdmin {
     return failover.send(Call.get("/v1/stops")).as(Stops.class);
   }
 
+  /** Only that of the peer with this disk, which itself answers until it exits. */
+  public Stops stopOf(String disk) {
+    return failover.send(Call.get("/v1/stops").with("disk", disk)).as(Stops.class);
+  }
+
   private Stops planStops(String path, StopRequest request) {
     StopRequest repeatable = request.epoch() == null ? request.asOf(stops().epoch()) : request;
     return failover.send(Call.post(path, repeatable)).as(Stops.class);

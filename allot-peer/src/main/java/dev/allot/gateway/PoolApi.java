@@ -179,6 +179,11 @@ public interface PoolApi {
 
   void stops(Reply<Stops> reply);
 
+  /** Only that of the peer with this disk, which itself answers until it exits. */
+  default void stopOf(String disk, Reply<Stops> reply) {
+    stops(reply.mapping(all -> all.of(disk)));
+  }
+
   /** Answers once the pool has the request, and does not wait for any peer to stop. */
   void planStops(StopRequest.Action action, StopRequest request, Reply<Stops> reply);
 

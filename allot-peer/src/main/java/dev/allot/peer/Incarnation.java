@@ -1,5 +1,6 @@
 package dev.allot.peer;
 
+import dev.allot.api.Stops;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Address;
@@ -33,6 +34,9 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
   final Membership membership;
   final Replication replication;
   final OpenReplies replies = new OpenReplies();
+
+  /** What it says of its own stop, once it has left. */
+  @Nullable Stops farewell;
   final AuditStamps stamps;
 
   final PeerConfig config;

@@ -194,13 +194,12 @@ public final class Peer implements Network.Listener {
   }
 
   private void ended() {
-    Exit granted = plannedStop.exitOnRemoval();
     if (present.membership.drained()) {
       exit(Exit.DRAINED);
     } else if (lull != null) {
       exit(Exit.STOPPED);
-    } else if (granted != null) {
-      exitWithLeave(granted);
+    } else if (plannedStop.granted()) {
+      plannedStop.depart();
     } else if (!over) {
       world.trace().log("incarnation " + id() + " was removed; joining again");
       world.loop().atEndOfTurn(this::joinAgain);

@@ -258,6 +258,16 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
+  public void stopOf(String disk, Reply<Stops> reply) {
+    Stops farewell = present.get().farewell;
+    if (farewell != null && farewell.of(disk).equals(farewell)) {
+      reply.ok(farewell);
+    } else {
+      PoolApi.super.stopOf(disk, reply);
+    }
+  }
+
+  @Override
   public void stops(Reply<Stops> reply) {
     serve(reply, Gateway::stops);
   }

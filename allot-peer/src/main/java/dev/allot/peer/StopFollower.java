@@ -1,5 +1,6 @@
 package dev.allot.peer;
 
+import dev.allot.gateway.pool.StopList;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Stops;
@@ -37,7 +38,7 @@ final class StopFollower {
   private boolean stepping;
 
   /** The incarnation that {@link #stop} is of. */
-  private @Nullable PeerId holder;
+  private @Nullable Member holder;
 
   /** The one that has stopped its tasks. They run again only when it is gone. */
   private @Nullable PeerId abandonedBy;
@@ -62,32 +63,44 @@ final class StopFollower {
     return stop.hasTurn() && !stop.is(Kind.POOL);
   }
 
-  /** How the process ends if it is removed now, or null if it should join again. */
-  Peer.@Nullable Exit exitOnRemoval() {
-    if (!stop.granted()) {
-      return null;
+  boolean granted() {
+    return stop.granted();
+  }
+
+  /** An operator on its machine may reach no other peer, so it stays to say that it has left. */
+  void depart() {
+    Incarnation life = present.get();
+    if (!stop.is(Kind.STOP)) {
+      exit.accept(stop.is(Kind.RESTART) ? Peer.Exit.RESTARTING : Peer.Exit.STOPPED);
+    } else if (life.farewell == null) {
+      life.farewell = StopList.ofDeparted(requireNonNull(holder), world.loop().wallMs());
+      exitAfterLingering();
     }
-    return stop.is(Kind.RESTART) ? Peer.Exit.RESTARTING : Peer.Exit.STOPPED;
+  }
+
+  private void exitAfterLingering() {
+    world.loop().afterMs(Stops.LINGER.toMillis(), () -> exit.accept(Peer.Exit.STOPPED));
   }
 
   void viewChanged(Member self) {
     PlannedStop before = stop;
     stop = self.plannedStop();
+    boolean rejoined = holder != null && !holder.id().equals(self.id());
     if (stop.requested()) {
       owed = null;
     } else if (self.id().equals(abandonedBy) && before.terms() != null) {
       owed = new PlannedStop.Terms(Kind.RESTART, before.terms().percent(), 0L);
-    } else if (!self.id().equals(holder) && before.requested() && !before.is(Kind.POOL)) {
+    } else if (rejoined && before.requested() && !before.is(Kind.POOL)) {
       owed = before.terms();
     }
-    holder = self.id();
+    holder = self;
     if (stop.hasTurn() && (!before.hasTurn() || before.epoch() != stop.epoch())) {
       turnAtMs = world.loop().nowMs();
       world.trace().log("it is this peer's turn to stop: finishing tasks");
     }
     if (stop.poolStopped() && !before.poolStopped()) {
       world.trace().log("the whole pool has agreed to stop");
-      world.loop().afterMs(Stops.LINGER.toMillis(), () -> exit.accept(Peer.Exit.STOPPED));
+      exitAfterLingering();
     }
     stepLater();
   }
@@ -141,13 +154,14 @@ final class StopFollower {
     life.membership.resign();
     // A pool of three has nobody to hand over to.
     if (new LeaveRules((AgreedView) duties.router.view()).halting() && lull.hasCome()) {
-      exit.accept(requireNonNull(exitOnRemoval()));
+      depart();
     }
   }
 
   private void abandonTasks(Worker worker) {
-    if (!worker.idle() && !Objects.equals(abandonedBy, holder)) {
-      abandonedBy = holder;
+    PeerId self = present.get().context.self();
+    if (!worker.idle() && !self.equals(abandonedBy)) {
+      abandonedBy = self;
       worker.abandonTasks(graceMs);
     }
   }

@@ -87,7 +87,7 @@ final class PoolRoutes {
         Route.post("/v1/uncordon", Access.ADMIN, in -> cordon(in, false))
             .withQuery(Revisions.PARAMETER),
         Route.post("/v1/forget", Access.ADMIN, PoolRoutes::forget).withQuery(Revisions.PARAMETER),
-        Route.get("/v1/stops", Access.TEAM, in -> in.pool().json(PoolApi::stops, Stops::stops)),
+        Route.get("/v1/stops", Access.TEAM, PoolRoutes::stops).withQuery("disk"),
         Route.post("/v1/restart", Access.ADMIN, in -> planStops(in, StopRequest.Action.RESTART)),
         Route.post("/v1/stop", Access.ADMIN, in -> planStops(in, StopRequest.Action.STOP)),
         Route.post(
@@ -180,6 +180,13 @@ final class PoolRoutes {
     return Revisions.namedIn(request)
         .<Boolean>change((api, reply) -> api.forget(disk, reply))
         .thenApply(_ -> ApiResponse.json(new Notice("the disk is forgotten")));
+  }
+
+  private static CompletableFuture<ApiResponse> stops(ApiRequest request) {
+    String disk = request.query("disk");
+    return disk == null
+        ? request.pool().json(PoolApi::stops, Stops::stops)
+        : request.pool().<Stops>json((api, reply) -> api.stopOf(disk, reply));
   }
 
   private static CompletableFuture<ApiResponse> planStops(

@@ -27,6 +27,12 @@ public record StopList(View view, long wallMs) {
   private static final long LONG_HELD_MS = Duration.ofSeconds(30).toMillis();
   private static final int MOST_NAMED = 5;
 
+  /** What a peer that has just left still knows. */
+  public static Stops ofDeparted(Member self, long wallMs) {
+    List<Stops.Stop> own = List.of(describe(self, "away", wallMs, false));
+    return new Stops(self.plannedStop().epoch(), "running", own, List.of(), false);
+  }
+
   Stops stops() {
     List<Member> asking =
         view.members().stream().filter(peer -> peer.plannedStop().requested()).toList();

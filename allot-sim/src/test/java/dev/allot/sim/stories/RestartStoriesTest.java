@@ -172,6 +172,19 @@ class RestartStoriesTest {
     assertThat(processes(stage)).doesNotContainNull().doesNotContainAnyElementsOf(before);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 0", "4, 0", "4, 1"})
+  void aStoppedPeerSaysItselfThatItHasLeft(int stable, int workers) {
+    Stage stage = poolOf(stable, 0, workers);
+    SimulatedHost host = stage.pool.hosts().getLast();
+    Stops.Stop stop = plan(stage, Action.STOP, naming(List.of(host))).stops().getFirst();
+
+    stage.world.runForMs(9_000);
+
+    Stops said = stage.call(host, (api, reply) -> api.stopOf(stop.disk(), reply));
+    assertThat(said.stops()).singleElement().matches(Stops.Stop::hasLeft);
+  }
+
   @Test
   void aRequestThatIsSentAgainRestartsNobodyTwice() {
     Stage stage = poolOf(4, 0, 0);

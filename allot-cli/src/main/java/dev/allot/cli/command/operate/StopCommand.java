@@ -1,5 +1,6 @@
 package dev.allot.cli.command.operate;
 
+import java.time.Duration;
 import dev.allot.api.Peers;
 import dev.allot.api.StopRequest;
 import dev.allot.api.Stops;
@@ -20,6 +21,8 @@ import picocli.CommandLine.Parameters;
     description =
         "Stop a host's peer once its tasks have ended and the pool can spare it, or stop the whole pool.")
 public final class StopCommand extends PlannedStopCommand {
+  private static final Duration EXIT_TIME = Stops.LINGER.plusSeconds(1);
+
   @Parameters(
       paramLabel = "HOST",
       arity = "0..1",
@@ -56,20 +59,19 @@ public final class StopCommand extends PlannedStopCommand {
       if (!last.pool().pool().equals("stopped")) {
         throw new CommandException("the stop was called off, and the pool goes on");
       }
-      Thread.sleep(Stops.LINGER.plusSeconds(1));
+      Thread.sleep(EXIT_TIME);
       err().println("The pool has stopped. To bring it back, start its peers in any order.");
       return OK;
     }
     Set<String> left = last.named().stream().map(Stops.Stop::disk).collect(Collectors.toSet());
-    Set<String> members =
-        client.peers().peers().stream().map(Peers.Peer::disk).collect(Collectors.toSet());
     for (Peers.Peer peer : asked) {
-      if (!left.contains(peer.disk()) && members.contains(peer.disk())) {
+      if (!left.contains(peer.disk()) && client.peers().peers().stream().anyMatch(member -> member.disk().equals(peer.disk()))) {
         throw new CommandException(
             PeerText.name(peer) + " still runs, as its stop was called off or it was restarted");
       }
-      err().println(PeerText.name(peer) + " is out of the pool. Keep its data folder.");
     }
+    Thread.sleep(EXIT_TIME);
+    asked.forEach(peer -> err().println(PeerText.name(peer) + " is out of the pool. Keep its data folder."));
     return OK;
   }
 }
