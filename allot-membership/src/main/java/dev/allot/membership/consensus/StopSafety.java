@@ -43,7 +43,7 @@ public final class StopSafety {
     this.away = away.stream().filter(peer -> !peer.workerOnly()).toList();
     this.wallMs = wallMs;
     stable.stream()
-        .filter(peer -> peer.state() == State.UP && !peer.silent())
+        .filter(peer -> peer.state() == State.UP && !peer.onProbation())
         .filter(peer -> view.shards().room(peer.id()).atLeast(Room.LOW))
         .forEach(peer -> staying.add(peer.id()));
   }
@@ -112,6 +112,9 @@ public final class StopSafety {
   private static String troubleOf(Member peer) {
     if (peer.state() == State.DRAINING) {
       return "is leaving";
+    }
+    if (peer.state() == State.UP && peer.probation() == Member.Probation.ANSWERING) {
+      return "has yet to answer promptly for 30 s";
     }
     return peer.state() == State.SUSPECT || peer.silent() ? "does not answer" : "has a full disk";
   }

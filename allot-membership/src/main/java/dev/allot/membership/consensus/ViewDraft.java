@@ -1,5 +1,6 @@
 package dev.allot.membership.consensus;
 
+import dev.allot.view.ReplicaSet;
 import com.google.common.collect.Iterables;
 import dev.allot.api.AuditAction;
 import dev.allot.api.Lanes;
@@ -211,7 +212,7 @@ public final class ViewDraft {
         && size - replaced.stream().mapToInt(ViewDraft::count).sum() + count(newcomer)
             >= MIN_TRUSTED) {
       replaced.forEach(this::drop);
-      add(newcomer.planning(PlannedStop.none(base.epoch() + 1)));
+      add(warmingUp(newcomer).planning(PlannedStop.none(base.epoch() + 1)));
     }
   }
 
@@ -222,6 +223,20 @@ public final class ViewDraft {
   private boolean hasEnded(Member life, Application successor) {
     return successor.ended().contains(life.id())
         || (life.disk() == successor.member().disk() && (afterRestart || !trusts(life.id())));
+  }
+
+  /**
+   * A peer that is back from a planned stop runs cold code, and a shard that it owned at once could
+   * stall for seconds. So it starts on probation, while that leaves room there for real failures.
+   */
+  private Member warmingUp(Member newcomer) {
+    if (newcomer.workerOnly()
+        || size < ReplicaSet.COPIES
+        || base.away().stream().noneMatch(newcomer::succeeds)) {
+      return newcomer;
+    }
+    long onProbation = roster().stable().stream().filter(Member::onProbation).count();
+    return 4 * onProbation < size ? newcomer.on(Member.Probation.ANSWERING) : newcomer;
   }
 
   private void add(Member newcomer) {

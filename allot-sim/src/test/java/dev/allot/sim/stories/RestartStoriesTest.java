@@ -167,7 +167,7 @@ class RestartStoriesTest {
     stage.pool.host(4).machine().pause();
     stage.world.runForMs(50_000);
     stage.pool.host(4).machine().resume();
-    stage.world.runForMs(150_000);
+    awaitRestartOf(stage, before);
 
     assertThat(processes(stage)).doesNotContainNull().doesNotContainAnyElementsOf(before);
   }
@@ -186,11 +186,26 @@ class RestartStoriesTest {
   }
 
   @Test
+  void aPeerThatIsBackProvesItselfBeforeItOwnsAShardOrTheNextGoes() {
+    Stage stage = poolOf(5, 0, 0);
+    List<Peer> before = processes(stage);
+
+    plan(stage, Action.RESTART, StopRequest.ALL);
+    stage.world.runForMs(35_000);
+
+    List<Peer> back = processes(stage).stream().filter(peer -> !before.contains(peer)).toList();
+    assertThat(back).hasSize(1);
+    assertThat(requireNonNull(back.getFirst().view()).shards().sets())
+        .noneMatch(set -> set.owner().equals(back.getFirst().id()));
+  }
+
+  @Test
   void aRequestThatIsSentAgainRestartsNobodyTwice() {
     Stage stage = poolOf(4, 0, 0);
     StopRequest request = StopRequest.ALL.asOf(stops(stage).epoch());
+    List<Peer> before = processes(stage);
     plan(stage, Action.RESTART, request);
-    stage.world.runForMs(100_000);
+    awaitRestartOf(stage, before);
 
     assertThat(plan(stage, Action.RESTART, request).stops()).isEmpty();
   }
@@ -221,7 +236,7 @@ class RestartStoriesTest {
     List<String> ids = stage.submit(8, sleep("a", 3_600_000));
 
     plan(stage, action, StopRequest.ALL.withTaskWait(Duration.ofSeconds(10)));
-    stage.world.runForMs(150_000);
+    awaitRestartOf(stage, before);
     down(stage).forEach(stage.pool::start);
     stage.world.runForMs(30_000);
 
@@ -249,6 +264,11 @@ class RestartStoriesTest {
     assertThat(stops(stage).stops()).isEmpty();
     stage.world.runForMs(30_000);
     assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  private static void awaitRestartOf(Stage stage, List<Peer> before) {
+    assertThat(stage.pool.await(() -> processes(stage).stream().noneMatch(before::contains), 300_000)).isTrue();
+    stage.world.runForMs(15_000);
   }
 
   private static Stage poolOf(int stable, int zones, int workers) {
