@@ -11,7 +11,9 @@ import java.util.List;
  * @param stuck nothing will change until peers that are overdue come back, or are cancelled
  */
 public record Stops(long epoch, String pool, List<Stop> stops, List<String> heldBy, boolean stuck) {
-  /** A peer that is to stay down exits this long after it has stopped, so that others hear of it. */
+  /**
+   * A peer that is to stay down exits this long after it has stopped, so that others hear of it.
+   */
   public static final Duration LINGER = Duration.ofSeconds(5);
 
   /** With only the stop of the peer that has this disk. */

@@ -1,8 +1,8 @@
 package dev.allot.peer;
 
-import dev.allot.api.Stops;
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.api.Stops;
 import dev.allot.env.Address;
 import dev.allot.env.Context;
 import dev.allot.env.Envelope;
@@ -37,6 +37,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
 
   /** What it says of its own stop, once it has left. */
   @Nullable Stops farewell;
+
   final AuditStamps stamps;
 
   final PeerConfig config;

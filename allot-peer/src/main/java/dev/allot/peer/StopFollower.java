@@ -1,11 +1,11 @@
 package dev.allot.peer;
 
-import dev.allot.gateway.pool.StopList;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Stops;
 import dev.allot.env.Environment;
 import dev.allot.env.PeerId;
+import dev.allot.gateway.pool.StopList;
 import dev.allot.membership.consensus.LeaveRules;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Member;
@@ -15,7 +15,6 @@ import dev.allot.view.PlannedStop.Stage;
 import dev.allot.view.StopAmendment;
 import dev.allot.worker.Worker;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package dev.allot.membership.consensus;
 
-import dev.allot.view.ReplicaSet;
 import com.google.common.collect.Iterables;
 import dev.allot.api.AuditAction;
 import dev.allot.api.Lanes;
@@ -19,6 +18,7 @@ import dev.allot.view.Member;
 import dev.allot.view.Member.State;
 import dev.allot.view.PlannedStop;
 import dev.allot.view.ProbationChange;
+import dev.allot.view.ReplicaSet;
 import dev.allot.view.Revision;
 import dev.allot.view.Roster;
 import dev.allot.view.ShardAmendment;

@@ -1,11 +1,10 @@
 package dev.allot.sim.roll;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.IOException;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.allot.api.ApiException;
@@ -28,6 +27,7 @@ import dev.allot.view.View;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.load.WorkloadRun;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashSet;

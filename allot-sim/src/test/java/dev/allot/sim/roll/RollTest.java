@@ -1,10 +1,12 @@
 package dev.allot.sim.roll;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.allot.api.StopRequest;
 import dev.allot.workload.format.WorkloadFile;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class RollTest {
   /** The target's tasks, but twenty times shorter, so its four hours are twelve minutes. */
   @Test
@@ -18,7 +20,8 @@ class RollTest {
                       "duration_ms": {"log_uniform": [3, 30000]}}]}
         """;
 
-    Roll.Cost cost = new Roll(WorkloadFile.parse(workload)).run(StopRequest.DEFAULT_PERCENT, _ -> {});
+    Roll.Cost cost =
+        new Roll(WorkloadFile.parse(workload)).run(StopRequest.DEFAULT_PERCENT, _ -> {});
 
     assertThat(cost.restarted()).isEqualTo(45);
     assertThat(cost.busy()).isGreaterThan(0.9);

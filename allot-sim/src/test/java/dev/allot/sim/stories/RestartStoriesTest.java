@@ -267,7 +267,9 @@ class RestartStoriesTest {
   }
 
   private static void awaitRestartOf(Stage stage, List<Peer> before) {
-    assertThat(stage.pool.await(() -> processes(stage).stream().noneMatch(before::contains), 300_000)).isTrue();
+    assertThat(
+            stage.pool.await(() -> processes(stage).stream().noneMatch(before::contains), 300_000))
+        .isTrue();
     stage.world.runForMs(15_000);
   }
 

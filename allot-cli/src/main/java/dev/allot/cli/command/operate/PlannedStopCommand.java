@@ -85,7 +85,9 @@ abstract class PlannedStopCommand extends Subcommand {
     Set<String> disks = asked.stream().map(Peers.Peer::disk).collect(Collectors.toSet());
     Set<String> told = new HashSet<>();
     try (var line = new StatusLine(err())) {
-      for (Stops stops = first; ; stops = disks.size() == 1 ? admin.stopOf(asked.getFirst().disk()) : admin.stops()) {
+      for (Stops stops = first;
+          ;
+          stops = disks.size() == 1 ? admin.stopOf(asked.getFirst().disk()) : admin.stops()) {
         var progress =
             new Progress(
                 stops, stops.stops().stream().filter(stop -> disks.contains(stop.disk())).toList());

@@ -1,6 +1,5 @@
 package dev.allot.cli.command.operate;
 
-import java.time.Duration;
 import dev.allot.api.Peers;
 import dev.allot.api.StopRequest;
 import dev.allot.api.Stops;
@@ -8,6 +7,7 @@ import dev.allot.cli.command.CommandException;
 import dev.allot.cli.output.PeerText;
 import dev.allot.client.AllotClient;
 import dev.allot.client.PoolAdmin;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -65,13 +65,16 @@ public final class StopCommand extends PlannedStopCommand {
     }
     Set<String> left = last.named().stream().map(Stops.Stop::disk).collect(Collectors.toSet());
     for (Peers.Peer peer : asked) {
-      if (!left.contains(peer.disk()) && client.peers().peers().stream().anyMatch(member -> member.disk().equals(peer.disk()))) {
+      if (!left.contains(peer.disk())
+          && client.peers().peers().stream()
+              .anyMatch(member -> member.disk().equals(peer.disk()))) {
         throw new CommandException(
             PeerText.name(peer) + " still runs, as its stop was called off or it was restarted");
       }
     }
     Thread.sleep(EXIT_TIME);
-    asked.forEach(peer -> err().println(PeerText.name(peer) + " is out of the pool. Keep its data folder."));
+    asked.forEach(
+        peer -> err().println(PeerText.name(peer) + " is out of the pool. Keep its data folder."));
     return OK;
   }
 }
