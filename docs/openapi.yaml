@@ -1169,6 +1169,7 @@ components:
         tags: {type: object, additionalProperties: {type: string}, description: "The sender's own notes, of up to 4,096 characters in all. They are shown with the task, and never sealed."}
         send: {type: array, items: {type: string}, description: "The digests of sets of files that its lane has stored. They appear in its scratch folder."}
         collect: {type: array, items: {type: string}, description: "Globs for the files of its scratch folder that are stored when it ends."}
+        may_collect: {type: array, items: {type: string}, description: "As `collect`, for files that it seldom makes. It starts even while the file store is away."}
         input_from: {type: array, items: {$ref: "#/components/schemas/JobInput"}, description: "Jobs whose collected files it gets. One that it does not wait for is added to `after`."}
         fork_server: {type: string, description: "Its program can stay on its peer, and fork later tasks that have this same text. tasks.md has the protocol."}
         kill_leftovers: {type: boolean, default: false, description: "Processes that outlive the main one are killed at once, and the task still succeeds."}
@@ -1268,10 +1269,10 @@ components:
         link: {type: string, description: It must stay within the set.}
     FileUsage:
       type: object
-      required: [lane, used_bytes, quota_bytes]
+      required: [lane, quota_bytes]
       properties:
         lane: {type: string}
-        used_bytes: {type: integer}
+        used_bytes: {type: integer, description: Missing while the store is away.}
         quota_bytes: {type: integer}
     TaskSignal:
       type: object

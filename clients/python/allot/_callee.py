@@ -19,7 +19,18 @@ from typing import Any, BinaryIO
 
 import cloudpickle
 
-from allot._parcel import DURABLE_BYTES, Pieces, TooLargeError, pack, unpack
+from allot._parcel import (
+    CALL_FOLDER,
+    DURABLE_BYTES,
+    IN_STORE,
+    OUTCOME_FILE,
+    Pieces,
+    TooLargeError,
+    pack,
+    split,
+    unpack,
+    write_shared,
+)
 from allot._pickler import dump_value, load_value
 
 MAX_OUTCOME_BYTES = 6_000_000
@@ -163,11 +174,34 @@ def _call_each(items: list[memoryview], cutoff: _Cutoff | None) -> list[_Outcome
     return outcomes
 
 
-def _pack_outcomes(outcomes: list[_Outcome], fitting: int, stem: str | None) -> bytes:
-    """If the last is too large, it is replaced."""
+def _leave_for_store(data: Pieces) -> bytes:
+    with open(f"{os.environ['ALLOT_SCRATCH']}/{OUTCOME_FILE}", "wb") as file:  # noqa: PTH123
+        file.writelines(data)
+    return IN_STORE
+
+
+def _read_from_store(size: int) -> list[memoryview]:
+    import mmap
+
+    data = memoryview(mmap.mmap(-1, size, access=mmap.ACCESS_COPY))
+    start = part = 0
+    while start < size:
+        with open(f"{os.environ['ALLOT_SCRATCH']}/{CALL_FOLDER}/{part}", "rb") as file:  # noqa: PTH123
+            start += file.readinto(data[start:])
+        part += 1
+    return split(data)
+
+
+def _pack_outcomes(
+    outcomes: list[_Outcome], fitting: int, stem: str | None, stored_from: int = 0
+) -> bytes:
+    """If the last is too large, and has nowhere to go, it is replaced."""
     items = [Pieces([b"%d" % fitting]), *(item for outcome in outcomes for item in outcome)]
     if stem:
-        return pack(items, DURABLE_BYTES, f"{stem}.{os.environ['ALLOT_ATTEMPT']}")
+        file = f"{stem}.{os.environ['ALLOT_ATTEMPT']}"
+        return pack(items, DURABLE_BYTES, lambda data: write_shared(data, file))
+    if stored_from:
+        return pack(items, stored_from, _leave_for_store)
     try:
         return pack(items, MAX_OUTCOME_BYTES + sum(8 + item.size for item in items[:-2]), None)
     except TooLargeError as error:
@@ -176,10 +210,11 @@ def _pack_outcomes(outcomes: list[_Outcome], fitting: int, stem: str | None) -> 
         return _pack_outcomes(outcomes, fitting, stem)
 
 
-def serve(version: str, key: str, parcel: bytes, stem: str | None) -> int:
+def serve(version: str, key: str, parcel: bytes, stem: str | None, stored_from: int) -> int:
     """Prints the outcomes as the last line, and returns the exit code.
 
-    All that the calls print goes to standard error.
+    All that the calls print goes to standard error. Outcomes of `stored_from` bytes go to the file
+    store, unless that is 0.
     """
     reply = os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)
@@ -189,7 +224,10 @@ def serve(version: str, key: str, parcel: bytes, stem: str | None) -> int:
         outcomes = [_failed("cannot_travel", cause)]
     else:
         try:
-            items = unpack(parcel, stem and f"{stem}.call")
+            if parcel.startswith(IN_STORE):
+                items = _read_from_store(int(parcel[1:]))
+            else:
+                items = unpack(parcel, stem and f"{stem}.call")
         except Exception as error:
             outcomes = [_not_loaded(error)]
         else:
@@ -197,7 +235,7 @@ def serve(version: str, key: str, parcel: bytes, stem: str | None) -> int:
             if len(items) > 2 and os.environ["ALLOT_TASK_KEY"].startswith(key):
                 cutoff = _Cutoff(reply)
             outcomes = _call_each(items, cutoff)
-    parcel = _pack_outcomes(outcomes, cutoff.end() if cutoff else 0, stem)
+    parcel = _pack_outcomes(outcomes, cutoff.end() if cutoff else 0, stem, stored_from)
     with reply:
         reply.write(b"\n" + binascii.b2a_base64(parcel, newline=False))
     failures = [pickle.loads(failure[0]) for failure, _ in outcomes if failure]

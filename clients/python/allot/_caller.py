@@ -14,14 +14,18 @@ from typing import Any, NamedTuple
 
 from allot import _call_pickle, _parcel, _preload, _program
 from allot._call_pickle import PickledCall
+from allot._call_store import CallStore
+from allot._callee import MAX_OUTCOME_BYTES
+from allot._local_modules import own_folders
 from allot._parcel import Pieces
 from allot._pickler import load_value
 from allot.client import Client
+from allot.files import PackedSet
 from allot.model import AllotError, Task, TaskRequest, is_cut
 
 _MAX_TASK_BYTES = 256 << 10
 _LONGEST_DURABLE_LINE = len(base64.b64encode(bytes(_parcel.DURABLE_BYTES)))
-_FOLDER_ADVICE = "give the Executor a shared_folder, or pass the name of a file"
+_FOLDER_ADVICE = "the pool has no file store, so give the Executor a shared_folder"
 _PROGRAM_DIGEST = hashlib.sha256(_program.SOURCE).hexdigest()
 # Python draws a seed for the hashes of text in each process, but a forked pool's workers share one.
 _HASH_SEED = os.environ.get("PYTHONHASHSEED", "")
@@ -45,10 +49,11 @@ class ChunkOutcome(NamedTuple):
 
 @dataclass(frozen=True)
 class Call:
-    """A task's first key, and the classes that went with each of its calls."""
+    """A task's first key, the classes that went with each of its calls, and its modules."""
 
     key: str
     definitions: list[list[type]]
+    modules: PackedSet | None
 
 
 def unpicklable(name: str, cause: Exception) -> AllotError:
@@ -67,11 +72,21 @@ class Caller:
         python: str,
         folder: Path | None,
         preload: Sequence[str] = (),
+        store: CallStore | None = None,
     ) -> None:
         self._client = client
         self._folder = folder
         self._preload = preload
-        env = {"PYTHONPATH": _own_import_path(), "PYTHONHASHSEED": _HASH_SEED}
+        self._store = store
+        self._stored_from = 0
+        if store and not folder:
+            # A call that cannot run again must not leave its outcome on one peer.
+            self._stored_from = (
+                _parcel.DURABLE_BYTES if template.at_most_once else MAX_OUTCOME_BYTES
+            )
+            globs = [*(template.may_collect or ()), _parcel.OUTCOME_FILE]
+            template = replace(template, may_collect=globs)
+        env = {"PYTHONPATH": os.pathsep.join(map(str, own_folders())), "PYTHONHASHSEED": _HASH_SEED}
         env |= template.env or {}
         self._template = replace(template, command=[python, "-c", _program.BOOT], env=env)
         # The slack is for the function's name, the key and the envelope.
@@ -96,23 +111,39 @@ class Caller:
             named |= modules if head is last else modules | head.modules
             last = head
         stem = self._stem(key)
+        local = self._store.modules() if self._store else None
+        sets = [*(self._template.send or ()), *([local.digest] if local else ())]
+        context = f"{_PROGRAM_DIGEST}{sets}"
+
+        def spill(data: Pieces) -> bytes:
+            if stem or not self._store:
+                return _parcel.write_shared(data, f"{stem}.call")
+            sets.append(self._store.store_call(data))
+            return _parcel.IN_STORE + b"%d" % data.size
+
         try:
-            parcel = _parcel.pack(items, self._room, stem and f"{stem}.call")
+            parcel = _parcel.pack(items, self._room, spill if stem or self._store else None)
         except _parcel.TooLargeError as error:
             size = f"has {error.args[0]:,} bytes compressed, and the limit is {self._room:,}"
             raise AllotError("too_large", f"the call of {name} {size}; {_FOLDER_ADVICE}") from None
         preloaded = [*self._preload, *_preload.choose(frozenset(named))]
-        server = hashlib.sha256(f"{_PROGRAM_DIGEST}{preloaded}".encode()).hexdigest()[:32]
+        server = hashlib.sha256(f"{context}{preloaded}".encode()).hexdigest()[:32]
         task = _program.SOURCE, preloaded, sys.implementation.cache_tag, key, parcel, stem
         request = replace(
             self._template,
             key=key,
             command=[*(self._template.command or ()), name],
             # Any Python 3 can read this much, and then say if its version differs.
-            stdin=pickle.dumps(task, protocol=4),
+            stdin=pickle.dumps((*task, self._stored_from), protocol=4),
             fork_server=server,
+            send=sets or None,
         )
-        return Call(key, [call.head.definitions for call in calls]), request
+        return Call(key, [call.head.definitions for call in calls], local), request
+
+    def store_modules(self, call: Call, client: Client) -> None:
+        """Comes before its task is sent."""
+        if self._store and call.modules:
+            self._store.store_modules(call.modules, client)
 
     def is_at_hand(self, task: Task) -> bool:
         """Whether the task's result has the outcome, or says that there is none."""
@@ -142,7 +173,14 @@ class Caller:
         if not parcel or b"\n" not in printed:
             raise _failure(task, where)
         try:
-            fitting, *items = _parcel.unpack(parcel, stem and f"{stem}.{result.attempt}")
+            if self._store and parcel == _parcel.IN_STORE:
+                if result.files is None:
+                    raise _failure(task, where)
+                fitting, *items = _parcel.split(self._store.outcome(result.files))
+            else:
+                fitting, *items = _parcel.unpack(parcel, stem and f"{stem}.{result.attempt}")
+        except AllotError:
+            raise
         except Exception as error:
             raise _not_loaded(where, error) from error
         each = zip(items[::2], items[1::2], call.definitions, strict=False)
@@ -163,17 +201,6 @@ def early_outcomes(task_id: str, printed: bytes, calls: Sequence[PickledCall]) -
     _, *items = _parcel.unpack(base64.b64decode(printed), None)
     each = zip(items[::2], items[1::2], (call.head.definitions for call in calls), strict=False)
     return [_load(f"task {task_id}", *one) for one in each]
-
-
-def _own_import_path() -> str:
-    """Where this program finds modules besides its Python's own, such as the script's folder."""
-    folders = (Path(entry).absolute() for entry in sys.path)
-    prefixes = (sys.prefix, sys.base_prefix)
-    return os.pathsep.join(
-        str(folder)
-        for folder in folders
-        if not any(folder.is_relative_to(Path(prefix, "lib")) for prefix in prefixes)
-    )
 
 
 def _load(where: str, failure: memoryview, value: memoryview, definitions: list[type]) -> Outcome:

@@ -20,6 +20,7 @@ import traceback
 from typing import Any, NoReturn
 
 from allot._callee import serve
+from allot._parcel import MODULES_FOLDER
 
 _PR_SET_DUMPABLE = 4
 _PR_SET_CHILD_SUBREAPER = 36
@@ -33,6 +34,7 @@ _SETTLING_NS = 2 * 10**9
 def run(task: list[Any]) -> NoReturn:
     """`task` has the modules to import early, and then the arguments of `serve`."""
     modules = task.pop(0)
+    _find_sent_modules()
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
     connection = os.environ.pop("ALLOT_FORK_SERVER", None)
     if connection is None:
@@ -42,6 +44,16 @@ def run(task: list[Any]) -> NoReturn:
         task.clear()
         server.await_task()
     _leave(serve(*(task or pickle.load(sys.stdin.buffer)[2:])), server.libc)
+
+
+def _find_sent_modules() -> None:
+    """They come after the caller's own folders, which a peer may share, and before libraries."""
+    folder = f"{os.environ.get('ALLOT_SCRATCH')}/{MODULES_FOLDER}"
+    if "ALLOT_SCRATCH" in os.environ and folder not in sys.path and os.access(folder, os.F_OK):
+        own = [entry for entry in os.environ.get("PYTHONPATH", "").split(os.pathsep) if entry]
+        places = (place for place, entry in enumerate(sys.path) if entry in own)
+        sys.path.insert(1 + max(places, default=0), folder)
+        os.environ["PYTHONPATH"] = os.pathsep.join([*own, folder])
 
 
 def _leave(code: int, libc: Any) -> NoReturn:

@@ -1,4 +1,4 @@
-"""How pickles travel: inside a task or its output, or by a shared file. Part of `_program`."""
+"""How pickles travel: inside a task or its output, or in files. Part of `_program`."""
 
 # ruff: noqa: PTH120, PTH123
 
@@ -7,7 +7,7 @@ import os
 import struct
 import threading
 import zlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 # A result holds this much output on three disks. More is kept only by the peer that ran the task.
@@ -15,6 +15,9 @@ DURABLE_BYTES = 4096 // 4 * 3 - 8
 # zlib does 30 MB a second, and a disk far more. So it is tried only if the file may be spared.
 _LIKELY_SHRINKING = 8
 _BLOCK_BYTES = 4 << 20
+# What goes by the file store has these names in a task's scratch folder.
+MODULES_FOLDER, CALL_FOLDER, OUTCOME_FILE = ".allot-modules", ".allot-call", ".allot-outcome"
+IN_STORE = b"&"
 
 
 class TooLargeError(Exception):
@@ -32,19 +35,19 @@ class Pieces(list[Any]):
         return sum(map(len, self))
 
 
-def pack(items: Sequence[Pieces], room: int, file: str | None) -> bytes:
-    """At most `room` bytes, with the items or, if those are too large, their file's digest."""
+def pack(items: Sequence[Pieces], room: int, spill: Callable[[Pieces], bytes] | None) -> bytes:
+    """At most `room` bytes, with the items or, if those are too large, what `spill` returns."""
     head = struct.pack(f"<{len(items) + 1}Q", len(items), *(item.size for item in items))
     data = Pieces([head, *(piece for item in items for piece in item)])
     if data.size < min(room, DURABLE_BYTES):
         return b"".join([b"=", *data])
-    if file is None or data.size < _LIKELY_SHRINKING * room:
+    if spill is None or data.size < _LIKELY_SHRINKING * room:
         packed = zlib.compress(b"".join(data), 1)
         if len(packed) < room:
             return b"z" + packed
-        if file is None:
+        if spill is None:
             raise TooLargeError(len(packed))
-    return b"@" + _write(data, file)
+    return spill(data)
 
 
 def unpack(parcel: bytes, file: str | None) -> list[memoryview]:
@@ -53,6 +56,10 @@ def unpack(parcel: bytes, file: str | None) -> list[memoryview]:
         data = memoryview(zlib.decompress(data))
     elif parcel.startswith(b"@"):
         data = _read(str(file), parcel[1:])
+    return split(data)
+
+
+def split(data: memoryview) -> list[memoryview]:
     [count] = struct.unpack_from("<Q", data)
     items, start = [], 8 * (count + 1)
     for size in struct.unpack_from(f"<{count}Q", data, 8):
@@ -61,8 +68,8 @@ def unpack(parcel: bytes, file: str | None) -> list[memoryview]:
     return items
 
 
-def _write(data: Pieces, file: str) -> bytes:
-    """Returns the digest, which another thread takes meanwhile."""
+def write_shared(data: Pieces, file: str) -> bytes:
+    """Returns a parcel with the digest, which another thread takes meanwhile."""
     import hashlib
 
     digest = hashlib.sha256()
@@ -84,7 +91,7 @@ def _write(data: Pieces, file: str) -> bytes:
             os.close(folder)
     if hasher.ident:
         hasher.join()
-    return digest.digest()
+    return b"@" + digest.digest()
 
 
 def _read(file: str, expected_digest: bytes) -> memoryview:

@@ -234,6 +234,14 @@ class Tracker:
 
     def _send(self, batch: list[_Entry]) -> bool:
         """Returns False if the pool cannot take them all now."""
+        for entry in batch:
+            try:
+                self._caller.store_modules(entry.call, self._sends_by)
+            except AllotError as error:
+                if wait_out(self.job, error):
+                    return False
+                if not entry.may_be_stored:
+                    self._refuse(entry, error)
         with self._lock:
             batch = [entry for entry in batch if entry.key in self._unsent]
             doubts = [entry.may_be_stored for entry in batch]

@@ -12,6 +12,7 @@ from pathlib import Path
 from types import TracebackType
 from typing import Any, Literal, ParamSpec, TypeVar, cast
 
+from allot._call_store import CallStore, has_store
 from allot._tracker import TaskFuture, Tracker
 from allot.client import Client
 from allot.model import TaskRequest
@@ -29,9 +30,10 @@ class Executor(futures.Executor):
 
     `tasks` is a lane, or a request with no command whose other fields every task gets. The tasks
     form a new job, whose name is in `job` and begins with the request's. `python` must be this
-    version of Python on every peer, with cloudpickle and whatever the calls import. Calls and
-    outcomes that are too large for a task go through `shared_folder`, if there is one. With
-    `at_most_once` there must be one. After a fork, the child's calls form a job of their own.
+    version of Python on every peer, with cloudpickle and the libraries that the calls import. The
+    program's own modules go through the pool's file store. So do calls and outcomes that are too
+    large for a task, unless there is a `shared_folder` for them.
+    After a fork, the child's calls form a job of their own.
     The modules in `preload` are imported once for many calls, so they must bear a fork.
 
     A future raises what its call raised. For anything else it raises `AllotError`, whose code is
@@ -55,18 +57,20 @@ class Executor(futures.Executor):
         if taken := [name for name in _SET_BY_EXECUTOR if getattr(template, name) is not None]:
             raise ValueError(f"an Executor's tasks cannot be given {', '.join(taken)}")
         folder = None if shared_folder is None else Path(shared_folder).resolve(strict=True)
-        if template.at_most_once and folder is None:
+        client = client or Client()
+        stores = has_store(client, template.lane)
+        if template.at_most_once and folder is None and not stores:
             raise ValueError(
-                "with at_most_once, an Executor needs a shared_folder: without one, a large outcome"
-                " lies on one peer, and the call cannot run again if that peer dies"
+                "with at_most_once, an Executor needs a shared_folder or a file store:"
+                " a large outcome lies on one peer, and a call cannot run again if that dies"
             )
         modules = [preload] if isinstance(preload, str) else list(preload)
-        client = client or Client()
 
         def new_tracker() -> Tracker:
             job = f"{template.job or 'python'}-{secrets.token_hex(6)}"
             request = replace(template, job=job)
-            caller = Caller(client, request, python, folder, modules)
+            store = CallStore(client, template.lane, job) if stores else None
+            caller = Caller(client, request, python, folder, modules, store)
             return Tracker(client, template.lane, job, caller)
 
         self._client = client
@@ -77,7 +81,7 @@ class Executor(futures.Executor):
         self._may_chunk &= template.after_each is None
         self._new_tracker = new_tracker
         self._tracker = new_tracker()
-        # A wrong URL, token or lane shows here. Later the executor waits out any outage.
+        # A wrong URL, token or lane shows by now. Later the executor waits out any outage.
         client.jobs(template.lane, self.job)
         _executors.add(self)
 

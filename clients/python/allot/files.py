@@ -21,6 +21,7 @@ if TYPE_CHECKING:
 
 _T = TypeVar("_T")
 _R = TypeVar("_R")
+Content = Path | bytes | memoryview
 
 _PIECE_BYTES = 4 << 20
 _AT_ONCE = 8
@@ -46,6 +47,31 @@ class _Piece:
 
     def changed(self) -> AllotError:
         return AllotError("invalid", f"{self.source} changed while it was being stored")
+
+
+class PackedSet:
+    """A set whose digest is known, and which can be stored any number of times."""
+
+    def __init__(self, contents: Mapping[str, Content]) -> None:
+        entries: dict[str, Json] = {}
+        pieces: dict[str, list[_Piece]] = {}
+        for name, content in contents.items():
+            for entry, source in _walk(name, content):
+                entries[entry["path"]] = entry
+                size = entry.get("size", 0)
+                pieces[entry["path"]] = [
+                    _Piece(source, at, min(_PIECE_BYTES, size - at))
+                    for at in range(0, size, _PIECE_BYTES)
+                ]
+        placed = [(path, piece) for path in pieces for piece in pieces[path]]
+        digests = _in_parallel(lambda each: _digest(each[1].read()), placed)
+        self.pieces: dict[str, _Piece] = {}
+        for (path, piece), digest in zip(placed, digests, strict=True):
+            entries[path]["pieces"].append(digest)
+            self.pieces[digest] = piece
+        listing = {"entries": [entries[path] for path in sorted(entries)]}
+        self.listing = json.dumps(listing, separators=(",", ":")).encode()
+        self.digest = _digest(self.listing)
 
 
 class LaneFiles:
@@ -74,26 +100,9 @@ class LaneFiles:
                 raise AllotError("invalid", f"{name}: two different files would have this name")
         return self.send_as(found)
 
-    def send_as(self, contents: Mapping[str, Path | bytes]) -> str:
+    def send_as(self, contents: Mapping[str, Content]) -> str:
         """As `send`, under names of your choice. Bytes stand for a file that holds them."""
-        entries: dict[str, Json] = {}
-        pieces: dict[str, list[_Piece]] = {}
-        for name, content in contents.items():
-            for entry, source in _walk(name, content):
-                entries[entry["path"]] = entry
-                size = entry.get("size", 0)
-                pieces[entry["path"]] = [
-                    _Piece(source, at, min(_PIECE_BYTES, size - at))
-                    for at in range(0, size, _PIECE_BYTES)
-                ]
-        placed = [(path, piece) for path in pieces for piece in pieces[path]]
-        digests = _in_parallel(lambda each: _digest(each[1].read()), placed)
-        by_digest = {}
-        for (path, piece), digest in zip(placed, digests, strict=True):
-            entries[path]["pieces"].append(digest)
-            by_digest[digest] = piece
-        listing = {"entries": [entries[path] for path in sorted(entries)]}
-        return self._store(json.dumps(listing, separators=(",", ":")).encode(), by_digest)
+        return self._store(PackedSet(contents))
 
     def get(self, digest: str, folder: str | os.PathLike[str]) -> list[Path]:
         """Fetches one set, such as a result's `files`, and returns the paths of its files."""
@@ -162,7 +171,9 @@ class LaneFiles:
         jobs = self._client.jobs(self._lane, name)
         return next((job for job in jobs if job.lane == self._lane), None)
 
-    def _store(self, listing: bytes, pieces: Mapping[str, _Piece]) -> str:
+    def _store(self, packed: PackedSet) -> str:
+        pieces = packed.pieces
+
         def put(digest: str) -> None:
             data = pieces[digest].read()
             try:
@@ -172,9 +183,8 @@ class LaneFiles:
                     raise pieces[digest].changed() from None
                 raise
 
-        digest = _digest(listing)
-        _in_parallel(put, self._call("PUT", f"/sets/{digest}", listing)["missing"])
-        return digest
+        _in_parallel(put, self._call("PUT", f"/sets/{packed.digest}", packed.listing)["missing"])
+        return packed.digest
 
     def _entries(self, digest: str) -> list[Json]:
         entries: list[Json] = json.loads(self._fetch("sets", digest))["entries"]
@@ -226,9 +236,9 @@ class LaneFiles:
         return self._transport.send(Request(method, target, body, _HOLD_S, harmless_if_late=True))
 
 
-def _walk(name: str, content: Path | bytes) -> Iterator[tuple[Json, Path | memoryview]]:
+def _walk(name: str, content: Content) -> Iterator[tuple[Json, Path | memoryview]]:
     """Pipes, sockets and devices have no content, and are left out."""
-    if isinstance(content, bytes):
+    if not isinstance(content, Path):
         yield {"path": name, "size": len(content), "pieces": []}, memoryview(content)
         return
     status = content.lstat()

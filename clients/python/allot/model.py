@@ -13,7 +13,7 @@ Stream = Literal["stdout", "stderr"]
 
 _TAIL_BYTES = 4096
 _LISTS = {"command", "needs", "after", "after_any", "after_failure"}
-_LISTS |= {"send", "collect", "input_from"}
+_LISTS |= {"send", "collect", "may_collect", "input_from"}
 
 # The codes of errors that may pass.
 TRANSIENT = ("unavailable", "lane_full", "internal")
@@ -105,6 +105,7 @@ class TaskRequest:
     fork_server: str | None = None
     send: Sequence[str] | None = None
     collect: Sequence[str] | None = None
+    may_collect: Sequence[str] | None = None
     input_from: Sequence[JobInput | str] | None = None
 
     @property

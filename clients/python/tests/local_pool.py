@@ -6,12 +6,21 @@ import subprocess
 import sys
 import tempfile
 import unittest
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import ClassVar
+from unittest import mock
 
 from allot import Client
 
 LAUNCHER = Path(__file__).parents[3] / "allot"
+
+
+@contextmanager
+def without_file_store() -> Iterator[None]:
+    with mock.patch("allot.executor.has_store", return_value=False):
+        yield
 
 
 class PoolTestCase(unittest.TestCase):

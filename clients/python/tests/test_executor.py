@@ -20,7 +20,7 @@ from unittest import mock
 from urllib.parse import urlsplit
 
 from allot import AllotError, Executor, Task, TaskRequest, _parcel
-from tests.local_pool import PoolTestCase
+from tests.local_pool import PoolTestCase, without_file_store
 
 PATIENCE_S = 120
 NEVER = TaskRequest("batch", needs=["no-such-label"])
@@ -174,6 +174,7 @@ class ExecutorTest(PoolTestCase):
         logged = self.client.output(id_of(future), "stderr")
         self.assertEqual(logged, b"one\n\xff two\n" + bytes(100_000))
 
+    @without_file_store()
     def test_values_travel_up_to_the_limits_and_no_further(self) -> None:
         executor = self.executor()
         data = os.urandom(250_000)
@@ -192,8 +193,16 @@ class ExecutorTest(PoolTestCase):
 
     def test_a_file_that_was_replaced_in_the_shared_folder_is_not_loaded(self) -> None:
         file = str(self.scratch() / "value")
-        parcel = _parcel.pack([_parcel.Pieces([pickle.dumps("mine")])], 0, file)
-        _parcel.pack([_parcel.Pieces([pickle.dumps("theirs")])], 0, file)
+        parcel = _parcel.pack(
+            [_parcel.Pieces([pickle.dumps("mine")])],
+            0,
+            lambda data: _parcel.write_shared(data, file),
+        )
+        _parcel.pack(
+            [_parcel.Pieces([pickle.dumps("theirs")])],
+            0,
+            lambda data: _parcel.write_shared(data, file),
+        )
         with self.assertRaisesRegex(OSError, "was changed"):
             _parcel.unpack(parcel, file)
 

@@ -12,7 +12,7 @@ from typing import Any
 from unittest import mock
 
 from allot import AllotError, Client, Executor, ResultPage, Submission, TaskRequest
-from tests.local_pool import PoolTestCase
+from tests.local_pool import PoolTestCase, without_file_store
 from tests.test_executor import PATIENCE_S, wait_until
 
 FORKS = """
@@ -172,6 +172,7 @@ class ExecutorFaultsTest(PoolTestCase):
         ):
             self.assertIs(self.executor().submit(abs, 1).exception(PATIENCE_S), gone)
 
+    @without_file_store()
     def test_a_call_that_cannot_run_again_has_its_value_in_the_shared_folder(self) -> None:
         once = TaskRequest("batch", at_most_once=True)
         with self.assertRaisesRegex(ValueError, "needs a shared_folder"):

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from allot import AllotError, Client, Result, TaskRequest
+from allot import AllotError, Client, Executor, Result, TaskRequest
 from tests.local_pool import LAUNCHER, PoolTestCase
 
 
@@ -122,3 +122,33 @@ class FilesTest(PoolTestCase):
         self.assertEqual(self.client.output(reads), b"waited")
         written = self.client.wait(writes)
         self.assertEqual((written.state, written.attempts), ("succeeded", 1), written)
+
+    def test_an_executor_sends_large_values_and_one_copy_of_each(self) -> None:
+        data = os.urandom(7_000_000)
+        pieces = self.folder / "allot/pool/file-store"
+        with Executor(TaskRequest("batch", cwd="/"), self.client) as executor:
+            self.assertTrue(executor.submit(lambda: data[::-1]).result() == data[::-1])
+            before = sum(file.stat().st_size for file in pieces.glob("lanes/*/pieces/*/*"))
+            futures = [executor.submit(bytes.count, data, b"x" * n) for n in (1, 2)]
+            self.assertEqual([f.result() for f in futures], [data.count(b"x"), data.count(b"xx")])
+        after = sum(file.stat().st_size for file in pieces.glob("lanes/*/pieces/*/*"))
+        self.assertLess(after - before, 100_000)
+
+    def test_a_call_that_cannot_run_again_has_its_value_in_the_store(self) -> None:
+        with Executor(TaskRequest("batch", at_most_once=True), self.client) as executor:
+            self.assertEqual(len((future := executor.submit(os.urandom, 5000)).result()), 5000)
+        result = self.client.task(str(executor.task_id(future))).result
+        self.assertTrue(result and result.files)
+
+    def test_an_executor_sends_the_programs_own_modules(self) -> None:
+        # Tasks cannot see the pool's folder.
+        hidden = self.folder / "allot/pool/program"
+        (hidden / "kit").mkdir(parents=True)
+        (hidden / "kit/__init__.py").write_text(
+            "def run():\n import late\n return late.WORD + open(__path__[0] + '/data').read()"
+        )
+        (hidden / "kit/data").write_text("data")
+        (hidden / "late.py").write_text("WORD = 'late '")
+        script = "import allot, kit\nwith allot.Executor('batch') as pool:\n"
+        script += " print({pool.submit(kit.run).result() for _ in range(12)})"
+        self.assertEqual(self.python(script, hidden).communicate()[0], "{'late data'}\n")

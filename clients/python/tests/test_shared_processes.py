@@ -22,7 +22,7 @@ from typing import Any
 from unittest import mock
 
 from allot import AllotError, Client, Executor, Result, TaskRequest
-from tests.local_pool import PoolTestCase
+from tests.local_pool import PoolTestCase, without_file_store
 from tests.test_executor import PATIENCE_S, id_of, wait_until
 
 GRID_SEARCH = """
@@ -273,6 +273,7 @@ class ChunksTest(SharingTestCase):
         self.assertEqual(chunked := draws(), draws(chunksize=1))
         self.assertEqual(len(set(chunked)), 40)
 
+    @without_file_store()
     def test_the_values_before_a_call_that_fails_are_given(self) -> None:
         def fail(how: Any) -> Any:
             return os.urandom(6_100_000) if how == "large" else 1 // how

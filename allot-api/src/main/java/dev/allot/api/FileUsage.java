@@ -1,4 +1,6 @@
 package dev.allot.api;
 
-/** What a lane keeps in the file store. */
-public record FileUsage(String lane, long usedBytes, long quotaBytes) {}
+import org.jspecify.annotations.Nullable;
+
+/** What a lane keeps in the file store. Its use is null while the store is away. */
+public record FileUsage(String lane, @Nullable Long usedBytes, long quotaBytes) {}

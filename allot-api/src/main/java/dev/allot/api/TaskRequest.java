@@ -57,6 +57,8 @@ import org.jspecify.annotations.Nullable;
  *     folder
  * @param collect globs for the files of its scratch folder that are stored when it ends
  * @param inputFrom jobs whose collected files appear in its scratch folder
+ * @param mayCollect as {@code collect}, for files that it seldom makes, so that it starts even
+ *     while the file store is away
  */
 public record TaskRequest(
     String lane,
@@ -105,7 +107,8 @@ public record TaskRequest(
     @Nullable String forkServer,
     @Nullable List<String> send,
     @Nullable List<String> collect,
-    @Nullable List<JobInput> inputFrom) {
+    @Nullable List<JobInput> inputFrom,
+    @Nullable List<String> mayCollect) {
   public static final long DEFAULT_GRACE_MS = 10_000;
 
   public TaskRequest {
@@ -159,6 +162,7 @@ public record TaskRequest(
         .send(send)
         .collect(collect)
         .inputFrom(inputFrom)
+        .mayCollect(mayCollect)
         .append(append)
         .afterAny(afterAny)
         .afterFailure(afterFailure)
@@ -244,6 +248,7 @@ public record TaskRequest(
     private @Nullable String forkServer;
     private @Nullable List<String> send;
     private @Nullable List<String> collect;
+    private @Nullable List<String> mayCollect;
     private @Nullable List<JobInput> inputFrom;
     private @Nullable Boolean append;
     private @Nullable List<String> afterAny;
@@ -500,6 +505,11 @@ public record TaskRequest(
       return this;
     }
 
+    public Builder mayCollect(@Nullable List<String> mayCollect) {
+      this.mayCollect = mayCollect;
+      return this;
+    }
+
     public TaskRequest build() {
       return new TaskRequest(
           lane,
@@ -548,7 +558,8 @@ public record TaskRequest(
           forkServer,
           send,
           collect,
-          inputFrom);
+          inputFrom,
+          mayCollect);
     }
   }
 }

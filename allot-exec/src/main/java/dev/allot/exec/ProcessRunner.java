@@ -238,6 +238,10 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
     private void report(Exit exit, Consumer<Exit> onExit) {
       outputs.end(output, exit.code() == 0 && !exit.killed());
+      FileSupply supply = files;
+      if (supply != null) {
+        outputs.offer(output, supply);
+      }
       answer(() -> onExit.accept(run.timed(exit)));
     }
   }
@@ -284,7 +288,8 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
   @Override
   public boolean outputAwaited() {
-    return outputs.isAwaited();
+    FileSupply supply = files;
+    return outputs.isAwaited() || (supply != null && supply.owesOutput());
   }
 
   @Override

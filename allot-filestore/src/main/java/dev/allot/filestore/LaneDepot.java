@@ -36,7 +36,11 @@ public final class LaneDepot implements Depot {
   }
 
   public FileUsage usage() throws IOException {
-    return new FileUsage(lane.path(), quotas.usedBytes(lane), lane.quotaBytes());
+    try {
+      return new FileUsage(lane.path(), quotas.usedBytes(lane), lane.quotaBytes());
+    } catch (FileSupply.Away _) {
+      return new FileUsage(lane.path(), null, lane.quotaBytes());
+    }
   }
 
   @Override

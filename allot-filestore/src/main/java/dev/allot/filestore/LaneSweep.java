@@ -11,8 +11,11 @@ import dev.allot.files.Parallel;
 import dev.allot.lane.FileLane;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,6 +40,10 @@ final class LaneSweep {
   private final ObjectKeys keys;
   private final long youngFromMs;
   private final Set<String> needed = ConcurrentHashMap.newKeySet();
+
+  /** By the start that the keys of one task have in common. */
+  private final Map<String, List<String>> outputs = new HashMap<>();
+
   private final Set<String> read = new HashSet<>();
   private final Set<String> awaitedJobs = new TreeSet<>();
 
@@ -53,11 +60,19 @@ final class LaneSweep {
     return Math.min(retentionMs, LONGEST_GRACE_MS);
   }
 
-  void run(List<ObjectStore.Listed> objects, JobOutputs outputs) throws IOException {
+  void run(List<ObjectStore.Listed> objects, JobOutputs jobs) throws IOException {
+    for (ObjectStore.Listed object : objects) {
+      int end = object.key().indexOf('_');
+      if (end >= 0) {
+        outputs
+            .computeIfAbsent(object.key().substring(0, end + 1), _ -> new ArrayList<>())
+            .add(object.key());
+      }
+    }
     TaskQuery all = TaskQuery.ALL.inLane(lane.path());
     pool.forEachTask(all.inStates(UNFINISHED), this::note);
     for (String job : awaitedJobs) {
-      var _ = outputs.pin(lane, job);
+      var _ = jobs.pin(lane, job);
     }
     if (objects.stream().allMatch(this::isYoung)) {
       return;
@@ -73,6 +88,7 @@ final class LaneSweep {
   }
 
   private void note(Task task) {
+    needed.addAll(outputs.getOrDefault(keys.outputs(task.id(), task.acceptedAtMs()), List.of()));
     TaskRequest toRerun = task.request();
     List<String> sent = toRerun == null ? task.send() : toRerun.send();
     if (sent != null) {

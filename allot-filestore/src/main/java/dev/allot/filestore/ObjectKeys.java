@@ -32,6 +32,11 @@ record ObjectKeys(long identity) {
     return pins() + FileSets.digest(job.getBytes(UTF_8)) + "/";
   }
 
+  /** A restored pool may give out an id again, but not at the same time. */
+  String outputs(String taskId, long acceptedAtMs) {
+    return all() + "output/" + taskId + "." + acceptedAtMs + "_";
+  }
+
   String usage() {
     return all() + "usage";
   }

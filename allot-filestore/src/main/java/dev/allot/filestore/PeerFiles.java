@@ -6,15 +6,13 @@ import static java.util.Objects.requireNonNullElse;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Globs;
+import dev.allot.api.Output;
 import dev.allot.env.Runner;
 import dev.allot.exec.linux.UnixAccount;
 import dev.allot.exec.staging.FileSupply;
 import dev.allot.files.Packer;
 import dev.allot.lane.FileLane;
-import dev.allot.lane.Lane;
 import dev.allot.log.Log;
-import dev.allot.view.Charter;
-import dev.allot.view.View;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,12 +26,15 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A peer's access to the file store, for its tasks and for its clients. */
 public final class PeerFiles implements FileSupply, AutoCloseable {
   private static final long REVIEW_MS = 500;
   private static final long RETRY_MS = 250;
+  private static final int FETCH_TRIES = 40;
 
   /** By default, the cache may take this part of the disk's free space. */
   private static final int CACHE_PARTS = 4;
@@ -47,24 +48,30 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
   private final SafeKeys safe = new SafeKeys();
   private final JobOutputs outputs;
   private final InputFetcher inputs;
+  private final StoredOutput output;
+  private final boolean mayVanish;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("allot-store-", 1).factory());
   private final ScheduledExecutorService chores =
       Executors.newScheduledThreadPool(
-          2, Thread.ofPlatform().daemon().name("allot-store-chores").factory());
+          3, Thread.ofPlatform().daemon().name("allot-store-chores").factory());
 
-  public PeerFiles(Config config, Path cacheFolder, PoolFacts pool, Log log) throws IOException {
+  public PeerFiles(Config config, Path cacheFolder, boolean mayVanish, PoolFacts pool, Log log)
+      throws IOException {
     this.pool = pool;
     store = new WatchedStore(config.store(), log);
     quotas = new Quotas(store);
     outputs = new JobOutputs(store, pool);
+    this.mayVanish = mayVanish;
+    output = new StoredOutput(store, quotas, pool, threads, log);
     long cacheBytes =
         requireNonNullElse(
             config.cacheBytes(),
             Files.createDirectories(cacheFolder).toFile().getUsableSpace() / CACHE_PARTS);
     inputs = new InputFetcher(new FileCache(cacheFolder, cacheBytes, threads, log), outputs);
     for (Runnable chore :
-        List.<Runnable>of(store::review, new Sweeper(store, pool, outputs, log)::review)) {
+        List.<Runnable>of(
+            store::review, output::retry, new Sweeper(store, pool, outputs, log)::review)) {
       var _ = chores.scheduleWithFixedDelay(chore, 0, REVIEW_MS, TimeUnit.MILLISECONDS);
     }
   }
@@ -88,18 +95,7 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
   @Override
   public Fetch fetch(Runner.Launch launch, UnixAccount owner) {
     List<FileCache.Lease> leases = new ArrayList<>();
-    var layers =
-        new FutureTask<>(
-            () -> {
-              try {
-                FileLane lane = laneOf(launch);
-                return inputs.fetch(launch, owner, lane, depot(lane), leases::add);
-              } catch (ApiException e) {
-                throw e.error().code() == ApiError.Code.UNAVAILABLE
-                    ? new Away(e.error().message())
-                    : e;
-              }
-            });
+    var layers = new FutureTask<>(() -> fetchPatiently(launch, owner, leases::add));
     var fetched = CompletableFuture.runAsync(layers, threads);
     return new Fetch() {
       @Override
@@ -115,6 +111,33 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
     };
   }
 
+  /**
+   * Each time that it gives up costs the task one of its launches, so it does not do that quickly.
+   */
+  private List<Layer> fetchPatiently(
+      Runner.Launch launch, UnixAccount owner, Consumer<FileCache.Lease> leases)
+      throws IOException, InterruptedException {
+    for (int tries = 1; ; tries++) {
+
+      try {
+        FileLane lane = pool.lane(launch.laneId());
+        return inputs.fetch(launch, owner, lane, depot(lane), leases);
+      } catch (Away e) {
+        if (tries == FETCH_TRIES || !reachable()) {
+          throw e;
+        }
+      } catch (ApiException e) {
+        if (e.error().code() != ApiError.Code.UNAVAILABLE) {
+          throw e;
+        }
+        if (tries == FETCH_TRIES) {
+          throw new Away(e.error().message());
+        }
+      }
+      Thread.sleep(RETRY_MS);
+    }
+  }
+
   @Override
   public Future<Optional<String>> collect(Runner.Launch launch, Path folder) {
     return threads.submit(
@@ -125,7 +148,8 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
           while (!found.isEmpty()) {
             try {
               if (reachable()) {
-                return Optional.of(found.store(depot(laneOf(launch)), Packer.Progress.NONE));
+                return Optional.of(
+                    found.store(depot(pool.lane(launch.laneId())), Packer.Progress.NONE));
               }
             } catch (Away _) {
               // What has been stored so far need not be sent again.
@@ -136,21 +160,21 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
         });
   }
 
-  /** A task can arrive before the view that has its lane. */
-  private FileLane laneOf(Runner.Launch launch) throws InterruptedException, Away {
-    for (int tries = 0; tries < 8; tries++) {
-      View view = pool.view();
-      if (view != null) {
-        Charter charter = view.charter();
-        for (Lane lane : charter.lanes().all()) {
-          if (lane.identity() == launch.laneId()) {
-            return FileLane.of(lane, charter.lanes(), charter.retentionMs());
-          }
-        }
-      }
-      Thread.sleep(RETRY_MS);
+  public StoredOutput output() {
+    return output;
+  }
+
+  @Override
+  public void keepOutput(
+      Runner.Launch launch, Output.Stream stream, LongFunction<Runner.@Nullable Output> from) {
+    if (mayVanish) {
+      output.keep(launch, stream, from);
     }
-    throw new Away("this peer has not heard of the lane yet");
+  }
+
+  @Override
+  public boolean owesOutput() {
+    return output.owesAny();
   }
 
   @Override

@@ -6,6 +6,10 @@ import dev.allot.api.Job;
 import dev.allot.api.Task;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
+import dev.allot.exec.staging.FileSupply;
+import dev.allot.lane.FileLane;
+import dev.allot.lane.Lane;
+import dev.allot.view.Charter;
 import dev.allot.view.View;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,6 +28,20 @@ public interface PoolFacts {
   List<Job> jobs(String lane, String job);
 
   TaskPage tasks(TaskQuery query, @Nullable String after);
+
+  /** A task can arrive before the view that has its lane. */
+  default FileLane lane(long identity) throws FileSupply.Away {
+    View view = view();
+    if (view != null) {
+      Charter charter = view.charter();
+      for (Lane lane : charter.lanes().all()) {
+        if (lane.identity() == identity) {
+          return FileLane.of(lane, charter.lanes(), charter.retentionMs());
+        }
+      }
+    }
+    throw new FileSupply.Away("this peer has not heard of the lane yet");
+  }
 
   /** Throws if a shard is out of reach. A task that finishes meanwhile may come twice. */
   default void forEachTask(TaskQuery query, Consumer<Task> action) {

@@ -9,6 +9,7 @@ import dev.allot.api.TaskRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,12 +19,13 @@ import org.jspecify.annotations.Nullable;
 public record FileSpec(
     @Nullable List<String> send,
     @Nullable List<String> collect,
-    @Nullable List<JobInput> inputFrom) {
+    @Nullable List<JobInput> inputFrom,
+    @Nullable List<String> mayCollect) {
   private static final int MAX_OF_EACH = 100;
 
   /** Null for a task that does not need the store. */
   public static @Nullable FileSpec of(TaskRequest task) {
-    var files = new FileSpec(task.send(), task.collect(), task.inputFrom());
+    var files = new FileSpec(task.send(), task.collect(), task.inputFrom(), task.mayCollect());
     return files.sets().isEmpty() && files.globs().isEmpty() && files.inputs().isEmpty()
         ? null
         : files;
@@ -34,7 +36,13 @@ public record FileSpec(
   }
 
   public List<String> globs() {
-    return requireNonNullElse(collect, List.of());
+    List<String> usual = requireNonNullElse(collect, List.of());
+    return mayCollect == null ? usual : Stream.concat(usual.stream(), mayCollect.stream()).toList();
+  }
+
+  /** False if it should start even while the store is away. */
+  boolean needsStore() {
+    return !sets().isEmpty() || !inputs().isEmpty() || (collect != null && !collect.isEmpty());
   }
 
   public List<JobInput> inputs() {

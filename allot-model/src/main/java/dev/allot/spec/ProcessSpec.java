@@ -64,7 +64,11 @@ public record ProcessSpec(
         .killLeftovers(killLeftovers)
         .forkServer(forkServer);
     if (files != null) {
-      request.send(files.send()).collect(files.collect()).inputFrom(files.inputFrom());
+      request
+          .send(files.send())
+          .collect(files.collect())
+          .inputFrom(files.inputFrom())
+          .mayCollect(files.mayCollect());
     }
   }
 
@@ -76,6 +80,10 @@ public record ProcessSpec(
   /** One of its output files, with the working folder before a relative name. */
   public @Nullable String pathOf(@Nullable String file) {
     return file == null || cwd == null || file.startsWith("/") ? file : cwd + "/" + file;
+  }
+
+  public boolean needsFileStore() {
+    return files != null && files.needsStore();
   }
 
   public boolean appends() {

@@ -60,7 +60,7 @@ public record Shape(
         asked.devicesOrDefault(),
         task.sender() == null ? null : task.sender().account(),
         asked.takesWholePeer(),
-        task.process().files() != null);
+        task.process().needsFileStore());
   }
 
   /** A lane's account counts where the token names none. It may change while the task waits. */

@@ -166,6 +166,7 @@ public final class Node implements AutoCloseable {
               new PeerFiles(
                   config.files(),
                   config.execConfig().folder().resolve("files"),
+                  config.workerOnly(),
                   new OwnPoolFacts(snapshot, pool),
                   log));
       runner.useFileStore(files);

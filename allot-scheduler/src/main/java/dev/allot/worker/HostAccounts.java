@@ -66,7 +66,7 @@ public final class HostAccounts {
 
   /** False also until the host has been asked about the task's account. */
   boolean allow(Assignment assignment) {
-    if (assignment.spec().process().files() != null) {
+    if (assignment.spec().process().needsFileStore()) {
       fileStoreWanted = true;
       if (!runner.reachesFileStore()) {
         return false;

@@ -99,6 +99,7 @@ public final class Templates {
         .send(either(task.send(), defaults.send()))
         .collect(either(task.collect(), defaults.collect()))
         .inputFrom(either(task.inputFrom(), defaults.inputFrom()))
+        .mayCollect(either(task.mayCollect(), defaults.mayCollect()))
         .jobSize(task.jobSize())
         .firstSender(task.firstSender())
         .maxRunning(either(task.maxRunning(), defaults.maxRunning()))

@@ -11,6 +11,7 @@ import dev.allot.api.OutputQuery;
 import dev.allot.api.Tail;
 import dev.allot.env.Runner;
 import dev.allot.env.TaskName;
+import dev.allot.exec.staging.FileSupply;
 import dev.allot.log.Log;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -141,6 +142,18 @@ public final class OutputStore implements AutoCloseable {
             answer.accept(readFile(task, attempt.number(), query));
           }
         });
+  }
+
+  /** Hands over each stream of an ended run that its result cannot hold. */
+  public void offer(RunOutput output, FileSupply files) {
+    Runner.Launch launch = output.launch();
+    for (Output.Stream stream : Output.Stream.values()) {
+      if (!Tail.isWhole(output.of(stream).tail())) {
+        String lane = launch.lane();
+        String name = fileName(launch, stream);
+        files.keepOutput(launch, stream, offset -> archive.read(lane, name, offset));
+      }
+    }
   }
 
   /** Whether a client may be about to read output that has ended, and that no result holds. */

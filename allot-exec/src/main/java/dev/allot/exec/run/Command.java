@@ -80,6 +80,9 @@ public final class Command {
     if (launch.jobId() > 0) {
       environment.put("ALLOT_JOB_ID", Long.toString(launch.jobId()));
     }
+    if (process.files() != null) {
+      environment.put("ALLOT_SCRATCH", scratch);
+    }
     environment.put("ALLOT_LANE", launch.lane());
     environment.put("ALLOT_ATTEMPT", Integer.toString(launch.attempt()));
     environment.put("ALLOT_SLOTS", Integer.toString(launch.slots()));

@@ -220,7 +220,9 @@ public final class CommandRun implements Runner.Run {
         new Staging(files, launch, launcher.users().of(launch).account(), this::stopWanted);
     staging = staged;
     try {
-      return staged.awaitInputs();
+      boolean fetched = staged.awaitInputs();
+      times.fetched();
+      return fetched;
     } catch (ApiException e) {
       throw new CannotRun("its files could not be fetched: " + e.getMessage());
     }

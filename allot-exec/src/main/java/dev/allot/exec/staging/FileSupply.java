@@ -1,5 +1,6 @@
 package dev.allot.exec.staging;
 
+import dev.allot.api.Output;
 import dev.allot.env.Runner;
 import dev.allot.exec.linux.UnixAccount;
 import java.io.IOException;
@@ -7,6 +8,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Where tasks' files come from and go to. */
 public interface FileSupply {
@@ -21,6 +24,18 @@ public interface FileSupply {
    * away, until it is cancelled. It gives the set's digest, or nothing if no file matched.
    */
   Future<Optional<String>> collect(Runner.Launch launch, Path folder);
+
+  /**
+   * Copies an ended stream to the store, if this peer may vanish. It blocks for a few seconds at
+   * most, and then goes on in the background.
+   *
+   * @param from reads the stream from an offset, or gives null once it is gone
+   */
+  void keepOutput(
+      Runner.Launch launch, Output.Stream stream, LongFunction<Runner.@Nullable Output> from);
+
+  /** Whether some output is yet to be copied. */
+  boolean owesOutput();
 
   /** Holds a task's inputs on this peer until it is closed. */
   interface Fetch extends AutoCloseable {

@@ -4,6 +4,8 @@ import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.FileRules;
 import dev.allot.api.JobInput;
+import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.files.Parallel;
@@ -22,6 +24,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -183,6 +186,47 @@ public final class FileRoutes {
             .toList(),
         job -> store.requireOutputs(lane, job));
     return true;
+  }
+
+  /** The store's copy of a task's output, where its peer has failed to give what was asked for. */
+  CompletableFuture<Output> orStored(
+      ApiRequest request, String id, OutputQuery query, CompletableFuture<Output> fromPeer) {
+    if (files == null) {
+      return fromPeer;
+    }
+    return fromPeer
+        .thenApply(piece -> !piece.ended() || piece.offset() <= query.offset())
+        .exceptionally(_ -> false)
+        .thenCompose(
+            served ->
+                served
+                    ? fromPeer
+                    : stored(request, id, query)
+                        .exceptionallyCompose(
+                            failure ->
+                                isUnavailable(failure)
+                                    ? CompletableFuture.failedFuture(failure)
+                                    : fromPeer));
+  }
+
+  /** While the store is away, it is too early to say that output is lost. */
+  private static boolean isUnavailable(Throwable failure) {
+    return failure.getCause() instanceof ApiException e
+        && e.error().code() == ApiError.Code.UNAVAILABLE;
+  }
+
+  private CompletableFuture<Output> stored(ApiRequest request, String id, OutputQuery query) {
+    return request
+        .pool()
+        .<Task>call((api, reply) -> api.task(id, 0, reply))
+        .thenCompose(
+            task ->
+                inLane(
+                    request,
+                    task.lane(),
+                    false,
+                    (store, lane) -> Optional.ofNullable(store.output().read(lane, task, query))))
+        .thenApply(Optional::orElseThrow);
   }
 
   private <T> CompletableFuture<T> inLane(

@@ -72,7 +72,7 @@ final class TaskRoutes {
         Route.post("/v1/tasks/{id}/signal", Access.TEAM, this::signal),
         Route.post("/v1/tasks/{id}/requeue", Access.TEAM, this::requeue),
         Route.get("/v1/tasks/{id}/why", Access.TEAM, TaskRoutes::why),
-        Route.get("/v1/tasks/{id}/output", Access.TEAM, TaskRoutes::output)
+        Route.get("/v1/tasks/{id}/output", Access.TEAM, this::output)
             .withQuery("attempt", "stream", "offset", "wait", "reader", "ahead", "raw"));
   }
 
@@ -194,7 +194,7 @@ final class TaskRoutes {
         .thenCompose(id -> request.pool().<Explanation>json((api, reply) -> api.why(id, reply)));
   }
 
-  private static CompletableFuture<ApiResponse> output(ApiRequest request) {
+  private CompletableFuture<ApiResponse> output(ApiRequest request) {
     Long asked = request.number("attempt", 1, Integer.MAX_VALUE);
     Integer attempt = asked == null ? null : Math.toIntExact(asked);
     long offset = requireNonNullElse(request.number("offset", 0, Long.MAX_VALUE), 0L);
@@ -209,7 +209,12 @@ final class TaskRoutes {
     boolean raw = request.flag("raw");
     return TaskNames.idIn(request)
         .thenCompose(
-            id -> request.pool().<Output>call((api, reply) -> api.output(id, query, reply)))
+            id ->
+                files.orStored(
+                    request,
+                    id,
+                    query,
+                    request.pool().<Output>call((api, reply) -> api.output(id, query, reply))))
         .thenApply(piece -> raw ? asBytes(piece) : ApiResponse.json(piece));
   }
 

@@ -77,6 +77,7 @@ class OpenApiTest {
         new PeerFiles(
             new PeerFiles.Config(new FolderStore(store), null),
             store.resolve("cache"),
+            false,
             Reflection.newProxy(PoolFacts.class, (_, _, _) -> null),
             new Log(_ -> {}));
     server = new TestServer("127.0.0.1", files);

@@ -1,0 +1,167 @@
+package dev.allot.filestore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.allot.api.ApiException;
+import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
+import dev.allot.api.Task;
+import dev.allot.codec.Codec;
+import dev.allot.env.Runner;
+import dev.allot.files.FileSets;
+import dev.allot.lane.FileLane;
+import dev.allot.log.Log;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies of tasks' output, which outlive the worker-only peers that made them. No result waits long
+ * for one.
+ */
+public final class StoredOutput {
+  private static final long WAIT_SECONDS = 5;
+  private static final int MOST_OWED = 10_000;
+  private static final int AT_ONCE = 4;
+  private static final int DIGEST_CHARS = 64;
+
+  /** An object is the digest of this record, and then the record. */
+  record Copy(List<Runner.Output> pieces) {}
+
+  /** The lane is looked up late, as this peer may not have heard of it yet. */
+  private record Owed(long identity, String key, LongFunction<Runner.@Nullable Output> from) {}
+
+  private final WatchedStore store;
+  private final Quotas quotas;
+  private final PoolFacts pool;
+  private final ExecutorService threads;
+  private final Log log;
+  private final Queue<Owed> owed = new ArrayBlockingQueue<>(MOST_OWED);
+  private final Semaphore turns = new Semaphore(AT_ONCE, true);
+
+  /** A reader asks for a stream in several pieces. */
+  private final Cache<String, Copy> lately =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(8).softValues().build();
+
+  StoredOutput(
+      WatchedStore store, Quotas quotas, PoolFacts pool, ExecutorService threads, Log log) {
+    this.store = store;
+    this.quotas = quotas;
+    this.pool = pool;
+    this.threads = threads;
+    this.log = log;
+  }
+
+  void keep(
+      Runner.Launch launch, Output.Stream stream, LongFunction<Runner.@Nullable Output> from) {
+    var copy =
+        new Owed(
+            launch.laneId(),
+            keyOf(
+                launch.laneId(), launch.taskId(), launch.acceptedAtMs(), launch.attempt(), stream),
+            from);
+    try {
+      threads.submit(() -> write(copy)).get(WAIT_SECONDS, TimeUnit.SECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | TimeoutException | RejectedExecutionException e) {
+      log.sayRarely("stored output", "a task's output is not in the file store yet: " + e);
+    }
+  }
+
+  boolean owesAny() {
+    return !owed.isEmpty() || turns.availablePermits() < AT_ONCE;
+  }
+
+  /** Call it often, from one thread. */
+  void retry() {
+    for (int left = owed.size(); left > 0 && store.trouble() == null; left--) {
+      write(owed.remove());
+    }
+  }
+
+  private void write(Owed copy) {
+    turns.acquireUninterruptibly();
+    try {
+      FileLane lane = pool.lane(copy.identity());
+      store.confirm();
+      List<Runner.Output> pieces = new ArrayList<>();
+      for (Runner.Output piece = copy.from().apply(0); piece != null; ) {
+        pieces.add(piece);
+        piece = piece.ended() ? null : copy.from().apply(piece.offset() + piece.bytes().length);
+      }
+      byte[] record = Codec.PLAIN.encode(new Copy(pieces));
+      quotas.requireRoom(lane, record.length);
+      store.put(
+          copy.key(),
+          ByteBuffer.allocate(DIGEST_CHARS + record.length)
+              .put(FileSets.digest(record).getBytes(UTF_8))
+              .put(record)
+              .array());
+      quotas.add(lane, record.length);
+    } catch (IOException | ApiException e) {
+      if (e instanceof ApiException || !owed.offer(copy)) {
+        log.sayRarely(
+            "stored output", "a task's output stays only on this peer: " + e.getMessage());
+      }
+    } finally {
+      turns.release();
+    }
+  }
+
+  /** What the store has from the query's offset on, or null. */
+  public @Nullable Output read(FileLane lane, Task task, OutputQuery query) throws IOException {
+    int attempt = requireNonNullElse(query.attempt(), task.attempts());
+    String file = query.stream() == Output.Stream.STDOUT ? task.stdoutFile() : task.stderrFile();
+    for (Runner.Output piece :
+        piecesOf(keyOf(lane.identity(), task.id(), task.acceptedAtMs(), attempt, query.stream()))) {
+      int from = Math.clamp(query.offset() - piece.offset(), 0, piece.bytes().length);
+      if (from < piece.bytes().length || piece.ended()) {
+        return new Output(
+            attempt,
+            piece.offset() + from,
+            Arrays.copyOfRange(piece.bytes(), from, piece.bytes().length),
+            piece.ended(),
+            file);
+      }
+    }
+    return null;
+  }
+
+  private List<Runner.Output> piecesOf(String key) throws IOException {
+    Copy copy = lately.getIfPresent(key);
+    byte[] stored = copy == null ? store.get(key) : null;
+    if (stored != null && stored.length > DIGEST_CHARS) {
+      byte[] record = Arrays.copyOfRange(stored, DIGEST_CHARS, stored.length);
+      if (FileSets.digest(record).equals(new String(stored, 0, DIGEST_CHARS, UTF_8))) {
+        copy = Codec.PLAIN.decode(record, Copy.class);
+        lately.put(key, copy);
+      }
+    }
+    return copy == null ? List.of() : copy.pieces();
+  }
+
+  private static String keyOf(
+      long identity, String taskId, long acceptedAtMs, int attempt, Output.Stream stream) {
+    return new ObjectKeys(identity).outputs(taskId, acceptedAtMs)
+        + attempt
+        + "."
+        + stream.name().toLowerCase(Locale.ROOT);
+  }
+}
