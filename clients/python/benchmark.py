@@ -77,11 +77,13 @@ def allot(*words: str) -> str:
 
 
 @contextmanager
-def new_pool(peers: int, slots: int) -> Iterator[None]:
+def new_pool(peers: int, slots: int, peer_options: list[str]) -> Iterator[None]:
     with tempfile.TemporaryDirectory(prefix="allot-benchmark") as folder:
         os.environ["XDG_STATE_HOME"] = folder
         try:
-            for line in allot("up", f"--peers={peers}", f"--slots={slots}").splitlines():
+            for line in allot(
+                "up", f"--peers={peers}", f"--slots={slots}", "--", *peer_options
+            ).splitlines():
                 name, value = line.removeprefix("export ").split("=", 1)
                 os.environ[name] = value
             yield
@@ -234,11 +236,64 @@ def time_executor(options: argparse.Namespace) -> None:
             time_calls(small, large, options.calls)
 
 
+def time_starts_with_files() -> None:
+    """The kinds take turns, so that a change of load strikes them alike."""
+    pool = Client()
+    tasks = {"/bin/true": TaskRequest(LANE, ["/bin/true"])}
+    for count, size in (1, 1000), (100, 10_000), (10_000, 10_000):
+        sent = pool.files(LANE).send_as({f"src/{n}": os.urandom(size) for n in range(count)})
+        tasks[f"with {count:,} cached files"] = TaskRequest(LANE, ["/bin/true"], send=[sent])
+    times_s: dict[str, list[float]] = {name: [] for name in tasks}
+    for _ in range(300):
+        for name, task in tasks.items():
+            began = time.perf_counter()
+            check(pool.run(task).state, "succeeded")
+            times_s[name].append(time.perf_counter() - began)
+    for name, times in times_s.items():
+        report(name, times[100:])
+
+
+def time_a_gibibyte(folder: Path) -> None:
+    job, file = uuid.uuid4().hex, folder / "large"
+    with file.open("wb") as out:
+        out.writelines(os.urandom(1 << 20) for _ in range(1024))
+        out.flush()
+        os.fsync(out.fileno())
+
+    def timed(name: str, words: str) -> None:
+        cpu_s = busy_cpu_s()
+        latency(name, lambda: type(allot(*words.split())), str, 1)
+        print(f"    {busy_cpu_s() - cpu_s:.1f} s of CPU")
+
+    submit = f"submit --lane {LANE} --send {file} --hold --job {job}"
+    timed("send 1 GiB", f"{submit} -- true")
+    timed("send it again", f"{submit} -- true")
+    pool = Client()
+    pool.release_job(LANE, job)
+    latency("a peer fetches it", lambda: pool.wait_for_job(LANE, job)[0].succeeded, 1, 1)
+    maker = "head -c 1G /dev/urandom >new; cksum <new; date +%s.%N"
+    job += "-made"
+    made = pool.run(TaskRequest(LANE, script=maker, collect=["new"], job=job, key=f"{job}:0"))
+    checksum, ended_at = output_of(pool, made.id).splitlines()
+    report("collect 1 GiB", [time.time() - float(ended_at)])
+    timed("job get", f"job get {job} {folder}")
+    with (folder / "0/new").open("rb") as got:
+        check(subprocess.check_output(["cksum"], stdin=got, text=True).strip(), checksum)
+
+
+def time_files(_: argparse.Namespace) -> None:
+    time_starts_with_files()
+    for _run in range(3):
+        with tempfile.TemporaryDirectory() as folder:
+            time_a_gibibyte(Path(folder))
+
+
 PARTS = {
     "commands": time_commands,
     "executor": time_executor,
     "client": time_client,
     "cli": time_cli,
+    "files": time_files,
 }
 
 
@@ -253,9 +308,10 @@ def main() -> None:
     parser.add_argument("--calls", type=int, default=10_000)
     parser.add_argument("--tasks", type=int, default=100_000, help="to submit and list")
     parser.add_argument("--output-mib", type=int, default=1024)
+    parser.add_argument("peer_options", nargs="*", help="after --, such as a --file-store")
     options = parser.parse_args()
     if options.parts:
-        with new_pool(options.peers, options.slots):
+        with new_pool(options.peers, options.slots, options.peer_options):
             for part in options.parts:
                 print(part, flush=True)
                 PARTS[part](options)

@@ -35,6 +35,7 @@ def _found(stage: Stage, store: FolderStore | S3Store) -> tuple[Path, list[Peer]
         peer.unmounted = home
     stage.found(stage.pool.peers[:STABLE], only_lane="others")
     stage.pool.heal()
+    stage.recorder.mark("unrecorded", lane=LANE)
     stage.load.keep_backlog("others", 8, (100, 1000), commands=True)
     return home, workers
 

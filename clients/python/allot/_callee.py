@@ -174,6 +174,17 @@ def _call_each(items: list[memoryview], cutoff: _Cutoff | None) -> list[_Outcome
     return outcomes
 
 
+def _enter_empty_folder() -> None:
+    """A call must not find the executor's own files among those that it makes."""
+    scratch = os.environ["ALLOT_SCRATCH"]
+    os.mkdir(folder := f"{scratch}/work", 0o700)  # noqa: PTH102
+    for name in "HOME", "TMPDIR", "PWD":
+        if os.environ.get(name) == scratch:
+            os.environ[name] = folder
+    if os.getcwd() == scratch:  # noqa: PTH109
+        os.chdir(folder)
+
+
 def _leave_for_store(data: Pieces) -> bytes:
     with open(f"{os.environ['ALLOT_SCRATCH']}/{OUTCOME_FILE}", "wb") as file:  # noqa: PTH123
         file.writelines(data)
@@ -210,7 +221,9 @@ def _pack_outcomes(
         return _pack_outcomes(outcomes, fitting, stem)
 
 
-def serve(version: str, key: str, parcel: bytes, stem: str | None, stored_from: int) -> int:
+def serve(
+    version: str, key: str, parcel: bytes, stem: str | None, stored_from: int, hides_files: bool
+) -> int:
     """Prints the outcomes as the last line, and returns the exit code.
 
     All that the calls print goes to standard error. Outcomes of `stored_from` bytes go to the file
@@ -218,6 +231,8 @@ def serve(version: str, key: str, parcel: bytes, stem: str | None, stored_from: 
     """
     reply = os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)
+    if hides_files:
+        _enter_empty_folder()
     cutoff = None
     if version != (here := sys.implementation.cache_tag):
         cause = f"the caller has {version}, but {sys.executable} is {here}"

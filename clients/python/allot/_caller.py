@@ -78,6 +78,8 @@ class Caller:
         self._folder = folder
         self._preload = preload
         self._store = store
+        own_files = template.send, template.collect, template.may_collect, template.input_from
+        self._has_own_files = any(own_files)
         self._stored_from = 0
         if store and not folder:
             # A call that cannot run again must not leave its outcome on one peer.
@@ -134,7 +136,9 @@ class Caller:
             key=key,
             command=[*(self._template.command or ()), name],
             # Any Python 3 can read this much, and then say if its version differs.
-            stdin=pickle.dumps((*task, self._stored_from), protocol=4),
+            stdin=pickle.dumps(
+                (*task, self._stored_from, bool(sets) and not self._has_own_files), protocol=4
+            ),
             fork_server=server,
             send=sets or None,
         )

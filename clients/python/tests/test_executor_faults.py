@@ -66,6 +66,7 @@ class ExecutorFaultsTest(PoolTestCase):
         self.assertEqual(getattr(error, "code", None), "task_failed")
         self.assertIn("job broken", str(error))
 
+    @without_file_store()
     def test_a_call_that_cannot_be_sent_stops_the_followers_of_its_job(self) -> None:
         executor = self.executor()
         executor.submit(abs, 1)

@@ -1,7 +1,5 @@
 package dev.allot.filestore;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.ByteSizes;
@@ -17,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 
 /** One lane's part of the store. Its methods throw {@link FileSupply.Away} while the store is. */
 public final class LaneDepot implements Depot {
@@ -78,12 +75,9 @@ public final class LaneDepot implements Depot {
       quotas.add(lane, json.length);
     }
     store.put(key, json);
-    byte[] list = store.get(keys.doomed());
-    if (list != null) {
-      Set<String> doomed = new String(list, UTF_8).lines().collect(Collectors.toSet());
-      if (doomed.contains(key) || pieces.stream().map(keys::piece).anyMatch(doomed::contains)) {
-        throw new FileSupply.Away("expired copies of these files are just being deleted");
-      }
+    Set<String> doomed = DoomedList.read(store, keys);
+    if (doomed.contains(key) || pieces.stream().map(keys::piece).anyMatch(doomed::contains)) {
+      throw new FileSupply.Away("expired copies of these files are just being deleted");
     }
     safe.add(key, lane);
   }

@@ -1,7 +1,5 @@
 package dev.allot.filestore;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.Lists;
 import dev.allot.api.Task;
 import dev.allot.api.TaskQuery;
@@ -139,18 +137,16 @@ final class LaneSweep {
 
   /** See {@link LaneDepot#protect} for the order. */
   private void delete(List<String> doomed) throws IOException {
-    store.put(keys.doomed(), String.join("\n", doomed).getBytes(UTF_8));
+    var list = new DoomedList(store, keys, doomed);
     mark(store.list(keys.pins()));
     mark(store.list(keys.sets()));
     Parallel.forEach(
         unneeded(doomed.stream()),
         key -> {
-          if (!pool.sweeps()) {
-            throw new IOException("another peer has taken over");
-          }
+          list.requireStanding();
           store.delete(key);
         });
-    store.delete(keys.doomed());
+    list.remove();
   }
 
   private List<String> unneeded(Stream<String> candidates) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Holds lanes to their quotas. A lane's use is what the {@link Sweeper} last counted, and what this
@@ -21,8 +22,8 @@ final class Quotas {
 
   private static final class Use {
     String counted = "";
-    long bytes;
-    long readAtNanos = System.nanoTime() - FRESH_NANOS;
+    final AtomicLong bytes = new AtomicLong();
+    volatile long readAtNanos = System.nanoTime() - FRESH_NANOS;
   }
 
   private final ObjectStore store;
@@ -39,18 +40,18 @@ final class Quotas {
 
   long usedBytes(FileLane lane) throws IOException {
     Use use = useOf(lane);
-    synchronized (use) {
-      if (System.nanoTime() - use.readAtNanos >= FRESH_NANOS) {
-        byte[] stored = store.get(new ObjectKeys(lane.identity()).usage());
+    if (System.nanoTime() - use.readAtNanos >= FRESH_NANOS) {
+      byte[] stored = store.get(new ObjectKeys(lane.identity()).usage());
+      synchronized (use) {
         String counted = stored == null ? use.counted : new String(stored, UTF_8);
         if (!counted.equals(use.counted)) {
-          use.bytes = Long.parseLong(counted.substring(0, counted.indexOf(' ')));
+          use.bytes.set(Long.parseLong(counted.substring(0, counted.indexOf(' '))));
           use.counted = counted;
         }
         use.readAtNanos = System.nanoTime();
       }
-      return use.bytes;
     }
+    return use.bytes.get();
   }
 
   void requireRoom(FileLane lane, long bytes) throws IOException {
@@ -68,10 +69,7 @@ final class Quotas {
   }
 
   void add(FileLane lane, long bytes) {
-    Use use = useOf(lane);
-    synchronized (use) {
-      use.bytes += bytes;
-    }
+    useOf(lane).bytes.addAndGet(bytes);
   }
 
   private Use useOf(FileLane lane) {

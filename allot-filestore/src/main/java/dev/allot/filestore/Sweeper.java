@@ -107,8 +107,7 @@ final class Sweeper {
     List<ObjectStore.Listed> objects = new ArrayList<>(store.list(keys.all()));
     objects.removeIf(object -> object.key().equals(keys.usage()));
     if (objects.removeIf(object -> object.key().equals(keys.doomed()))) {
-      // A sweep was cut short.
-      store.delete(keys.doomed());
+      DoomedList.revoke(store, keys);
     }
     Quotas.publish(store, keys, objects.stream().mapToLong(ObjectStore.Listed::bytes).sum());
     Long atMs = sweptAtMs.get(lane.identity());

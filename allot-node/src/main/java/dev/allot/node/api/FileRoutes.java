@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileRoutes {
   private static final int THREADS = 32;
+
   private static final String BYTES = "application/octet-stream";
 
   private record Missing(List<String> missing) {}
@@ -50,6 +51,9 @@ public final class FileRoutes {
 
   private final @Nullable PeerFiles files;
   private final Executor threads = Threads.onDemand("files", THREADS);
+
+  /** Answers while the store is away, when all the others may hang in it. */
+  private final Executor refuser = Threads.onDemand("files-away", 1);
 
   /** With no store, every call is refused. */
   public FileRoutes(@Nullable PeerFiles files) {
@@ -154,7 +158,9 @@ public final class FileRoutes {
         if (problem != null) {
           throw ApiException.invalid("tasks[" + i + "]." + problem);
         }
-        byLane.computeIfAbsent(tasks.get(i).lane(), _ -> new ArrayList<>()).add(spec);
+        if (files == null || !spec.sets().isEmpty() || !spec.inputs().isEmpty()) {
+          byLane.computeIfAbsent(tasks.get(i).lane(), _ -> new ArrayList<>()).add(spec);
+        }
       }
     }
     return CompletableFuture.allOf(
@@ -191,7 +197,7 @@ public final class FileRoutes {
   /** The store's copy of a task's output, where its peer has failed to give what was asked for. */
   CompletableFuture<Output> orStored(
       ApiRequest request, String id, OutputQuery query, CompletableFuture<Output> fromPeer) {
-    if (files == null) {
+    if (files == null || !files.reachable()) {
       return fromPeer;
     }
     return fromPeer
@@ -199,20 +205,7 @@ public final class FileRoutes {
         .exceptionally(_ -> false)
         .thenCompose(
             served ->
-                served
-                    ? fromPeer
-                    : stored(request, id, query)
-                        .exceptionallyCompose(
-                            failure ->
-                                isUnavailable(failure)
-                                    ? CompletableFuture.failedFuture(failure)
-                                    : fromPeer));
-  }
-
-  /** While the store is away, it is too early to say that output is lost. */
-  private static boolean isUnavailable(Throwable failure) {
-    return failure.getCause() instanceof ApiException e
-        && e.error().code() == ApiError.Code.UNAVAILABLE;
+                served ? fromPeer : stored(request, id, query).exceptionallyCompose(_ -> fromPeer));
   }
 
   private CompletableFuture<Output> stored(ApiRequest request, String id, OutputQuery query) {
@@ -247,6 +240,6 @@ public final class FileRoutes {
                 throw new ApiException(ApiError.Code.UNAVAILABLE, String.valueOf(e.getMessage()));
               }
             },
-            threads);
+            store.reachable() ? threads : refuser);
   }
 }
