@@ -119,7 +119,10 @@ public final class Unpacker {
           }
           try (FileChannel out =
               FileChannel.open(piece.file(), StandardOpenOption.WRITE, NOFOLLOW_LINKS)) {
-            Slices.write(out, (long) piece.index() * FileSet.PIECE_BYTES, bytes);
+            // The kernel admits one writer to a file, and the others would spin.
+            synchronized (piece.entry()) {
+              Slices.write(out, (long) piece.index() * FileSet.PIECE_BYTES, bytes);
+            }
           }
           progress.at(done.addAndGet(bytes.length), total);
         });

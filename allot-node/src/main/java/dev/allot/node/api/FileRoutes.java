@@ -80,16 +80,17 @@ public final class FileRoutes {
                 Access.TEAM,
                 in -> call(in, false, (depot, digest) -> bytes(depot.set(digest)))),
             Route.put(
-                "/v1/files/pieces/{digest}",
-                Access.TEAM,
-                in ->
-                    call(
-                        in,
-                        true,
-                        (depot, digest) -> {
-                          depot.putPiece(digest, in.body());
-                          return ApiResponse.json(Map.of());
-                        })),
+                    "/v1/files/pieces/{digest}",
+                    Access.TEAM,
+                    in ->
+                        call(
+                            in,
+                            true,
+                            (depot, digest) -> {
+                              depot.putPiece(digest, in.body());
+                              return ApiResponse.json(Map.of());
+                            }))
+                .takingBytes(),
             Route.get(
                 "/v1/files/pieces/{digest}",
                 Access.TEAM,

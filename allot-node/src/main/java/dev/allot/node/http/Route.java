@@ -9,9 +9,15 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param path a segment in braces matches any one segment
  * @param query the query parameters that it takes; any other is an error
+ * @param takesBytes its body is never parsed as JSON
  */
 public record Route(
-    HttpMethod method, String path, Access access, List<String> query, Handler handler) {
+    HttpMethod method,
+    String path,
+    Access access,
+    List<String> query,
+    Handler handler,
+    boolean takesBytes) {
 
   /** Runs off the protocol loop and must not block. It may throw {@link ApiException}. */
   public interface Handler {
@@ -19,22 +25,26 @@ public record Route(
   }
 
   public static Route get(String path, Access access, Handler handler) {
-    return new Route(HttpMethod.GET, path, access, List.of(), handler);
+    return new Route(HttpMethod.GET, path, access, List.of(), handler, false);
   }
 
   public static Route post(String path, Access access, Handler handler) {
-    return new Route(HttpMethod.POST, path, access, List.of(), handler);
+    return new Route(HttpMethod.POST, path, access, List.of(), handler, false);
   }
 
   public static Route put(String path, Access access, Handler handler) {
-    return new Route(HttpMethod.PUT, path, access, List.of(), handler);
+    return new Route(HttpMethod.PUT, path, access, List.of(), handler, false);
   }
 
   public static Route delete(String path, Access access, Handler handler) {
-    return new Route(HttpMethod.DELETE, path, access, List.of(), handler);
+    return new Route(HttpMethod.DELETE, path, access, List.of(), handler, false);
   }
 
   public Route withQuery(String... names) {
-    return new Route(method, path, access, List.of(names), handler);
+    return new Route(method, path, access, List.of(names), handler, takesBytes);
+  }
+
+  public Route takingBytes() {
+    return new Route(method, path, access, query, handler, true);
   }
 }

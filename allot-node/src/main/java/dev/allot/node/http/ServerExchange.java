@@ -2,6 +2,7 @@ package dev.allot.node.http;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.primitives.Bytes;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.node.http.Accounts.Use;
@@ -19,7 +20,8 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -58,7 +60,8 @@ final class ServerExchange {
   private final long startNanos = System.nanoTime();
   private final RequestRouter.Outcome routed;
   private final Tab tab;
-  private ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private final List<byte[]> body = new ArrayList<>(1);
+  private int bodyBytes;
   private int quotes;
   private boolean hasBody;
   private boolean decided;
@@ -125,14 +128,14 @@ final class ServerExchange {
     }
     // No other route reads a body, and those that need no token must not be made to hold one.
     int bytes = METHODS_WITH_BODIES.contains(head.method()) ? content.content().readableBytes() : 0;
-    Use use = body.size() + bytes > LONG_BYTES ? Use.LONG_BODIES : Use.SMALL;
+    Use use = bodyBytes + bytes > LONG_BYTES ? Use.LONG_BODIES : Use.SMALL;
     if (content.decoderResult().isFailure()) {
       keepAlive = false;
       refuse(
           ApiResponse.error(new ApiError(ApiError.Code.INVALID, "the body is cut or malformed")));
-    } else if (body.size() + bytes > MAX_BODY_BYTES) {
+    } else if (bodyBytes + bytes > MAX_BODY_BYTES) {
       refuseAsTooLarge();
-    } else if (body.size() + bytes > 0 && !tab.hasRoom(use)) {
+    } else if (bodyBytes + bytes > 0 && !tab.hasRoom(use)) {
       refuse(overloaded("requests in progress; nothing was stored"));
     } else if (use == Use.LONG_BODIES && !tab.hasRoom(Use.LONG_REPLIES)) {
       refuse(overloaded(UNREAD + "; nothing was stored"));
@@ -148,7 +151,11 @@ final class ServerExchange {
 
   private void keep(byte[] piece, Use use) {
     tab.add(use, piece.length);
-    body.writeBytes(piece);
+    body.add(piece);
+    bodyBytes += piece.length;
+    if (routed instanceof RequestRouter.Match match && match.route().takesBytes()) {
+      return;
+    }
     for (byte each : piece) {
       quotes += each == '"' ? 1 : 0;
     }
@@ -187,7 +194,7 @@ final class ServerExchange {
 
   private void serve(RequestRouter.Match match) {
     decided = true;
-    hasBody = body.size() > 0;
+    hasBody = bodyBytes > 0;
     var _ =
         match
             .admitted()
@@ -259,9 +266,12 @@ final class ServerExchange {
       return;
     }
     ApiRequest request =
-        new ApiRequest(pool.calledBy(connection::isActive), match.parameters(), body.toByteArray());
-    Executor parser = body.size() > LONG_BYTES ? server.longWork() : Runnable::run;
-    body = new ByteArrayOutputStream();
+        new ApiRequest(
+            pool.calledBy(connection::isActive),
+            match.parameters(),
+            Bytes.concat(body.toArray(byte[][]::new)));
+    Executor parser = bodyBytes > LONG_BYTES ? server.longWork() : Runnable::run;
+    body.clear();
     var _ =
         CompletableFuture.completedFuture(request)
             .thenComposeAsync(match.route().handler()::handle, parser)
@@ -340,7 +350,7 @@ final class ServerExchange {
 
   private void finish(FullHttpResponse encoded) {
     int bytes = encoded.content().readableBytes();
-    body = new ByteArrayOutputStream();
+    body.clear();
     tab.release(Use.LONG_BODIES);
     tab.release(Use.LONG_REPLIES);
     tab.add(bytes > LONG_BYTES ? Use.LONG_REPLIES : Use.SMALL, bytes);
