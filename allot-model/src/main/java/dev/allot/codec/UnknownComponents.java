@@ -4,30 +4,33 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
-import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
-import java.io.IOException;
+import java.util.Map;
 
 /**
  * A later release leaves its new components null until the pool's level allows them. Any other
  * value is refused, as a peer that dropped it would ignore an option or store a row without it.
  */
 final class UnknownComponents extends DeserializationProblemHandler {
-  static final class Refusal extends JsonMappingException {
+  static final class Refusal extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private Refusal(JsonParser in, Class<?> record) {
-      super(
-          in,
-          "a " + record.getSimpleName() + " has a field that only a later release of allot knows");
+    private Refusal(String what) {
+      super(what + " that only a later release of allot knows");
     }
   }
 
-  /** The parser stands at the value of a component that the record does not have. */
-  static void requireNull(JsonParser in, Class<?> record) throws Refusal {
-    if (!in.hasToken(JsonToken.VALUE_NULL)) {
-      throw new Refusal(in, record);
+  static Refusal refusalOf(Class<?> record) {
+    return new Refusal("a " + record.getSimpleName() + " has a field");
+  }
+
+  /** The kind of record, or the constant, of that name. */
+  static <T> T named(String name, Map<String, T> known) {
+    T found = known.get(name);
+    if (found == null) {
+      throw new Refusal(name + " is a name");
     }
+    return found;
   }
 
   @Override
@@ -36,9 +39,10 @@ final class UnknownComponents extends DeserializationProblemHandler {
       JsonParser in,
       JsonDeserializer<?> reader,
       Object record,
-      String name)
-      throws IOException {
-    requireNull(in, reader.handledType());
+      String name) {
+    if (!in.hasToken(JsonToken.VALUE_NULL)) {
+      throw refusalOf(reader.handledType());
+    }
     return true;
   }
 }

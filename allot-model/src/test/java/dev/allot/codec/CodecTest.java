@@ -52,6 +52,42 @@ class CodecTest {
     assertThat(Codec.PLAIN.decode(Codec.PLAIN.encode(texts), Texts.class).equals(texts)).isTrue();
   }
 
+  @Test
+  void aLongTextThatJacksonStoredInChunksIsRead() throws IOException {
+    var texts = new Texts(Map.of("é".repeat(9_000), ""), "a😀".repeat(9_000));
+    byte[] stored = Codec.format().build().writeValueAsBytes(texts);
+
+    assertThat(Codec.PLAIN.decode(stored, Texts.class)).isEqualTo(texts);
+  }
+
+  record Mixed(Map<Integer, String> rare, List<Scalars> alsoRare, String after) {}
+
+  @Test
+  void whatFollowsARareTypeIsRead() {
+    var scalars = new Scalars(true, (byte) -1, 'x', (short) 300, 7, 1L << 40, 0.5f, 0.1);
+    var mixed = new Mixed(Map.of(1, "a"), List.of(scalars, scalars), "b");
+
+    assertThat(Codec.PLAIN.decode(Codec.PLAIN.encode(mixed), Mixed.class)).isEqualTo(mixed);
+  }
+
+  /** Cursors come from clients. */
+  @Test
+  void anyWrongByteGivesAValueOrBadInput() {
+    byte[] right =
+        Codec.PLAIN.encode(new LaterReport(List.of(new Later(1, 2, true)), 1L << 40, -9));
+    int refused = 0;
+    for (int change = 0; change < 256 * right.length; change++) {
+      byte[] wrong = right.clone();
+      wrong[change / 256] = (byte) change;
+      try {
+        assertThat(Codec.PLAIN.decode(wrong, LaterReport.class)).isNotNull();
+      } catch (UncheckedIOException _) {
+        refused++;
+      }
+    }
+    assertThat(refused).isGreaterThan(256);
+  }
+
   record Checked(int lane) {
     Checked {
       checkArgument(lane >= 0, "no such lane");
