@@ -1,6 +1,4 @@
 package dev.allot.codec;
-import com.fasterxml.jackson.dataformat.cbor.CBORFactory;
-import java.io.UncheckedIOException;
 
 import static dev.allot.codec.CborOut.BYTES;
 import static dev.allot.codec.CborOut.DOUBLE;
@@ -17,7 +15,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.dataformat.cbor.CBORFactory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 
 /** Reads CBOR. It is public only for generated {@link Form}s. */

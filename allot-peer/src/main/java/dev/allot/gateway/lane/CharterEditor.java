@@ -134,7 +134,8 @@ public final class CharterEditor {
       if (!tooLargeForFullDisks(charter, parts)) {
         propose(charter, parts);
       } else if (full == null) {
-        int bytes = Codec.PLAIN.encode(parts).length + Codec.PLAIN.encode(charter.revise(0, parts)).length;
+        int bytes =
+            Codec.PLAIN.encode(parts).length + Codec.PLAIN.encode(charter.revise(0, parts)).length;
         membership.makeRoom(bytes, Reply.of(_ -> propose(charter, parts), this::fail));
       } else {
         fail(
