@@ -66,23 +66,17 @@ public final class Node implements AutoCloseable {
     Consumer<Throwable> crash = failure -> crash(log, failure);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> crash.accept(failure));
     var closed = new CompletableFuture<Void>();
-    int status;
+    boolean restarting;
     try (var node = new Node(config, faults, log, crash)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> node.onSignal(config, closed)));
-      status = node.awaitExitStatus();
+      node.departure.await();
+      restarting = node.departure.restarting();
     } finally {
       closed.complete(null);
     }
-    if (status != 0) {
-      Runtime.getRuntime().halt(status);
+    if (restarting) {
+      Runtime.getRuntime().halt(EXIT_RESTART);
     }
-  }
-
-  private int awaitExitStatus() {
-    if (!departure.await()) {
-      return EXIT_NOT_DRAINED;
-    }
-    return departure.restarting() ? EXIT_RESTART : 0;
   }
 
   /** State that may be wrong must not be acted on, so nothing is flushed or closed. */
@@ -239,7 +233,7 @@ public final class Node implements AutoCloseable {
     if (!closed.isDone()) {
       departure.within(config.grace());
       closed.join();
-      Runtime.getRuntime().halt(awaitExitStatus());
+      Runtime.getRuntime().halt(departure.await() ? 0 : EXIT_NOT_DRAINED);
     }
   }
 
