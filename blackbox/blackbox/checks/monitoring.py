@@ -35,7 +35,11 @@ def metrics_account_for_tasks(history: History) -> Iterator[str]:
 def metrics_agree_with_ledger(history: History) -> Iterator[str]:
     """Judged if nothing was spent meanwhile, and no shard moved out of the scrapes' sight."""
     scrapes = history.closing_replies("/metrics")
-    audited = {call.reply["spent_ms"] for call in history.closing_replies("/v1/ledger")}
+    # What a refill has written off belongs to no lane.
+    audited = {
+        call.reply["spent_ms"] - call.reply["lanes"].get("(removed)", {}).get("spent_ms", 0)
+        for call in history.closing_replies("/v1/ledger")
+    }
     shards = {shard for scrape in scrapes for shard in _by_shard(scrape, "results_total")}
     counts = {count for scrape in scrapes for _, count in series(scrape, "allot_shards")}
     if not history.own_pool or len(audited) != 1 or counts != {len(shards)}:

@@ -19,7 +19,6 @@ import dev.allot.routing.Router;
 import dev.allot.routing.RoutingMessage;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
-import dev.allot.rpc.RestoreServer;
 import dev.allot.rpc.RpcServer;
 import dev.allot.shard.ShardReadings;
 import dev.allot.task.OwnerMessage;

@@ -1,4 +1,8 @@
-package dev.allot.rpc;
+package dev.allot.peer;
+
+import dev.allot.rpc.CallMessage;
+import dev.allot.rpc.Request;
+import dev.allot.rpc.Response;
 
 import dev.allot.api.ApiException;
 import dev.allot.env.PeerId;
@@ -18,18 +22,18 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
 /** Holds back the shards that wait for a backup's rows, and answers the calls that bring those. */
-public final class RestoreServer {
+final class RestoreServer {
   private final Router router;
   private final BiConsumer<Integer, ShardLog> serve;
   private final Map<Integer, ShardLoader> loaders = new TreeMap<>();
 
   /** {@code serve} is given each shard once it may serve. */
-  public RestoreServer(Router router, BiConsumer<Integer, ShardLog> serve) {
+  RestoreServer(Router router, BiConsumer<Integer, ShardLog> serve) {
     this.router = router;
     this.serve = serve;
   }
 
-  public void open(int shard, ShardLog log) {
+  void open(int shard, ShardLog log) {
     ShardLoader loader = new ShardLoader(shard, log);
     if (loader.needed(charter())) {
       loaders.put(shard, loader);
@@ -39,11 +43,11 @@ public final class RestoreServer {
     }
   }
 
-  public void close(int shard) {
+  void close(int shard) {
     loaders.remove(shard);
   }
 
-  public void viewChanged() {
+  void viewChanged() {
     loaders.forEach(this::follow);
   }
 
@@ -61,7 +65,7 @@ public final class RestoreServer {
   }
 
   /** Answers false if the call is for a shard that it does not hold back. */
-  public boolean receive(PeerId from, CallMessage.Call call) {
+  boolean receive(PeerId from, CallMessage.Call call) {
     ShardLoader loader = loaders.get(call.shard());
     if (loader != null) {
       Consumer<Response> reply =
