@@ -1,14 +1,13 @@
 package dev.allot.peer;
 
-import dev.allot.rpc.CallMessage;
-import dev.allot.rpc.Request;
-import dev.allot.rpc.Response;
-
 import dev.allot.api.ApiException;
 import dev.allot.env.PeerId;
 import dev.allot.ledger.Counter;
 import dev.allot.replication.ShardLog;
 import dev.allot.routing.Router;
+import dev.allot.rpc.CallMessage;
+import dev.allot.rpc.Request;
+import dev.allot.rpc.Response;
 import dev.allot.shard.backup.BackupCodec;
 import dev.allot.shard.backup.ShardLoader;
 import dev.allot.shard.backup.SnapshotPage;
