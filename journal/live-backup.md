@@ -45,7 +45,7 @@ Three peers and the client shared two cores, on a machine whose load was near 10
 Submitting those tasks took 86 and 97 s. With no other client a warm backup took 10.5 s, and about as much CPU: 4.8 s in the client, 3.5 s on the three protocol threads, 1.4 s for scanning and 1.6 s for HTTP. `gzip -1` needs 1.7 s for the same bytes, so this is six times its limit.
 
 - Decoding base64 with the JDK in place of Jackson took the client from 5.3 to 4.3 s of user time.
-- Packing a page's rows by hand was meant to relieve the protocol threads. They took 3.5 s with it and without, so it was removed again (commit PACKED). A profile of one peer found few Java samples there. The cost may be in carrying pages between peers, which reading from each owner directly would save. That is untried.
+- Packing a page's rows by hand was meant to relieve the protocol threads. They took 3.5 s with it and without, so it was removed again (commit e6c2d3ba). A profile of one peer found few Java samples there. The cost may be in carrying pages between peers, which reading from each owner directly would save. That is untried.
 
 ## Checked
 
