@@ -1,5 +1,6 @@
 package dev.allot.lab.formats;
 
+import java.util.stream.Stream;
 import com.tngtech.archunit.core.domain.JavaCall;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaCodeUnit;
@@ -8,7 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Finds what the product reads with the codec, so that no new kind of row can be forgotten. */
+/** Finds what the product decodes, so that no new kind of row can be forgotten. */
 final class EncodedTypes {
   private EncodedTypes() {}
 
@@ -18,8 +19,24 @@ final class EncodedTypes {
     product.get(Codec.class).getMethods().stream()
         .filter(method -> method.getName().equals("decode"))
         .forEach(method -> addCallers(method, callers));
-    return callers.stream()
-        .flatMap(caller -> caller.getReferencedClassObjects().stream())
+    return namedBy(callers.stream());
+  }
+
+  /** The records that a peer reads as JSON from anywhere but a request, as from the file store. */
+  static List<Class<?>> asJsonIn(JavaClasses product) {
+    return namedBy(
+        product.stream()
+            .filter(type -> !type.getPackageName().matches("dev\\.allot\\.(cli|client|slurm)\\b.*"))
+            .flatMap(type -> type.getCodeUnits().stream())
+            .filter(
+                unit ->
+                    unit.getMethodCallsFromSelf().stream()
+                        .anyMatch(call -> call.getName().equals("readValue"))));
+  }
+
+  private static List<Class<?>> namedBy(Stream<JavaCodeUnit> readers) {
+    return readers
+        .flatMap(reader -> reader.getReferencedClassObjects().stream())
         .<Class<?>>map(named -> named.getValue().getBaseComponentType().reflect())
         .distinct()
         .toList();

@@ -30,17 +30,26 @@ import org.jspecify.annotations.Nullable;
 /** Describes every record that the code sends or stores at one level, in the order of its bytes. */
 final class FormatDescription {
   private final int level;
+  private final boolean json;
   private final Map<String, String> sections = new TreeMap<>();
   private final Set<Class<?>> seen = new HashSet<>();
 
-  private FormatDescription(int level) {
+  private FormatDescription(int level, boolean json) {
+    this.json = json;
     this.level = level;
   }
 
   static String of(Collection<Class<?>> roots, int level) {
-    var description = new FormatDescription(level);
-    roots.forEach(description::visit);
-    return String.join("\n", description.sections.values());
+    return new FormatDescription(level, false).describe(roots);
+  }
+
+  static String ofJson(Collection<Class<?>> roots, int level) {
+    return new FormatDescription(level, true).describe(roots);
+  }
+
+  private String describe(Collection<Class<?>> roots) {
+    roots.forEach(this::visit);
+    return String.join("\n", sections.values());
   }
 
   /** Describes the type if it is allot's own, and returns its name. */
@@ -59,9 +68,11 @@ final class FormatDescription {
     return name;
   }
 
-  private static String kindOf(Class<?> type) {
+  private String kindOf(Class<?> type) {
     if (delegateOf(type).isPresent()) {
       return "is written as";
+    } else if (type.isRecord() && json) {
+      return "is a JSON object of";
     } else if (type.isRecord()) {
       JsonFormat format = type.getAnnotation(JsonFormat.class);
       return format != null && format.shape() == JsonFormat.Shape.OBJECT

@@ -27,7 +27,7 @@ class LevelsTest {
   private static final String HEADER =
       """
       # What peers send and store at this level. `formats/rewrite` draws this file from the code.
-      # Records are CBOR. The keys, digests and headers at the end are laid out without it.
+      # Records in CBOR come first, then those in JSON, and last the keys, digests and headers.
 
       """;
 
@@ -53,6 +53,8 @@ class LevelsTest {
     String drawn =
         HEADER
             + FormatDescription.of(EncodedTypes.in(PRODUCT), level)
+            + "\n"
+            + FormatDescription.ofJson(EncodedTypes.asJsonIn(PRODUCT), level)
             + "\n"
             + ByteLayouts.of(PRODUCT, level);
     if (Boolean.getBoolean(REWRITE) && !isReleased(level)) {
