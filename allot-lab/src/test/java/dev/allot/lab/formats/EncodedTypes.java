@@ -1,6 +1,5 @@
 package dev.allot.lab.formats;
 
-import java.util.stream.Stream;
 import com.tngtech.archunit.core.domain.JavaCall;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaCodeUnit;
@@ -8,6 +7,7 @@ import dev.allot.codec.Codec;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Finds what the product decodes, so that no new kind of row can be forgotten. */
 final class EncodedTypes {
