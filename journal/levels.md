@@ -50,7 +50,27 @@ The test finds its records by who calls the decoder, as a list of them would go 
 
 ## Trials
 
-The first run of `upgrade-live` found that a worker which could not borrow a whole view left the upgrade out of its status. It now tells what its excerpt shows.
+**`upgrade-live` has not yet passed.** It ran twice, with seven peers and their clients on two cores of a machine whose load was about 100 on 32. The black box expects four cores for a scenario. Its limits were not changed.
+
+| Run | How far it came | What failed |
+| --- | --- | --- |
+| 1, 463 s | Forward, and most of the way back. | A worker that could not borrow a whole view left the upgrade out of its status, which is mended. A restarted peer was not ready in 60 s, while starved peers set themselves aside in turn. |
+| 2, 748 s, after that mend | Forward, back, forward, the finish, the three refusals of old peers, and a power cut. | 60 s after the power cut all peers were ready and all shards served, but they were in three epochs, so the last checks of the new message were not reached. Two checks of slowing failed six times each. |
+
+In run 2 the checks of durability, single results and conservation held over 13,739 results. Old gateways refused the new option 839 times and new ones 400 times, and none took it early. Every task that had it afterwards printed it. Before the finish no peer logged the new message or anything unreadable, and no stamp rose. The failures look like a lack of CPU, but no run of one release on those cores was made to confirm that.
+
+MANUAL
+
+The swarm passed 437 mixed pools. But only 5 of the first 34 got as far as a finish, as a roll seldom ended within its storm. So pools now often begin with most peers upgraded, and the operator tries six times. SWARM
+
+Each check was also shown a fault, in the second build:
+
+| Fault | Caught by |
+| --- | --- |
+| The new message is sent at any level. | The swarm, in 5 of 5 mixed pools. |
+| The new field of decrees is set at any level. | The swarm, in 5 of 5. |
+| The new message has no mark. | `formats/rewrite`, which refuses and shows the lines. |
+| The proposer checks no level, in a join or a finish. | Both stories of the race. |
 
 ## What is left
 
