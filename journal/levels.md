@@ -59,9 +59,9 @@ The test finds its records by who calls the decoder, as a list of them would go 
 
 In run 2 the checks of durability, single results and conservation held over 13,739 results. Old gateways refused the new option 839 times and new ones 400 times, and none took it early. Every task that had it afterwards printed it. Before the finish no peer logged the new message or anything unreadable, and no stamp rose. The failures look like a lack of CPU, but no run of one release on those cores was made to confirm that.
 
-MANUAL
+`upgrade-by-the-manual` ran once on the same cores, and failed too. Its nine restarts and the finish succeeded, and none of 1,327 tasks ran twice. But one of 584 probes was refused, just after a restarted peer was admitted and fell silent.
 
-The swarm passed 437 mixed pools. But only 5 of the first 34 got as far as a finish, as a roll seldom ended within its storm. So pools now often begin with most peers upgraded, and the operator tries six times. SWARM
+The swarm passed 437 mixed pools. But only 5 of the first 34 got as far as a finish, as a roll seldom ended within its storm. So pools now often begin with most peers upgraded, and the operator tries six times. On the second build, 67 such pools passed. Of those, 20 finished, and 17 turned an old peer away.
 
 Each check was also shown a fault, in the second build:
 
