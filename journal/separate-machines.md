@@ -37,3 +37,7 @@ The smallest cluster for both has nine machines of four cores, 141 of two, and o
 - The stable peers bore six to eight views a second and the full load on 0.4 to 0.6 of their protocol threads, with 3,100 sockets and 600 MB each. Installing views took 15% of that time, and half of that went to hashing and sorting the ring. `Ring.next` now keeps the points of the peers that stay.
 - Young collections paused a stable peer for 8 to 30 ms, every 1.6 s.
 - 54 sockets closed between their handshake and their greeting. Netty then recursed until the stack overflowed, and the link was never told of the failure (`HandoverTest`).
+
+## The second runs
+
+The questions: do the mends that followed hold on separate machines, when a zone stops at one instant? And what does a team that polls from 1,000 clients cost the others? On one machine the pollers' own CPU hid that.
