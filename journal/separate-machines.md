@@ -41,3 +41,22 @@ The smallest cluster for both has nine machines of four cores, 141 of two, and o
 ## The second runs
 
 The questions: do the mends that followed hold on separate machines, when a zone stops at one instant? And what does a team that polls from 1,000 clients cost the others? On one machine the pollers' own CPU hid that.
+
+One run of 2f19310a, on nine stable peers and 141 workers. Peers were stopped with SIGSTOP at an agreed instant. Each of 133,880 tasks got one right result, and none had to wait for a removal.
+
+| Worst lane's p99; longest, ms | Start | Its acknowledgement (p99 of all) |
+| --- | --- | --- |
+| Healthy, no job | 59; 232 | 34; 86 |
+| Healthy, in a job | 95; 517 | 75; 135 |
+| 5% stop, a voter among them | 1,847; 1,861 | 418; 602 |
+| A zone stops | 1,181; 1,393 | 252; 405 |
+| Another zone stops | 420; 531 | 381; 528 |
+| 1,000 clients poll a task each | 75; 259 | 60; 253 |
+| They poll the status | 67; 244 | 46; 69 |
+| They poll a list of 1,000 jobs | 894; 988 | 216; 481 |
+
+The zones were passed over after 299 and 316 ms, and the single voter after 608.
+
+**The long starts came after a quick acknowledgement, and were a new fault.** In the run's first half minute, before any fault, trickles waited up to 6 s on some of their shards. One stable machine's host was then withholding two of its four cores. The [new pacing of starts](README.md) took the trickles on such an owner for rivals, and gave a shard a pace of under half a task, which is none. Its backlog then made the lane look greedier still.
+
+Making one simulated peer's starts costly did not show it. Stalling the peer for 50 ms in every 70 did, with a longest wait of 5.3 s (`StolenCpuTest`). A shard of a lane within its sure share now counts as congested only from eight claims on. That wait fell to 52 ms, and the worst of six such cases from 7.0 s to 298 ms.

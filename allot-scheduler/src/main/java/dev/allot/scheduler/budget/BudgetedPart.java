@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * decider's grants, and reports. Without word from a decider, it has a part of the lane's share.
  */
 public final class BudgetedPart {
+  /** So few claims of a lane within its sure share make no queue, and pacing would stall them. */
+  private static final int TRICKLE_SLOTS = 8;
+
   /** A decider renews a budget each second. */
   private static final long BUDGET_LAPSES_MS = 2_500;
 
@@ -455,7 +458,9 @@ public final class BudgetedPart {
   }
 
   private boolean congested() {
-    return meter.muchInTransit() && owner.cpu.isShort();
+    return meter.muchInTransit()
+        && owner.cpu.isShort()
+        && !(meter.claimedSlots() < TRICKLE_SLOTS && budget().standing().modest());
   }
 
   private Standing standing(PartOrder.Budget now, Shape shape) {
