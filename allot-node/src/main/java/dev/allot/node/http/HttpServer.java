@@ -37,7 +37,7 @@ public final class HttpServer implements AutoCloseable {
   private final Duration idle;
   private final EventLoopGroup thread = Threads.eventLoop("http");
   private final ExecutorService longWork = Threads.onDemand("json", 2);
-  private final Polls polls = new Polls(thread.next());
+  private final RepeatedReads repeats = new RepeatedReads(thread.next());
   private final Accounts accounts = new Accounts(OpenFiles::forClients);
 
   public HttpServer(
@@ -94,8 +94,8 @@ public final class HttpServer implements AutoCloseable {
     return accounts;
   }
 
-  Polls polls() {
-    return polls;
+  RepeatedReads repeats() {
+    return repeats;
   }
 
   RequestRouter router() {

@@ -219,14 +219,14 @@ final class ServerExchange {
     } else if (hasBody || match.parameters().containsKey("wait")) {
       call(match, pool, this::answer);
     } else if (match.route().method().equals(HttpMethod.GET)) {
-      server.polls().ask(match.tokenHash(), head.uri(), new Read(match, pool));
+      server.repeats().ask(match.tokenHash(), head.uri(), new Read(match, pool));
     } else {
       callInTurn(match, pool, this::answer);
     }
   }
 
   /** This request, as one whose call others may share. */
-  private final class Read implements Polls.Asker {
+  private final class Read implements RepeatedReads.Asker {
     private final RequestRouter.Match match;
     private final PoolCalls pool;
 

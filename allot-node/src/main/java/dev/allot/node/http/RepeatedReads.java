@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * has had its part of that time, those who ask it wait briefly, and share one call. That call
  * begins after all of them have asked, so nobody gets an old answer. Only for the HTTP thread.
  */
-final class Polls {
+final class RepeatedReads {
   /** A question may be in progress for a twentieth of the time. */
   private static final int REST_PER_WORK = 20;
 
@@ -45,7 +45,7 @@ final class Polls {
   private final Map<String, Question> questions =
       CacheBuilder.newBuilder().maximumSize(QUESTIONS_REMEMBERED).<String, Question>build().asMap();
 
-  Polls(EventExecutor thread) {
+  RepeatedReads(EventExecutor thread) {
     this.thread = thread;
   }
 

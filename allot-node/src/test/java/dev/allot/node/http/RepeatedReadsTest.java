@@ -13,19 +13,19 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-class PollsTest {
+class RepeatedReadsTest {
   private static final int CALL_MS = 10;
 
   private final MockTicker clock = Ticker.newMockTicker();
   private final EmbeddedChannel channel = EmbeddedChannel.builder().ticker(clock).build();
-  private final Polls polls = new Polls(channel.eventLoop());
+  private final RepeatedReads repeats = new RepeatedReads(channel.eventLoop());
   private final List<Client> clients = new ArrayList<>();
   private int nowMs;
   private int calls;
   private int items = 1;
 
   /** The answer to its call says whose question that was, and when it was read. */
-  private final class Client implements Polls.Asker {
+  private final class Client implements RepeatedReads.Asker {
     final String question;
     final int askedAtMs = nowMs;
     final List<String> answers = new ArrayList<>();
@@ -66,7 +66,7 @@ class PollsTest {
   private Client ask(String token, String uri) {
     Client client = new Client(token + uri);
     clients.add(client);
-    polls.ask(token, uri, client);
+    repeats.ask(token, uri, client);
     return client;
   }
 
