@@ -37,13 +37,14 @@ Only this design was built. The others below were rejected by argument.
 
 The first agrees with the computation. In the second, the workers were done after about 1,900 s. Workers that are ready now share a view; what that saves was not measured.
 
-The black box's `roll` has five stable peers and three workers. They ran on three cores of a machine with a load of 80 to 150. No run killed a task or started one twice.
+The black box's `roll` has five stable peers and three workers. They ran on three cores of a machine with a load of 65 to 150. No run killed a task or started one twice.
 
 | Run | Roll | Probes not accepted at the first try |
 | --- | --- | --- |
 | First build, beside a simulation on those cores | 177 s | 2 |
 | First build, without it | 115 s | 1 |
 | With probation, beside a simulation and, at first, unit tests | 334 s | 12, all while those tests ran and before any stable peer had stopped |
+| With probation, and no simulation or tests on those cores | 182 s | 0 |
 
 **A cold peer must not own a shard.** The first three failures each came within 5 s of a stable peer's return, and all had shard 0 closed. The planner gives a newcomer that shard at once, to warm it up, and there the newcomer answered 1 to 2 s late, so the shard stayed closed for 6 s. I first blamed the simulation beside it. A peer that is back now starts on probation, and no grant relies on it until it has answered promptly for 30 s. That adds at least 30 s for each stable peer of a small pool.
 
@@ -52,4 +53,5 @@ The black box's `roll` has five stable peers and three workers. They ran on thre
 - A story killed a second peer at fixed times around the grant, and found the first one gone. In the simulator a handover is over in milliseconds, so both deaths seem to have come after it. The story now strikes at the event. A failure after a peer has left is an ordinary second failure, which a pool of four does not survive.
 - `allot stop` first learnt from the other peers that its peer had left. In the black box, where each serves clients on loopback only, it reached none, and failed with a refused connection after a good stop. The peer now stays for 5 s to answer for itself.
 - The new exit status also reached `drain --within`, which then exited with 75, so that systemd would have started the peer again on a machine that was about to go. A trial of that option as a user found it.
+- In a pool of three, a peer that had ended its tasks after `--task-wait` waited for a lull, which those very tasks prevented, and so halted the pool for good. Seed 594 of the swarm found it, after 500 had passed. The limit now bounds that wait too.
 - I expected to simulate 4,000 peers of 8 slots through a whole roll. That runs at about half of real time, with a flat profile, so it needs over two hours of a core. It was not run.

@@ -34,6 +34,7 @@ final class StopFollower {
   private PlannedStop stop = PlannedStop.none(0);
   private long graceMs;
   private long turnAtMs;
+  private long grantedAtMs;
   private boolean stepping;
 
   /** The incarnation that {@link #stop} is of. */
@@ -97,6 +98,9 @@ final class StopFollower {
       turnAtMs = world.loop().nowMs();
       world.trace().log("it is this peer's turn to stop: finishing tasks");
     }
+    if (stop.granted() && !before.granted()) {
+      grantedAtMs = world.loop().nowMs();
+    }
     if (stop.poolStopped() && !before.poolStopped()) {
       world.trace().log("the whole pool has agreed to stop");
       exitAfterLingering();
@@ -152,9 +156,15 @@ final class StopFollower {
     }
     life.membership.resign();
     // A pool of three has nobody to hand over to.
-    if (new LeaveRules((AgreedView) duties.router.view()).halting() && lull.hasCome()) {
+    if (new LeaveRules((AgreedView) duties.router.view()).halting() && (lull.hasCome() || waitedEnoughForLull())) {
       depart();
     }
+  }
+
+  /** Tasks that it has stopped count as running until it is gone, so no lull may ever come. */
+  private boolean waitedEnoughForLull() {
+    Long limitMs = requireNonNull(stop.terms()).taskWaitMs();
+    return limitMs != null && world.loop().nowMs() - grantedAtMs >= Math.max(limitMs, graceMs);
   }
 
   private void abandonTasks(Worker worker) {
