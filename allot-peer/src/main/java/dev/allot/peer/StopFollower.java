@@ -156,7 +156,8 @@ final class StopFollower {
     }
     life.membership.resign();
     // A pool of three has nobody to hand over to.
-    if (new LeaveRules((AgreedView) duties.router.view()).halting() && (lull.hasCome() || waitedEnoughForLull())) {
+    if (new LeaveRules((AgreedView) duties.router.view()).halting()
+        && (lull.hasCome() || waitedEnoughForLull())) {
       depart();
     }
   }
