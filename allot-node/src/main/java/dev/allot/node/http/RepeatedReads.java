@@ -103,11 +103,16 @@ final class RepeatedReads {
     /** Copies of a long answer are spaced out, as submissions wait while this thread writes one. */
     private void share(ApiResponse response, List<Asker> askers) {
       long gapNanos = NANOS_PER_ITEM * Math.min(response.items(), MOST_ITEMS_COUNTED);
-      askers.getFirst().answer(response);
-      for (int place = 1; place < askers.size(); place++) {
-        Asker asker = askers.get(place);
-        var _ = thread.schedule(() -> asker.answer(response), place * gapNanos, NANOSECONDS);
-        restedAtNanos += gapNanos;
+      int copies = 0;
+      for (Asker asker : askers) {
+        // If those who gave up took turns, their retries would make each wait longer than the last.
+        int place = asker.hungUp() ? 0 : copies++;
+        if (place == 0) {
+          asker.answer(response);
+        } else {
+          var _ = thread.schedule(() -> asker.answer(response), place * gapNanos, NANOSECONDS);
+          restedAtNanos += gapNanos;
+        }
       }
     }
   }

@@ -116,6 +116,20 @@ class RepeatedReadsTest {
   }
 
   @Test
+  void clientsThatGiveUpAndAskAgainDoNotDelayThoseWhoWait() {
+    items = 1_000;
+    for (int ms = 0; ms < 60_000; ms += 10) {
+      ask("ann", "/jobs").hungUp = ms % 1_000 != 0;
+      passMs(10);
+    }
+
+    assertThat(clients)
+        .filteredOn(client -> !client.hungUp)
+        .allSatisfy(Client::assertHasOwnFreshAnswer)
+        .allMatch(client -> client.waitedMs <= 250 + CALL_MS);
+  }
+
+  @Test
   void oneWhoHangsUpDoesNotSpoilTheAnswerOfTheOthers() {
     for (int early = 0; early < 8; early++) {
       ask("ann", "/jobs").hungUp = true;
