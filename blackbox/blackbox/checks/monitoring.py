@@ -36,8 +36,10 @@ def metrics_agree_with_ledger(history: History) -> Iterator[str]:
     """Judged if nothing was spent meanwhile, and no shard moved out of the scrapes' sight."""
     scrapes = history.closing_replies("/metrics")
     # What a refill has written off belongs to no lane.
+    refilled = bool(history.marks("refilled"))
     audited = {
-        call.reply["spent_ms"] - call.reply["lanes"].get("(removed)", {}).get("spent_ms", 0)
+        call.reply["spent_ms"]
+        - (call.reply["lanes"].get("(removed)", {}).get("spent_ms", 0) if refilled else 0)
         for call in history.closing_replies("/v1/ledger")
     }
     shards = {shard for scrape in scrapes for shard in _by_shard(scrape, "results_total")}

@@ -138,6 +138,7 @@ def shard_refilled(stage: Stage) -> None:
     stage.require("backup", "Nothing was changed" in asked.stderr, f"it needs --yes: {asked}")
     done = pool.allot(*refill, "--yes")
     stage.require("backup", done.returncode == 0, f"it is refilled: {done}")
+    stage.recorder.mark("refilled")
     pool.heal()
 
     after, ledger = _at_rest(stage, survivor)
