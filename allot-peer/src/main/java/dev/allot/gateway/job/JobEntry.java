@@ -39,6 +39,9 @@ final class JobEntry {
   /** Whether its home may have entered the request, though it never said so. */
   boolean mayBeOpen;
 
+  /** Whether the homes of this job and of all its siblings have entered the request. */
+  boolean allSiblingsOpen;
+
   JobEntry(JobRef name) {
     this.name = name;
   }
@@ -81,7 +84,8 @@ final class JobEntry {
         List.of(),
         counts || resent ? List.of() : siblings,
         openPart(),
-        unsure);
+        unsure,
+        allSiblingsOpen ? List.of() : siblings);
   }
 
   /** Takes the request back, but for its tasks in a part that earlier ones have begun. */
@@ -100,7 +104,8 @@ final class JobEntry {
         unused,
         begun ? List.of() : siblings,
         openPart(),
-        false);
+        false,
+        allSiblingsOpen ? List.of() : siblings);
   }
 
   private @Nullable String openPart() {

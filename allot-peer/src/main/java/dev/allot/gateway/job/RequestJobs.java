@@ -302,6 +302,7 @@ public final class RequestJobs {
                     })),
         () -> {
           noteRefusals();
+          entries.forEach((name, entry) -> entry.allSiblingsOpen = !unopened.containsKey(name.job()));
           seekCycles(then, error -> withdraw(() -> onError.accept(error)));
         });
   }

@@ -75,6 +75,9 @@ public final class JobRecord {
   /** Those of its siblings that were named since it was last whole, and by which request. */
   private final Map<JobRef, Long> newSiblings = new LinkedHashMap<>();
 
+  /** By sibling. */
+  private final Map<JobRef, RecordRow.JointRequests> jointRequests = new LinkedHashMap<>();
+
   /** The job whose tasks it repeats. */
   @Nullable JobRef origin;
 
@@ -127,6 +130,7 @@ public final class JobRecord {
     siblings.addAll(row.siblings());
     expiredSiblings.addAll(row.expiredSiblings());
     row.newSiblings().forEach(one -> newSiblings.put(one.job(), one.request()));
+    row.jointRequests().forEach(joint -> jointRequests.put(joint.sibling(), joint));
     origin = row.origin();
     mend = row.mend();
     followers = row.followers();
@@ -167,7 +171,8 @@ public final class JobRecord {
             .map(one -> new RecordRow.NewSibling(one.getKey(), one.getValue()))
             .toList(),
         new LinkedHashMap<>(Maps.filterKeys(owedDigests, openParts::containsKey)),
-        recount);
+        recount,
+        List.copyOf(Maps.filterKeys(jointRequests, siblings::contains).values()));
   }
 
   public List<JobRef> siblings() {
@@ -183,7 +188,12 @@ public final class JobRecord {
     return state().ended() ? List.of() : List.copyOf(newSiblings.keySet());
   }
 
+  /** Call it before the request's gap is entered. */
   void addSibling(JobRef job, long request) {
+    if (!hasJointRequest(job, request)) {
+      jointRequests.put(
+          job, new RecordRow.JointRequests(job, jointSum(job) + hash(request), request));
+    }
     expiredSiblings.remove(job);
     if (siblings.add(job) || newSiblings.containsKey(job)) {
       newSiblings.merge(job, request, (a, b) -> a.equals(b) ? a : RecordRow.NewSibling.SEVERAL);
@@ -192,12 +202,27 @@ public final class JobRecord {
 
   /** A request stores a task only once all its siblings are open. */
   void settleSiblings(long request, Settlement outcome) {
+    for (JobRef job : outcome.unjoinedSiblings()) {
+      if (hasJointRequest(job, request)) {
+        jointRequests.put(job, new RecordRow.JointRequests(job, jointSum(job) - hash(request), 0));
+      }
+    }
     outcome.unusedSiblings().stream()
         .filter(job -> newSiblings.remove(job, request))
         .forEach(siblings::remove);
     if (!outcome.accepted().isEmpty()) {
       newSiblings.values().removeIf(namer -> namer == request);
     }
+  }
+
+  private boolean hasJointRequest(JobRef sibling, long request) {
+    RecordRow.JointRequests joint = jointRequests.get(sibling);
+    return joint != null && (joint.latest() == request || gaps.containsKey(request));
+  }
+
+  long jointSum(JobRef sibling) {
+    RecordRow.JointRequests joint = jointRequests.get(sibling);
+    return joint == null ? 0 : joint.sum();
   }
 
   public boolean recounting() {
@@ -296,6 +321,10 @@ public final class JobRecord {
 
   private static long hash(String part) {
     return Hashing.murmur3_128().hashUnencodedChars(part).asLong();
+  }
+
+  private static long hash(long request) {
+    return Hashing.murmur3_128().hashLong(request).asLong();
   }
 
   private long declaredSize() {

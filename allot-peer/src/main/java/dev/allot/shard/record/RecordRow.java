@@ -34,7 +34,17 @@ public record RecordRow(
     boolean followedByItem,
     List<NewSibling> newSiblings,
     Map<String, Long> owedDigests,
-    @Nullable Census recount) {
+    @Nullable Census recount,
+    List<JointRequests> jointRequests) {
+
+  /**
+   * The requests that have named both this job and a sibling. The sibling's record has the same sum,
+   * unless one is under way or was cut off, or the two were restored from different moments.
+   *
+   * @param sum of their numbers' hashes
+   * @param latest the number of the last, which may come twice; 0 if it was taken back
+   */
+  public record JointRequests(JobRef sibling, long sum, long latest) {}
 
   /**
    * A sibling whose own record may not have been opened.

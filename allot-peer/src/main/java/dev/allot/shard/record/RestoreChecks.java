@@ -14,7 +14,6 @@ import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.view.Charter;
 import dev.allot.view.ShardRestore;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A job that has the tasks that its record counted goes on from the state of those tasks. A job
  * with fewer or more was being sent meanwhile, and the backup may have any part of that, so it is
- * marked as damaged. So is one whose part in another lane does not know of it.
+ * marked as damaged. So is one whose part in another lane is missing, or has had other requests.
  */
 public final class RestoreChecks {
   private static final int RECORDS_PER_STEP = 100;
@@ -97,10 +96,7 @@ public final class RestoreChecks {
             news.stream().mapToLong(ShardRestore::era).max().orElseThrow(),
             List.copyOf(shards),
             state.lanes.leavesWithin("").stream()
-                .filter(
-                    lane ->
-                        lane.firstShards().contains(state.shard)
-                            && !Collections.disjoint(lane.shards(), shards))
+                .filter(lane -> lane.firstShards().contains(state.shard))
                 .map(Lane::id)
                 .toList()));
     start();
@@ -132,12 +128,12 @@ public final class RestoreChecks {
     Map<Integer, List<JobTally>> found = new TreeMap<>();
     Map<Integer, List<JobRef>> siblingsByHome =
         page.stream()
-            .flatMap(row -> youngSiblings(new JobRecord(row)))
+            .flatMap(row -> siblingsToCompare(new JobRecord(row)))
             .distinct()
             .collect(
                 Collectors.groupingBy(
                     sibling -> sibling.homeIn(state.lanes), TreeMap::new, Collectors.toList()));
-    Map<JobRef, List<JobRef>> namedBy = new HashMap<>();
+    Map<JobRef, JobRecord> siblings = new HashMap<>();
     Countdown answers =
         new Countdown(
             shards.size() + siblingsByHome.size(),
@@ -147,7 +143,7 @@ public final class RestoreChecks {
                 correct(
                     jobs.get(i),
                     Maps.transformValues(found, tallies -> tallies.get(place)),
-                    namedBy);
+                    siblings);
               }
               batch.afterCommit(() -> check(era, lane, jobs.getLast().job()));
             });
@@ -158,7 +154,7 @@ public final class RestoreChecks {
                     home,
                     names,
                     rows -> {
-                      rows.forEach(row -> namedBy.put(row.ref().name(), row.siblings()));
+                      rows.forEach(row -> siblings.put(row.ref().name(), new JobRecord(row)));
                       answers.done();
                     }));
     for (int shard : shards) {
@@ -173,16 +169,24 @@ public final class RestoreChecks {
     }
   }
 
-  /** Its parts in other lanes, unless it is so old that those may just have expired. */
-  private Stream<JobRef> youngSiblings(JobRecord record) {
-    boolean young = homeRestored() && state.ageMs - record.sentAtAgeMs < retentionMs / 2;
+  private Stream<JobRef> siblingsToCompare(JobRecord record) {
     return record.siblings.stream()
-        .filter(job -> young && job.livesIn(state.lanes) && !record.expiredSiblings.contains(job))
+        .filter(job -> job.livesIn(state.lanes) && !record.expiredSiblings.contains(job))
+        .filter(job -> homeRestored() || mark.shards().contains(job.homeIn(state.lanes)))
         .map(JobRef::name);
   }
 
+  private boolean disagree(JobRecord record, @Nullable JobRecord sibling) {
+    JobRef name = record.ref.name();
+    if (sibling != null && sibling.siblings.contains(name)) {
+      return sibling.jointSum(name) != record.jointSum(sibling.ref.name());
+    }
+    // The sibling of an old job may just have expired.
+    return state.ageMs - record.sentAtAgeMs < retentionMs / 2;
+  }
+
   private void correct(
-      JobRef job, Map<Integer, JobTally> found, Map<JobRef, List<JobRef>> namedBy) {
+      JobRef job, Map<Integer, JobTally> found, Map<JobRef, JobRecord> siblings) {
     JobRecord record = job.livesIn(state.lanes) ? records.find(job) : null;
     if (record == null) {
       return;
@@ -197,10 +201,14 @@ public final class RestoreChecks {
             && found.values().stream().mapToLong(JobTally::tasks).sum()
                 > record.total().tasks() + uncounted;
     boolean halved =
-        found.values().stream().anyMatch(tally -> tally.tasks() > 0)
-            && youngSiblings(record)
-                .anyMatch(
-                    sibling -> !namedBy.getOrDefault(sibling, List.of()).contains(job.name()));
+        (record.total().tasks() > 0 || found.values().stream().anyMatch(tally -> tally.tasks() > 0))
+            && siblingsToCompare(record).anyMatch(name -> disagree(record, siblings.get(name)));
+    if (found.isEmpty()) {
+      if (!halved) {
+        return;
+      }
+      record.tallies.replaceAll((_, tally) -> tally.asDamaged());
+    }
     found.forEach(
         (shard, tally) -> {
           JobTally known = record.tallies.getOrDefault(shard, JobTally.NONE);

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param unusedSiblings those that it named, if it is to be as if it had not
  * @param part one that it names and leaves open
  * @param unsure whether a shard gave no answer, and may have stored tasks
+ * @param unjoinedSiblings those that it named, if it could not open them all and so sent no task
  */
 public record Settlement(
     JobRef job,
@@ -30,4 +31,5 @@ public record Settlement(
     List<String> unusedParts,
     List<JobRef> unusedSiblings,
     @Nullable String part,
-    boolean unsure) {}
+    boolean unsure,
+    List<JobRef> unjoinedSiblings) {}

@@ -285,6 +285,95 @@ class BackupStoriesTest {
   }
 
   @Test
+  void aJobThatWasExtendedInOnlySomeOfItsLanesDoesNotSucceed() {
+    Stage stage = PipelineStage.open();
+    List<String> jobs = IntStream.range(0, 64).mapToObj(i -> "joint" + i).toList();
+    jobs.forEach(job -> stage.submit(inBothLanes(job, 0)));
+    Set<Integer> begun = new HashSet<>();
+    SimulatedBackup backup =
+        SimulatedBackup.take(
+            stage,
+            shard -> {
+              if (begun.add(shard)) {
+                jobs.subList(8 * shard, 8 * shard + 8)
+                    .forEach(job -> stage.submit(inBothLanes(job, 1)));
+              }
+            });
+
+    Stage restored = empty(stage, 1, 3);
+    backup.restore(restored, () -> {});
+    restored.world.runForMs(10_000);
+
+    assertThat(jobs.stream().map(restored::jobs).filter(BackupStoriesTest::allSucceeded))
+        .isNotEmpty()
+        .allMatch(BackupStoriesTest::alikeInBoth);
+  }
+
+  @Test
+  void aRequestThatReachedOnlyOneLaneLeavesNoDoubtOnceItIsSentAgain() {
+    Stage stage = withLanesApart();
+    List<String> jobs = IntStream.range(0, 16).mapToObj(i -> "joint" + i).toList();
+    List<SimulatedHost> away = stage.replicas(1);
+    jobs.forEach(job -> stage.submit(inBothLanes(job, 0)));
+    away.forEach(host -> host.machine().crash());
+    List<TaskRequest> more = jobs.stream().flatMap(job -> inBothLanes(job, 1).stream()).toList();
+    assertThat(
+            SimulatedBackup.<List<Submission>>insist(
+                stage, (api, reply) -> api.submit(more, reply)))
+        .anyMatch(answer -> answer.status() == Submission.Status.REFUSED);
+    away.forEach(stage.pool::start);
+    stage.world.runForMs(40_000);
+    stage.send(more);
+
+    Stage restored = empty(stage, 1, 3);
+    SimulatedBackup.take(stage, _ -> {}).restore(restored, () -> {});
+    restored.world.runForMs(10_000);
+
+    assertThat(restored.jobs(null)).hasSize(32).matches(BackupStoriesTest::allSucceeded);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aJobOfWhichARefillHasLostALaneDoesNotSucceed(int savedRequests) {
+    Stage stage = withLanesApart();
+    List<String> jobs = IntStream.range(0, 64).mapToObj(i -> "joint" + i).toList();
+    if (savedRequests > 0) {
+      jobs.forEach(job -> stage.submit(inBothLanes(job, 0)));
+    }
+    stage.world.runForMs(5_000);
+    SimulatedBackup backup = SimulatedBackup.take(stage, _ -> {});
+    jobs.forEach(job -> stage.submit(inBothLanes(job, 1)));
+    stage.world.runForMs(5_000);
+
+    List<Integer> lost = destroy(stage, 1);
+    String id = backup.refill(stage, lost);
+    lost.forEach(shard -> backup.send(stage, id, shard, () -> {}));
+    SimulatedBackup.finish(stage, id);
+    stage.world.runForMs(30_000);
+
+    assertThat(jobs.stream().map(stage::jobs).filter(BackupStoriesTest::allSucceeded))
+        .isNotEmpty()
+        .allMatch(BackupStoriesTest::alikeInBoth);
+  }
+
+  private static Stage withLanesApart() {
+    return new Stage(8, Map.of("a", lane(1), "b", lane(1)), peers(12, 4));
+  }
+
+  private static boolean alikeInBoth(List<Job> lanes) {
+    return lanes.size() == 2 && lanes.getFirst().succeeded() == lanes.getLast().succeeded();
+  }
+
+  private static List<TaskRequest> inBothLanes(String job, int number) {
+    String key = job + ":" + number;
+    return List.of(Stage.inJob("a", job).withKey(key), Stage.inJob("b", job).withKey(key));
+  }
+
+  private static boolean allSucceeded(List<? extends Job> lanes) {
+    return !lanes.isEmpty() && lanes.stream().allMatch(job -> job.state() == Job.State.SUCCEEDED);
+  }
+
+  @Test
   void aShardIsBegunAgainUnderANewOwner() {
     Stage stage = original(1, 6);
     List<String> ids = stage.submit(100, sleep("a", 10, 0, 1, "gpu"));
@@ -379,7 +468,7 @@ class BackupStoriesTest {
   private static List<Integer> destroy(Stage stage, int shard) {
     List<SimulatedHost> hosts = stage.replicas(shard);
     List<Integer> destroyed =
-        IntStream.range(0, SHARDS)
+        IntStream.range(0, stage.view().shards().count())
             .filter(each -> hosts.containsAll(stage.replicas(each)))
             .boxed()
             .toList();
@@ -399,7 +488,7 @@ class BackupStoriesTest {
         stage.pool.hosts().stream().filter(host -> !hosts.contains(host)).toList();
     hosts.forEach(host -> stage.pool.start(host, others));
     stage.world.runForMs(40_000);
-    return IntStream.range(0, SHARDS)
+    return IntStream.range(0, stage.view().shards().count())
         .filter(shard -> stage.view().shards().set(shard).waiting() != null)
         .boxed()
         .toList();
