@@ -302,7 +302,8 @@ public final class RequestJobs {
                     })),
         () -> {
           noteRefusals();
-          entries.forEach((name, entry) -> entry.allSiblingsOpen = !unopened.containsKey(name.job()));
+          entries.forEach(
+              (name, entry) -> entry.allSiblingsOpen = !unopened.containsKey(name.job()));
           seekCycles(then, error -> withdraw(() -> onError.accept(error)));
         });
   }

@@ -38,8 +38,8 @@ public record RecordRow(
     List<JointRequests> jointRequests) {
 
   /**
-   * The requests that have named both this job and a sibling. The sibling's record has the same sum,
-   * unless one is under way or was cut off, or the two were restored from different moments.
+   * The requests that have named both this job and a sibling. The sibling's record has the same
+   * sum, unless one is under way or was cut off, or the two were restored from different moments.
    *
    * @param sum of their numbers' hashes
    * @param latest the number of the last, which may come twice; 0 if it was taken back

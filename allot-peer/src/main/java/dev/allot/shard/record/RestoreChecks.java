@@ -185,8 +185,7 @@ public final class RestoreChecks {
     return state.ageMs - record.sentAtAgeMs < retentionMs / 2;
   }
 
-  private void correct(
-      JobRef job, Map<Integer, JobTally> found, Map<JobRef, JobRecord> siblings) {
+  private void correct(JobRef job, Map<Integer, JobTally> found, Map<JobRef, JobRecord> siblings) {
     JobRecord record = job.livesIn(state.lanes) ? records.find(job) : null;
     if (record == null) {
       return;
