@@ -116,10 +116,13 @@ class Attempts:
         pause_s = _FIRST_PAUSE_S
         while True:
             yield
+            found = transport.scouts.found_since(self._tried_at)
             if self._went_to_owner:
+                # The usual peer may have gone silent with the owner.
+                if found is not None:
+                    self._peer_index = transport.current = found
                 continue
             tries = self._tries
-            found = transport.scouts.found_since(self._tried_at)
             if found is None or found == self._peer_index:
                 found = (self._peer_index + 1) % peers
             self._peer_index = transport.current = found

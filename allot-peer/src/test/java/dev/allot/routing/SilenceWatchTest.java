@@ -1,0 +1,30 @@
+package dev.allot.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import dev.allot.env.PeerId;
+import dev.allot.testkit.ManualLoop;
+import java.util.List;
+import java.util.ArrayList;
+
+class SilenceWatchTest {
+  @Test
+  void lateAnswersLongAgoDoNotDelayADoubt() {
+    ManualLoop loop = new ManualLoop();
+    List<PeerId> doubted = new ArrayList<>();
+    SilenceWatch watch = new SilenceWatch(loop, _ -> {}, doubted::add);
+    for (int answer = 0; answer < 10; answer++) {
+      watch.answerTookMs(900);
+    }
+    watch.expect(PeerId.ANY);
+    loop.runForMs(500);
+    assertThat(doubted).isEmpty();
+    watch.heard(PeerId.ANY);
+    loop.runForMs(12_000);
+
+    watch.expect(PeerId.ANY);
+    loop.runForMs(60);
+
+    assertThat(doubted).hasSize(1);
+  }
+}
