@@ -135,13 +135,13 @@ final class RoomSearch {
 
   /**
    * A silent peer holds the others up only for a moment, unless their prices are poor. A round is
-   * given up in the end.
+   * given up in the end, and soon if most have answered.
    */
   boolean answered(long patienceMs, Predicate<List<Quote>> poor, long nowMs) {
     long waitedMs = nowMs - askedAtMs;
     return open
         && (unanswered.isEmpty()
-            || waitedMs >= 20 * patienceMs
+            || waitedMs >= (quotes.size() > unanswered.size() ? 3 : 20) * patienceMs
             || (waitedMs >= patienceMs && !quotes.isEmpty() && !poor.test(quotes)));
   }
 
