@@ -48,6 +48,8 @@ In one run of six real peers on three shared cores, a cut-off zone gave a p99 of
 
 ## Where to go on
 
+[A later entry](silent-workers-and-lost-packets.md) takes up most of these.
+
 1. A lossy machine still gets tasks now and then in a pool of 150, up to the end of the run. It also teaches the sentinels patience, which slows other takeovers and hid a second lossy machine for 25 s. TCP's count of retransmissions would tell loss from stalls.
 2. Each new sentinel learns its patience afresh, which is my guess at the 28 moves. The view could carry it.
 3. Heirs have no warm links to other owners, and homes move with shards. The simulator's handshakes cost no CPU, so only real machines can show what that costs. 4,000 peers were not run.

@@ -39,7 +39,7 @@ public final class PacketLoss {
     long lastLossAtMs;
 
     boolean manyLost() {
-      return lost * LOSSY_ONE_IN >= sent;
+      return lost > 0 && lost * LOSSY_ONE_IN >= sent;
     }
   }
 
@@ -73,15 +73,15 @@ public final class PacketLoss {
   }
 
   private boolean mostLinksLose(long nowMs) {
-    long lossy =
-        links.values().stream()
+    long lossy = links.values().stream().filter(Count::manyLost).count();
+long lasting = links.values().stream()
             .filter(link -> link.manyLost() && link.lastLossAtMs - link.firstLossAtMs >= LASTING_MS)
             .count();
     long sound =
         links.values().stream()
             .filter(link -> !link.manyLost() && link.sent >= PACKETS_TO_JUDGE)
             .count();
-    return lossy > Math.max(1, sound) && !mayBeMild(nowMs);
+    return lasting > 1 && lossy > sound && !mayBeMild(nowMs);
   }
 
   /** An idle worker sends too few packets to tell a tenth from a quarter in time. */

@@ -3,5 +3,9 @@ package dev.allot.view;
 import dev.allot.env.PeerId;
 import java.util.List;
 
-/** Puts stable members at this stage. A late copy costs them a moment's work, and nothing else. */
-public record ProbationChange(List<PeerId> members, Member.Probation stage) implements Amendment {}
+/**
+ * Puts members at this stage. A late copy costs a moment's waiting, and nothing else.
+ *
+ * @param wallMs when it was asked for
+ */
+public record ProbationChange(List<PeerId> members, Member.Probation stage, long wallMs) implements Amendment {}

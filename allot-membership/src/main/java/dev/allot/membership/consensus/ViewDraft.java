@@ -283,7 +283,7 @@ public final class ViewDraft {
         }
         case StopAmendment _ -> {}
         case ProbationChange change ->
-            probation.allowed(change).forEach(peer -> changed.put(peer.id(), peer));
+            probation.allowed(change, wallMs).forEach(peer -> changed.put(peer.id(), peer));
         case ShardAmendment ofShard -> ofShards.add(ofShard);
         case CharterAmendment asked -> {
           CharterAmendment change = voidIfUnspoken(asked);

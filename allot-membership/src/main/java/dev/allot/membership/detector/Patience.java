@@ -5,8 +5,11 @@ final class Patience {
   static final long LEAST_MS = 60;
   private static final long MOST_MS = 1000;
 
-  /** Halves what false alarms have added in about five minutes. */
-  private static final double DECAY_PER_TICK = 0.9994;
+  /** Halves what false alarms have added in about two minutes. */
+  private static final double DECAY_PER_TICK = 0.9986;
+
+ /** Halves it in 15 s while it is more than one false alarm can teach. */
+ private static final double QUICK_DECAY_PER_TICK = 0.9885;
 
   /** One slow answer, as from a cold JVM, must not make the next real takeover take a second. */
   private static final int MOST_GROWTH = 4;
@@ -24,7 +27,7 @@ final class Patience {
   }
 
   void tick() {
-    learntMs *= DECAY_PER_TICK;
+    learntMs *= learntMs > MOST_GROWTH * LEAST_MS ? QUICK_DECAY_PER_TICK : DECAY_PER_TICK;
   }
 
   /** While stalls go on, these keep it from falling to the next false alarm. */
