@@ -223,10 +223,12 @@ final class Failover {
      */
     boolean prepareNext() {
       if (lastWentToOwner) {
- // The usual peer may have gone silent with the owner.
- URI found = http.scouts.foundSince(startNs, config.urls().get(current.get()));
- if (found != null) { current.set(config.urls().indexOf(found)); }
- return !Thread.currentThread().isInterrupted();
+        // The usual peer may have gone silent with the owner.
+        URI found = http.scouts.foundSince(startNs, config.urls().get(current.get()));
+        if (found != null) {
+          current.set(config.urls().indexOf(found));
+        }
+        return !Thread.currentThread().isInterrupted();
       }
       int peers = config.urls().size();
       moveOn();

@@ -74,7 +74,8 @@ public final class PacketLoss {
 
   private boolean mostLinksLose(long nowMs) {
     long lossy = links.values().stream().filter(Count::manyLost).count();
-long lasting = links.values().stream()
+    long lasting =
+        links.values().stream()
             .filter(link -> link.manyLost() && link.lastLossAtMs - link.firstLossAtMs >= LASTING_MS)
             .count();
     long sound =

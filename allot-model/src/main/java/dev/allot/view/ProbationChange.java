@@ -8,4 +8,5 @@ import java.util.List;
  *
  * @param wallMs when it was asked for
  */
-public record ProbationChange(List<PeerId> members, Member.Probation stage, long wallMs) implements Amendment {}
+public record ProbationChange(List<PeerId> members, Member.Probation stage, long wallMs)
+    implements Amendment {}

@@ -1,11 +1,12 @@
 package dev.allot.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import dev.allot.env.PeerId;
 import dev.allot.testkit.ManualLoop;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class SilenceWatchTest {
   @Test

@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** Keeps most of the pool off probation, or its duties would crowd onto the rest. */
 final class ProbationLimits {
   /** A lossy link can deliver a release long after its peer has relapsed. Its sender asks anew. */
- private static final long RELEASE_LIFE_MS = 5000;
+  private static final long RELEASE_LIFE_MS = 5000;
 
- private final AgreedView base;
+  private final AgreedView base;
   private final ViewDraft draft;
   private @Nullable Long roomForWorkers;
 
@@ -29,7 +29,9 @@ final class ProbationLimits {
 
   /** The members that the change may alter, as they will then be. */
   List<Member> allowed(ProbationChange change, long wallMs) {
- if (change.stage() != Probation.SILENT && wallMs - change.wallMs() > RELEASE_LIFE_MS) { return List.of(); }
+    if (change.stage() != Probation.SILENT && wallMs - change.wallMs() > RELEASE_LIFE_MS) {
+      return List.of();
+    }
     List<Member> altered = new ArrayList<>();
     List<Member> newlySilent = new ArrayList<>();
     for (PeerId id : change.members()) {

@@ -87,7 +87,8 @@ final class Jury {
         .filter(silent::contains)
         .map(self.view()::member)
         .anyMatch(peer -> peer != null && !peer.silent())) {
-      propose.accept(new Petition.Amend(new ProbationChange(silent, Member.Probation.SILENT, self.wallMs())));
+      propose.accept(
+          new Petition.Amend(new ProbationChange(silent, Member.Probation.SILENT, self.wallMs())));
     }
   }
 }

@@ -37,11 +37,13 @@ public final class OwnLoss {
     if (standsAside && !stoodAside) {
       self.log("this peer loses many packets, so it asks to be given no work; check its network");
     }
-    if (standsAside == self.member().silent()) { askAtMs = self.nowMs(); } else if ( (standsAside || self.workerOnly())
-        && self.nowMs() >= askAtMs) {
+    if (standsAside == self.member().silent()) {
+      askAtMs = self.nowMs();
+    } else if ((standsAside || self.workerOnly()) && self.nowMs() >= askAtMs) {
       askAtMs = self.nowMs() + ASK_AGAIN_MS;
       Probation stage = standsAside ? Probation.SILENT : Probation.NONE;
-      submit.accept(new Petition.Amend(new ProbationChange(List.of(self.id()), stage, self.wallMs())));
+      submit.accept(
+          new Petition.Amend(new ProbationChange(List.of(self.id()), stage, self.wallMs())));
     }
   }
 

@@ -8,8 +8,8 @@ final class Patience {
   /** Halves what false alarms have added in about two minutes. */
   private static final double DECAY_PER_TICK = 0.9986;
 
- /** Halves it in 15 s while it is more than one false alarm can teach. */
- private static final double QUICK_DECAY_PER_TICK = 0.9885;
+  /** Halves it in 15 s while it is more than one false alarm can teach. */
+  private static final double QUICK_DECAY_PER_TICK = 0.9885;
 
   /** One slow answer, as from a cold JVM, must not make the next real takeover take a second. */
   private static final int MOST_GROWTH = 4;

@@ -92,7 +92,8 @@ final class Probations {
       polls.poll(peer.id());
     }
     changes.forEach(
-        (stage, peers) -> submit.accept(new Petition.Amend(new ProbationChange(peers, stage, self.wallMs()))));
+        (stage, peers) ->
+            submit.accept(new Petition.Amend(new ProbationChange(peers, stage, self.wallMs()))));
   }
 
   private Member.Probation judge(Member peer) {
