@@ -239,16 +239,16 @@ def time_executor(options: argparse.Namespace) -> None:
 def time_starts_with_files() -> None:
     """The kinds take turns, so that a change of load strikes them alike."""
     pool = Client()
-    tasks = {"/bin/true": TaskRequest(LANE, ["/bin/true"])}
+    stamp = ["date", "+%s.%N"]
+    tasks = {"from submit to start": TaskRequest(LANE, stamp)}
     for count, size in (1, 1000), (100, 10_000), (10_000, 10_000):
         sent = pool.files(LANE).send_as({f"src/{n}": os.urandom(size) for n in range(count)})
-        tasks[f"with {count:,} cached files"] = TaskRequest(LANE, ["/bin/true"], send=[sent])
+        tasks[f"with {count:,} cached files"] = TaskRequest(LANE, stamp, send=[sent])
     times_s: dict[str, list[float]] = {name: [] for name in tasks}
     for _ in range(300):
         for name, task in tasks.items():
-            began = time.perf_counter()
-            check(pool.run(task).state, "succeeded")
-            times_s[name].append(time.perf_counter() - began)
+            began = time.time()
+            times_s[name].append(float(output_of(pool, pool.run(task).id)) - began)
     for name, times in times_s.items():
         report(name, times[100:])
 

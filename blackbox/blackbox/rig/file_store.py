@@ -1,6 +1,7 @@
 """File stores that can be taken away: a folder, and SeaweedFS as a real S3 service."""
 
 import json
+import random
 import signal
 import subprocess
 from pathlib import Path
@@ -35,7 +36,10 @@ class S3Store:
         credentials = self._folder / "credentials"
         credentials.touch(0o600)
         credentials.write_text("AWS_ACCESS_KEY_ID=test\nAWS_SECRET_ACCESS_KEY=test-secret\n")
-        self.options = ["--file-store", "http://127.0.0.1:8333/files/pool"]
+        # It names sockets in /tmp by its ports, and sandboxes share that folder.
+        self._port = random.randrange(2000, 7000, 4)
+        self._bucket = f"http://127.0.0.1:{self._port}/files"
+        self.options = ["--file-store", f"{self._bucket}/pool"]
         self.options += ["--file-store-credentials", str(credentials)]
         self.outages = [(self._pause, self._resume), (self.stop, self._start)]
         self._start()
@@ -44,12 +48,14 @@ class S3Store:
 
     def _make_bucket(self) -> bool:
         signed = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", "test:test-secret"]
-        put = ["curl", "-sf", "--noproxy", "*", "-XPUT", *signed, "http://127.0.0.1:8333/files"]
+        put = ["curl", "-sf", "--noproxy", "*", "-XPUT", *signed, self._bucket]
         return subprocess.run(put, check=False).returncode == 0
 
     def _start(self) -> None:
         words = "weed server -dir=. -ip=127.0.0.1 -master.telemetry=false -volume.max=100"
         words += " -master.volumeSizeLimitMB=1024 -s3 -s3.config=s3.json -s3.port.iceberg=0"
+        for offset, part in enumerate(("s3", "master", "volume", "filer")):
+            words += f" -{part}.port={self._port + offset}"
         with (self._folder / "log").open("ab") as log:
             self._process = subprocess.Popen(
                 words.split(), cwd=self._folder, stderr=log, stdout=log
