@@ -1,24 +1,19 @@
 package dev.allot.filestore;
 
-import dev.allot.api.TaskRequest;
-import dev.allot.env.Runner;
-import dev.allot.api.OutputQuery;
-import dev.allot.spec.TaskSpec;
-import java.util.Map;
-import java.util.concurrent.Executors;
-import java.util.function.Supplier;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.api.Job;
-import dev.allot.api.Output;
 import dev.allot.api.JobInput;
 import dev.allot.api.Json;
+import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
 import dev.allot.api.Task;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
+import dev.allot.api.TaskRequest;
+import dev.allot.env.Runner;
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.linux.UnixAccount;
 import dev.allot.exec.staging.FileSupply;
@@ -27,6 +22,7 @@ import dev.allot.files.FileSets;
 import dev.allot.files.Packer;
 import dev.allot.lane.FileLane;
 import dev.allot.log.Log;
+import dev.allot.spec.TaskSpec;
 import dev.allot.view.View;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,6 +31,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,9 +57,12 @@ class FileStoreTest {
           return null;
         }
 
-        @Override public FileLane lane(long identity) { return LANE; }
+        @Override
+        public FileLane lane(long identity) {
+          return LANE;
+        }
 
-@Override
+        @Override
         public boolean sweeps() {
           return true;
         }
@@ -206,24 +208,29 @@ class FileStoreTest {
   }
 
   @Test
-void aWorkersOutputStaysForAsLongAsItsResult() throws IOException {
-  TaskSpec spec = TaskSpec.of(TaskRequest.command("a", "k", List.of("true")));
-  try (var threads = Executors.newCachedThreadPool()) {
-    Supplier<StoredOutput> peer = () -> new StoredOutput(store, new Quotas(store), pool, threads, log);
-    peer.get().keep(Runner.Launch.of("1", 0, 1, spec, 1, Map.of(), 1, null, 64), Output.Stream.STDOUT, offset -> new Runner.Output(offset, "text".getBytes(UTF_8), offset > 0));
-    Task task = task("1", "succeeded", "'attempts': 1");
-    OutputQuery query = OutputQuery.of(null, Output.Stream.STDOUT, 5);
-    tasks.add(task);
-    age();
-    sweep();
-    assertThat(peer.get().read(LANE, task, query).bytes()).asString(UTF_8).isEqualTo("ext");
-    tasks.clear();
-    sweep();
-    assertThat(peer.get().read(LANE, task, query)).isNull();
+  void aWorkersOutputStaysForAsLongAsItsResult() throws IOException {
+    TaskSpec spec = TaskSpec.of(TaskRequest.command("a", "k", List.of("true")));
+    try (var threads = Executors.newCachedThreadPool()) {
+      Supplier<StoredOutput> peer =
+          () -> new StoredOutput(store, new Quotas(store), pool, threads, log);
+      peer.get()
+          .keep(
+              Runner.Launch.of("1", 0, 1, spec, 1, Map.of(), 1, null, 64),
+              Output.Stream.STDOUT,
+              offset -> new Runner.Output(offset, "text".getBytes(UTF_8), offset > 0));
+      Task task = task("1", "succeeded", "'attempts': 1");
+      OutputQuery query = OutputQuery.of(null, Output.Stream.STDOUT, 5);
+      tasks.add(task);
+      age();
+      sweep();
+      assertThat(peer.get().read(LANE, task, query).bytes()).asString(UTF_8).isEqualTo("ext");
+      tasks.clear();
+      sweep();
+      assertThat(peer.get().read(LANE, task, query)).isNull();
+    }
   }
-}
 
-private FileCache.Lease take(FileCache cache, String set) throws IOException {
+  private FileCache.Lease take(FileCache cache, String set) throws IOException {
     return cache.take(
         LANE,
         UnixAccount.of("me", TaskUser.PEER_UID),
