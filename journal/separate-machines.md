@@ -60,3 +60,7 @@ The zones were passed over after 299 and 316 ms, and the single voter after 608.
 **The long starts came after a quick acknowledgement, and were a new fault.** In the run's first half minute, before any fault, trickles waited up to 6 s on some of their shards. One stable machine's host was then withholding two of its four cores. The new pacing of starts took the trickles on such an owner for rivals, and gave a shard a pace of under half a task, which is none. Its backlog then made the lane look greedier still.
 
 Making one simulated peer's starts costly did not show it. Stalling the peer for 50 ms in every 70 did, with a longest wait of 5.3 s (`StolenCpuTest`). A shard of a lane within its sure share now counts as congested only from eight claims on. That wait fell to 52 ms, and the worst of six such cases from 7.0 s to 298 ms.
+
+## 4,000 workers
+
+The second question was still open, so it ran again with 32 workers on each of 125 machines of four cores. The workers had only the quick compiler, which cuts a start from 8 s of CPU to 2.
