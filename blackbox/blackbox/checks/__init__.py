@@ -101,6 +101,7 @@ CHECKS: list[Check] = [
     fairness.shares_follow_weights,
     fairness.floods_follow_weights,
     fairness.lanes_get_their_due,
+    fairness.sleepers_get_their_due,
     fairness.cpu_follows_weights,
     fairness.devices_follow_weights,
     fairness.usage_is_what_ran,

@@ -1,6 +1,7 @@
 """Backlogged lanes get their weight's share of slot-time."""
 
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -102,6 +103,32 @@ def lanes_get_their_due(history: History) -> Iterator[str]:
             used = slot_seconds(history, lane, since, window.at) / (window.at - since)
             if _is_off(window, used, due):
                 yield f"{lane or 'all'} had {used:.2f} slots, not {due}, from {history.when(since)}"
+
+
+def _slept_slots(history: History, lane: str, window: Mark) -> float:
+    """A command that sleeps goes on at any speed, until it is suspended."""
+    since = window.data["since"]
+    return math.fsum(
+        max(0, min(ended, window.at) - max(began, since)) * history.slots(task)
+        for task in history.runs
+        if task["lane"] == lane
+        for began, ended, speed in history.stretches(task)
+        if speed > 0 or not task["result"].get("suspended_ms")
+    ) / float(window.at - since)
+
+
+def sleepers_get_their_due(history: History) -> Iterator[str]:
+    """Slowed sleepers add to the pool's slots, and lanes that are `alike` gain the same part."""
+    for window in history.marks("sleepers-due"):
+        dues = window.data["slots"]
+        got = {lane: _slept_slots(history, lane, window) for lane in dues}
+        gains: dict[str, float] = {}
+        for lanes in window.data["alike"]:
+            gain = sum(got[lane] for lane in lanes) / sum(dues[lane] for lane in lanes)
+            gains |= dict.fromkeys(lanes, max(1, gain))
+        for lane, used in got.items():
+            if _is_off(window, used, due := dues[lane] * gains.get(lane, 1)):
+                yield f"{lane} had {used:.2f} slots, not {due:.2f}, until {history.when(window.at)}"
 
 
 def cpu_share(history: History, window: Mark) -> tuple[float, float]:

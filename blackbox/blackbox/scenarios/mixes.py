@@ -2,11 +2,13 @@
 
 import random
 import time
+from collections import defaultdict
 
 from blackbox.due import Machine, Team, due_slots
 from blackbox.record import Json
 from blackbox.scenarios.stage import Stage, scenario
 from blackbox.tasks import DEVICE_USER
+from blackbox.timing import now
 
 SLOT_MB = 128
 LENGTHS_MS = [(300, 1500), (1000, 5000), (2000, 15_000)]
@@ -74,6 +76,16 @@ def _tree(seed: int) -> Json:
     return {"lanes": {lane: _settings(team, rng) for lane, team in _draw(seed)[1].items()}}
 
 
+def _gain_alike(teams: dict[str, Team], due: dict[str, float], tree: Json) -> list[list[str]]:
+    """The lanes that can be slowed and are under their caps, by their slots for each weight."""
+    levels = defaultdict[float, list[str]](list)
+    for lane, team in teams.items():
+        slowed = tree["lanes"][lane].get("suspend", True)
+        if slowed and not team.takes_gpu and team.needs != "gpu" and due[lane] < team.cap:
+            levels[round(due[lane] / team.weight, 6)].append(lane)
+    return list(levels.values())
+
+
 @scenario(peers=4, tree=_tree, by_default=False)
 def drawn_mix(stage: Stage) -> None:
     """Four teams wake in turn, with drawn widths, labels, GPUs, memory and caps, for 10 minutes."""
@@ -90,7 +102,11 @@ def drawn_mix(stage: Stage) -> None:
         stage.figure(f"{lane} {stage.tree['lanes'][lane]} {shape} {lengths_ms} due {due[lane]:.2f}")
         stage.wait(3)
     # What cannot be slowed comes back only as it ends.
-    stage.hold_due(due, after_s=LONGEST_S, for_s=600)
+    stage.wait(LONGEST_S)
+    since = now()
+    time.sleep(600)
+    alike = _gain_alike(teams, due, stage.tree)
+    stage.recorder.mark("sleepers-due", since=since, slots=due, alike=alike)
     stage.load.senders.stop()
     # A cancelled run is no service, so those that began in the window must end first.
     time.sleep(3 * LONGEST_S)

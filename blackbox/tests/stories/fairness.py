@@ -48,6 +48,26 @@ def lane_falls_further_behind(s: Sample) -> None:
     s.mark("due", 3.1, since=2, slots={"a": 1}, repaid=True)
 
 
+@breaks("sleepers_get_their_due")
+def sleepers_leave_slots_idle(s: Sample) -> None:
+    s.mark("sleepers-due", 3.1, since=2, slots={"a": 1}, alike=[["a"]])
+
+
+@breaks("sleepers_get_their_due")
+def unslowed_sleepers_have_too_much(s: Sample) -> None:
+    s.mark("sleepers-due", 3, since=2, slots={"a": 0.9}, alike=[])
+
+
+@breaks("sleepers_get_their_due")
+def one_lane_has_all_that_sleepers_gain(s: Sample) -> None:
+    s.mark("sleepers-due", 3, since=2, slots={"a": 0.4, "b": 0.4}, alike=[["a", "b"]])
+
+
+@allowed
+def slowed_sleepers_gain(s: Sample) -> None:
+    s.mark("sleepers-due", 3, since=2, slots={"a": 0.8}, alike=[["a"]])
+
+
 def _usage(s: Sample, received_ms: int) -> None:
     lanes = [{"lane": "a", "received_ms": [received_ms]}]
     s.call(196, "GET /v1/usage", {"lanes": lanes}, actor=AUDITOR)
