@@ -160,11 +160,12 @@ final class Decider {
     Occupancy occupancy = offer.terms().occupancy();
     // Only by asking prices would it find the lane that nothing slows.
     boolean asks = pool.anyFarAhead() && !bid.brief() && !bid.blocked();
-    if (!order.presses(queue)) {
+    boolean presses = order.presses(queue) && !asks;
+    if (!presses && !order.curbsOverserved(queue)) {
       return false;
     }
     Prices prices = new Prices(pool, queue, order, bid);
-    return (!asks || prices.servesOverserved(occupancy)) && prices.beside(worker, occupancy) > 0;
+    return (presses || prices.servesOverserved(occupancy)) && prices.beside(worker, occupancy) > 0;
   }
 
   /** Starts a task in an offer's room, and answers what is left. */
@@ -302,7 +303,7 @@ final class Decider {
       if (ready == null) {
         gather(queue, quotes);
       } else {
-        queue.search.found();
+        queue.search.rest();
         reserve(queue, List.of(ready.peer().id()));
       }
     }
@@ -335,6 +336,11 @@ final class Decider {
 
   /** None of these peers has room. Once it has asked enough of them, it has some make room. */
   private void gather(ShapeQueue queue, List<RoomSearch.Quote> quotes) {
+    if (!order.maySlowAny(queue)) {
+      // It only looked for overserved lanes, so nothing holds it up.
+      queue.search.rest();
+      return;
+    }
     Prices prices = prices(queue);
     boolean lastRound = queue.search.exhausted(queue.fit);
     queue.search.failed(quotes, commonObstacle(queue, quotes), loop.nowMs());

@@ -58,9 +58,11 @@ final class EvictionBudget {
       return null;
     }
     overdraftUntilMs = wastedMs < budgetMs ? nowMs + OVERDRAFT_OPEN_MS : overdraftUntilMs;
-    return new Evictable(
+    // Claims that were slow to reach their workers make a lane seem to have less than it has.
+ double inTransit = (double) tally.claimed - tally.held;
+ return new Evictable(
         (float) (tally.claimed - leaving),
-        (float) (tally.served - (double) leaving),
+        (float) (tally.served + inTransit - (double) leaving),
         (float) wastedMs,
         (float) budgetMs,
         nowMs < overdraftUntilMs);

@@ -346,17 +346,17 @@ final class FairOrder {
 
   /** Whether it should look for room, and not only wait to be offered some. */
   boolean presses(ShapeQueue queue) {
-    return mayStart(queue) && owed(queue) && (maySlowAny(queue) || curbsOverserved());
+    return mayStart(queue) && (maySlowAny(queue) || curbsOverserved(queue));
   }
 
   /** If not, it starts only in free slots, and beside overserved lanes. */
   boolean maySlowAny(ShapeQueue queue) {
-    return modest(queue) || !queue.fluid() || (shortOfOthers() && !awaitsOffers());
+    return owed(queue) && (modest(queue) || !queue.fluid() || (shortOfOthers() && !awaitsOffers()));
   }
 
   /** What a small lane has too much is too little for a large one to count as short. */
-  private boolean curbsOverserved() {
-    return pool.anyOverserved() && account.due >= LARGE * pool.ring().slots();
+  boolean curbsOverserved(ShapeQueue queue) {
+    return pool.anyOverserved() && queue.fluid() && account.due >= LARGE * pool.ring().slots() && halfwayFill(1) < 1 + PATIENCE;
   }
 
   /** A lane that is short by chance alone is soon made up by the ends of others' tasks. */

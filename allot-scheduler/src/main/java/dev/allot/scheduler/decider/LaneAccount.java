@@ -1,5 +1,6 @@
 package dev.allot.scheduler.decider;
 
+import dev.allot.task.X;
 import dev.allot.scheduler.Shares;
 import dev.allot.task.Standing;
 
@@ -17,6 +18,12 @@ final class LaneAccount {
 
   /** What comes of rounding its due to whole tasks that cannot be slowed is kept for longer. */
   private static final double ROUNDING_BOUND_MS = 300_000;
+
+  /** A lane that is due fewer slots passes its bound whenever a task beside its own ends. */
+  private static final double SMALL_DUE = 2;
+
+  /** So it may be this far ahead, which is 4% of ten minutes. */
+  private static final double SMALL_AHEAD_MS = 24_000;
 
   /** Lag beyond the bound fades by this much of the due. */
   private static final double EXCESS_FADES = 0.1;
@@ -43,7 +50,8 @@ final class LaneAccount {
   /** What it had beyond its due is set against that only up to this part. */
   private static final double MOST_LATELY_OVER = 0.2;
 
-  private static final double OVERSERVED = 0.03;
+  /** A lane that has lately had this part too much counts as overserved sooner. */
+ private static final double OVERSERVED = 0.03;
 
   /** How much of its lag a lane keeps. */
   enum Memory {
@@ -88,7 +96,7 @@ final class LaneAccount {
    *
    * @param driftMs how far all lanes are behind, which gives none of them a claim on another
    */
-  void advance(LaneTally tally, double driftMs, Memory memory, long nowMs) {
+  void advance(LaneTally tally,  double driftMs, Memory memory, long nowMs) {
     double elapsedMs = opened ? (double) (nowMs - countedAtMs) : 0;
     opened = true;
     countedAtMs = nowMs;
@@ -104,7 +112,8 @@ final class LaneAccount {
       nextMs = (nextMs + usedMs) * Math.max(0, 1 - elapsedMs / IDLE_FADES_MS);
     }
     double fadedMs = Math.max(BOUND_MS, Math.abs(wasBehindMs) - EXCESS_FADES * elapsedMs);
-    double aheadMs = memory == Memory.SHORT ? fadedMs : ROUNDING_BOUND_MS;
+    double smallMs = due < SMALL_DUE ? SMALL_AHEAD_MS * usualDue / scale() : 0;
+    double aheadMs = memory == Memory.SHORT ? Math.max(fadedMs, smallMs) : ROUNDING_BOUND_MS;
     double mostMs = memory == Memory.LONG ? ROUNDING_BOUND_MS : fadedMs;
     lagMs = Math.clamp(nextMs, -aheadMs * scale(), mostMs * scale());
     wasBehindMs = behindMs();
@@ -195,7 +204,7 @@ final class LaneAccount {
   }
 
   boolean overserved() {
-    return latelyShort < -OVERSERVED && behindMs() < -BOUND_MS / 4;
+    return behindMs() < -BOUND_MS / (latelyShort < -OVERSERVED ? 4 : 2);
   }
 
   /** The slots that it can pay for. */

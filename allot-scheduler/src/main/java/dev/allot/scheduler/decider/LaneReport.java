@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param fill how well off it is, lag included: 1 at its due, and more above it
  * @param behindMs its lag, as time at its due
  * @param evensOut it has a backlog, and slowing can bring it level with other lanes
- * @param overserved it could be slowed, and yet has long had more than its due
+ * @param overserved it could be slowed, and yet is well ahead
  * @param serving those that its tasks are given, as a mean over a few ticks
  * @param starts null unless a shard of it has lately been congested
  * @param debtMs what it has had on loans that could not be called, for its next decider

@@ -1,5 +1,6 @@
 package dev.allot.scheduler.decider;
 
+import dev.allot.task.X;
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.Shares;
 import dev.allot.task.Bid;
@@ -119,7 +120,8 @@ final class Prices {
    * is. It may slow only lanes that stay better off than its own.
    */
   double beside(Member peer, Occupancy occupancy) {
-    if (!maySlowAny && !servesOverserved(occupancy)) {
+    boolean curbs = servesOverserved(occupancy);
+ if (!maySlowAny && !curbs) {
       return -1;
     }
     int width = queue.shape.slotsOn(peer);
@@ -176,15 +178,22 @@ final class Prices {
             + (Math.min(width, occupancy.idleSlots()) - harm) / peer.slots()
             - StrictMath.log(Math.max(Standing.LEAST_WEIGHT, occupancy.crowding()))
                 / CROWDING_SCALE;
-    return supply >= need - 1e-3 ? Math.max(0.1, worth) : -1;
+    
+ // What overserved lanes should give up is often less than a slot.
+ need /= queue.fluid() && !bid.modest() && curbs ? 2 : 1;
+ return supply >= need - 1e-3 ? Math.max(0.1, worth) : -1;
   }
 
   boolean servesOverserved(Occupancy occupancy) {
-    return occupancy.slowable().stream()
-        .filter(tenants -> tenants.lane() != bid.lane() && pool.of(tenants.lane()).overserved())
-        .anyMatch(
-            tenants ->
-                tenants.givenSlots() + Math.min(tenants.slots(), occupancy.idleSlots()) > 0.5);
+    double given = 0;
+    double slots = 0;
+    for (Occupancy.Tenancy tenants : occupancy.slowable()) {
+      if (tenants.lane() != bid.lane() && pool.of(tenants.lane()).overserved()) {
+        given += tenants.givenSlots();
+        slots += tenants.slots();
+      }
+    }
+    return Math.min(slots, given + occupancy.idleSlots()) > 2 * Standing.FLOOR;
   }
 
   /**

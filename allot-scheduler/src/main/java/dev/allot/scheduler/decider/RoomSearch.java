@@ -160,8 +160,8 @@ final class RoomSearch {
     seen = 0;
   }
 
-  /** A peer has room that cannot be used yet. It asks again in the next tick. */
-  void found() {
+  /** No peer is in its way, but it starts nothing now. It asks again in the next tick. */
+ void rest() {
     reset();
     roundsInVain = ROUNDS_AT_ONCE;
   }

@@ -67,7 +67,8 @@ class MissedSharesTest {
   @ExpectedToFail("K60: the lightest lanes take up whatever the heavy lane is short of")
   void lanesThatAreDueAFiftiethOfASlotGetIt() {
     Path file = Path.of("../workloads/real-pools/many-light-lanes.json");
-    assertThat(Simulation.run(WorkloadFile.read(file)).violations()).isEmpty();
+    for (long seed : new long[] {62, 63, 64, 61}) {
+ assertThat(Simulation.run(WorkloadFile.read(file).withSeed(seed)).violations()).isEmpty(); }
   }
 
   private static Report run(String workload) {
