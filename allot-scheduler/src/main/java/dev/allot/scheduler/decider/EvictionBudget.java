@@ -59,8 +59,8 @@ final class EvictionBudget {
     }
     overdraftUntilMs = wastedMs < budgetMs ? nowMs + OVERDRAFT_OPEN_MS : overdraftUntilMs;
     // Claims that were slow to reach their workers make a lane seem to have less than it has.
- double inTransit = (double) tally.claimed - tally.held;
- return new Evictable(
+    double inTransit = (double) tally.claimed - tally.held;
+    return new Evictable(
         (float) (tally.claimed - leaving),
         (float) (tally.served + inTransit - (double) leaving),
         (float) wastedMs,

@@ -356,7 +356,10 @@ final class FairOrder {
 
   /** What a small lane has too much is too little for a large one to count as short. */
   boolean curbsOverserved(ShapeQueue queue) {
-    return pool.anyOverserved() && queue.fluid() && account.due >= LARGE * pool.ring().slots() && halfwayFill(1) < 1 + PATIENCE;
+    return pool.anyOverserved()
+        && queue.fluid()
+        && account.due >= LARGE * pool.ring().slots()
+        && halfwayFill(1) < 1 + PATIENCE;
   }
 
   /** A lane that is short by chance alone is soon made up by the ends of others' tasks. */

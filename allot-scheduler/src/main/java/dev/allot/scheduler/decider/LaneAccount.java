@@ -1,6 +1,5 @@
 package dev.allot.scheduler.decider;
 
-import dev.allot.task.X;
 import dev.allot.scheduler.Shares;
 import dev.allot.task.Standing;
 
@@ -51,7 +50,7 @@ final class LaneAccount {
   private static final double MOST_LATELY_OVER = 0.2;
 
   /** A lane that has lately had this part too much counts as overserved sooner. */
- private static final double OVERSERVED = 0.03;
+  private static final double OVERSERVED = 0.03;
 
   /** How much of its lag a lane keeps. */
   enum Memory {
@@ -96,7 +95,7 @@ final class LaneAccount {
    *
    * @param driftMs how far all lanes are behind, which gives none of them a claim on another
    */
-  void advance(LaneTally tally,  double driftMs, Memory memory, long nowMs) {
+  void advance(LaneTally tally, double driftMs, Memory memory, long nowMs) {
     double elapsedMs = opened ? (double) (nowMs - countedAtMs) : 0;
     opened = true;
     countedAtMs = nowMs;

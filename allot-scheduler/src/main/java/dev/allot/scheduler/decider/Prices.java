@@ -1,6 +1,5 @@
 package dev.allot.scheduler.decider;
 
-import dev.allot.task.X;
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.Shares;
 import dev.allot.task.Bid;
@@ -121,7 +120,7 @@ final class Prices {
    */
   double beside(Member peer, Occupancy occupancy) {
     boolean curbs = servesOverserved(occupancy);
- if (!maySlowAny && !curbs) {
+    if (!maySlowAny && !curbs) {
       return -1;
     }
     int width = queue.shape.slotsOn(peer);
@@ -178,10 +177,10 @@ final class Prices {
             + (Math.min(width, occupancy.idleSlots()) - harm) / peer.slots()
             - StrictMath.log(Math.max(Standing.LEAST_WEIGHT, occupancy.crowding()))
                 / CROWDING_SCALE;
-    
- // What overserved lanes should give up is often less than a slot.
- need /= queue.fluid() && !bid.modest() && curbs ? 2 : 1;
- return supply >= need - 1e-3 ? Math.max(0.1, worth) : -1;
+
+    // What overserved lanes should give up is often less than a slot.
+    need /= queue.fluid() && !bid.modest() && curbs ? 2 : 1;
+    return supply >= need - 1e-3 ? Math.max(0.1, worth) : -1;
   }
 
   boolean servesOverserved(Occupancy occupancy) {

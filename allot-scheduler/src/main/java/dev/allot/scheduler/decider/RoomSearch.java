@@ -161,7 +161,7 @@ final class RoomSearch {
   }
 
   /** No peer is in its way, but it starts nothing now. It asks again in the next tick. */
- void rest() {
+  void rest() {
     reset();
     roundsInVain = ROUNDS_AT_ONCE;
   }

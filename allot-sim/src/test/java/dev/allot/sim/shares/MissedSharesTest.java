@@ -68,7 +68,8 @@ class MissedSharesTest {
   void lanesThatAreDueAFiftiethOfASlotGetIt() {
     Path file = Path.of("../workloads/real-pools/many-light-lanes.json");
     for (long seed : new long[] {62, 63, 64, 61}) {
- assertThat(Simulation.run(WorkloadFile.read(file).withSeed(seed)).violations()).isEmpty(); }
+      assertThat(Simulation.run(WorkloadFile.read(file).withSeed(seed)).violations()).isEmpty();
+    }
   }
 
   private static Report run(String workload) {
