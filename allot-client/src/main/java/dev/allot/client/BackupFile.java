@@ -8,6 +8,7 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.zip.CRC32;
@@ -53,6 +54,9 @@ public final class BackupFile implements Closeable {
 
   /** Reads all of it, and throws if it is cut short or damaged. */
   public static BackupFile open(Path file) throws IOException {
+    if (Files.exists(file) && !Files.isRegularFile(file)) {
+      throw new IOException(file + " is not a plain file; a backup is read twice, so save it first");
+    }
     try {
       ZipFile zip = new ZipFile(file.toFile());
       try {

@@ -55,6 +55,8 @@ public final class PoolBackups {
     }
     Path folder = requireNonNull(target.getParent()).toRealPath();
     Path partial = Files.createTempFile(folder, target.getFileName() + ".", ".partial");
+    // A signal ends the process without running the finally block.
+    partial.toFile().deleteOnExit();
     try {
       BackupHead head;
       try (FileChannel channel = FileChannel.open(partial, StandardOpenOption.WRITE)) {
