@@ -55,7 +55,8 @@ public final class BackupFile implements Closeable {
   /** Reads all of it, and throws if it is cut short or damaged. */
   public static BackupFile open(Path file) throws IOException {
     if (Files.exists(file) && !Files.isRegularFile(file)) {
-      throw new IOException(file + " is not a plain file; a backup is read twice, so save it first");
+      throw new IOException(
+          file + " is not a plain file; a backup is read twice, so save it first");
     }
     try {
       ZipFile zip = new ZipFile(file.toFile());
