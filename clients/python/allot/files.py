@@ -100,6 +100,16 @@ class LaneFiles:
                 raise AllotError("invalid", f"{name}: two different files would have this name")
         return self.send_as(found)
 
+    def send_image(self, layout: str | os.PathLike[str]) -> str:
+        """Stores an OCI layout, and returns the name to put in a task's `image`.
+
+        If the layout has several images, add ":TAG" to that.
+        """
+        folder = Path(layout)
+        if not (folder / "index.json").is_file():
+            raise AllotError("invalid", f"'{folder}' is not an OCI layout, as it has no index.json")
+        return "oci:" + self.send_as({entry.name: entry for entry in folder.iterdir()})
+
     def send_as(self, contents: Mapping[str, Content]) -> str:
         """As `send`, under names of your choice. Bytes stand for a file that holds them."""
         return self._store(PackedSet(contents))

@@ -13,7 +13,7 @@ Stream = Literal["stdout", "stderr"]
 
 _TAIL_BYTES = 4096
 _LISTS = {"command", "needs", "after", "after_any", "after_failure"}
-_LISTS |= {"send", "collect", "may_collect", "input_from"}
+_LISTS |= {"mounts", "send", "collect", "may_collect", "input_from"}
 
 # The codes of errors that may pass.
 TRANSIENT = ("unavailable", "lane_full", "internal")
@@ -57,6 +57,8 @@ class TaskRequest:
     A `preemptible` task may be evicted, and run again at no charge, while its lane borrows.
     `send` has digests from `LaneFiles.send`, and `collect` globs for the files to keep. It waits
     for the jobs in `input_from`, and finds what they collected under JOB/ITEM/.
+    `image` is "HOST/NAME:TAG", or comes from `LaneFiles.send_image`. `mounts` shows paths of its
+    peer there, each as "SRC:DST" or "SRC:DST:ro".
     """
 
     lane: str
@@ -107,6 +109,8 @@ class TaskRequest:
     collect: Sequence[str] | None = None
     may_collect: Sequence[str] | None = None
     input_from: Sequence[JobInput | str] | None = None
+    image: str | None = None
+    mounts: Sequence[str] | None = None
 
     @property
     def awaited_jobs(self) -> list[str]:

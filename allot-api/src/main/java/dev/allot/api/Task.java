@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param cause why a task waits; given only in a listing
  * @param position its place in its job, if its sender gave one
  * @param jobId the id of its job; null if it has none, or was accepted before data format 5
- * @param send as in its request, while it is unfinished
- * @param inputFrom the same
+ * @param send as in its request, and the set that holds its image, while it is unfinished
+ * @param inputFrom as in its request, while it is unfinished
  */
 public record Task(
     String id,

@@ -59,6 +59,9 @@ import org.jspecify.annotations.Nullable;
  * @param inputFrom jobs whose collected files appear in its scratch folder
  * @param mayCollect as {@code collect}, for files that it seldom makes, so that it starts even
  *     while the file store is away
+ * @param image the OCI image that it runs in, as {@code HOST/NAME[:TAG][@DIGEST]}, or as {@code
+ *     oci:DIGEST[:TAG]} for a layout that its lane has stored
+ * @param mounts its peer's paths that it sees in its image, each as {@code SRC:DST[:ro]}
  */
 public record TaskRequest(
     String lane,
@@ -108,7 +111,9 @@ public record TaskRequest(
     @Nullable List<String> send,
     @Nullable List<String> collect,
     @Nullable List<JobInput> inputFrom,
-    @Nullable List<String> mayCollect) {
+    @Nullable List<String> mayCollect,
+    @Nullable String image,
+    @Nullable List<String> mounts) {
   public static final long DEFAULT_GRACE_MS = 10_000;
 
   public TaskRequest {
@@ -162,6 +167,8 @@ public record TaskRequest(
         .send(send)
         .collect(collect)
         .inputFrom(inputFrom)
+        .image(image)
+        .mounts(mounts)
         .mayCollect(mayCollect)
         .append(append)
         .afterAny(afterAny)
@@ -250,6 +257,8 @@ public record TaskRequest(
     private @Nullable List<String> collect;
     private @Nullable List<String> mayCollect;
     private @Nullable List<JobInput> inputFrom;
+    private @Nullable String image;
+    private @Nullable List<String> mounts;
     private @Nullable Boolean append;
     private @Nullable List<String> afterAny;
 
@@ -510,6 +519,16 @@ public record TaskRequest(
       return this;
     }
 
+    public Builder image(@Nullable String image) {
+      this.image = image;
+      return this;
+    }
+
+    public Builder mounts(@Nullable List<String> mounts) {
+      this.mounts = mounts;
+      return this;
+    }
+
     public TaskRequest build() {
       return new TaskRequest(
           lane,
@@ -559,7 +578,9 @@ public record TaskRequest(
           send,
           collect,
           inputFrom,
-          mayCollect);
+          mayCollect,
+          image,
+          mounts);
     }
   }
 }

@@ -13,6 +13,7 @@ import dev.allot.files.FileSets;
 import dev.allot.files.Packer;
 import dev.allot.files.Unpacker;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,6 +46,21 @@ public final class LaneFiles {
       packer.add(path);
     }
     return packer.store(depot, progress);
+  }
+
+  /**
+   * Stores an OCI layout, and returns the name to put in a task's {@code image}. If the layout has
+   * several images, add {@code :TAG} to that.
+   */
+  public String sendImage(Path layout) throws IOException {
+    return sendImage(layout, Packer.Progress.NONE);
+  }
+
+  public String sendImage(Path layout, Packer.Progress progress) throws IOException {
+    if (!Files.isRegularFile(layout.resolve("index.json"))) {
+      throw ApiException.invalid("'" + layout + "' is not an OCI layout, as it has no index.json");
+    }
+    return "oci:" + new Packer().addMatches(layout.toRealPath(), ALL).store(depot, progress);
   }
 
   /** Fetches one set, such as a result's {@code files}, and returns its list. */

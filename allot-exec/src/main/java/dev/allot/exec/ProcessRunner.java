@@ -10,6 +10,7 @@ import dev.allot.env.Runner;
 import dev.allot.env.TaskName;
 import dev.allot.exec.cell.CellMaker;
 import dev.allot.exec.cell.CellPool;
+import dev.allot.exec.image.PeerImages;
 import dev.allot.exec.isolation.HiddenPaths;
 import dev.allot.exec.isolation.Isolation;
 import dev.allot.exec.limit.Capacity;
@@ -82,6 +83,8 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
   private volatile @Nullable Launcher launcher;
   private volatile @Nullable FileSupply files;
+  private volatile @Nullable PeerImages images;
+  private volatile boolean lacksNamespaces;
   private volatile long briefEndAtNanos = System.nanoTime() - BRIEF_NANOS;
   private @Nullable String place;
   private boolean closed;
@@ -200,7 +203,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
     Attempt(Launch launch) {
       output = outputs.create(launch);
-      run = new CommandRun(launch, output, ProcessRunner.this::answer, files);
+      run = new CommandRun(launch, output, ProcessRunner.this::answer, files, images);
     }
 
     Attempt begin() {
@@ -263,6 +266,19 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   public boolean reachesFileStore() {
     FileSupply supply = files;
     return supply != null && supply.reachable();
+  }
+
+  public void useImages(PeerImages supply) {
+    images = supply;
+    var _ =
+        timer.scheduleWithFixedDelay(
+            supply::review, REVIEW_PERIOD_SECONDS, REVIEW_PERIOD_SECONDS, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public boolean runsImages() {
+    PeerImages supply = images;
+    return supply != null && supply.hostSuits() && !lacksNamespaces;
   }
 
   @Override
@@ -339,6 +355,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     Launcher ready = launcher;
     if (ready == null) {
       var means = new CellMaker.Means(isolation.find(), priority, cgroups);
+      lacksNamespaces = means.isolation() != Isolation.NAMESPACES;
       CellMaker cellMaker = new CellMaker(config, memoryMb, lastResortMb, means, hidden, log);
       ready =
           new Launcher(

@@ -1,7 +1,6 @@
 package dev.allot.filestore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.cache.Cache;
@@ -69,12 +68,13 @@ final class InputFetcher {
   /** It hands over each lease as it gets it, also if it then throws. */
   List<FileSupply.Layer> fetch(
       Runner.Launch launch,
+      FileSpec files,
       UnixAccount owner,
       FileLane lane,
       Depot depot,
       Consumer<FileCache.Lease> leases)
       throws IOException {
-    List<Source> sources = sourcesOf(launch, lane, depot);
+    List<Source> sources = sourcesOf(launch, files, lane, depot);
     long bytes = sources.stream().mapToLong(Source::bytes).sum();
     if (bytes > cache.limitBytes()) {
       throw ApiException.invalid(
@@ -90,9 +90,8 @@ final class InputFetcher {
     return layers;
   }
 
-  private List<Source> sourcesOf(Runner.Launch launch, FileLane lane, Depot depot)
+  private List<Source> sourcesOf(Runner.Launch launch, FileSpec files, FileLane lane, Depot depot)
       throws IOException {
-    FileSpec files = requireNonNull(launch.process().files());
     Map<String, Source> byDigest = new LinkedHashMap<>();
     for (String digest : files.sets()) {
       byDigest.put(

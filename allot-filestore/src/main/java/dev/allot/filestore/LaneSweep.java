@@ -7,6 +7,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.files.FileSets;
 import dev.allot.files.Parallel;
 import dev.allot.lane.FileLane;
+import dev.allot.spec.ProcessSpec;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -88,7 +89,7 @@ final class LaneSweep {
   private void note(Task task) {
     needed.addAll(outputs.getOrDefault(keys.outputs(task.id(), task.acceptedAtMs()), List.of()));
     TaskRequest toRerun = task.request();
-    List<String> sent = toRerun == null ? task.send() : toRerun.send();
+    List<String> sent = toRerun == null ? task.send() : ProcessSpec.of(toRerun).sets();
     if (sent != null) {
       sent.forEach(digest -> needed.add(keys.set(digest)));
     }

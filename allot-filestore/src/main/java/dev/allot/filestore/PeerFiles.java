@@ -13,6 +13,7 @@ import dev.allot.exec.staging.FileSupply;
 import dev.allot.files.Packer;
 import dev.allot.lane.FileLane;
 import dev.allot.log.Log;
+import dev.allot.spec.FileSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,9 +94,9 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
   }
 
   @Override
-  public Fetch fetch(Runner.Launch launch, UnixAccount owner) {
+  public Fetch fetch(Runner.Launch launch, FileSpec wanted, UnixAccount owner) {
     List<FileCache.Lease> leases = new ArrayList<>();
-    var layers = new FutureTask<>(() -> fetchPatiently(launch, owner, leases::add));
+    var layers = new FutureTask<>(() -> fetchPatiently(launch, wanted, owner, leases::add));
     var fetched = CompletableFuture.runAsync(layers, threads);
     return new Fetch() {
       @Override
@@ -115,13 +116,13 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
    * Each time that it gives up costs the task one of its launches, so it does not do that quickly.
    */
   private List<Layer> fetchPatiently(
-      Runner.Launch launch, UnixAccount owner, Consumer<FileCache.Lease> leases)
+      Runner.Launch launch, FileSpec wanted, UnixAccount owner, Consumer<FileCache.Lease> leases)
       throws IOException, InterruptedException {
     for (int tries = 1; ; tries++) {
 
       try {
         FileLane lane = pool.lane(launch.laneId());
-        return inputs.fetch(launch, owner, lane, depot(lane), leases);
+        return inputs.fetch(launch, wanted, owner, lane, depot(lane), leases);
       } catch (Away e) {
         if (tries == FETCH_TRIES || !reachable()) {
           throw e;

@@ -47,6 +47,10 @@ public interface Runner {
     return true;
   }
 
+  default boolean runsImages() {
+    return true;
+  }
+
   /** What a sleep holds. It has no process, but in a simulation it stands in for a command. */
   default long memoryOfSleepMb(Launch launch) {
     return 0;

@@ -31,6 +31,10 @@ public record FileSpec(
         : files;
   }
 
+  public static FileSpec ofSet(String digest) {
+    return new FileSpec(List.of(digest), null, null, null);
+  }
+
   public List<String> sets() {
     return requireNonNullElse(send, List.of());
   }

@@ -60,6 +60,7 @@ public record FlatRequest(
             followed,
             null,
             null,
+            null,
             null),
         new Resources(slots, memoryMb, devices, needs, near, suspend, null),
         new RunPolicy(

@@ -7,6 +7,7 @@ import dev.allot.api.TaskRequest;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a task runs, and on what input. {@link TaskRequest} describes the components. */
@@ -24,7 +25,8 @@ public record ProcessSpec(
     @Nullable Boolean followed,
     @Nullable Boolean killLeftovers,
     @Nullable String forkServer,
-    @Nullable FileSpec files) {
+    @Nullable FileSpec files,
+    @Nullable ImageSpec image) {
 
   public ProcessSpec {
     command = command == null ? null : PackedWords.of(command);
@@ -45,7 +47,8 @@ public record ProcessSpec(
         task.followed(),
         task.killLeftovers(),
         task.forkServer(),
-        FileSpec.of(task));
+        FileSpec.of(task),
+        ImageSpec.of(task));
   }
 
   void copyTo(TaskRequest.Builder request) {
@@ -63,6 +66,9 @@ public record ProcessSpec(
         .followed(followed)
         .killLeftovers(killLeftovers)
         .forkServer(forkServer);
+    if (image != null) {
+      request.image(image.name()).mounts(image.mounts());
+    }
     if (files != null) {
       request
           .send(files.send())
@@ -83,7 +89,20 @@ public record ProcessSpec(
   }
 
   public boolean needsFileStore() {
-    return files != null && files.needsStore();
+    return (files != null && files.needsStore()) || setOfImage() != null;
+  }
+
+  /** The sets that the file store must keep for it. */
+  public @Nullable List<String> sets() {
+    List<String> sent = files == null ? null : files.send();
+    String layout = setOfImage();
+    return layout == null
+        ? sent
+        : Stream.concat(Stream.ofNullable(sent).flatMap(List::stream), Stream.of(layout)).toList();
+  }
+
+  private @Nullable String setOfImage() {
+    return image == null ? null : ImageSpec.setOf(image.name());
   }
 
   public boolean appends() {

@@ -77,6 +77,9 @@ public final class TaskDigest {
     if (process.files() != null) {
       process.files().words().forEach(this::put);
     }
+    if (process.image() != null) {
+      process.image().words().forEach(this::put);
+    }
     putUnless("kill_leftovers", process.killsLeftovers(), false);
     putUnless("append", process.appends(), false);
     putUnless("preemptible", task.policy().asksToBePreemptible(), false);

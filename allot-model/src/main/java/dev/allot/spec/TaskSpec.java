@@ -61,4 +61,11 @@ public record TaskSpec(
   public @Nullable Long item() {
     return Task.itemOf(job.name(), key, job.position());
   }
+
+  /** Tasks for which this is equal prefer the same peers, which then have their image. */
+  public @Nullable String affinity() {
+    return resources.near() != null || process.image() == null
+        ? resources.near()
+        : process.image().name();
+  }
 }

@@ -26,8 +26,10 @@ public record Shape(
     Map<String, Integer> devices,
     @Nullable String account,
     boolean exclusive,
-    boolean usesFileStore) {
-  public static final Shape PLAIN = new Shape(1, List.of(), 0, false, Map.of(), null, false, false);
+    boolean usesFileStore,
+    boolean usesImage) {
+  public static final Shape PLAIN =
+      new Shape(1, List.of(), 0, false, Map.of(), null, false, false, false);
 
   /** A task that needs this label has one device for each of its slots. */
   private static final String DEVICE_LABEL = "gpu";
@@ -47,7 +49,7 @@ public record Shape(
       boolean pinned,
       Map<String, Integer> devices,
       @Nullable String account) {
-    this(slots, labels, memoryMb, pinned, devices, account, false, false);
+    this(slots, labels, memoryMb, pinned, devices, account, false, false, false);
   }
 
   public static Shape of(TaskSpec task) {
@@ -60,7 +62,8 @@ public record Shape(
         asked.devicesOrDefault(),
         task.sender() == null ? null : task.sender().account(),
         asked.takesWholePeer(),
-        task.process().needsFileStore());
+        task.process().needsFileStore(),
+        task.process().image() != null);
   }
 
   /** A lane's account counts where the token names none. It may change while the task waits. */
@@ -69,7 +72,8 @@ public record Shape(
   }
 
   public Shape as(@Nullable String name) {
-    return new Shape(slots, labels, memoryMb, pinned, devices, name, exclusive, usesFileStore);
+    return new Shape(
+        slots, labels, memoryMb, pinned, devices, name, exclusive, usesFileStore, usesImage);
   }
 
   /** The memory that comes with each of a peer's slots. */
@@ -97,6 +101,7 @@ public record Shape(
         && (labels.isEmpty() || peer.labels().containsAll(labels))
         && findsDevicesIn(peer.devices())
         && !(usesFileStore && peer.lacksFileStore())
+        && !(usesImage && peer.lacksImages())
         && (account == null || !peer.refusedAccounts().contains(account));
   }
 
@@ -134,6 +139,12 @@ public record Shape(
   }
 
   public Shape withoutFileStore() {
-    return new Shape(slots, labels, memoryMb, pinned, devices, account, exclusive, false);
+    return new Shape(
+        slots, labels, memoryMb, pinned, devices, account, exclusive, false, usesImage);
+  }
+
+  public Shape withoutImage() {
+    return new Shape(
+        slots, labels, memoryMb, pinned, devices, account, exclusive, usesFileStore, false);
   }
 }

@@ -8,6 +8,7 @@ import dev.allot.api.ApiException;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
 import dev.allot.spec.FileSpec;
+import dev.allot.spec.ImageSpec;
 import dev.allot.spec.JobLink;
 import dev.allot.spec.ProcessSpec;
 import dev.allot.spec.TaskDigest;
@@ -101,8 +102,10 @@ public final class TaskRules {
     if (filesProblem != null) {
       return filesProblem;
     }
+    ImageSpec image = ImageSpec.of(task);
     return firstOf(
         textProblem(task),
+        image == null ? null : image.problem(task),
         stdinProblem(task),
         fileProblem("stdout", task.stdout(), task),
         fileProblem("stderr", task.stderr(), task),
@@ -347,6 +350,11 @@ public final class TaskRules {
     sum += text.applyAsInt(task.script());
     if (task.files() != null) {
       for (String word : task.files().words()) {
+        sum += text.applyAsInt(word) + perWord;
+      }
+    }
+    if (task.image() != null) {
+      for (String word : task.image().words()) {
         sum += text.applyAsInt(word) + perWord;
       }
     }

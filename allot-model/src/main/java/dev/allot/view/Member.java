@@ -55,10 +55,13 @@ public record Member(
     PlannedStop plannedStop) {
 
   /**
-   * Stands last among the refused accounts of a peer that cannot reach the file store. No account
-   * has this name.
+   * Stands among the refused accounts of a peer that cannot reach the file store. No account has
+   * this name.
    */
   public static final String FILE_STORE = "(file store)";
+
+  /** Stands there likewise if it cannot run images. */
+  public static final String IMAGES = "(images)";
 
   /** A member that was stored without a host name goes by its address. */
   public Member {
@@ -167,6 +170,10 @@ public record Member(
 
   public boolean lacksFileStore() {
     return refusedAccounts.contains(FILE_STORE);
+  }
+
+  public boolean lacksImages() {
+    return refusedAccounts.contains(IMAGES);
   }
 
   public boolean silent() {

@@ -3,9 +3,11 @@ package dev.allot.node;
 import dev.allot.env.Environment;
 import dev.allot.env.PeerConfig;
 import dev.allot.exec.ProcessRunner;
+import dev.allot.exec.image.PeerImages;
 import dev.allot.filestore.PeerFiles;
 import dev.allot.log.Log;
 import dev.allot.node.api.FileRoutes;
+import dev.allot.node.api.ImageTags;
 import dev.allot.node.api.Metrics;
 import dev.allot.node.api.Routes;
 import dev.allot.node.disk.DataFolder;
@@ -128,6 +130,8 @@ public final class Node implements AutoCloseable {
     RocksStore store = own(new RocksStore(data.store(), loop, log));
     StateFiles state = own(new StateFiles(data.state(), loop, log));
     ProcessRunner runner = own(ProcessRunner.open(config.execConfig(), loop, log));
+    runner.useImages(
+        own(new PeerImages(config.images(), config.execConfig().folder().resolve("images"), log)));
     ProcessTrace trace = own(new ProcessTrace(loop, log, config.recordRuns()));
     // The protocol stops before anything that it uses is closed.
     own(loop::stopActions);
@@ -174,7 +178,8 @@ public final class Node implements AutoCloseable {
                 limit -> leaving.drain(limit, config.grace()),
                 () -> keys.key().ids(),
                 () -> keys.key().acceptedOperatorTokens(),
-                new FileRoutes(files)));
+                new FileRoutes(files),
+                new ImageTags(config.images().registries())));
     routes.addAll(Page.routes());
 
     var tokens =

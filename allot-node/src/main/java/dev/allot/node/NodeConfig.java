@@ -10,6 +10,7 @@ import dev.allot.exec.ExecConfig;
 import dev.allot.exec.TaskLimits;
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.account.TaskUsers;
+import dev.allot.exec.image.PeerImages;
 import dev.allot.exec.isolation.Exposure;
 import dev.allot.exec.isolation.HidingRules;
 import dev.allot.filestore.FolderStore;
@@ -61,7 +62,8 @@ public record NodeConfig(
     TaskUsers taskUsers,
     TaskLimits taskLimits,
     @Nullable Path recordRuns,
-    PeerFiles.@Nullable Config files) {
+    PeerFiles.@Nullable Config files,
+    PeerImages.Config images) {
 
   void checkAddresses() throws MisconfiguredException {
     if (isWildcard(advertised())) {
@@ -93,6 +95,7 @@ public record NodeConfig(
   ExecConfig execConfig() {
     List<Path> hidden = new ArrayList<>(List.of(key, data));
     hidden.addAll(hide);
+    hidden.addAll(images.registries().credentials().values());
     // Modes guard root's store. Each launch looks at hidden paths, and would hang with a file
     // server.
     if (!TaskUser.PEER_IS_ROOT

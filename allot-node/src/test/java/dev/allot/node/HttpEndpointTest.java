@@ -9,6 +9,7 @@ import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
 import dev.allot.exec.TaskLimits;
 import dev.allot.exec.account.TaskUsers;
+import dev.allot.exec.image.PeerImages;
 import dev.allot.gateway.pool.PeerList;
 import dev.allot.membership.consensus.ViewDraft;
 import dev.allot.view.AgreedView;
@@ -71,7 +72,8 @@ class HttpEndpointTest {
         TaskUsers.DEFAULT,
         TaskLimits.DEFAULT,
         null,
-        null);
+        null,
+        PeerImages.Config.DEFAULT);
   }
 
   private static Member member(int peer, Address address, String url) {

@@ -13,6 +13,7 @@ import dev.allot.api.KeyPlaces;
 import dev.allot.env.Address;
 import dev.allot.exec.TaskLimits;
 import dev.allot.exec.account.TaskUsers;
+import dev.allot.exec.image.PeerImages;
 import dev.allot.log.Log;
 import dev.allot.node.disk.DataFolder;
 import java.io.IOException;
@@ -83,7 +84,8 @@ class NodeTest {
         TaskUsers.DEFAULT,
         TaskLimits.DEFAULT,
         null,
-        null);
+        null,
+        PeerImages.Config.DEFAULT);
   }
 
   private Node start(NodeConfig config) throws IOException {

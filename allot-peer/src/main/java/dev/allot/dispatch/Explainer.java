@@ -231,6 +231,12 @@ final class Explainer {
           describe(shape),
           shape.account() == null ? "" : " and runs tasks as " + shape.account());
     }
+    if (shape.usesImage() && anyPeerFits(shape.withoutImage())) {
+      return say(
+          Cause.NO_ELIGIBLE_PEER,
+          "It has an image, which no peer with %s can run. That takes skopeo, umoci, namespaces and Linux 5.12.",
+          describe(shape));
+    }
     if (anyPeerFits(shape.as(null))) {
       return say(
           Cause.NO_ELIGIBLE_PEER,

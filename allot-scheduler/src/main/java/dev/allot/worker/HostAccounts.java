@@ -10,6 +10,7 @@ import dev.allot.view.AccountsRefused;
 import dev.allot.view.Amendment;
 import dev.allot.view.Charter;
 import dev.allot.view.Member;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds out which of the pool's Unix accounts this peer can run tasks as, and keeps the view told,
  * so that tasks are placed where they can run. Accounts and groups change under a running peer. It
- * tells in the same way whether the peer reaches the file store.
+ * tells in the same way whether the peer reaches the file store, and can run images.
  */
 public final class HostAccounts {
   private static final long CHECK_EVERY_MS = 1_000;
@@ -42,6 +43,8 @@ public final class HostAccounts {
 
   /** A pool whose tasks bring no files spends no view on them. */
   private boolean fileStoreWanted;
+
+  private boolean imagesWanted;
 
   public HostAccounts(Context context, Runner runner, Router router, Consumer<Amendment> propose) {
     this.context = context;
@@ -66,6 +69,12 @@ public final class HostAccounts {
 
   /** False also until the host has been asked about the task's account. */
   boolean allow(Assignment assignment) {
+    if (assignment.spec().process().image() != null) {
+      imagesWanted = true;
+      if (!runner.runsImages()) {
+        return false;
+      }
+    }
     if (assignment.spec().process().needsFileStore()) {
       fileStoreWanted = true;
       if (!runner.reachesFileStore()) {
@@ -109,7 +118,10 @@ public final class HostAccounts {
 
   private void check() {
     Member self = router.view().member(context.self());
-    if (checking || (known.isEmpty() && !fileStoreWanted) || self == null || self.slots() == 0) {
+    if (checking
+        || (known.isEmpty() && !fileStoreWanted && !imagesWanted)
+        || self == null
+        || self.slots() == 0) {
       return;
     }
     checking = true;
@@ -121,10 +133,13 @@ public final class HostAccounts {
 
   private void checked(List<String> asked, List<String> accounts) {
     checking = false;
-    List<String> refused =
-        fileStoreWanted && !runner.reachesFileStore()
-            ? Stream.concat(accounts.stream(), Stream.of(Member.FILE_STORE)).toList()
-            : accounts;
+    List<String> refused = new ArrayList<>(accounts);
+    if (fileStoreWanted && !runner.reachesFileStore()) {
+      refused.add(Member.FILE_STORE);
+    }
+    if (imagesWanted && !runner.runsImages()) {
+      refused.add(Member.IMAGES);
+    }
     usable = new HashSet<>(asked);
     refused.forEach(usable::remove);
     Member self = router.view().member(context.self());

@@ -41,6 +41,8 @@ public record Placeholder(String text, boolean chosen, Set<String> typedVariable
         .stdout(fill(template.stdout(), item))
         .stderr(fill(template.stderr(), item))
         .near(fill(template.near(), item))
+        .image(fill(template.image(), item))
+        .mounts(fill(template.mounts(), item))
         .send(fill(template.send(), item))
         .collect(fill(template.collect(), item))
         .inputFrom(

@@ -36,7 +36,21 @@ public final class Templates {
 
   /** A task with no working folder of its own means its files as the user's shell would. */
   public static TaskRequest.Builder withFilesLocated(TaskRequest task) {
-    return task.toBuilder().stdout(locate(task.stdout(), task)).stderr(locate(task.stderr(), task));
+    return task.toBuilder()
+        .stdout(locate(task.stdout(), task))
+        .stderr(locate(task.stderr(), task))
+        .mounts(
+            task.mounts() == null
+                ? null
+                : task.mounts().stream().map(Templates::locateSource).toList());
+  }
+
+  private static String locateSource(String mount) {
+    int colon =
+        mount == null || mount.startsWith("/") || mount.contains("\0") ? -1 : mount.indexOf(':');
+    return colon <= 0
+        ? mount
+        : UserFiles.absolute(Path.of(mount.substring(0, colon))) + mount.substring(colon);
   }
 
   private static @Nullable String locate(@Nullable String file, TaskRequest task) {
@@ -96,6 +110,8 @@ public final class Templates {
         .tags(either(task.tags(), defaults.tags()))
         .beginAtMs(either(task.beginAtMs(), defaults.beginAtMs()))
         .afterEach(either(task.afterEach(), defaults.afterEach()))
+        .image(either(task.image(), defaults.image()))
+        .mounts(either(task.mounts(), defaults.mounts()))
         .send(either(task.send(), defaults.send()))
         .collect(either(task.collect(), defaults.collect()))
         .inputFrom(either(task.inputFrom(), defaults.inputFrom()))

@@ -17,15 +17,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Stores the paths in tasks' {@code send}, each once, and puts their digests in their place. */
+/**
+ * Stores the paths in tasks' {@code send} and {@code image}, each once, and puts their digests in
+ * their place.
+ */
 public final class Uploads {
   private record Sent(String lane, String path) {}
+
+  private static final Pattern LAYOUT =
+      Pattern.compile("oci:(?![0-9a-f]{64}(?::|$))([^:\\x00]+)(.*)");
 
   private final AllotClient client;
   private final PrintWriter err;
   private final Map<Sent, String> digests = new ConcurrentHashMap<>();
+  private final Map<Sent, String> images = new ConcurrentHashMap<>();
 
   public Uploads(AllotClient client, PrintWriter err) {
     this.client = client;
@@ -34,13 +43,20 @@ public final class Uploads {
 
   public TaskRequest of(TaskRequest task) throws IOException {
     store(pathsIn(task).distinct().toList());
+    storeLayouts(layoutIn(task).toList());
     return withDigests(task);
   }
 
   public JobSource of(JobSource source) throws IOException {
     Set<Sent> paths = new LinkedHashSet<>();
-    source.forEach(item -> pathsIn(item.task()).forEach(paths::add));
+    Set<Sent> layouts = new LinkedHashSet<>();
+    source.forEach(
+        item -> {
+          pathsIn(item.task()).forEach(paths::add);
+          layoutIn(item.task()).forEach(layouts::add);
+        });
     store(List.copyOf(paths));
+    storeLayouts(List.copyOf(layouts));
     return action ->
         source.forEach(
             item ->
@@ -73,7 +89,25 @@ public final class Uploads {
     }
   }
 
-  private TaskRequest withDigests(TaskRequest task) {
+  private static Stream<Sent> layoutIn(TaskRequest task) {
+    return Stream.ofNullable(task.image()).map(image -> new Sent(task.lane(), image));
+  }
+
+  private void storeLayouts(List<Sent> named) throws IOException {
+    for (Sent image : named) {
+      Matcher layout = LAYOUT.matcher(image.path());
+      if (layout.matches()) {
+        try (var bar = new TransferBar(err, "sent")) {
+          String name = client.files(image.lane()).sendImage(Path.of(layout.group(1)), bar.part());
+          images.put(image, name + layout.group(2));
+        }
+      }
+    }
+  }
+
+  private TaskRequest withDigests(TaskRequest typed) {
+    String image = typed.image() == null ? null : images.get(new Sent(typed.lane(), typed.image()));
+    TaskRequest task = image == null ? typed : typed.toBuilder().image(image).build();
     return task.send() == null
         ? task
         : task.toBuilder()

@@ -1,5 +1,6 @@
 package dev.allot.exec.account;
 
+import dev.allot.spec.BindMount;
 import dev.allot.api.Sender;
 import dev.allot.env.Runner;
 import dev.allot.exec.Stamp;
@@ -23,16 +24,25 @@ import org.jspecify.annotations.Nullable;
 record PoolOwner(Path home) {
   private static final int OTHERS_ENTER = 01;
   private static final int OTHERS_WRITE = 02;
+  private static final int OTHERS_READ = 04;
 
   /**
-   * Whether they sent it, and the lane's identity could not write its folder or run its program.
+   * Whether they sent it, and the lane's identity could not write its folder or run its program. In an image, only its mounts count.
    */
   boolean isNeededBy(Runner.Launch launch, int laneUid) {
     ProcessSpec process = launch.process();
+    if (process.image() != null) {
+      return Sender.ADMIN.equals(launch.sender())
+          && process.image().binds().stream().anyMatch(bind -> isClosed(bind, laneUid));
+    }
     List<String> words = process.script() == null ? process.command() : null;
     return Sender.ADMIN.equals(launch.sender())
         && (isClosed(process.cwd(), laneUid, OTHERS_ENTER | OTHERS_WRITE)
             || (words != null && isClosed(words.getFirst(), laneUid, OTHERS_ENTER)));
+  }
+
+  private static boolean isClosed(BindMount bind, int uid) {
+    return isClosed(bind.source(), uid, OTHERS_READ | (bind.readOnly() ? 0 : OTHERS_WRITE));
   }
 
   private static boolean isClosed(@Nullable String name, int uid, int rights) {

@@ -68,9 +68,8 @@ public record TaskUser(
   public void become(CallList list) {
     Keyrings.beginSession(list);
     if (PEER_IS_ROOT) {
-      int[] groups = account.groups().stream().mapToInt(Integer::intValue).toArray();
       String what = "cannot become " + account.name();
-      list.call(Syscall.SETGROUPS, groups.length, list.integers(groups)).require(what);
+      setGroups(list).require(what);
       list.call(Syscall.SETRESGID, account.gid(), account.gid(), account.gid()).require(what);
       list.call(Syscall.SETRESUID, account.uid(), account.uid(), account.uid()).require(what);
     }
@@ -85,6 +84,26 @@ public record TaskUser(
       Keyrings.linkUsers(list);
     }
     list.call(Syscall.UMASK, shared ? 0022 : 0027);
+  }
+
+  private CallList.Call setGroups(CallList list) {
+    int[] groups = account.groups().stream().mapToInt(Integer::intValue).toArray();
+    return list.call(Syscall.SETGROUPS, groups.length, list.integers(groups));
+  }
+
+  /** Until {@link #takeBackRights}, a root peer's process reaches only what this user does. */
+  public void lendRights(CallList list) {
+    if (PEER_IS_ROOT) {
+      setGroups(list).require("setgroups");
+      list.call(Syscall.SETRESGID, -1, account.gid(), -1).require("setegid");
+      list.call(Syscall.SETRESUID, -1, account.uid(), -1).require("seteuid");
+    }
+  }
+
+  public void takeBackRights(CallList list) {
+    if (PEER_IS_ROOT) {
+      list.call(Syscall.SETRESUID, -1, ROOT_UID, -1).require("seteuid");
+    }
   }
 
   /** A reason for a failed command whose last errors point at its account, or else null. */

@@ -207,6 +207,7 @@ public final class Cell {
         list -> {
           groups.join(list);
           confinement.enter(list);
+          command.addImageCalls(list);
           user.become(list);
           priority.lower(list);
         });

@@ -10,16 +10,21 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A cell's folder. The peer changes it only while no task is in the cell. */
 public final class CellFiles {
+  public static final List<String> TEMPORARY_IN_IMAGE = List.of("/tmp", "/var/tmp");
   static final String MODE = "rwx--x--x";
   private static final String SCRATCH = "scratch";
   private static final String SCRIPT = "script";
+  private static final String IMAGE = "image";
+  private static final String TEMPORARY = "tmp";
 
   private final Path onHost;
   private final Path inside;
+  private final @Nullable Path image;
 
   /** Of the scratch folder when it was last seen empty, while there is one. */
   private @Nullable Stamp fresh;
@@ -28,8 +33,10 @@ public final class CellFiles {
 
   /**
    * @param inside where tasks see the folder
+   * @param image the root of the image that all the cell's tasks run in
    */
-  CellFiles(Path onHost, Path inside) {
+  CellFiles(Path onHost, Path inside, @Nullable Path image) {
+    this.image = image;
     this.onHost = onHost;
     this.inside = inside;
   }
@@ -54,6 +61,30 @@ public final class CellFiles {
     return inside.resolve(SCRIPT);
   }
 
+  public @Nullable Path image() {
+    return image;
+  }
+
+  /** Where the cell mounts its image. */
+  public Path imageOnHost() {
+    return onHost.resolve(IMAGE);
+  }
+
+  public Path imageInside() {
+    return inside.resolve(IMAGE);
+  }
+
+  /** What a task in an image has for {@code /tmp}. */
+  public Path temporaryInside() {
+    return inside.resolve(TEMPORARY);
+  }
+
+  /** Whether a path, as a task sees it, lies in this folder. */
+  public boolean contains(Path seen) {
+    return seen.startsWith(inside)
+        || (image != null && TEMPORARY_IN_IMAGE.stream().anyMatch(seen::startsWith));
+  }
+
   /** False if someone has removed or changed the folder while the cell lay idle. */
   boolean holds() {
     return fresh == null ? Files.isDirectory(onHost) : fresh.seemsToHold();
@@ -63,6 +94,9 @@ public final class CellFiles {
     if (fresh == null) {
       give(Folders.create(onHost.resolve(SCRATCH), "rwx------"), account);
       fresh = Stamp.of(onHost.resolve(SCRATCH));
+    }
+    if (image != null) {
+      Files.setAttribute(Files.createDirectory(onHost.resolve(TEMPORARY)), "unix:mode", 01777);
     }
     if (script != null) {
       wipe(SCRIPT);
@@ -80,6 +114,9 @@ public final class CellFiles {
 
   /** A scratch folder that the task left alone serves the next. */
   public void clear() throws IOException {
+    if (image != null) {
+      wipe(TEMPORARY);
+    }
     if (hasScript) {
       wipe(SCRIPT);
       hasScript = false;

@@ -32,6 +32,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Makes cells with what this host offers. */
 public final class CellMaker implements AutoCloseable {
@@ -177,7 +178,7 @@ public final class CellMaker implements AutoCloseable {
     }
   }
 
-  Isolation isolation() {
+  public Isolation isolation() {
     return isolation;
   }
 
@@ -219,11 +220,12 @@ public final class CellMaker implements AutoCloseable {
     return plans.current(viewer);
   }
 
-  Cell createCell(FilePlan plan) throws IOException {
+  Cell createCell(FilePlan plan, @Nullable Path image) throws IOException {
     String name = UUID.randomUUID().toString();
     Path onHost = cells.resolve(name);
     CellFiles files =
-        new CellFiles(onHost, isolation == Isolation.NAMESPACES ? MountPoint.find() : onHost);
+        new CellFiles(
+            onHost, isolation == Isolation.NAMESPACES ? MountPoint.find() : onHost, image);
     Confinement confinement =
         switch (isolation) {
           case NAMESPACES -> new Namespaces(plan, files, blank, names);

@@ -8,6 +8,7 @@ import dev.allot.exec.isolation.FilePlan;
 import dev.allot.exec.limit.CellGroups;
 import dev.allot.log.Log;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -37,9 +38,15 @@ public final class CellPool implements AutoCloseable {
    * Whom a cell serves. A lane's name can pass to another team, but its id cannot.
    *
    * @param gpus see {@link CellMaker#keepToGpus}
+   * @param image the root of the image that its tasks run in
    */
   public record Tenant(
-      int laneId, String lane, TaskUser user, boolean deniedGpus, Set<Integer> gpus) {
+      int laneId,
+      String lane,
+      TaskUser user,
+      boolean deniedGpus,
+      Set<Integer> gpus,
+      @Nullable Path image) {
     FilePlan.Viewer viewer() {
       return new FilePlan.Viewer(user.isRoot(), deniedGpus);
     }
@@ -101,7 +108,7 @@ public final class CellPool implements AutoCloseable {
       }
       discard(ready);
     }
-    Cell made = create(plan, viewer, 1);
+    Cell made = create(plan, tenant, 1);
     try {
       made.groups().limit(limits);
       return made;
@@ -194,13 +201,16 @@ public final class CellPool implements AutoCloseable {
       makingSpares = true;
       background.execute(this::makeSpares);
     }
-    return tenant.viewer().equals(FilePlan.Viewer.USUAL) ? spares.poll() : null;
+    return tenant.image() == null && tenant.viewer().equals(FilePlan.Viewer.USUAL)
+        ? spares.poll()
+        : null;
   }
 
   /** Tries again if the plan has changed meanwhile, as when a secret was replaced or deleted. */
-  private Cell create(FilePlan plan, FilePlan.Viewer viewer, int tries) throws IOException {
+  private Cell create(FilePlan plan, Tenant tenant, int tries) throws IOException {
+    FilePlan.Viewer viewer = tenant.viewer();
     try {
-      Cell cell = cellMaker.createCell(plan);
+      Cell cell = cellMaker.createCell(plan, tenant.image());
       if (tries >= MOST_TRIES || isCurrent(plan, viewer)) {
         return cell;
       }
@@ -210,7 +220,7 @@ public final class CellPool implements AutoCloseable {
         throw e;
       }
     }
-    return create(cellMaker.currentPlan(viewer), viewer, tries + 1);
+    return create(cellMaker.currentPlan(viewer), tenant, tries + 1);
   }
 
   private boolean isCurrent(FilePlan plan, FilePlan.Viewer viewer) {
@@ -224,7 +234,7 @@ public final class CellPool implements AutoCloseable {
   private void makeSpares() {
     try {
       while (lacksSpares()) {
-        addSpare(cellMaker.createCell(cellMaker.currentPlan(FilePlan.Viewer.USUAL)));
+        addSpare(cellMaker.createCell(cellMaker.currentPlan(FilePlan.Viewer.USUAL), null));
       }
     } catch (IOException _) {
       // The next task makes its own cell, and reports the fault if it lasts.

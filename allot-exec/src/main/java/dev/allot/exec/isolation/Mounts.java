@@ -15,13 +15,14 @@ import java.util.regex.Pattern;
 
 /** The calls that change a cell's mounts. */
 public final class Mounts {
-  static final int NOSUID_AND_NODEV = 6;
+  public static final int NOSUID_AND_NODEV = 6;
   static final int NOEXEC = 8;
   private static final int RDONLY = 1;
   private static final int REMOUNT = 0x20;
   private static final int BIND = 0x1000;
   private static final int REC = 0x4000;
   private static final int SLAVE = 0x80000;
+  private static final int SHARED = 0x100000;
 
   private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\([0-7]{3})");
   private static final int MOUNT_POINT_FIELD = 4;
@@ -29,8 +30,13 @@ public final class Mounts {
   private Mounts() {}
 
   /** As a slave, the cell still sees what the host mounts later, such as automounted homes. */
-  static void followHost(CallList list) {
+  public static void followHost(CallList list) {
     list.call(Syscall.MOUNT, 0, list.text("/"), 0, REC | SLAVE).require("mount /");
+  }
+
+  /** What is mounted in the cell from now on also reaches a task that has mounts of its own. */
+  static void leadTasks(CallList list) {
+    list.call(Syscall.MOUNT, 0, list.text("/"), 0, REC | SHARED).require("mount /");
   }
 
   static CallList.Call fresh(CallList list, String type, Path target, int flags) {

@@ -96,6 +96,11 @@ public final class Namespaces implements Confinement {
       Mounts.makeReadOnly(list, path);
     }
     names.setUp(list, files);
+    Path image = files.image();
+    if (image != null) {
+      Mounts.bind(list, image, Files.createDirectory(files.imageOnHost()));
+      Mounts.remountReadOnly(list, files.imageOnHost());
+    }
     Mounts.bind(list, files.onHost(), files.inside());
     for (FilePlan.Cover cover : plan.covers()) {
       if (!cover.folder()) {
@@ -110,6 +115,9 @@ public final class Namespaces implements Confinement {
     sharedMemory.mount(list);
     // Where the host has this folder, it shows the host's queues.
     var _ = Mounts.fresh(list, "mqueue", Path.of("/dev/mqueue"), INERT);
+    if (image != null) {
+      Mounts.leadTasks(list);
+    }
   }
 
   /**

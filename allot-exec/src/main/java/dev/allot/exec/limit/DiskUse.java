@@ -32,26 +32,34 @@ public final class DiskUse extends SimpleFileVisitor<Path> {
 
   private DiskUse() {}
 
-  public static ScratchWatch.Footprint of(CellFiles files, List<Long> processes) {
+  public static long bytesUnder(Path folder) {
+    return under(folder).bytes;
+  }
+
+  private static DiskUse under(Path folder) {
     DiskUse use = new DiskUse();
     try {
-      Files.walkFileTree(files.onHost(), use);
+      Files.walkFileTree(folder, use);
     } catch (IOException _) {
-      // The cell is gone.
+      // The folder is gone.
     }
+    return use;
+  }
+
+  public static ScratchWatch.Footprint of(CellFiles files, List<Long> processes) {
+    DiskUse use = under(files.onHost());
     Set<Object> counted = new HashSet<>();
     for (long pid : processes) {
-      ProcessTree.entries(pid, "fd")
-          .forEach(open -> use.addIfDeleted(open, files.inside(), counted));
+      ProcessTree.entries(pid, "fd").forEach(open -> use.addIfDeleted(open, files, counted));
     }
     return new ScratchWatch.Footprint(use.bytes, use.files, use.tooDeep);
   }
 
   /** Programs often delete a temporary file as soon as they have opened it. */
-  private void addIfDeleted(Path open, Path folder, Set<Object> counted) {
+  private void addIfDeleted(Path open, CellFiles cell, Set<Object> counted) {
     try {
       Path target = Files.readSymbolicLink(open);
-      if (target.startsWith(folder)
+      if (cell.contains(target)
           && target.toString().endsWith(" (deleted)")
           && counted.add(Files.readAttributes(open, BasicFileAttributes.class).fileKey())) {
         files++;

@@ -202,6 +202,11 @@ public final class CallList {
     failure = label;
   }
 
+  /** Where required calls now go if they fail. */
+  public Label failure() {
+    return failure;
+  }
+
   /** Adds the reply that the list ends with. */
   public Call end() {
     mark(end);

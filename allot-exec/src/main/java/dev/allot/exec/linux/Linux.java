@@ -12,6 +12,7 @@ public final class Linux {
   public static final int O_NONBLOCK = 0x800;
   public static final int O_CLOEXEC = 0x80000;
   public static final int O_PATH = 0x200000;
+  public static final int F_GETFD = 1;
 
   public static final int CLOCK_MONOTONIC = 1;
   public static final int SIGKILL = 9;
@@ -45,6 +46,7 @@ public final class Linux {
   public static final int EACCES = 13;
   public static final int ENOTDIR = 20;
   public static final int EINVAL = 22;
+  public static final int ENOSYS = 38;
   public static final int ECONNRESET = 104;
 
   private Linux() {}

@@ -8,6 +8,8 @@ import dev.allot.env.Runner;
 import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.cell.CellFiles;
 import dev.allot.exec.cell.ForkServer;
+import dev.allot.exec.image.ImageRoot;
+import dev.allot.exec.image.UnpackedImage;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Libc;
 import dev.allot.exec.linux.Linux;
@@ -42,6 +44,7 @@ public final class Command {
   private final Runner.Launch launch;
   private final ProcessSpec process;
   private final TaskUser user;
+  private final CellFiles files;
   private final String account;
   private final String folder;
   private final List<String> words = new ArrayList<>();
@@ -49,16 +52,22 @@ public final class Command {
   private final List<Step> steps = new ArrayList<>();
   private final List<Candidate> candidates = new ArrayList<>();
 
-  Command(Runner.Launch launch, TaskUser user, CellFiles files, Map<String, String> ofCell)
+  Command(
+      Runner.Launch launch,
+      TaskUser user,
+      CellFiles files,
+      Map<String, String> ofCell,
+      @Nullable UnpackedImage image)
       throws CannotRun {
     this.launch = launch;
     process = launch.process();
     this.user = user;
+    this.files = files;
     account = user.account().name();
     String scratch = files.scratchInside().toString();
     folder = absolute(scratch, requireNonNullElse(process.cwd(), ""));
     if (process.script() != null) {
-      words.addAll(Script.of(process.script()).interpreter());
+      words.addAll(Script.of(process.script()).interpreter(image != null));
       words.add(files.scriptInside().toString());
     }
     words.addAll(requireNonNullElse(process.command(), List.of()));
@@ -71,7 +80,7 @@ public final class Command {
     environment.put("PWD", folder);
     // It sorts as no locale does, on every peer, and lets programs read names that are not ASCII.
     environment.put("LANG", "C.UTF-8");
-    environment.putAll(user.variables());
+    environment.putAll(image == null ? user.variables() : image.variables());
     environment.putAll(requireNonNullElse(process.env(), Map.<String, String>of()));
     environment.putAll(launch.deviceVariables());
     environment.putAll(ofCell);
@@ -82,6 +91,9 @@ public final class Command {
     }
     if (process.files() != null) {
       environment.put("ALLOT_SCRATCH", scratch);
+    }
+    if (process.image() != null) {
+      environment.put("ALLOT_IMAGE", requireNonNull(process.image().name()));
     }
     environment.put("ALLOT_LANE", launch.lane());
     environment.put("ALLOT_ATTEMPT", Integer.toString(launch.attempt()));
@@ -127,11 +139,21 @@ public final class Command {
     return path.isEmpty() ? base : path.startsWith("/") ? path : base + "/" + path;
   }
 
+  private BiConsumer<CallList.Call, String> neededOr(CallList.Label failed) {
+    return (call, purpose) ->
+        steps.add(new Step(call.ifLess(failed), "the account " + account + " cannot " + purpose));
+  }
+
+  /** These alone come before privilege is given up. */
+  public void addImageCalls(CallList list) {
+    if (process.image() != null) {
+      new ImageRoot(list, files, user, neededOr(list.failure()))
+          .addCalls(process.image().binds(), process.script() != null);
+    }
+  }
+
   void addFileCalls(CallList list, CallList.Label failed) {
-    BiConsumer<CallList.Call, String> needed =
-        (call, purpose) ->
-            steps.add(
-                new Step(call.ifLess(failed), "the account " + account + " cannot " + purpose));
+    BiConsumer<CallList.Call, String> needed = neededOr(failed);
     needed.accept(
         list.call(Syscall.CHDIR, list.text(folder)), "enter the working folder " + folder);
     new OutputFiles(launch, list, needed).addCalls(folder);

@@ -3,6 +3,7 @@ package dev.allot.exec.run;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Ascii;
 import dev.allot.api.ApiException;
 import dev.allot.api.TaskSignal;
 import dev.allot.env.Runner;
@@ -12,7 +13,12 @@ import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.cell.CellPool;
 import dev.allot.exec.cell.ForkServer;
+import dev.allot.exec.image.ImageFailure;
+import dev.allot.exec.image.ImageLease;
+import dev.allot.exec.image.PeerImages;
+import dev.allot.exec.image.UnpackedImage;
 import dev.allot.exec.isolation.Gpus;
+import dev.allot.exec.isolation.Isolation;
 import dev.allot.exec.limit.CellGroups;
 import dev.allot.exec.limit.Cgroup;
 import dev.allot.exec.limit.CpuShare;
@@ -38,6 +44,7 @@ public final class CommandRun implements Runner.Run {
   private final RunOutput output;
   private final Executor loop;
   private final @Nullable FileSupply files;
+  private final @Nullable PeerImages images;
   private final Wishes wishes = new Wishes();
   private final RunTimes times = new RunTimes();
   private volatile @Nullable Supervision supervision;
@@ -47,9 +54,16 @@ public final class CommandRun implements Runner.Run {
   private volatile boolean crowdedOut;
   private long leftoverBytes;
   private boolean refusedByCell;
+  private @Nullable ImageLease lease;
+  private @Nullable UnpackedImage image;
 
   public CommandRun(
-      Runner.Launch launch, RunOutput output, Executor loop, @Nullable FileSupply files) {
+      Runner.Launch launch,
+      RunOutput output,
+      Executor loop,
+      @Nullable FileSupply files,
+      @Nullable PeerImages images) {
+    this.images = images;
     this.files = files;
     this.launch = launch;
     this.output = output;
@@ -175,7 +189,7 @@ public final class CommandRun implements Runner.Run {
       long waitingSince = System.nanoTime();
       boolean wanted = wishes.awaitStart();
       times.postpone(System.nanoTime() - waitingSince);
-      if (!wanted || !fetchFiles(launcher)) {
+      if (!wanted || !fetchImage(launcher) || !fetchFiles(launcher)) {
         return new Runner.Exit(Spawn.KILLED, "", "", null, 0, 0, null, true, true, 0, 0, 0);
       }
       var tenant =
@@ -184,7 +198,8 @@ public final class CommandRun implements Runner.Run {
               launch.lane(),
               launcher.users().of(launch),
               "".equals(launch.gpus()),
-              Gpus.minorsOf(requireNonNullElse(launch.gpus(), "")));
+              Gpus.minorsOf(requireNonNullElse(launch.gpus(), "")),
+              image == null ? null : image.root());
       Leftovers leftovers = launcher.cellMaker().leftovers();
       leftoverBytes = leftovers.bear(launch.laneId(), launch.memoryMb() << 20);
       try {
@@ -204,10 +219,42 @@ public final class CommandRun implements Runner.Run {
       if (staged != null) {
         staged.close();
       }
+      if (lease != null) {
+        lease.close();
+        lease = null;
+      }
     }
   }
 
   /** Returns false if it was told to stop meanwhile. */
+  private boolean fetchImage(Launcher launcher)
+      throws IOException, CannotRun, InterruptedException {
+    if (launch.process().image() == null) {
+      return true;
+    }
+    if (images == null || launcher.cellMaker().isolation() != Isolation.NAMESPACES) {
+      throw new IOException("it cannot run images");
+    }
+    // A task that is only prepared may yet go elsewhere, and is not worth a pull.
+    wishes.awaitGo(() -> {});
+    if (stopWanted()) {
+      return false;
+    }
+    lease = images.take(launch, files);
+    try {
+      image = lease.await(this::stopWanted);
+      return image != null;
+    } catch (ImageFailure e) {
+      if (String.valueOf(e.getMessage()).contains(Ascii.toLowerCase(NO_SPACE))) {
+        throw new IOException("its disk has no room for an image", e);
+      }
+      throw new CannotRun("its image cannot be used: " + e.getMessage());
+    } finally {
+      times.fetched();
+    }
+  }
+
+  /** The same. */
   private boolean fetchFiles(Launcher launcher)
       throws IOException, CannotRun, AccountRefused, InterruptedException {
     if (launch.process().files() == null) {
@@ -263,7 +310,7 @@ public final class CommandRun implements Runner.Run {
           launcher.cellMaker().keepToGpus(cell, tenant.gpus())
               ? Gpus.variablesBehindFilter(requireNonNull(launch.gpus()))
               : cell.server() == null ? Map.of() : ForkServer.VARIABLES;
-      Command command = new Command(launch, tenant.user(), cell.files(), ofCell);
+      Command command = new Command(launch, tenant.user(), cell.files(), ofCell, image);
       cell.files().prepare(tenant.user().account(), launch.process().script());
       Staging staged = staging;
       if (staged != null) {

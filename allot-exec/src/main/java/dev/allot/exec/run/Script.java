@@ -11,6 +11,11 @@ public record Script(String text) {
   private static final String DEFAULT_SHELL =
       Files.isExecutable(Path.of("/bin/bash")) ? "/bin/bash" : "/bin/sh";
 
+  /** Only the image itself can tell which shells it has. */
+  private static final List<String> SHELL_OF_IMAGE =
+      List.of(
+          "/bin/sh", "-c", "[ -x /bin/bash ] && exec /bin/bash \"$@\"; exec /bin/sh \"$@\"", "sh");
+
   public static Script of(String sent) {
     String text = sent.startsWith("\uFEFF") ? sent.substring(1) : sent;
     if (hasMacLines(text)) {
@@ -45,7 +50,7 @@ public record Script(String text) {
    * The words before the script's path. They are read here as the kernel would, which runs no file
    * from a disk that is mounted {@code noexec}.
    */
-  List<String> interpreter() {
+  List<String> interpreter(boolean inImage) {
     String line = text.lines().findFirst().orElse("");
     List<String> words =
         Splitter.on(CharMatcher.anyOf(" \t"))
@@ -53,6 +58,7 @@ public record Script(String text) {
             .trimResults()
             .limit(2)
             .splitToList(line.startsWith("#!") ? line.substring(2) : "");
-    return words.isEmpty() ? List.of(DEFAULT_SHELL) : words;
+    List<String> shell = inImage ? SHELL_OF_IMAGE : List.of(DEFAULT_SHELL);
+    return words.isEmpty() ? shell : words;
   }
 }

@@ -3,6 +3,7 @@ package dev.allot.exec.staging;
 import dev.allot.api.Output;
 import dev.allot.env.Runner;
 import dev.allot.exec.linux.UnixAccount;
+import dev.allot.spec.FileSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,8 +17,8 @@ public interface FileSupply {
   /** Quick, and safe on any thread. */
   boolean reachable();
 
-  /** Returns at once. The task's inputs are then on their way to this peer, for this account. */
-  Fetch fetch(Runner.Launch launch, UnixAccount owner);
+  /** Returns at once. The inputs are then on their way to this peer, for this account. */
+  Fetch fetch(Runner.Launch launch, FileSpec wanted, UnixAccount owner);
 
   /**
    * Begins to store what the task collects from this folder, and keeps trying while the store is

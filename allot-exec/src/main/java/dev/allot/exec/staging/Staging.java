@@ -48,7 +48,7 @@ public final class Staging implements AutoCloseable {
     this.launch = launch;
     this.owner = owner;
     this.stopWanted = stopWanted;
-    fetch = supply.fetch(launch, owner);
+    fetch = supply.fetch(launch, requireNonNull(launch.process().files()), owner);
   }
 
   /**
@@ -58,17 +58,25 @@ public final class Staging implements AutoCloseable {
    *     a slot
    */
   public boolean awaitInputs() throws IOException, InterruptedException {
+    List<FileSupply.Layer> ready = await(fetch, supply, stopWanted);
+    layers = ready == null ? List.of() : ready;
+    return ready != null;
+  }
+
+  /** As {@link #awaitInputs}, with null for false. */
+  public static @Nullable List<FileSupply.Layer> await(
+      FileSupply.Fetch fetch, FileSupply supply, BooleanSupplier stopWanted)
+      throws IOException, InterruptedException {
     while (!stopWanted.getAsBoolean()) {
       List<FileSupply.Layer> ready = look(fetch.layers());
       if (ready != null) {
-        layers = ready;
-        return true;
+        return ready;
       }
       if (!supply.reachable()) {
         throw new FileSupply.Away("");
       }
     }
-    return false;
+    return null;
   }
 
   public void placeIn(Cell cell) throws IOException {

@@ -18,6 +18,7 @@ import dev.allot.node.http.ApiResponse;
 import dev.allot.node.http.Route;
 import dev.allot.node.loop.Threads;
 import dev.allot.spec.FileSpec;
+import dev.allot.spec.ImageSpec;
 import dev.allot.task.TaskRules;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
@@ -153,8 +154,7 @@ public final class FileRoutes {
   CompletableFuture<?> requireStored(ApiRequest request, List<TaskRequest> tasks) {
     Map<String, List<FileSpec>> byLane = new TreeMap<>();
     for (int i = 0; i < tasks.size(); i++) {
-      FileSpec spec = FileSpec.of(tasks.get(i));
-      if (spec != null) {
+      for (FileSpec spec : filesOf(tasks.get(i))) {
         String problem = TaskRules.problem(tasks.get(i));
         if (problem != null) {
           throw ApiException.invalid("tasks[" + i + "]." + problem);
@@ -174,6 +174,15 @@ public final class FileRoutes {
                         true,
                         (store, lane) -> requireStored(store, lane, each.getValue())))
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private static List<FileSpec> filesOf(TaskRequest task) {
+    FileSpec own = FileSpec.of(task);
+    String layout = ImageSpec.setOf(task.image());
+    if (layout == null) {
+      return own == null ? List.of() : List.of(own);
+    }
+    return own == null ? List.of(FileSpec.ofSet(layout)) : List.of(own, FileSpec.ofSet(layout));
   }
 
   private static boolean requireStored(PeerFiles store, FileLane lane, List<FileSpec> specs)

@@ -39,9 +39,11 @@ public final class Routes {
       Consumer<@Nullable Duration> drain,
       Supplier<List<String>> keyIds,
       Supplier<List<String>> poolSecrets,
-      FileRoutes files) {
+      FileRoutes files,
+      ImageTags images) {
     Secrets secrets = new Secrets(poolSecrets);
-    List<Route> routes = new ArrayList<>(new TaskRoutes(secrets, ownerHint, files).routes());
+    List<Route> routes =
+        new ArrayList<>(new TaskRoutes(secrets, ownerHint, files, images).routes());
     routes.addAll(files.routes());
     routes.addAll(new ListingRoutes(secrets).routes());
     routes.addAll(new PoolRoutes(drain).routes());

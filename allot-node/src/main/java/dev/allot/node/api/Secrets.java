@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import dev.allot.api.ApiException;
@@ -12,6 +13,8 @@ import dev.allot.api.FirstSender;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.codec.Codec;
+import dev.allot.spec.FileSpec;
+import dev.allot.spec.ImageSpec;
 import java.io.UncheckedIOException;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
@@ -23,6 +26,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -138,7 +142,7 @@ final class Secrets {
       String poolSecret, String taskId, TaskRequest task, Map<String, String> shape) {
     FirstSender first = task.firstSender();
     List<@Nullable Object> work =
-        Arrays.asList(
+        Lists.newArrayList(
             "allot sealed variables",
             taskId,
             first == null ? null : new SealedFor(first.name(), first.account(), first.lane()),
@@ -151,6 +155,8 @@ final class Secrets {
             task.stdout(),
             task.stderr(),
             shape);
+    Stream.ofNullable(FileSpec.of(task)).forEach(files -> work.addAll(files.words()));
+    Stream.ofNullable(ImageSpec.of(task)).forEach(image -> work.addAll(image.words()));
     return Hashing.hmacSha256(poolSecret.getBytes(UTF_8))
         .hashBytes(Codec.PLAIN.encode(work))
         .asBytes();

@@ -51,11 +51,16 @@ final class TaskRoutes {
 
   private final Secrets secrets;
   private final FileRoutes files;
+  private final ImageTags images;
   private final BiFunction<String, String, @Nullable String> ownerHint;
   private final FloodedLanes flooded = new FloodedLanes();
 
   TaskRoutes(
-      Secrets secrets, BiFunction<String, String, @Nullable String> ownerHint, FileRoutes files) {
+      Secrets secrets,
+      BiFunction<String, String, @Nullable String> ownerHint,
+      FileRoutes files,
+      ImageTags images) {
+    this.images = images;
     this.files = files;
     this.ownerHint = ownerHint;
     this.secrets = secrets;
@@ -107,12 +112,13 @@ final class TaskRoutes {
     List<TaskRequest> tasks = batch.tasks();
     return files
         .requireStored(request, tasks)
+        .thenCompose(_ -> images.resolve(request, batch))
         .thenCompose(
-            _ ->
+            resolved ->
                 request
                     .pool()
                     .<List<Submission>>change(
-                        (api, reply) -> api.submit(batch, Sender.ADMIN, reply)))
+                        (api, reply) -> api.submit(resolved, Sender.ADMIN, reply)))
         .thenApply(
             answers -> {
               if (!tasks.isEmpty()) {

@@ -42,6 +42,8 @@ class SecretsTest {
         List.of(
             shown.toBuilder().command(List.of("env")),
             shown.toBuilder().lane("b"),
+            shown.toBuilder().image("mine.example/bash"),
+            shown.toBuilder().send(List.of("0".repeat(64))),
             shown.toBuilder().stdin("env"),
             with("BASH_ENV", "/tmp/mine"),
             with("DB", "pg://mine"),

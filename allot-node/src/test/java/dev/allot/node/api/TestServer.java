@@ -1,6 +1,7 @@
 package dev.allot.node.api;
 
 import dev.allot.env.Address;
+import dev.allot.exec.image.Registries;
 import dev.allot.filestore.PeerFiles;
 import dev.allot.node.TestLoop;
 import dev.allot.node.http.HttpServer;
@@ -62,7 +63,8 @@ final class TestServer implements AutoCloseable {
             _ -> draining.set(true),
             () -> List.of("k1"),
             () -> List.of("secret"),
-            new FileRoutes(files));
+            new FileRoutes(files),
+            new ImageTags(Registries.ANONYMOUS));
     var served = Stream.concat(routes.stream(), Page.routes().stream()).toList();
     server =
         new HttpServer(

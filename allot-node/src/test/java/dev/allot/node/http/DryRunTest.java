@@ -2,8 +2,10 @@ package dev.allot.node.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.exec.image.Registries;
 import dev.allot.log.Log;
 import dev.allot.node.api.FileRoutes;
+import dev.allot.node.api.ImageTags;
 import dev.allot.node.api.Metrics;
 import dev.allot.node.api.Routes;
 import java.util.ArrayList;
@@ -23,7 +25,8 @@ class DryRunTest {
             _ -> {},
             List::of,
             List::of,
-            new FileRoutes(null));
+            new FileRoutes(null),
+            new ImageTags(Registries.ANONYMOUS));
 
     String reply = DryRun.submitJobs(routes, new Log(logged::add));
 

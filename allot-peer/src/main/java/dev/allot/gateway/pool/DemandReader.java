@@ -122,6 +122,7 @@ public final class DemandReader {
         new TreeMap<>(shape.devices()),
         shape.account(),
         shape.exclusive(),
+        false,
         false);
   }
 }

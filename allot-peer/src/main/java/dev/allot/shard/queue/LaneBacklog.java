@@ -137,13 +137,13 @@ public final class LaneBacklog implements Backlog {
       OpenTask first = first();
       return first == null
           ? 0
-          : Ring.pointOf(requireNonNullElse(first.spec().resources().near(), first.spec().key()));
+          : Ring.pointOf(requireNonNullElse(first.spec().affinity(), first.spec().key()));
     }
 
     @Override
     public boolean near() {
       OpenTask first = first();
-      return first != null && first.spec().resources().near() != null;
+      return first != null && first.spec().affinity() != null;
     }
 
     @Override

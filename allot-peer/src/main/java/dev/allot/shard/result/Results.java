@@ -109,7 +109,7 @@ public final class Results {
         spec.job().position(),
         jobId > 0 ? Long.valueOf(jobId) : null,
         spec.tags(),
-        files == null ? null : files.send(),
+        result == null ? spec.process().sets() : null,
         files == null ? null : files.inputFrom());
   }
 

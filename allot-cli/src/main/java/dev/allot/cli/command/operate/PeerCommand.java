@@ -179,6 +179,8 @@ public class PeerCommand extends Subcommand {
 
   @Mixin final FileStoreOptions fileStore = new FileStoreOptions();
 
+  @Mixin final ImageOptions images = new ImageOptions();
+
   @Option(
       names = "--record-runs",
       paramLabel = "FILE",
@@ -243,7 +245,8 @@ public class PeerCommand extends Subcommand {
         TaskUsers.parse(taskUsers, allowedAccounts, ownerHome),
         new TaskLimits(taskMemoryMb, slotScratchMb, slotProcesses),
         recordRuns,
-        fileStore.config());
+        fileStore.config(),
+        images.config());
   }
 
   static final class Addresses implements ITypeConverter<Address> {

@@ -123,6 +123,19 @@ final class TaskOptions {
   @Nullable List<String> inputFrom;
 
   @Option(
+      names = "--image",
+      paramLabel = "REF",
+      description =
+          "Run it in this OCI image: HOST/NAME[:TAG] of a registry, or a local layout as oci:DIR[:TAG].")
+  @Nullable String image;
+
+  @Option(
+      names = "--mount",
+      paramLabel = "SRC:DST[:ro]",
+      description = "Show this path of its peer in the image. {} is the item.")
+  @Nullable List<String> mounts;
+
+  @Option(
       names = "--sleep",
       paramLabel = "TIME",
       description = "In place of a command: only hold a slot, as for 200ms.")
@@ -322,6 +335,8 @@ final class TaskOptions {
         .hold(hold)
         .beginAtMs(beginAtMs)
         .maxRunning(maxRunning)
+        .image(image)
+        .mounts(mounts)
         .send(send)
         .collect(collect)
         .inputFrom(inputFrom == null ? null : inputFrom.stream().map(TaskOptions::input).toList())

@@ -1,0 +1,48 @@
+package dev.allot.exec.image;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Holds an image on this peer until it is closed. */
+public final class ImageLease implements AutoCloseable {
+  private static final long LOOK_MS = 20;
+
+  private final Future<UnpackedImage> image;
+  private final Runnable release;
+
+  ImageLease(Future<UnpackedImage> image, Runnable release) {
+    this.image = image;
+    this.release = release;
+  }
+
+  /** Null if the task was told to stop first. */
+  public @Nullable UnpackedImage await(BooleanSupplier stopWanted)
+      throws IOException, ImageFailure, InterruptedException {
+    while (!stopWanted.getAsBoolean()) {
+      try {
+        return image.get(LOOK_MS, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException _) {
+        // It is still on its way.
+      } catch (ExecutionException e) {
+        Throwable cause = requireNonNull(e.getCause());
+        Throwables.throwIfInstanceOf(cause, ImageFailure.class);
+        Throwables.throwIfInstanceOf(cause, IOException.class);
+        throw new IOException(e);
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public void close() {
+    release.run();
+  }
+}

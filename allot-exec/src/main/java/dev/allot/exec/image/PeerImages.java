@@ -1,0 +1,144 @@
+package dev.allot.exec.image;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.ApiException;
+import dev.allot.env.Runner;
+import dev.allot.exec.Folders;
+import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.linux.UnixAccount;
+import dev.allot.exec.staging.FileSupply;
+import dev.allot.exec.staging.Staging;
+import dev.allot.log.Log;
+import dev.allot.spec.FileSpec;
+import dev.allot.spec.ImageName;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Gets tasks their images, from registries and from the file store. */
+public final class PeerImages implements AutoCloseable {
+  /** By default, the cache may take this part of the disk's free space. */
+  private static final int CACHE_PARTS = 4;
+
+  private static final Duration LONGEST_OUTAGE = Duration.ofMinutes(10);
+  private static final long FIRST_PAUSE_MS = 500;
+  private static final long LONGEST_PAUSE_MS = 15_000;
+
+  /** What an operator says of it. */
+  public record Config(Registries registries, @Nullable Long cacheBytes) {
+    public static final Config DEFAULT = new Config(Registries.ANONYMOUS, null);
+  }
+
+  private interface Call<T> {
+    T make() throws IOException, ImageFailure, InterruptedException;
+  }
+
+  private final Registries registries;
+  private final ImageCache cache;
+  private final Log log;
+  private volatile boolean hostSuits;
+
+  public PeerImages(Config config, Path folder, Log log) throws IOException {
+    this.log = log;
+    registries = config.registries();
+    Path real = Folders.create(folder, "rwx------").toRealPath();
+    long usual = real.toFile().getUsableSpace() / CACHE_PARTS;
+    cache = new ImageCache(real, requireNonNullElse(config.cacheBytes(), usual), log);
+    review();
+  }
+
+  /** Whether it has the tools and the kernel. Quick, and safe on any thread. */
+  public boolean hostSuits() {
+    return hostSuits;
+  }
+
+  public void review() {
+    hostSuits = ImageTool.missing().isEmpty() && ImageRoot.kernelSuits();
+    cache.review();
+  }
+
+  /** Returns at once. The task's image is then on its way to this peer. */
+  public ImageLease take(Runner.Launch launch, @Nullable FileSupply files) throws IOException {
+    ImageName name = requireNonNull(launch.process().image()).source();
+    return switch (name) {
+      case ImageName.InRegistry image ->
+          cache.take(
+              name.content(), registries.login(launch.lane()), new Pulled(image, launch.lane()));
+      case ImageName.InStore image -> {
+        if (files == null) {
+          throw new FileSupply.Away("this peer has no --file-store");
+        }
+        yield cache.take(name.content(), launch.lane(), new Stored(image, launch, files));
+      }
+    };
+  }
+
+  private final class Pulled implements ImageCache.Source {
+    private final ImageName.InRegistry image;
+    private final String lane;
+
+    Pulled(ImageName.InRegistry image, String lane) {
+      this.image = image;
+      this.lane = lane;
+    }
+
+    @Override
+    public void authorize() throws IOException, ImageFailure, InterruptedException {
+      var _ = patiently(() -> registries.digestOf(image, lane));
+    }
+
+    @Override
+    public UnpackedImage pull(Path folder, ImagePull.Room room)
+        throws IOException, ImageFailure, InterruptedException {
+      byte[] config = patiently(() -> registries.inspect("--config", image, lane));
+      return patiently(
+          () -> new ImagePull(folder, room).run(config, registries.sourceOf(image, lane)));
+    }
+  }
+
+  private record Stored(ImageName.InStore image, Runner.Launch launch, FileSupply files)
+      implements ImageCache.Source {
+    /** The task was accepted only because its lane has the whole layout. */
+    @Override
+    public void authorize() {}
+
+    @Override
+    public UnpackedImage pull(Path folder, ImagePull.Room room)
+        throws IOException, ImageFailure, InterruptedException {
+      var peer = UnixAccount.of("peer", TaskUser.PEER_UID);
+      try (var fetch = files.fetch(launch, FileSpec.ofSet(image.set()), peer)) {
+        var layers = requireNonNull(Staging.await(fetch, files, () -> false));
+        String layout = image.at(layers.getFirst().folder().toString());
+        byte[] config =
+            ImageTool.run(List.of("skopeo", "inspect", "--config", layout), ImageTool.briefly());
+        return new ImagePull(folder, room).run(config, List.of(layout));
+      } catch (ApiException e) {
+        throw new ImageFailure(e.error().message());
+      }
+    }
+  }
+
+  private <T> T patiently(Call<T> call) throws IOException, ImageFailure, InterruptedException {
+    long deadline = System.nanoTime() + LONGEST_OUTAGE.toNanos();
+    for (long pauseMs = FIRST_PAUSE_MS; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
+      try {
+        return call.make();
+      } catch (ImageFailure e) {
+        if (!e.mayPass() || System.nanoTime() - deadline > 0) {
+          throw e;
+        }
+        log.sayRarely("registry", "tasks wait for a registry: " + e.getMessage());
+      }
+      Thread.sleep(pauseMs);
+    }
+  }
+
+  @Override
+  public void close() {
+    cache.close();
+  }
+}

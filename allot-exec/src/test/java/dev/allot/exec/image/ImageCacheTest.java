@@ -1,0 +1,101 @@
+package dev.allot.exec.image;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.allot.exec.TestRunner;
+import dev.allot.log.Log;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class ImageCacheTest {
+  @TempDir Path folder;
+  private final AtomicInteger pulls = new AtomicInteger();
+  private ImageCache cache;
+
+  @BeforeEach
+  void open() throws IOException {
+    cache = new ImageCache(folder, 100, new Log(_ -> {}));
+  }
+
+  @AfterEach
+  void close() {
+    cache.close();
+  }
+
+  @Test
+  void loginsShareOneCopyIfEachMayPullIt() throws Exception {
+    assertThat(rootOf(take("a", "one", 10))).isEqualTo(rootOf(take("a", "two", 10)));
+    assertThatThrownBy(() -> rootOf(take("a", "stranger", 10))).hasMessage("denied");
+    assertThat(pulls).hasValue(1);
+  }
+
+  @Test
+  void theOldestImageThatNoTaskHasMakesRoom() throws Exception {
+    Path held = rootOf(take("held", "one", 30));
+    Path recent = useOnce("recent");
+    Path old = useOnce("old");
+    assertThat(useOnce("recent")).isEqualTo(recent);
+    assertThat(useOnce("new")).exists();
+    TestRunner.await(() -> Files.notExists(old));
+    assertThat(held).exists();
+    assertThat(recent).exists();
+  }
+
+  @Test
+  void anImageThatIsTooLargeFailsAndLeavesNothing() {
+    assertThatThrownBy(() -> rootOf(take("a", "one", 101))).hasMessageContaining("--image-cache");
+    assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
+  void aLaneHasTheCredentialsOfItsNearestSubtree() {
+    var registries = new Registries(Map.of("a", Path.of("/1"), "a/b", Path.of("/2")), Set.of());
+    assertThat(registries.login("a/b/c")).endsWith("/2");
+    assertThat(registries.login("a/bc")).endsWith("/1");
+    assertThat(registries.login("ab")).isEqualTo("no-creds");
+  }
+
+  private Path useOnce(String content) throws Exception {
+    try (ImageLease lease = take(content, "one", 30)) {
+      return rootOf(lease);
+    }
+  }
+
+  private static Path rootOf(ImageLease lease) throws Exception {
+    return lease.await(() -> false).root();
+  }
+
+  private ImageLease take(String content, String login, long bytes) {
+    return cache.take(
+        content,
+        login,
+        new ImageCache.Source() {
+          @Override
+          public void authorize() throws ImageFailure {
+            if (login.equals("stranger")) {
+              throw new ImageFailure("denied");
+            }
+          }
+
+          @Override
+          public UnpackedImage pull(Path own, ImagePull.Room room)
+              throws IOException, ImageFailure {
+            pulls.incrementAndGet();
+            Files.createDirectory(own);
+            room.take(bytes);
+            return new UnpackedImage(own, Map.of());
+          }
+        });
+  }
+}

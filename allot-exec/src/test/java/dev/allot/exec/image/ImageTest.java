@@ -1,0 +1,233 @@
+package dev.allot.exec.image;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.allot.api.Output;
+import dev.allot.api.TaskRequest;
+import dev.allot.env.Runner;
+import dev.allot.exec.Folders;
+import dev.allot.exec.RunnerCase;
+import dev.allot.exec.TestRunner;
+import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.isolation.HiddenPaths;
+import dev.allot.exec.linux.UnixAccount;
+import dev.allot.exec.staging.FileSupply;
+import dev.allot.log.Log;
+import dev.allot.spec.FileSpec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Runs tasks in a tiny image, which is made of a few of the host's programs. */
+class ImageTest extends RunnerCase {
+  private static final String IMAGE = "oci:" + "0".repeat(64);
+
+  private final AtomicInteger fetches = new AtomicInteger();
+  private PeerImages images;
+
+  @BeforeEach
+  void makeImage() throws IOException {
+    assumeTrue(ImageTool.missing().isEmpty(), "this host lacks " + ImageTool.missing());
+    onHost(
+        """
+        all="/bin/sh /bin/cat /bin/ls /bin/sleep /usr/bin/id"
+        tar chPf base.tar --hard-dereference $all $(ldd $all | grep -o '[[:space:]]/[^ ]*' | sort -u)
+        umoci init --layout oci; umoci new --image oci:x; umoci raw add-layer --image oci:x base.tar
+        umoci config --image oci:x --config.env FROM_IMAGE=a=b
+        mkdir -m 777 open; echo shown >open/file; chmod 666 open/file
+        """);
+    images =
+        new PeerImages(PeerImages.Config.DEFAULT, peer.data.resolve("images"), new Log(_ -> {}));
+    peer.runner.useImages(images);
+    peer.runner.useFileStore(new OneLayout());
+  }
+
+  @AfterEach
+  void closeImages() {
+    if (images != null) {
+      images.close();
+    }
+  }
+
+  @Test
+  void aTaskSeesTheImageUnderItsOwnIdentityAndLeavesNothingForTheNext() {
+    String identity =
+        "id -u; id -un; id -G; while read a b; do case $a in Cap[EP]*|NoNew*|Umask*) echo $b; esac; done </proc/$$/status; ls /proc/$$/fd";
+    assertThat(run(identity).output())
+        .isEqualTo(peer.run(TestRunner.shell("a", identity)).output());
+    for (int i = 0; i < 3; i++) {
+      TestRunner.assertEnded(
+          run(
+              "ls /tmp; ls; ls /usr/bin; echo $FROM_IMAGE; echo >a; echo >/tmp/b; (echo >/bin/cat) 2>&-; exit 3"),
+          3,
+          "id\na=b\n");
+    }
+    assertThat(run("echo whole | cat").output()).isEqualTo("whole\n");
+    assertThat(fetches).hasValue(1);
+  }
+
+  @Test
+  void aScriptRunsByTheShellThatTheImageHas() {
+    var task =
+        TaskRequest.builder("a").key("key").image(IMAGE).script("echo $1").command(List.of("hi"));
+    TestRunner.assertEnded(peer.run(task.build()), 0, "hi\n");
+  }
+
+  @Test
+  void limitsAndSignalsReachIt() throws Exception {
+    var task = peer.start(request("trap 'ls /usr/bin; exit 7' TERM; echo up; while :; do :; done"));
+    TestRunner.await(() -> peer.printed(task).contains("up"));
+    task.run().terminate();
+    assertThat(task.exit().join().output()).isEqualTo("up\nid\n");
+    assertThat(run("kill -SEGV $$").reason()).isEqualTo("killed by signal 11");
+    var greedy = request("a=a; while :; do a=$a$a; done").toBuilder().memoryMb(32);
+    assertThat(peer.run(greedy.build()).reason()).contains("memory");
+  }
+
+  @Test
+  void mountsShowFilesAndFoldersWhereverTheyAreAskedFor() {
+    Path open = folder.resolve("open");
+    Runner.Exit exit =
+        run(
+            "cat /tmp/a/b/file /etc/one; echo new >/new/deep/made; echo no >/tmp/a/b/file",
+            open + ":/tmp/a/b:ro",
+            open + "/file:/etc/one",
+            open + ":/new/deep");
+    assertThat(exit.output()).isEqualTo("shown\nshown\n");
+    assertThat(exit.errors()).contains("Read-only");
+    assertThat(open.resolve("made")).hasContent("new");
+    assertRefused(run("true", "/no/such:/x"), "cannot mount /no/such on /x: No such file");
+  }
+
+  @Test
+  void aMountShowsNothingThatIsHidden() throws IOException {
+    for (Path hidden : List.of(peer.key, peer.secret)) {
+      for (Runner.Exit exit :
+          List.of(
+              run("cat /host" + hidden, "/:/host"),
+              run("cat /x", hidden + ":/x"),
+              run("cat /x", "/proc/1/root" + hidden + ":/x"),
+              run("cat /x/" + hidden.getFileName(), hidden.getParent() + ":/x"))) {
+        assertThat(exit.output()).isEmpty();
+        assertThat(exit.code()).isNotZero();
+        assertThat(exit.peerFault()).isNull();
+      }
+    }
+    assumeTrue(TaskUser.PEER_IS_ROOT);
+    onHost("mkdir -m 700 closed; mkdir -m 777 closed/inner");
+    assertRefused(run("true", folder + "/closed/inner:/x"), "Permission denied");
+    assertRefused(run("true", folder + ":/x", folder + "/open:/x/made"), "cannot mount");
+    assertThat(folder.resolve("made")).doesNotExist();
+  }
+
+  @Test
+  void whatBecomesASecretIsCoveredInARunningTasksMount() throws Exception {
+    onHost("mkdir -m 755 open/late; touch open/late/file");
+    var task =
+        peer.start(
+            request(
+                "echo up; while [ -e /x/late/file ]; do sleep 0.02; done", folder + "/open:/x"));
+    TestRunner.await(() -> peer.printed(task).contains("up"));
+    assertThat(task.exit()).isNotDone();
+    try (var neighbour = new HiddenPaths(List.of(folder.resolve("open/late")))) {
+      neighbour.publish();
+      assertThat(task.exit().join().code()).isZero();
+    }
+  }
+
+  @Test
+  void layersAndLinksLeadNowhereOutside() throws IOException {
+    onHost(
+        """
+        mkdir links files files/out; echo x >files/out/file; echo x >files/dots
+        for name in out etc tmp; do ln -s "$PWD/open" links/$name; done
+        mkdir -p "links$PWD/open"
+        tar cf 1.tar -C links .
+        tar cPf 2.tar -C files --transform "s|^dots|../../../../../../../../../..$PWD/open/dots|" out/file dots
+        mkdir gone gone/out; touch gone/out/.wh.file; tar cf 3.tar -C gone out/.wh.file
+        for n in 1 2 3; do umoci raw add-layer --image oci:x $n.tar; done
+        """);
+    TestRunner.assertEnded(run("echo ran", "/usr:/out/point"), 0, "ran\n");
+    assertThat(Folders.list(folder.resolve("open"))).containsExactly(folder.resolve("open/file"));
+    onHost("[ \"$(cat open/file; stat -c %a open open/file)\" = 'shown\n777\n666' ]");
+  }
+
+  @Test
+  void aHardLinkToTheHostIsRefused() throws IOException {
+    onHost(
+        """
+        echo x >a; ln a b; tar cPf 1.tar --transform "s|^a|../../../../../../../../../..$PWD/open/file|RSh" a b
+        umoci raw add-layer --image oci:x 1.tar
+        """);
+    assertRefused(run("cat /b"), "its image cannot be used");
+  }
+
+  @Test
+  void aWrongArchitectureIsTheTasksOwnFailure() throws IOException {
+    onHost("umoci config --image oci:x --architecture s390x");
+    assertRefused(run("true"), "it is built for linux/s390x");
+  }
+
+  private static void assertRefused(Runner.Exit exit, String cause) {
+    assertThat(exit.peerFault()).isNull();
+    assertThat(exit.reason()).contains(cause);
+    assertThat(exit.code()).isEqualTo(126);
+  }
+
+  private Runner.Exit run(String script, String... mounts) {
+    return peer.run(request(script, mounts));
+  }
+
+  private static TaskRequest request(String script, String... mounts) {
+    return TestRunner.shell("a", script).toBuilder().image(IMAGE).mounts(List.of(mounts)).build();
+  }
+
+  private void onHost(String script) throws IOException {
+    assertThat(TestRunner.onHost("exec 2>&1; set -e; cd \"$1\"\n" + script + "\necho done", folder))
+        .endsWith("done");
+  }
+
+  private final class OneLayout implements FileSupply, FileSupply.Fetch {
+    @Override
+    public boolean reachable() {
+      return true;
+    }
+
+    @Override
+    public Fetch fetch(Runner.Launch launch, FileSpec wanted, UnixAccount owner) {
+      fetches.incrementAndGet();
+      return this;
+    }
+
+    @Override
+    public Future<List<Layer>> layers() {
+      return CompletableFuture.completedFuture(List.of(new Layer(folder.resolve("oci"), 1, 1)));
+    }
+
+    @Override
+    public Future<Optional<String>> collect(Runner.Launch launch, Path from) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void keepOutput(
+        Runner.Launch launch, Output.Stream stream, LongFunction<Runner.Output> from) {}
+
+    @Override
+    public boolean owesOutput() {
+      return false;
+    }
+
+    @Override
+    public void close() {}
+  }
+}
