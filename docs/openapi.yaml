@@ -1171,6 +1171,8 @@ components:
         collect: {type: array, items: {type: string}, description: "Globs for the files of its scratch folder that are stored when it ends."}
         may_collect: {type: array, items: {type: string}, description: "As `collect`, for files that it seldom makes. It starts even while the file store is away."}
         input_from: {type: array, items: {$ref: "#/components/schemas/JobInput"}, description: "Jobs whose collected files it gets. One that it does not wait for is added to `after`."}
+        image: {type: string, description: "The OCI image that it runs in: `HOST/NAME[:TAG][@DIGEST]`, or `oci:DIGEST[:TAG]` for a layout that its lane has stored as a set. A tag gets its digest when the task is accepted."}
+        mounts: {type: array, items: {type: string}, description: "Paths of its peer that it sees in its image, each as `SRC:DST` or `SRC:DST:ro`."}
         fork_server: {type: string, description: "Its program can stay on its peer, and fork later tasks that have this same text. tasks.md has the protocol."}
         kill_leftovers: {type: boolean, default: false, description: "Processes that outlive the main one are killed at once, and the task still succeeds."}
         append: {type: boolean, default: false, description: "The files of `stdout` and `stderr` are appended to."}
@@ -1240,8 +1242,8 @@ components:
         position: {type: integer, description: "Its place in its job, if its request gave one."}
         job_id: {type: integer, description: The id of its job.}
         tags: {type: object, additionalProperties: {type: string}, description: Those of its request.}
-        send: {type: array, items: {type: string}, description: "As in its request, while it is unfinished."}
-        input_from: {type: array, items: {$ref: "#/components/schemas/JobInput"}, description: The same.}
+        send: {type: array, items: {type: string}, description: "As in its request, and the set that holds its image, while it is unfinished."}
+        input_from: {type: array, items: {$ref: "#/components/schemas/JobInput"}, description: "As in its request, while it is unfinished."}
     JobInput:
       type: object
       additionalProperties: false

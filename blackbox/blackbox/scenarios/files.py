@@ -12,6 +12,7 @@ from blackbox.record import Json
 from blackbox.rig.file_store import FolderStore, S3Store
 from blackbox.rig.peer import Peer
 from blackbox.rig.pool import HEAL_S, StuckError
+from blackbox.rig.registry import Registry
 from blackbox.scenarios.stage import Stage, scenario
 from blackbox.timing import now, wait_until
 
@@ -25,13 +26,13 @@ EXAMPLES = Path(__file__).parents[3] / "examples"
 FIRST = "cat src/* | cksum >out; echo {} $ALLOT_ATTEMPT >>out; echo spoilt >src/0; sleep 2"
 
 
-def _found(stage: Stage, store: FolderStore | S3Store) -> tuple[Path, list[Peer]]:
+def _found(stage: Stage, store: FolderStore | S3Store, *options: str) -> tuple[Path, list[Peer]]:
     """Returns the user's folder, which no peer can see, and the workers, which run all tasks."""
     home, workers = stage.folder / "disks" / "home", stage.pool.peers[STABLE:]
     home.mkdir()
     for peer in stage.pool.peers:
         peer.slots = 4 * (peer in workers)
-        peer.options = store.options + ["--worker-only"] * (peer in workers)
+        peer.options = [*store.options, *options] + ["--worker-only"] * (peer in workers)
         peer.unmounted = home
     stage.found(stage.pool.peers[:STABLE], only_lane="others")
     stage.pool.heal()
@@ -126,9 +127,22 @@ def files_in_s3(stage: Stage) -> None:
 @scenario(peers=7, tree=TREE, by_default=False)
 def map_reduce(stage: Stage) -> None:
     """The example with DuckDB gives the right totals, though the workers that run it are killed."""
-    home, workers = _found(stage, S3Store(stage.folder / "disks"))
+    _map_reduce(stage, *_found(stage, S3Store(stage.folder / "disks")), "--env PATH")
+
+
+@scenario(peers=7, tree=TREE, by_default=False)
+def map_reduce_in_an_image(stage: Stage) -> None:
+    """The same in the image $ETL_IMAGE, which each new worker pulls from a private registry."""
+    registry = Registry(stage.folder / "disks")
+    image = registry.push(os.environ["ETL_IMAGE"], "etl:1")
+    home, workers = _found(stage, FolderStore(stage.folder / "disks"), *registry.options(LANE))
+    _map_reduce(stage, home, workers, f"--image {image}")
+
+
+def _map_reduce(stage: Stage, home: Path, workers: list[Peer], software: str) -> None:
     shutil.copytree(EXAMPLES / "map-reduce", home / "map-reduce")
     [recipe] = re.findall(r"(?s)cd map-reduce\n.*?(?=```)", (EXAMPLES / "README.md").read_text())
+    recipe = recipe.replace("--env PATH", software)
     env = {"ALLOT_URL": ",".join(stage.pool.urls[:STABLE]), "ALLOT_TOKEN": stage.pool.client.token}
     env["PATH"] = f"{stage.build.allot.parent}:{os.environ['PATH']}"
     with (stage.folder / "example.log").open("wb") as log:

@@ -39,6 +39,21 @@ class FilesTest(PoolTestCase):
             self.assertLess(time.monotonic(), deadline)
             time.sleep(0.05)
 
+    def test_a_local_image_travels_through_the_store(self) -> None:
+        make = """tar chPf layer.tar /bin/sh $(ldd /bin/sh | grep -o '/[^ ]*')
+        umoci init --layout oci; umoci new --image oci:x; umoci raw add-layer --image oci:x layer.tar
+        """
+        subprocess.run(["sh", "-ec", make], cwd=self.here, check=True)
+        image = self.files.send_image(self.here / "oci")
+        sent = self.files.send_as({f"in{number}": b"" for number in range(6)})
+        script = "echo /bin/* in5* /host/passwd* >out"
+        mounts = ["/etc/passwd:/host/passwd:ro"]
+        result = self.shell(script, image=image, mounts=mounts, send=[sent], collect=["out"])
+        self.assertEqual(self.files.read(result.files or "", "out"), b"/bin/sh in5 /host/passwd\n")
+        self.cli("submit --lane batch --image oci:oci:x --array 1-2 --wait -- sh -c", "! cd /opt")
+        with self.assertRaises(AllotError):
+            self.shell("true", "small", image=image)
+
     def test_stages_pass_files_on_and_job_get_fetches_them(self) -> None:
         for item in range(3):
             (self.here / f"ín{item}").write_text(f"{item}\n")

@@ -20,9 +20,7 @@ public sealed interface ImageName {
   /** Equal for two names only if they give the same files. */
   String content();
 
-  /**
-   * @param path starts with a slash
-   */
+  /** Its path starts with a slash. */
   record InRegistry(String host, String path, @Nullable String tag, @Nullable String digest)
       implements ImageName {
     /** It can change, if there is no digest. */

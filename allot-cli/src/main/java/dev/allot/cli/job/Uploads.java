@@ -90,7 +90,7 @@ public final class Uploads {
   }
 
   private static Stream<Sent> layoutIn(TaskRequest task) {
-    return Stream.ofNullable(task.image()).map(image -> new Sent(task.lane(), image));
+    return task.image() == null ? Stream.empty() : Stream.of(new Sent(task.lane(), task.image()));
   }
 
   private void storeLayouts(List<Sent> named) throws IOException {

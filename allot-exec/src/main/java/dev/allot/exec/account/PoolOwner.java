@@ -1,11 +1,11 @@
 package dev.allot.exec.account;
 
-import dev.allot.spec.BindMount;
 import dev.allot.api.Sender;
 import dev.allot.env.Runner;
 import dev.allot.exec.Stamp;
 import dev.allot.exec.isolation.HiddenPaths;
 import dev.allot.exec.linux.FileStatus;
+import dev.allot.spec.BindMount;
 import dev.allot.spec.ProcessSpec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,7 +27,8 @@ record PoolOwner(Path home) {
   private static final int OTHERS_READ = 04;
 
   /**
-   * Whether they sent it, and the lane's identity could not write its folder or run its program. In an image, only its mounts count.
+   * Whether they sent it, and the lane's identity could not write its folder or run its program. In
+   * an image, only its mounts count.
    */
   boolean isNeededBy(Runner.Launch launch, int laneUid) {
     ProcessSpec process = launch.process();
