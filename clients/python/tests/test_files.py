@@ -41,7 +41,8 @@ class FilesTest(PoolTestCase):
 
     def test_a_local_image_travels_through_the_store(self) -> None:
         make = """tar chPf layer.tar /bin/sh $(ldd /bin/sh | grep -o '/[^ ]*')
-        umoci init --layout oci; umoci new --image oci:x; umoci raw add-layer --image oci:x layer.tar
+        umoci init --layout oci; umoci new --image oci:x
+        umoci raw add-layer --image oci:x layer.tar
         """
         subprocess.run(["sh", "-ec", make], cwd=self.here, check=True)
         image = self.files.send_image(self.here / "oci")
