@@ -30,6 +30,9 @@ final class ImageCache implements AutoCloseable {
   /** A job's other tasks get a failure's cause at once, for as long as it took to find, or this. */
   private static final Duration LEAST_FAILURE_LIFE = Duration.ofSeconds(2);
 
+  /** A tool that finds the disk full deletes the layer that it was writing. */
+  private static final long FULL_BELOW_BYTES = 4L << 30;
+
   interface Source {
     /** Throws unless its login may pull the image. */
     void authorize() throws IOException, ImageFailure, InterruptedException;
@@ -120,6 +123,13 @@ final class ImageCache implements AutoCloseable {
         entry.image = image;
       }
       return image;
+    } catch (ImageFailure e) {
+      // A registry can say anything, so its words alone must not put the peer at fault.
+      if (String.valueOf(e.getMessage()).contains("no space left on device")
+          && folder.toFile().getUsableSpace() < FULL_BELOW_BYTES) {
+        throw new IOException("its disk has no room for an image", e);
+      }
+      throw e;
     } finally {
       if (entry.image == null) {
         delete(own);

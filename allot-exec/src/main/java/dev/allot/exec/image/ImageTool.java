@@ -85,6 +85,7 @@ final class ImageTool {
   private static String causeIn(byte[] errors, String ifSilent) {
     String last = new String(errors, UTF_8).strip().lines().reduce(ifSilent, (_, line) -> line);
     String plain = last.replaceFirst("^time=.*? msg=\"(.*)\"$", "$1").replace("\\\"", "\"");
+    plain = plain.replaceFirst("^Error parsing image name \".*?\": ", "");
     return CharMatcher.javaIsoControl().or(CharMatcher.is('⨯')).removeFrom(plain).strip();
   }
 

@@ -245,9 +245,6 @@ public final class CommandRun implements Runner.Run {
       image = lease.await(this::stopWanted);
       return image != null;
     } catch (ImageFailure e) {
-      if (String.valueOf(e.getMessage()).contains(Ascii.toLowerCase(NO_SPACE))) {
-        throw new IOException("its disk has no room for an image", e);
-      }
       throw new CannotRun("its image cannot be used: " + e.getMessage());
     } finally {
       times.fetched();
