@@ -156,7 +156,8 @@ class ImageTest extends RunnerCase {
         mkdir gone gone/out; touch gone/out/.wh.file; tar cf 3.tar -C gone out/.wh.file
         for n in 1 2 3; do umoci raw add-layer --image oci:x $n.tar; done
         """);
-    TestRunner.assertEnded(run("echo ran", "/usr:/out/point"), 0, "ran\n");
+    TestRunner.assertEnded(run("echo ran"), 0, "ran\n");
+    assertThat(run("cat /out/file", "/usr:/out/point").output()).isEmpty();
     assertThat(Folders.list(folder.resolve("open"))).containsExactly(folder.resolve("open/file"));
     onHost("[ \"$(cat open/file; stat -c %a open open/file)\" = 'shown\n777\n666' ]");
   }
