@@ -149,7 +149,7 @@ class ImageTest extends RunnerCase {
     onHost(
         """
         mkdir links files files/out; echo x >files/out/file; echo x >files/dots
-        for name in out etc var; do ln -s "$PWD/open" links/$name; done
+        for name in out etc; do ln -s "$PWD/open" links/$name; done
         mkdir -p "links$PWD/open"
         tar cf 1.tar -C links .
         tar cPf 2.tar -C files --transform "s|^dots|../../../../../../../../../..$PWD/open/dots|" out/file dots

@@ -113,7 +113,7 @@ final class JobOptions {
   private JobSource withFiles(
       JobSource source, TaskRequest template, AllotClient client, PrintWriter err)
       throws IOException {
-    return template.send() == null && jsonLines == null
+    return template.send() == null && template.image() == null && jsonLines == null
         ? source
         : new Uploads(client, err).of(source);
   }
