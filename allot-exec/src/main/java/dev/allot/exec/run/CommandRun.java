@@ -3,7 +3,6 @@ package dev.allot.exec.run;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.Ascii;
 import dev.allot.api.ApiException;
 import dev.allot.api.TaskSignal;
 import dev.allot.env.Runner;
