@@ -135,13 +135,13 @@ final class RoomSearch {
 
   /**
    * A silent peer holds the others up only for a moment, unless their prices are poor. A round is
-   * given up in the end, and soon if most have answered.
+   * given up in the end, and soon if most of a full one have answered. Among a few peers, the slow one may have the only room.
    */
   boolean answered(long patienceMs, Predicate<List<Quote>> poor, long nowMs) {
     long waitedMs = nowMs - askedAtMs;
     return open
         && (unanswered.isEmpty()
-            || waitedMs >= (quotes.size() > unanswered.size() ? 3 : 20) * patienceMs
+            || waitedMs >= (quotes.size() > PEERS_ASKED / 2 ? 3 : 20) * patienceMs
             || (waitedMs >= patienceMs && !quotes.isEmpty() && !poor.test(quotes)));
   }
 
