@@ -135,7 +135,8 @@ final class RoomSearch {
 
   /**
    * A silent peer holds the others up only for a moment, unless their prices are poor. A round is
-   * given up in the end, and soon if most of a full one have answered. Among a few peers, the slow one may have the only room.
+   * given up in the end, and soon if most of a full one have answered. Among a few peers, the slow
+   * one may have the only room.
    */
   boolean answered(long patienceMs, Predicate<List<Quote>> poor, long nowMs) {
     long waitedMs = nowMs - askedAtMs;
