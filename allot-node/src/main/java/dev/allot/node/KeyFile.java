@@ -1,4 +1,5 @@
 package dev.allot.node;
+import java.util.List;
 
 import dev.allot.log.Log;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -17,6 +18,7 @@ final class KeyFile implements AutoCloseable {
   private final ScheduledExecutorService reader =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("key", true));
   private volatile PoolKey key;
+  private volatile List<String> operatorTokens;
   private PoolKey lastRead;
 
   KeyFile(Path file, Log log) throws MisconfiguredException {
@@ -28,11 +30,17 @@ final class KeyFile implements AutoCloseable {
       throw new MisconfiguredException("--key: " + e.getMessage());
     }
     lastRead = key;
+    operatorTokens = key.acceptedOperatorTokens();
   }
 
   /** Any thread may ask. */
   PoolKey key() {
     return key;
+  }
+
+  /** Each request is compared with them. Any thread may ask. */
+  List<String> operatorTokens() {
+    return operatorTokens;
   }
 
   void follow() {
@@ -44,6 +52,7 @@ final class KeyFile implements AutoCloseable {
     try {
       PoolKey read = PoolKey.load(file);
       if (read.equals(lastRead) && !read.equals(key)) {
+        operatorTokens = read.acceptedOperatorTokens();
         key = read;
         log.say(
             "the pool key changed: using %s, and accepting %s"

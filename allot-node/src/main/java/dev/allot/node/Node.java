@@ -177,7 +177,7 @@ public final class Node implements AutoCloseable {
                 snapshot::ownerHint,
                 limit -> leaving.drain(limit, config.grace()),
                 () -> keys.key().ids(),
-                () -> keys.key().acceptedOperatorTokens(),
+                keys::operatorTokens,
                 new FileRoutes(files),
                 new ImageTags(config.images().registries())));
     routes.addAll(Page.routes());
@@ -185,7 +185,7 @@ public final class Node implements AutoCloseable {
     var tokens =
         new Tokens(
             pool,
-            () -> keys.key().acceptedOperatorTokens(),
+            keys::operatorTokens,
             snapshot::adminTokenHash,
             snapshot::isTeamToken);
     HttpServer http = own(new HttpServer(routes, tokens, snapshot::slow, metrics, log));

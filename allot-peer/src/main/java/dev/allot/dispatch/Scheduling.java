@@ -85,6 +85,7 @@ final class Scheduling {
             peer.scheduleRound());
     parts =
         new BudgetedParts(
+            peer.context().self(),
             pool,
             deciders,
             mail,

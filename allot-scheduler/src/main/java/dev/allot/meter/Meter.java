@@ -293,6 +293,11 @@ public final class Meter {
     return transit.congested();
   }
 
+  /** Whether its runs end many times in each tick. */
+  public boolean turnsOver() {
+    return transit.turnsOver();
+  }
+
   public boolean windowFull() {
     return transit.windowFull(runningSlots);
   }

@@ -15,6 +15,8 @@ final class Transit {
   /** Distance alone makes the usual transit up to this many times the quickest, a local one. */
   private static final double DISTANCE = 3;
 
+  private static final double MANY_ENDS_A_MS = 0.01;
+
   private static final double HICCUP_MS = 25;
 
   /** The window: claims in transit may be this many, and what ends in {@link #MAX_TRANSIT_MS}. */
@@ -57,6 +59,10 @@ final class Transit {
   /** The part of a claim's life for which its task is at work. */
   double efficiency() {
     return efficiency;
+  }
+
+  boolean turnsOver() {
+    return endedSlots > MANY_ENDS_A_MS * SMOOTHING_MS;
   }
 
   boolean much() {

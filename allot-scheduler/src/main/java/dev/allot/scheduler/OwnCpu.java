@@ -7,7 +7,9 @@ public final class OwnCpu {
   private static final long SPAN_MICROS = 1_000_000;
 
   /** Work comes in bursts, so queues form well before a thread is always busy. */
-  private static final double BUSY_FROM = 0.4;
+  private static final double QUEUES_FROM = 0.4;
+
+  private static final double WORTH_SAVING_FROM = 0.15;
 
   /** Pacing empties the queues, and must not end as soon as it works. */
   private static final long SHORT_FOR_MS = 2_000;
@@ -15,7 +17,7 @@ public final class OwnCpu {
   private final Loop loop;
   private long measuredAtMicros;
   private long usedMicros;
-  private boolean busy;
+  private double busyPart;
   private long shortUntilMs = Long.MIN_VALUE;
 
   public OwnCpu(Loop loop) {
@@ -30,8 +32,12 @@ public final class OwnCpu {
       long beforeMicros = usedMicros;
       usedMicros = loop.busyMicros();
       measuredAtMicros += passedMicros;
-      busy = usedMicros - beforeMicros > BUSY_FROM * passedMicros;
+      busyPart = (double) (usedMicros - beforeMicros) / passedMicros;
     }
+  }
+
+  public boolean worthSaving() {
+    return busyPart > WORTH_SAVING_FROM;
   }
 
   /** Notes that some lane's claims wait long. */
@@ -41,6 +47,6 @@ public final class OwnCpu {
 
   /** Whether claims have lately waited long. On an idle owner, that is the fault of a link. */
   public boolean isShort() {
-    return busy && loop.nowMs() < shortUntilMs;
+    return busyPart > QUEUES_FROM && loop.nowMs() < shortUntilMs;
   }
 }

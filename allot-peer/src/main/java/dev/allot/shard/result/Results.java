@@ -50,6 +50,7 @@ public final class Results {
   private final ChargeTally charges;
   private final Loop loop;
   private final int stamp;
+  private final long firstOwnBlock;
   private final Map<TaskRef, List<Consumer<Task>>> watchers = new HashMap<>();
   private final Map<Integer, List<Task>> open = new LinkedHashMap<>();
   private final NavigableMap<Long, ResultBlock> recent = new TreeMap<>();
@@ -68,6 +69,7 @@ public final class Results {
     this.state = state;
     this.batch = batch;
     committedUpTo = state.nextBlock;
+    firstOwnBlock = state.nextBlock;
   }
 
   /** The action is told of each result, once its queue has counted it. */
@@ -240,6 +242,12 @@ public final class Results {
     if (waiting != null && waiting.remove(watcher) && waiting.isEmpty()) {
       watchers.remove(task);
     }
+  }
+
+  int stampOf(long block) {
+    return block >= firstOwnBlock
+        ? stamp
+        : Codec.PLAIN.decode(batch.require(RowKeys.results(block)), ResultBlock.class).mark().stamp();
   }
 
   /** Whether this committed block is one of the last few, which are in memory. */

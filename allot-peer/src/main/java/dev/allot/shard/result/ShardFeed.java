@@ -108,8 +108,7 @@ public final class ShardFeed {
       return state.lastExpired.stamp();
     }
     if (block - 1 != knownBlock) {
-      byte[] row = batch.require(RowKeys.results(block - 1));
-      knownStamp = Codec.PLAIN.decode(row, ResultBlock.class).mark().stamp();
+      knownStamp = results.stampOf(block - 1);
       knownBlock = block - 1;
     }
     return knownStamp;

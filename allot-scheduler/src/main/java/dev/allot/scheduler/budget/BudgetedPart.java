@@ -40,6 +40,7 @@ public final class BudgetedPart {
   private static final long BUDGET_LAPSES_MS = 2_500;
 
   private static final long REPORT_EVERY_MS = 1_000;
+  private static final long THRIFTY_REPORT_MS = 150;
 
   /** A grant waits this long for permits from the lane's other shards. */
   private static final long PERMITS_AWAITED_MS = 500;
@@ -165,6 +166,10 @@ public final class BudgetedPart {
     return !pending.isEmpty();
   }
 
+  boolean turnsOver() {
+    return meter.turnsOver();
+  }
+
   /** Whether it would take a free slot without asking. */
   boolean hungry() {
     return !lines.isEmpty() && mayStartWithin(budget().slots());
@@ -252,6 +257,14 @@ public final class BudgetedPart {
   /** Reports at once, unless its budget leaves the decider nothing to do about the news. */
   void reportIfNeeded() {
     PartOrder.Budget now = budget();
+    // Its counts change in every round, and its next task's end will soon bring another.
+    if (!mustReport
+        && owner.thrifty()
+        && meter.turnsOver()
+        && now.slots() > 0
+        && loop.nowMs() - toldAtMs < THRIFTY_REPORT_MS) {
+      return;
+    }
     boolean withinBudget =
         now.slots() > 0
             && lines.stream().allMatch(this::covered)

@@ -31,6 +31,7 @@ public final class BudgetedParts {
   final DeciderMail mail;
   final OwnCpu cpu;
   private final Deciders deciders;
+  private final KeptOffers kept;
   private final BiConsumer<Integer, Runnable> guard;
   private final Map<Key, BudgetedPart> parts = new LinkedHashMap<>();
   private final Set<BudgetedPart> hungry = new LinkedHashSet<>();
@@ -45,6 +46,7 @@ public final class BudgetedParts {
 
   /** {@code guard} runs work on a shard, and keeps an error there from stopping the others. */
   public BudgetedParts(
+      PeerId self,
       PoolPicture pool,
       Deciders deciders,
       DeciderMail mail,
@@ -56,6 +58,7 @@ public final class BudgetedParts {
     this.loop = loop;
     this.guard = guard;
     cpu = new OwnCpu(loop);
+    kept = new KeptOffers(self);
   }
 
   /** {@code permits} gives the slots that the lane's limits let it start here, for such tasks. */
@@ -135,10 +138,17 @@ public final class BudgetedParts {
     offers = new ArrayList<>();
     List<Offered> left = new ArrayList<>();
     for (Offered each : offered) {
+      if (keeps(each)) {
+        kept.add(each.offer, loop.nowMs());
+        continue;
+      }
       Offer rest = takeWithinBudgets(each);
       if (rest.slots() > 0) {
         left.add(new Offered(rest, each.shard));
       }
+    }
+    if (!kept.isEmpty()) {
+      useKeptOffers();
     }
     forEachChanged(
         part -> {
@@ -148,6 +158,45 @@ public final class BudgetedParts {
         });
     changed.clear();
     left.forEach(each -> deciders.offered(each.offer, each.shard));
+  }
+
+  /** Whether this owner's messages are dearer than the pool's slots. */
+  boolean thrifty() {
+    return cpu.worthSaving() && pool.hasSlotsToSpare();
+  }
+
+  private boolean keeps(Offered offered) {
+    Offer.Terms terms = offered.offer.terms();
+    if (!thrifty() || !offered.offer.free() || terms.keptSlots() > 0 || terms.waiter() != null) {
+      return false;
+    }
+    BudgetedPart freer = parts.get(new Key(offered.shard, terms.freedBy()));
+    return freer == null ? !kept.isEmpty() && parts.values().stream().anyMatch(BudgetedPart::turnsOver) : freer.turnsOver();
+  }
+
+  private void useKeptOffers() {
+    List<KeptOffers.Room> rooms = hungry.isEmpty() ? List.of() : kept.rooms();
+    for (BudgetedPart part : hungry) {
+      feed(part, rooms, true);
+      feed(part, rooms, false);
+    }
+    Consumer<Offer> decline =
+        offer ->
+            mail.tell(offer.worker(), new WorkerMessage.Declined(offer.serial(), offer.slots(), true));
+    if (thrifty()) {
+      kept.removeOld(loop.nowMs(), decline);
+    } else {
+      kept.removeAll(decline);
+    }
+  }
+
+  private void feed(BudgetedPart part, List<KeptOffers.Room> rooms, boolean onlyIdle) {
+    for (int i = 0; i < rooms.size() && part.hungry(); i++) {
+      Member worker = pool.peer(rooms.get(i).worker);
+      if (worker != null) {
+        rooms.get(i).give(onlyIdle, offer -> take(part, offer, worker));
+      }
+    }
   }
 
   long nextSerial() {

@@ -36,6 +36,8 @@ public final class PoolPicture implements LaneReadings {
   /** In this time every owner has heard that a lane waits. */
   public static final long NEWS_MS = 600;
 
+  private static final double NEARLY_FULL = 0.9;
+
   private static final double FAR_AHEAD_MS = 2_500;
 
   private final Map<Long, SureShares> sureBySlots = new HashMap<>();
@@ -60,6 +62,7 @@ public final class PoolPicture implements LaneReadings {
   private double driftMs;
   private double commonLagMs;
   private double stretch = 1;
+  private boolean slotsToSpare;
   private boolean anyFarAhead;
   private boolean anyOverserved;
   private boolean anyOverDue;
@@ -112,6 +115,9 @@ public final class PoolPicture implements LaneReadings {
     double closedInUse = Math.clamp(inUse - slots, 0, (double) ring.closedSlots());
     duesWithClosed =
         closedInUse > 0 ? scarcity.divide(tree, demand, slots + closedInUse).shares : dues.shares;
+    slotsToSpare =
+        inUse < NEARLY_FULL * slots
+            && heard.stream().flatMap(report -> report.bids().stream()).allMatch(this::refillsItself);
     starts = StartDivision.of(tree, lanes, slots);
     entitlements = new double[lanes.length];
     Arrays.fill(entitlements, Double.NaN);
@@ -143,6 +149,13 @@ public final class PoolPicture implements LaneReadings {
       }
     }
     return Math.max(0, all - limit);
+  }
+
+  /** Workers offer such tasks' shards more slots than the tasks free, many times a second. */
+  private boolean refillsItself(Bid bid) {
+    return bid.usualMs() > 0
+        && bid.usualMs() < NEWS_MS
+        && Budgets.cover(bid.shape(), ring.fit(bid.shape()), settings(bid.lane()));
   }
 
   private boolean overDue(LaneReport report) {
@@ -270,6 +283,11 @@ public final class PoolPicture implements LaneReadings {
   /** Whether a lane that does not lack CPU is clearly over its due. */
   public boolean anyOverDue() {
     return anyOverDue;
+  }
+
+  /** Whether many slots are idle, and no lane depends on offers that others pass on. */
+  public boolean hasSlotsToSpare() {
+    return slotsToSpare;
   }
 
   /** Whether the lanes ask for all the slots. */

@@ -1,0 +1,63 @@
+package dev.allot.sim;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.dispatch.DispatchMessage;
+import dev.allot.env.Address;
+import dev.allot.env.Envelope;
+import dev.allot.task.OwnerMessage;
+import dev.allot.task.WorkerMessage;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
+import dev.allot.workload.format.WorkloadFile;
+import dev.allot.workload.report.Report;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FanOutTest {
+  @Test
+  void busyOwnersPlaceBriefTasksWithFewMessages() {
+    String lanes = IntStream.range(0, 8).mapToObj("\"l%d\": 1"::formatted).collect(joining(","));
+    String streams =
+        IntStream.range(0, 8)
+            .mapToObj(
+                """
+                {"lane": "l%d", "arrival": {"outstanding": 60}, "duration_ms": {"fixed": 50}}
+                """
+                    ::formatted)
+            .collect(joining(","));
+    Simulation simulation =
+        new Simulation(
+            WorkloadFile.parse(
+                """
+                {"seed": 1, "run_s": 10, "warmup_s": 3,
+                 "pool": [{"peers": 12, "slots": 50, "cpu_ms_per_task": 1}],
+                 "lanes": {%s}, "streams": [%s]}
+                """
+                    .formatted(lanes, streams)));
+    Counts counts = new Counts();
+    simulation.world().watch(counts);
+
+    Report report = simulation.run(_ -> {});
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.tasksPerS()).isGreaterThan(5_000);
+    assertThat(counts.messages / (10 * report.tasksPerS()))
+        .as("messages that place a task")
+        .isLessThan(1.5);
+  }
+
+  private static final class Counts implements Observer {
+    double messages;
+
+    @Override
+    public void sent(Machine from, Address to, Envelope envelope) {
+      if (envelope.body() instanceof WorkerMessage
+          || envelope.body() instanceof OwnerMessage
+          || envelope.body() instanceof DispatchMessage.Letters) {
+        messages++;
+      }
+    }
+  }
+}
