@@ -85,7 +85,6 @@ final class Scheduling {
             peer.scheduleRound());
     parts =
         new BudgetedParts(
-            peer.context().self(),
             pool,
             deciders,
             mail,

@@ -36,8 +36,9 @@ public final class OwnCpu {
     }
   }
 
-  public boolean worthSaving() {
-    return busyPart > WORTH_SAVING_FROM;
+  /** Saving leaves slots idle for a moment. If lanes ask for them all, that needs more cause. */
+  public boolean worthSaving(boolean poolFull) {
+    return busyPart > (poolFull ? QUEUES_FROM : WORTH_SAVING_FROM);
   }
 
   /** Notes that some lane's claims wait long. */

@@ -31,7 +31,7 @@ public final class BudgetedParts {
   final DeciderMail mail;
   final OwnCpu cpu;
   private final Deciders deciders;
-  private final KeptOffers kept;
+  private final KeptOffers kept = new KeptOffers();
   private final BiConsumer<Integer, Runnable> guard;
   private final Map<Key, BudgetedPart> parts = new LinkedHashMap<>();
   private final Set<BudgetedPart> hungry = new LinkedHashSet<>();
@@ -46,7 +46,6 @@ public final class BudgetedParts {
 
   /** {@code guard} runs work on a shard, and keeps an error there from stopping the others. */
   public BudgetedParts(
-      PeerId self,
       PoolPicture pool,
       Deciders deciders,
       DeciderMail mail,
@@ -58,7 +57,6 @@ public final class BudgetedParts {
     this.loop = loop;
     this.guard = guard;
     cpu = new OwnCpu(loop);
-    kept = new KeptOffers(self);
   }
 
   /** {@code permits} gives the slots that the lane's limits let it start here, for such tasks. */
@@ -162,7 +160,7 @@ public final class BudgetedParts {
 
   /** Whether this owner's messages are dearer than the pool's slots. */
   boolean thrifty() {
-    return cpu.worthSaving() && pool.hasSlotsToSpare();
+    return cpu.worthSaving(pool.full()) && pool.hasSlotsToSpare();
   }
 
   private boolean keeps(Offered offered) {

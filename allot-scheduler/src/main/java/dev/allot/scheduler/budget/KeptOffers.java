@@ -14,14 +14,13 @@ import java.util.function.UnaryOperator;
 
 /**
  * The offers that a busy owner keeps for its next tasks, while the pool has slots to spare. It uses
- * its own peer's first, and then those of the workers that offer most. Workers offer slots to the
+ * first those of the workers that offer most. Workers offer slots to the
  * owners whose tasks they run, so its tasks gather on a few, and travel in large batches.
  */
 final class KeptOffers {
   /** An offer is kept for between half of this and all of it. */
   private static final long KEPT_MS = 300;
 
-  private final PeerId self;
   private final Map<PeerId, Room> rooms = new LinkedHashMap<>();
   private long sweptAtMs;
 
@@ -58,10 +57,6 @@ final class KeptOffers {
     }
   }
 
-  KeptOffers(PeerId self) {
-    this.self = self;
-  }
-
   boolean isEmpty() {
     return rooms.isEmpty();
   }
@@ -78,7 +73,7 @@ final class KeptOffers {
     rooms.values().removeIf(room -> room.slots == 0);
     List<Room> ranked = new ArrayList<>(rooms.values());
     ranked.sort(
-        Comparator.comparingInt(room -> room.worker.equals(self) ? Integer.MIN_VALUE : -room.slots));
+        Comparator.comparingInt(room -> -room.slots));
     return ranked;
   }
 
