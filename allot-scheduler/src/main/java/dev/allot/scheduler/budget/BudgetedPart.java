@@ -471,7 +471,8 @@ public final class BudgetedPart {
   }
 
   private boolean congested() {
-    return meter.muchInTransit()
+    // A lane that is held back has few claims in transit, which must not release it.
+    return (meter.muchInTransit() || (budget != null && Float.isFinite(budget.pacedSlots())))
         && owner.cpu.isShort()
         && !(meter.claimedSlots() < TRICKLE_SLOTS && budget().standing().modest());
   }

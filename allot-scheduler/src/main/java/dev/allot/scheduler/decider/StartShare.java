@@ -11,8 +11,11 @@ final class StartShare {
   /** A lane gives its lead back in about this time. */
   private static final double LEVELLED_MS = 2_000;
 
-  /** A lead or a lag is bounded at this much of the lane's part. */
-  private static final double BOUND_MS = 3_000;
+  /** A lag is bounded at this much of the lane's part. */
+  private static final double MOST_BEHIND_MS = 3_000;
+
+  /** A light lane gains that much in the few seconds for which its owner may have no queue. */
+  private static final double MOST_AHEAD_MS = 15_000;
 
   /** Its other shards may keep it ahead, and the congested ones must not stand still for that. */
   private static final double LEAST_PACE = 0.05;
@@ -48,8 +51,7 @@ final class StartShare {
     // After a stall of the whole pool, the pace must not hold the lanes to what they had in it.
     usualPartPerMs += (partPerMs - usualPartPerMs) * Math.min(1, elapsedMs / LEVELLED_MS);
     double pace = partPerMs > 0 ? Math.max(partPerMs, usualPartPerMs) : 0;
-    double bound = pace * BOUND_MS;
-    lead = Math.clamp(lead + (hadPerMs - partPerMs) * elapsedMs, -bound, bound);
+    lead = Math.clamp(lead + (hadPerMs - partPerMs) * elapsedMs, -pace * MOST_BEHIND_MS, pace * MOST_AHEAD_MS);
     mostSlots =
         lead > 0
             ? Math.max(LEAST_PACE * pace, pace - lead / LEVELLED_MS) * taskMs
