@@ -163,9 +163,10 @@ public final class BudgetedParts {
     return cpu.worthSaving(pool.full()) && pool.hasSlotsToSpare();
   }
 
+  /** A worker that has no more idle slots than it offers could offer other shards nothing. */
   private boolean keeps(Offered offered) {
     Offer.Terms terms = offered.offer.terms();
-    if (!thrifty() || !offered.offer.free() || terms.keptSlots() > 0 || terms.waiter() != null) {
+    if (!thrifty() || !offered.offer.free() || terms.keptSlots() > 0 || terms.waiter() != null || terms.occupancy().idleSlots() < offered.offer.slots()) {
       return false;
     }
     BudgetedPart freer = parts.get(new Key(offered.shard, terms.freedBy()));
