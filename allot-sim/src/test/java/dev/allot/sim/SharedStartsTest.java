@@ -43,6 +43,14 @@ class SharedStartsTest {
     assertThat(report.lanes())
         .hasSameSizeAs(WEIGHTS)
         .allMatch(LaneShare::limitedByCpu)
-        .allSatisfy(lane -> assertThat(lane.error()).as(lane.lane()).isBetween(-0.05, 0.05));
+        .allSatisfy(lane -> assertThat(errorByWeight(lane)).as(lane.lane()).isBetween(-0.05, 0.05));
+  }
+
+  /**
+   * The judge lowers a lane's due while its backlog is on the way in, and raises the others'. Here
+   * every lane always has more to send, so it is due its weight, which is also its slots.
+   */
+  private static double errorByWeight(LaneShare lane) {
+    return (1 + lane.error()) * lane.dueSlots() / Integer.parseInt(lane.lane().substring(1)) - 1;
   }
 }
