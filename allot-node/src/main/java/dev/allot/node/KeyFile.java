@@ -1,10 +1,10 @@
 package dev.allot.node;
-import java.util.List;
 
 import dev.allot.log.Log;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;

@@ -183,11 +183,7 @@ public final class Node implements AutoCloseable {
     routes.addAll(Page.routes());
 
     var tokens =
-        new Tokens(
-            pool,
-            keys::operatorTokens,
-            snapshot::adminTokenHash,
-            snapshot::isTeamToken);
+        new Tokens(pool, keys::operatorTokens, snapshot::adminTokenHash, snapshot::isTeamToken);
     HttpServer http = own(new HttpServer(routes, tokens, snapshot::slow, metrics, log));
     var tls =
         endpoint.secure()

@@ -247,7 +247,10 @@ public final class Results {
   int stampOf(long block) {
     return block >= firstOwnBlock
         ? stamp
-        : Codec.PLAIN.decode(batch.require(RowKeys.results(block)), ResultBlock.class).mark().stamp();
+        : Codec.PLAIN
+            .decode(batch.require(RowKeys.results(block)), ResultBlock.class)
+            .mark()
+            .stamp();
   }
 
   /** Whether this committed block is one of the last few, which are in memory. */

@@ -1,11 +1,9 @@
 package dev.allot.shard.result;
 
-import dev.allot.codec.Codec;
 import dev.allot.lane.Lane;
 import dev.allot.shard.ShardState;
 import dev.allot.shard.job.JobRows;
 import dev.allot.shard.result.FeedPart.Status;
-import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import java.util.ArrayList;
 import java.util.Iterator;

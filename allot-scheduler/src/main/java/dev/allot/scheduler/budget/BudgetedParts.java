@@ -166,11 +166,17 @@ public final class BudgetedParts {
   /** A worker that has no more idle slots than it offers could offer other shards nothing. */
   private boolean keeps(Offered offered) {
     Offer.Terms terms = offered.offer.terms();
-    if (!thrifty() || !offered.offer.free() || terms.keptSlots() > 0 || terms.waiter() != null || terms.occupancy().idleSlots() < offered.offer.slots()) {
+    if (!thrifty()
+        || !offered.offer.free()
+        || terms.keptSlots() > 0
+        || terms.waiter() != null
+        || terms.occupancy().idleSlots() < offered.offer.slots()) {
       return false;
     }
     BudgetedPart freer = parts.get(new Key(offered.shard, terms.freedBy()));
-    return freer == null ? !kept.isEmpty() && parts.values().stream().anyMatch(BudgetedPart::turnsOver) : freer.turnsOver();
+    return freer == null
+        ? !kept.isEmpty() && parts.values().stream().anyMatch(BudgetedPart::turnsOver)
+        : freer.turnsOver();
   }
 
   private void useKeptOffers() {
@@ -181,7 +187,8 @@ public final class BudgetedParts {
     }
     Consumer<Offer> decline =
         offer ->
-            mail.tell(offer.worker(), new WorkerMessage.Declined(offer.serial(), offer.slots(), true));
+            mail.tell(
+                offer.worker(), new WorkerMessage.Declined(offer.serial(), offer.slots(), true));
     if (thrifty()) {
       kept.removeOld(loop.nowMs(), decline);
     } else {

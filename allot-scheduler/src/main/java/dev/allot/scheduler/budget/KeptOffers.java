@@ -14,8 +14,8 @@ import java.util.function.UnaryOperator;
 
 /**
  * The offers that a busy owner keeps for its next tasks, while the pool has slots to spare. It uses
- * first those of the workers that offer most. Workers offer slots to the
- * owners whose tasks they run, so its tasks gather on a few, and travel in large batches.
+ * first those of the workers that offer most. Workers offer slots to the owners whose tasks they
+ * run, so its tasks gather on a few, and travel in large batches.
  */
 final class KeptOffers {
   /** An offer is kept for between half of this and all of it. */
@@ -72,8 +72,7 @@ final class KeptOffers {
   List<Room> rooms() {
     rooms.values().removeIf(room -> room.slots == 0);
     List<Room> ranked = new ArrayList<>(rooms.values());
-    ranked.sort(
-        Comparator.comparingInt(room -> -room.slots));
+    ranked.sort(Comparator.comparingInt(room -> -room.slots));
     return ranked;
   }
 

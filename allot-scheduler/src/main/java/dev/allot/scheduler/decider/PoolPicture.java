@@ -117,7 +117,9 @@ public final class PoolPicture implements LaneReadings {
         closedInUse > 0 ? scarcity.divide(tree, demand, slots + closedInUse).shares : dues.shares;
     slotsToSpare =
         inUse < NEARLY_FULL * slots
-            && heard.stream().flatMap(report -> report.bids().stream()).allMatch(this::refillsItself);
+            && heard.stream()
+                .flatMap(report -> report.bids().stream())
+                .allMatch(this::refillsItself);
     starts = StartDivision.of(tree, lanes, slots);
     entitlements = new double[lanes.length];
     Arrays.fill(entitlements, Double.NaN);

@@ -51,7 +51,11 @@ final class StartShare {
     // After a stall of the whole pool, the pace must not hold the lanes to what they had in it.
     usualPartPerMs += (partPerMs - usualPartPerMs) * Math.min(1, elapsedMs / LEVELLED_MS);
     double pace = partPerMs > 0 ? Math.max(partPerMs, usualPartPerMs) : 0;
-    lead = Math.clamp(lead + (hadPerMs - partPerMs) * elapsedMs, -pace * MOST_BEHIND_MS, pace * MOST_AHEAD_MS);
+    lead =
+        Math.clamp(
+            lead + (hadPerMs - partPerMs) * elapsedMs,
+            -pace * MOST_BEHIND_MS,
+            pace * MOST_AHEAD_MS);
     mostSlots =
         lead > 0
             ? Math.max(LEAST_PACE * pace, pace - lead / LEVELLED_MS) * taskMs
