@@ -35,6 +35,8 @@ Three new peers shared three cores, while other programs kept the machine at a l
 
 So an image adds 5.8 to 7.8 ms to the median start, and 7 to 13 ms to the 90th percentile. **A flood of `/bin/true` runs at half the rate or less:** 226 and 231 a second, against 430 and 585. The first task took 10 s, for copying and unpacking.
 
+We guessed that such cells were not being reused, but they were. In a profile of that flood, the largest call was `pivot_root`, which visits every thread of the host, at 6% of the cores. Making the task's `/tmp` on disk took 5%, and unsharing, mounting and unmounting about 2% each. A cell that kept the finished root for the next task with the same mounts would save most of that.
+
 ## Pulling
 
 skopeo speaks to registries, and umoci unpacks layers. Together they cover token services, mirrors, signatures, Docker's manifests, whiteouts and links that try to leave the root, none of which is particular to allot. They run with one capability at most, and with no `HOME`, lest skopeo find the operator's own logins. The price is that skopeo tells an outage from a refusal only in words.
@@ -55,4 +57,4 @@ The image's name stands in for `near`, so its tasks start from one point of the 
 
 ## Checks
 
-`images` passed on five peers with Debian's registry and a password. `map-reduce-in-an-image` gave every total right, with three workers destroyed and four tasks run again. Each was run once. ARM64, GPUs, a registry with TLS or a token service, and an image of several architectures were not tried.
+`images` passed on five peers with Debian's registry and a password. `map-reduce-in-an-image` gave every total right, with three workers destroyed and four tasks run again. The first was run twice, and the second once. An ordinary user's pool and the `Executor` were tried by hand. Slowing, ARM64, GPUs, a registry with TLS or a token service, and an image of several architectures were not tried.
