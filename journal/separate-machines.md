@@ -64,3 +64,26 @@ Making one simulated peer's starts costly did not show it. Stalling the peer for
 ## 4,000 workers
 
 The second question was still open, so it ran again with 32 workers on each of 125 machines of four cores. The workers had only the quick compiler, which cuts a start from 8 s of CPU to 2.
+
+It ran once, on the build with the mend for trickles. All 4,000 joined within 90 s, with no suspicion. Twelve lanes kept 96,000 commands of 50 ms to 10 minutes waiting for 32,000 slots. Each of 362,990 tasks got one right result.
+
+| A stable peer, on average | Cores | Of that, its protocol thread | Sockets, at most | Memory, at most |
+| --- | --- | --- | --- | --- |
+| Idle | 0.15 | 0.14 | 1,740 | 280 MB |
+| While the idle pool fills | 1.24 | 0.49, and up to 0.87 | 3,430 | 660 MB |
+| Full, from 100 s on | 0.6 | 0.34 | 3,260, falling to 1,910 | 610 MB |
+
+| Start wait, ms | Median | Worst lane's p99 | Longest |
+| --- | --- | --- | --- |
+| Healthy, no job | 18 | 91 | 311 |
+| Healthy, in a job | 25 | 121 | 312 |
+| Three jobs of 200 | 41 to 51 | 89 to 141 | 204 |
+| 5% stop, a stable peer among them | 23 to 32 | 740 | 1,066 |
+| A zone stops | 31 to 55 | 1,143 | 1,223 |
+| The first 20 s of the load | 1,160 to 1,750 | 12,500 | 23,500 |
+| The zone comes back | 23 to 33 | 3,000 | 12,600 |
+
+- **The healthy tail has two causes.** About half of the waits over 100 ms were slow launches on a few crowded machines. Most others came in a dozen clumps of 100 to 230 ms. A recording of 22 s on one stable peer caught a full collection of 174 ms, which fits those.
+- **After the first 20 s, every wait over 5 s that we read was a launch on one machine**, which took up to 36 s when its 32 workers all got work at once. Such a worker goes on taking tasks.
+- **Filling an idle pool is a storm.** Six healthy stable peers were passed over in 14 s, and acknowledgements took up to 11 s. The pool was two minutes old, so its code was cold too.
+- Both takeovers took 0.8 s, where 150 machines needed 0.3.

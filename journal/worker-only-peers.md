@@ -46,6 +46,8 @@ The start wait in that minute had a p99 of 3.0 ms, and was at most 4.9 ms. Nothi
 
 **Shares were not shown to hold.** Over that one minute the worst lane was 22% off, or 18% if the killed runs count, and 90 to 93% of the slot-time counted as served, though slots hardly idled. The minute began only 60 s after a cold start, and there was no calm control, so the cause is unknown. `workloads/larkspur-fleet.json` has a full ten minutes, and has not been run.
 
+Later runs of ten minutes found the cause. With a tenth of that pool and load, killing 100 workers left the worst lane 12% short, with 94% of the slot-time served and next to none idle: the rest is the work of killed runs, which falls unevenly on small lanes. When the 100 leave cleanly instead, every lane is within 1.0% of its due, beyond the slots that drain. So is every lane, within 1.2%, when 1,000 of 4,000 join and 1,000 leave. The start wait there has a p99 of 2.0 ms, and is at most 5.6.
+
 The simulator first ran out of 4 GB here. Each change of a task's speed cancels a timer, and its queue kept 9 million of those. It now sweeps them out.
 
 ## On real stable peers
