@@ -87,3 +87,7 @@ It ran once, on the build with the mend for trickles. All 4,000 joined within 90
 - **After the first 20 s, every wait over 5 s that we read was a launch on one machine**, which took up to 36 s when its 32 workers all got work at once. Such a worker goes on taking tasks.
 - **Filling an idle pool is a storm.** Six healthy stable peers were passed over in 14 s, and acknowledgements took up to 11 s. The pool was two minutes old, so its code was cold too.
 - Both takeovers took 0.8 s, where 150 machines needed 0.3.
+
+## Collectors for stable peers
+
+The question: which collector gives a stable peer with 4,000 workers no long pause, and at what cost? Pauses on our crowded machine mean nothing. The same pool runs again, with another collector in each zone, and with the sentinels' patience falling faster.

@@ -93,3 +93,7 @@ A job's pieces already go to their shards without waiting for each other. On sep
 - I first had calls pass over a zone for its whole probation. A zone that had paused for half a second then got no work from an idle pool for 30 s.
 - I expected shared patience to cut the 28 moves under 290 stalls to a few. Four seeds now have 10, 13, 14 and 28. In the two that were read, that is one or two false alarms in the first seconds and none after, as each moves about 14 shards there and back.
 - I expected cold code to matter. On real peers, an heir's first shard took work about 40 ms after the view, so no state is kept warm.
+
+## A peer that has become slow for good
+
+Bounding what one false alarm teaches had a cost, which `NoticeStoriesTest` caught. A peer whose answers all took 400 ms more got no task for 4.5 s, as its measured distance rose by only a quarter with each answer. Three round trips in a row within 15 ms of each other now set the distance at once.

@@ -1,5 +1,8 @@
 package dev.allot.replication;
 
+import dev.allot.api.Lanes;
+import java.util.Map;
+import java.util.SplittableRandom;
 import dev.allot.env.PeerId;
 import dev.allot.view.Ancestry;
 import dev.allot.view.Charter;
@@ -13,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A view with only what replication reads. */
 record FixedView(long epoch, SortedMap<PeerId, Member> byId, ShardTable shards) implements View {
+  private static final Charter CHARTER = Charter.founding(new Lanes(Map.of("a", Lanes.Node.of(1))), "", 1, 1, 5, new SplittableRandom(1));
+
   @Override
   public long pool() {
     return 1;
@@ -40,6 +45,6 @@ record FixedView(long epoch, SortedMap<PeerId, Member> byId, ShardTable shards) 
 
   @Override
   public Charter charter() {
-    throw new UnsupportedOperationException("replication has no use for the charter");
+    return CHARTER;
   }
 }

@@ -10,6 +10,13 @@ final class PolledPeer {
   /** A longer silence that the pool has not acted on is only this link's. */
   private static final long UNKNOWN_AFTER_MS = 5000;
 
+  /** Answers that a stall held up differ by the time between their polls, which is more. */
+  private static final long ALIKE_WITHIN_MS = 15;
+
+  private static final int ALIKE_UNTIL_STEADY = 3;
+
+  private long lastTookMs;
+  private int alike;
   private long polledAtMs = NEVER;
   private long owesSinceMs = NEVER;
   private long roundTripMs;
@@ -26,8 +33,10 @@ final class PolledPeer {
   long answered(long echoMs, long nowMs) {
     long owedMs = owedForMs(nowMs);
     long tookMs = nowMs - echoMs;
-    // It falls at once and rises slowly, so that it measures the distance and not a stall.
-    roundTripMs = answers == 0 ? tookMs : Math.min(tookMs, roundTripMs + roundTripMs / 4 + 5);
+    alike = Math.abs(tookMs - lastTookMs) <= ALIKE_WITHIN_MS ? Math.min(alike + 1, ALIKE_UNTIL_STEADY) : 1;
+    lastTookMs = tookMs;
+    // Unless it is steady it rises slowly, so that it measures the distance and not a stall.
+    roundTripMs = answers == 0 || alike == ALIKE_UNTIL_STEADY ? tookMs : Math.min(tookMs, roundTripMs + roundTripMs / 4 + 5);
     answers = Math.min(answers + 1, ANSWERS_UNTIL_KNOWN);
     owesSinceMs = NEVER;
     return Math.max(owedMs, tookMs);
