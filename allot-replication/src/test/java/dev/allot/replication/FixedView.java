@@ -1,8 +1,6 @@
 package dev.allot.replication;
 
 import dev.allot.api.Lanes;
-import java.util.Map;
-import java.util.SplittableRandom;
 import dev.allot.env.PeerId;
 import dev.allot.view.Ancestry;
 import dev.allot.view.Charter;
@@ -11,12 +9,16 @@ import dev.allot.view.ShardTable;
 import dev.allot.view.View;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** A view with only what replication reads. */
 record FixedView(long epoch, SortedMap<PeerId, Member> byId, ShardTable shards) implements View {
-  private static final Charter CHARTER = Charter.founding(new Lanes(Map.of("a", Lanes.Node.of(1))), "", 1, 1, 5, new SplittableRandom(1));
+  private static final Charter CHARTER =
+      Charter.founding(
+          new Lanes(Map.of("a", Lanes.Node.of(1))), "", 1, 1, 5, new SplittableRandom(1));
 
   @Override
   public long pool() {

@@ -33,10 +33,16 @@ final class PolledPeer {
   long answered(long echoMs, long nowMs) {
     long owedMs = owedForMs(nowMs);
     long tookMs = nowMs - echoMs;
-    alike = Math.abs(tookMs - lastTookMs) <= ALIKE_WITHIN_MS ? Math.min(alike + 1, ALIKE_UNTIL_STEADY) : 1;
+    alike =
+        Math.abs(tookMs - lastTookMs) <= ALIKE_WITHIN_MS
+            ? Math.min(alike + 1, ALIKE_UNTIL_STEADY)
+            : 1;
     lastTookMs = tookMs;
     // Unless it is steady it rises slowly, so that it measures the distance and not a stall.
-    roundTripMs = answers == 0 || alike == ALIKE_UNTIL_STEADY ? tookMs : Math.min(tookMs, roundTripMs + roundTripMs / 4 + 5);
+    roundTripMs =
+        answers == 0 || alike == ALIKE_UNTIL_STEADY
+            ? tookMs
+            : Math.min(tookMs, roundTripMs + roundTripMs / 4 + 5);
     answers = Math.min(answers + 1, ANSWERS_UNTIL_KNOWN);
     owesSinceMs = NEVER;
     return Math.max(owedMs, tookMs);
