@@ -83,6 +83,8 @@ final class PeerRoom {
 
   private int firmSlots;
 
+  private final Set<Tenant> promoted = new LinkedHashSet<>();
+
   /** At least the sum of slots times speed. */
   private double givenSlots;
 
@@ -191,6 +193,9 @@ final class PeerRoom {
     if (obstacle != null) {
       return obstacle;
     }
+    if (Boolean.getBoolean("own") && task.slots() > freeSlots() && filledByItsLane(task)) {
+      return Obstacle.SLOTS;
+    }
     // A decider has weighed the reservation, and whom the task would slow.
     boolean decided = task.urgency().atLeast(Urgency.WEIGHED);
     if (!decided && !task.invited() && (keptFrom(task) || reservedFrom(task))) {
@@ -204,6 +209,9 @@ final class PeerRoom {
     }
     keptFor = task.invited() ? NO_LENDER : keptFor;
     tasks.add(task);
+    if (!task.firm() && !task.hardToPlace()) {
+      promoted.add(task);
+    }
     busySlots += task.slots();
     devices.add(task);
     banker.add(task);
@@ -238,6 +246,7 @@ final class PeerRoom {
       givenSlots -= task.paused() ? 0 : task.slots() * task.speed();
       firmSlots -= firm.remove(task) ? task.slots() : 0;
       misjudged |= latecomers.remove(task) && overran(task);
+      promoted.remove(task);
       banker.remove(task);
       growth.forget(task);
       clearing.ended(task);
@@ -371,6 +380,12 @@ final class PeerRoom {
     return Math.min(task.limitMb(), expectedMb + growthMb);
   }
 
+  /** Late grants can arrive together, when the lanes that they were to slow have left. */
+  private boolean filledByItsLane(Tenant task) {
+    return !task.hardToPlace()
+        && tasks.stream().filter(other -> other.alike(task) && !other.paused()).count() >= slots;
+  }
+
   private boolean stopsOthers(Tenant task) {
     return task.firm() && task.slots() > freeSlots() && task.slots() >= unfirmSlots();
   }
@@ -406,7 +421,7 @@ final class PeerRoom {
 
     double yielded = Math.max(0, freeSlots());
     long usualMs = task.standing().usualMs();
-    boolean fleeting = task.firm() && usualMs > 0 && usualMs < FLEETING_MS;
+    boolean fleeting = task.firm() && usualMs > 0 && usualMs < FLEETING_MS && !Boolean.getBoolean("nofleet");
     for (Tenant other : tasks) {
       if (other.slots() > task.slots() && other.limitMb() + task.limitMb() > memoryMb.getAsLong()) {
         return false;
@@ -549,9 +564,11 @@ final class PeerRoom {
       }
     }
     tasks.forEach(this::regraded);
+    double floors = others.stream().mapToDouble(task -> task.slots() * task.standing().floor()).sum();
     for (Tenant task : firm) {
       if (task.slowable() && !task.paused()) {
-        double given = Math.clamp(room, 0, task.slots());
+        double wanted = Boolean.getBoolean("promo") && promoted.contains(task) ? Math.max(task.givenSlots(), room - floors) : room;
+        double given = Math.clamp(Math.min(room, wanted), 0, task.slots());
         speeds.put(task, given / task.slots());
         room -= given;
       }
