@@ -42,9 +42,6 @@ final class PeerRoom {
   /** Lanes that are about equally far behind would only slow each other. */
   private static final double OUTRANKED = 0.8;
 
-  /** A task this short may take the borrowers' floor, as a search would cost more than it does. */
-  private static final long FLEETING_MS = 1_000;
-
   /** A decider that is turned away asks again within this time. */
   private static final long ASKS_AGAIN_MS = 300;
 
@@ -67,6 +64,7 @@ final class PeerRoom {
   private final MemoryGrowth growth;
   private final MemoryPeaks peaks;
   private final Clearing clearing;
+  private final FleetingLanes fleetingLanes;
   private final Set<Tenant> tasks = new LinkedHashSet<>();
 
   /** Those that came while room was being gathered, and so should be the last to leave. */
@@ -82,8 +80,6 @@ final class PeerRoom {
   private final Set<Tenant> firm = new LinkedHashSet<>();
 
   private int firmSlots;
-
-  private final Set<Tenant> promoted = new LinkedHashSet<>();
 
   /** At least the sum of slots times speed. */
   private double givenSlots;
@@ -111,6 +107,7 @@ final class PeerRoom {
     peaks = new MemoryPeaks(loop);
     growth = new MemoryGrowth(loop, peaks);
     clearing = new Clearing(loop);
+    fleetingLanes = new FleetingLanes(loop);
     starvation = new Starvation(slots);
   }
 
@@ -193,7 +190,7 @@ final class PeerRoom {
     if (obstacle != null) {
       return obstacle;
     }
-    if (Boolean.getBoolean("own") && task.slots() > freeSlots() && filledByItsLane(task)) {
+    if (task.slots() > freeSlots() && filledByItsLane(task)) {
       return Obstacle.SLOTS;
     }
     // A decider has weighed the reservation, and whom the task would slow.
@@ -209,9 +206,6 @@ final class PeerRoom {
     }
     keptFor = task.invited() ? NO_LENDER : keptFor;
     tasks.add(task);
-    if (!task.firm() && !task.hardToPlace()) {
-      promoted.add(task);
-    }
     busySlots += task.slots();
     devices.add(task);
     banker.add(task);
@@ -246,10 +240,10 @@ final class PeerRoom {
       givenSlots -= task.paused() ? 0 : task.slots() * task.speed();
       firmSlots -= firm.remove(task) ? task.slots() : 0;
       misjudged |= latecomers.remove(task) && overran(task);
-      promoted.remove(task);
       banker.remove(task);
       growth.forget(task);
       clearing.ended(task);
+      fleetingLanes.ended(task);
       devices.remove(task);
     }
   }
@@ -380,7 +374,7 @@ final class PeerRoom {
     return Math.min(task.limitMb(), expectedMb + growthMb);
   }
 
-  /** Late grants can arrive together, when the lanes that they were to slow have left. */
+  /** Late grants can arrive together, after the lanes that they were to slow have left. */
   private boolean filledByItsLane(Tenant task) {
     return !task.hardToPlace()
         && tasks.stream().filter(other -> other.alike(task) && !other.paused()).count() >= slots;
@@ -420,8 +414,7 @@ final class PeerRoom {
   private boolean fitsBeside(Tenant task) {
 
     double yielded = Math.max(0, freeSlots());
-    long usualMs = task.standing().usualMs();
-    boolean fleeting = task.firm() && usualMs > 0 && usualMs < FLEETING_MS && !Boolean.getBoolean("nofleet");
+    boolean fleeting = task.firm() && fleetingLanes.include(task, tasks);
     for (Tenant other : tasks) {
       if (other.slots() > task.slots() && other.limitMb() + task.limitMb() > memoryMb.getAsLong()) {
         return false;
@@ -564,11 +557,9 @@ final class PeerRoom {
       }
     }
     tasks.forEach(this::regraded);
-    double floors = others.stream().mapToDouble(task -> task.slots() * task.standing().floor()).sum();
     for (Tenant task : firm) {
       if (task.slowable() && !task.paused()) {
-        double wanted = Boolean.getBoolean("promo") && promoted.contains(task) ? Math.max(task.givenSlots(), room - floors) : room;
-        double given = Math.clamp(Math.min(room, wanted), 0, task.slots());
+        double given = Math.clamp(room, 0, task.slots());
         speeds.put(task, given / task.slots());
         room -= given;
       }

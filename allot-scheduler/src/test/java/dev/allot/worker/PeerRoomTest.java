@@ -67,6 +67,28 @@ class PeerRoomTest {
   }
 
   @Test
+  void lateGrantsDoNotMakeALaneSlowItself() {
+    List<FakeTenant> late =
+        Stream.generate(() -> new FakeTenant(1, 1, 100, borrowing(1), Urgency.INSISTS))
+            .limit(SLOTS + 1)
+            .toList();
+    late.subList(0, SLOTS).forEach(each -> assertThat(room.admit(each)).isNull());
+
+    assertThat(room.admit(late.getLast())).isEqualTo(Obstacle.SLOTS);
+    assertThat(late).allMatch(each -> each.speed == 1);
+  }
+
+  @Test
+  void aLaneWhoseTasksAreAllShortTakesTheFloorUnasked() {
+    fill(10);
+    Stream.generate(() -> lender()).limit(3).forEach(room::admit);
+    FakeTenant last = lender();
+    last.standing = SURE.usually(100);
+
+    assertThat(room.admit(last)).isNull();
+  }
+
+  @Test
   void lendersFillAPeerOnlyIfTheyInsist() {
     fill(10);
     Stream.generate(() -> lender()).limit(3).forEach(room::admit);

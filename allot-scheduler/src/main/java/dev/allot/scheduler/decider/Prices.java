@@ -92,10 +92,6 @@ final class Prices {
     return best != null && stops(best);
   }
 
-  boolean stopsNeedlessly(Member peer, Occupancy occupancy) {
-    return hasChoice() && stops(peer, occupancy);
-  }
-
   /** A wide task may have to fill a peer wherever it goes. */
   private boolean hasChoice() {
     return bid.firm() && !queue.wide();
