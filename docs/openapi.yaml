@@ -1693,7 +1693,7 @@ components:
         disk: {type: string}
         host: {type: string}
         address: {type: string}
-        stage: {type: string, enum: [queued, finishing, ready, granted, away]}
+        stage: {type: string, enum: [queued, finishing, ready, granted, away, failing]}
         restart: {type: boolean, description: Its service manager is to start it again.}
         since_ms: {type: integer, format: int64, description: When it reached that stage.}
         overdue: {type: boolean, description: "It is away, and should have been back."}

@@ -14,7 +14,7 @@ RESTART_CODE = 76
 COMMAND_LIMIT_S = 400
 
 
-def begin_full(stage: Stage, stable: int) -> None:
+def begin_full(stage: Stage, stable: int, orderly: bool = True) -> None:
     """The pool is full of commands that outlast each peer's grace, so SIGTERM would kill them."""
     for number, peer in enumerate(stage.pool.peers):
         peer.slots = 4
@@ -23,7 +23,8 @@ def begin_full(stage: Stage, stable: int) -> None:
     stage.found(stage.pool.peers[:stable])
     stage.pool.heal()
     stage.load.keep_backlog("batch", 5 * len(stage.pool.peers), (500, 8000), commands=True)
-    stage.recorder.mark("orderly")
+    if orderly:
+        stage.recorder.mark("orderly")
     stage.wait(3)
 
 

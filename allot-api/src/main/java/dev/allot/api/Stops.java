@@ -25,10 +25,10 @@ public record Stops(long epoch, String pool, List<Stop> stops, List<String> held
   /**
    * One peer's stop.
    *
-   * @param stage queued, finishing, ready, granted or away
+   * @param stage queued, finishing, ready, granted, away or failing
    * @param restart whether its service manager is to start it again
    * @param sinceMs when it reached that stage
-   * @param overdue it is away, and should have been back
+   * @param overdue it is away or failing, and should have been back and well
    */
   public record Stop(
       String id,

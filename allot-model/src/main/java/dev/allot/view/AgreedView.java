@@ -221,8 +221,7 @@ public final class AgreedView implements View {
 
   /** One that never returns is given up only when no member is left to follow it. */
   private boolean expectedBack(Member peer, Decree decree) {
-    return peer.plannedStop().hasTurn()
-        && peer.stopping()
+    return peer.keepsTurnIfRemoved()
         && !peer.plannedStop().is(PlannedStop.Kind.POOL)
         && !decree.excused().contains(peer.id())
         && (decree.wallMs() - peer.sinceMs() < EXPECTED_BACK_MS

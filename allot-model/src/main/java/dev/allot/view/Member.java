@@ -252,6 +252,11 @@ public record Member(
     return with(state, cordoned, sinceMs, refusedAccounts, false);
   }
 
+  /** It leaves with the pool's leave, or has died just after it came back. */
+  public boolean keepsTurnIfRemoved() {
+    return stopping ? plannedStop.hasTurn() : plannedStop.failing() && state == State.SUSPECT;
+  }
+
   public Member planning(PlannedStop stop) {
     return with(probation, stop);
   }

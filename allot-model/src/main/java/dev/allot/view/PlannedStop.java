@@ -7,12 +7,17 @@ import org.jspecify.annotations.Nullable;
  * outlasts whoever asked for it and whoever granted it.
  *
  * @param epoch the one in which it was made or called off, or else in which the member was admitted
- * @param sinceMs the pool's date when it reached its stage
+ * @param sinceMs the pool's date when it reached its stage, or came back from a stop; else 0
  */
 public record PlannedStop(Stage stage, long epoch, long sinceMs, @Nullable Terms terms) {
-  /** The stages follow in this order. Only a grant can be taken back, to {@link #READY}. */
+  /** A peer that is back must stay up for this long, or the change may be what ended it. */
+  public static final long TRIAL_MS = 60_000;
+
+  /** The stages from {@link #QUEUED} on follow in this order. Only a grant can be taken back, to {@link #READY}. */
   public enum Stage {
     NONE,
+    /** It failed soon after it was back, and counts as out until it has stayed up. */
+    FAILING,
     /** It works as usual until its turn. */
     QUEUED,
     /** It has its turn, and starts no tasks. */
@@ -43,6 +48,23 @@ public record PlannedStop(Stage stage, long epoch, long sinceMs, @Nullable Terms
 
   public static PlannedStop none(long epoch) {
     return new PlannedStop(Stage.NONE, epoch, 0, null);
+  }
+
+  public static PlannedStop back(long epoch, long wallMs) {
+    return new PlannedStop(Stage.NONE, epoch, wallMs, null);
+  }
+
+  /** No operator can give its terms, so any request or cancel replaces it. */
+  public PlannedStop failedIn(long newEpoch) {
+    return new PlannedStop(Stage.FAILING, newEpoch, sinceMs, new Terms(Kind.RESTART, 0, null));
+  }
+
+  public boolean failing() {
+    return stage == Stage.FAILING;
+  }
+
+  public boolean justBackAt(long wallMs) {
+    return stage == Stage.NONE && sinceMs != 0 && wallMs - sinceMs < TRIAL_MS;
   }
 
   public PlannedStop at(Stage next, long wallMs) {

@@ -35,6 +35,7 @@ final class StopFollower {
   private long graceMs;
   private long turnAtMs;
   private long grantedAtMs;
+  private long failedAtMs;
   private boolean stepping;
 
   /** The incarnation that {@link #stop} is of. */
@@ -90,7 +91,7 @@ final class StopFollower {
       owed = null;
     } else if (self.id().equals(abandonedBy) && before.terms() != null) {
       owed = new PlannedStop.Terms(Kind.RESTART, before.terms().percent(), 0L);
-    } else if (rejoined && before.requested() && !before.is(Kind.POOL)) {
+    } else if (rejoined && before.requested() && !before.failing() && !before.is(Kind.POOL)) {
       owed = before.terms();
     }
     holder = self;
@@ -101,6 +102,9 @@ final class StopFollower {
     if (stop.granted() && !before.granted()) {
       grantedAtMs = world.loop().nowMs();
     }
+    if (stop.failing() && (!stop.equals(before) || self.state() == Member.State.SUSPECT)) {
+      failedAtMs = world.loop().nowMs();
+    }
     if (stop.poolStopped() && !before.poolStopped()) {
       world.trace().log("the whole pool has agreed to stop");
       exitAfterLingering();
@@ -109,7 +113,7 @@ final class StopFollower {
   }
 
   private void stepLater() {
-    if (!stepping && (stop.hasTurn() || owed != null)) {
+    if (!stepping && (stop.hasTurn() || stop.failing() || owed != null)) {
       stepping = true;
       world.loop().afterMs(STEP_MS, this::step);
     }
@@ -126,6 +130,9 @@ final class StopFollower {
     if (owed != null) {
       life.membership.propose(
           new StopAmendment.AskLeave(stop.epoch(), List.of(life.context.self()), owed));
+    } else if (stop.failing() && world.loop().nowMs() - failedAtMs >= PlannedStop.TRIAL_MS) {
+      life.membership.propose(
+          new StopAmendment.CancelLeave(stop.epoch(), List.of(life.context.self()), null));
     } else if (stop.stage() == Stage.FINISHING) {
       finish(life, duties.worker);
     } else if (stop.granted() && !stop.is(Kind.POOL)) {

@@ -42,6 +42,7 @@ final class DecreeText {
         && member.state() != Member.State.SUSPECT) {
       return switch (member.plannedStop().stage()) {
         case NONE -> "ends the planned stop of";
+        case FAILING -> "holds the restarts for the failure of";
         case QUEUED -> "queues the stop of";
         case FINISHING -> "gives a turn to stop to";
         case READY -> "holds the stop of";

@@ -30,7 +30,7 @@ final class StopBudget {
   StopBudget(List<Member> members, List<Member> away) {
     for (Member peer : Iterables.concat(members, away)) {
       all.addAll(capacityOf(peer));
-      if (peer.plannedStop().hasTurn()) {
+      if (peer.plannedStop().hasTurn() || peer.plannedStop().failing()) {
         spend(peer);
       }
     }

@@ -129,10 +129,11 @@ public final class StopGrants {
 
   /** Hands out the turns and grants that the draft allows. */
   void advance(boolean afterRestart) {
-    Roster roster = draft.roster();
-    if (roster.all().stream().noneMatch(peer -> peer.plannedStop().requested())) {
+    if (draft.roster().all().stream().noneMatch(peer -> peer.plannedStop().requested())) {
       return;
     }
+    noteFailures();
+    Roster roster = draft.roster();
     followGrants(roster);
     List<Member> ofPool = select(roster, stop -> stop.is(Kind.POOL));
     if (ofPool.isEmpty()) {
@@ -146,10 +147,16 @@ public final class StopGrants {
     }
   }
 
+  private void noteFailures() {
+    draft.roster().all().stream()
+        .filter(peer -> peer.state() == State.SUSPECT && peer.plannedStop().justBackAt(wallMs))
+        .forEach(peer -> draft.change(peer.planning(peer.plannedStop().failedIn(epoch))));
+  }
+
   private List<Member> away(Roster roster) {
     Stream<Member> going =
-        select(base.roster(), PlannedStop::hasTurn).stream()
-            .filter(peer -> peer.stopping() && roster.get(peer.id()) == null);
+        base.members().stream()
+            .filter(peer -> peer.keepsTurnIfRemoved() && roster.get(peer.id()) == null);
     return Stream.concat(going, base.away().stream())
         .filter(peer -> !excused.contains(peer.id()) && !draft.admitsSuccessorOf(peer))
         .toList();

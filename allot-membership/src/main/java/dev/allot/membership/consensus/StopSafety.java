@@ -44,6 +44,7 @@ public final class StopSafety {
     this.wallMs = wallMs;
     stable.stream()
         .filter(peer -> peer.state() == State.UP && !peer.onProbation())
+        .filter(peer -> !peer.plannedStop().failing())
         .filter(peer -> view.shards().room(peer.id()).atLeast(Room.LOW))
         .forEach(peer -> staying.add(peer.id()));
   }
@@ -112,6 +113,9 @@ public final class StopSafety {
   private static String troubleOf(Member peer) {
     if (peer.state() == State.DRAINING) {
       return "is leaving";
+    }
+    if (peer.plannedStop().failing()) {
+      return "failed after its restart, and has yet to stay up for a minute";
     }
     if (peer.state() == State.UP && peer.probation() == Member.Probation.ANSWERING) {
       return "has yet to answer promptly for 30 s";

@@ -212,8 +212,27 @@ public final class ViewDraft {
         && size - replaced.stream().mapToInt(ViewDraft::count).sum() + count(newcomer)
             >= MIN_TRUSTED) {
       replaced.forEach(this::drop);
-      add(warmingUp(newcomer).planning(PlannedStop.none(base.epoch() + 1)));
+      add(warmingUp(newcomer).planning(stopOf(newcomer, replaced)));
     }
+  }
+
+  /** A service manager may start a crashing peer again before anybody suspects it. */
+  private PlannedStop stopOf(Member newcomer, List<Member> replaced) {
+    long epoch = base.epoch() + 1;
+    for (Member life : replaced) {
+      PlannedStop stop = life.plannedStop();
+      if (!afterRestart && (stop.failing() || (stop.justBackAt(wallMs) && othersFollow()))) {
+        return stop.failedIn(epoch);
+      }
+    }
+    return base.away().stream().anyMatch(newcomer::succeeds)
+            || replaced.stream().anyMatch(life -> life.plannedStop().hasTurn())
+        ? PlannedStop.back(epoch, wallMs)
+        : PlannedStop.none(epoch);
+  }
+
+  private boolean othersFollow() {
+    return base.members().stream().anyMatch(member -> member.plannedStop().requested());
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.allot.api.Stops;
 import dev.allot.membership.consensus.StopGrants;
 import dev.allot.membership.consensus.StopSafety;
 import dev.allot.view.Member;
+import dev.allot.view.PlannedStop;
 import dev.allot.view.PlannedStop.Kind;
 import dev.allot.view.PlannedStop.Stage;
 import dev.allot.view.View;
@@ -21,6 +22,9 @@ public record StopList(View view, long wallMs) {
 
   /** Enough for an update and a reboot. */
   private static final long STOP_OVERDUE_MS = Duration.ofMinutes(30).toMillis();
+
+  /** A single failure, and the trial after it, are over sooner. */
+  private static final long FAILING_OVERDUE_MS = 3 * PlannedStop.TRIAL_MS;
 
   private static final long LONG_TASKS_MS = Duration.ofHours(1).toMillis();
   private static final long LONG_HANDOVER_MS = Duration.ofMinutes(10).toMillis();
@@ -45,11 +49,13 @@ public record StopList(View view, long wallMs) {
                         peer,
                         peer.plannedStop().stage().name().toLowerCase(Locale.ROOT),
                         peer.plannedStop().sinceMs(),
-                        false));
+                        keepsFailing(peer)));
     Stream<Stops.Stop> absent =
         away.stream().map(peer -> describe(peer, "away", peer.sinceMs(), overdue(peer)));
+    List<Member> failing = asking.stream().filter(peer -> peer.plannedStop().failing()).toList();
     boolean stuck =
-        !away.isEmpty()
+        !(away.isEmpty() && failing.isEmpty())
+            && failing.stream().allMatch(this::keepsFailing)
             && !poolIsStopping()
             && away.stream().allMatch(this::overdue)
             && asking.stream().filter(peer -> peer.plannedStop().hasTurn()).count()
@@ -82,6 +88,12 @@ public record StopList(View view, long wallMs) {
           "%s stopped with leave, and did not come back. That holds up other restarts. Start each one, or go on without it by `allot stops cancel HOST`."
               .formatted(names(overdue)));
     }
+    List<Member> failing = view.members().stream().filter(this::keepsFailing).toList();
+    if (!failing.isEmpty()) {
+      reasons.add(
+          "%s came back from a stop, and failed again and again. That holds up other restarts. Read each one's log and mend it, or go on by `allot stops cancel HOST`."
+              .formatted(names(failing)));
+    }
     List<Member> busy = longAt(Stage.FINISHING, LONG_TASKS_MS);
     if (!busy.isEmpty()) {
       reasons.add(
@@ -111,6 +123,11 @@ public record StopList(View view, long wallMs) {
         .filter(peer -> peer.plannedStop().stage() == stage)
         .filter(peer -> wallMs - peer.plannedStop().sinceMs() >= leastMs)
         .toList();
+  }
+
+  private boolean keepsFailing(Member peer) {
+    return peer.plannedStop().failing()
+        && wallMs - peer.plannedStop().sinceMs() >= FAILING_OVERDUE_MS;
   }
 
   private boolean overdue(Member away) {
