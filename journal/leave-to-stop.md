@@ -24,7 +24,7 @@ Only this design was built. The others below were rejected by argument.
 
 ## What was deleted
 
-`/readyz` no longer guesses whether the pool can spare a voter. It still waits for shards' copies, which is a fact. The seats that stopped peers keep remain, as SIGTERM still asks for no leave.
+The wait of `/readyz` for a spare voter was deleted as a guess, and [put back](trying-restarts-and-upgrades.md), as tools that replace machines have only that signal. The seats that stopped peers keep remain, as SIGTERM still asks for no leave.
 
 ## Measurements
 

@@ -103,6 +103,9 @@ public interface Membership {
    */
   boolean inTouch();
 
+  /** Whether one more failure would stop the pool, until its suspects have been removed. */
+  boolean strainedBySuspects();
+
   /** Null while it hears most of the voters. Otherwise no view can tell it who has failed. */
   @Nullable Outlook outlookIfCutOff();
 

@@ -9,6 +9,7 @@ import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.membership.Petition.Amend;
 import dev.allot.membership.consensus.LeaveRules;
+import dev.allot.membership.consensus.Quorums;
 import dev.allot.membership.consensus.VoterDisk;
 import dev.allot.membership.detector.Heartbeats;
 import dev.allot.membership.spread.ViewInstaller;
@@ -347,6 +348,11 @@ public final class ViewKeeper implements Membership {
   @Override
   public boolean inTouch() {
     return !self.ended() && parts.standing.inTouch();
+  }
+
+  @Override
+  public boolean strainedBySuspects() {
+    return Quorums.strainedBySuspects(self.view());
   }
 
   @Override

@@ -48,6 +48,9 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
   private final Runnable onEnd;
   private @Nullable Duties duties;
 
+  /** It stays true, or a later failure would take every peer out of a load balancer. */
+  private boolean couldSpareAVoter;
+
   Incarnation(PeerConfig config, Environment world, Consumer<Member> onView, Runnable onEnd) {
     this.onView = onView;
     this.config = config;
@@ -119,6 +122,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
     // Shards that this view takes away are closed before anything acts on it.
     duties.router.viewChanged(view);
     replication.viewChanged(view);
+    couldSpareAVoter |= replication.caughtUp() && !membership.strainedBySuspects();
     duties.viewChanged(view);
     onView.accept(requireNonNull(view.member(context.self())));
   }
@@ -151,12 +155,16 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
 
   /** See {@link Peer#caughtUp}. */
   boolean caughtUp() {
-    return duties() != null && membership.inTouch() && replication.caughtUp();
+    return duties() != null && membership.inTouch() && replication.caughtUp() && couldSpareAVoter;
   }
 
   List<String> waitingFor() {
     List<String> sentences = new ArrayList<>(membership.waitingFor());
     sentences.addAll(replication.waitingFor());
+    if (replication.caughtUp() && !couldSpareAVoter) {
+      sentences.add(
+          "A silent peer still has a vote. Until it is removed, this peer is not ready; take no other down.");
+    }
     if (duties != null && !config.workerOnly()) {
       sentences.addAll(new StopList(duties.router.view(), clock.wallMs()).heldBy());
     }

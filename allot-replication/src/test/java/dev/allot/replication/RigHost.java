@@ -246,6 +246,11 @@ final class RigHost implements Network.Listener, ShardLog.Listener, Membership {
   }
 
   @Override
+  public boolean strainedBySuspects() {
+    return false;
+  }
+
+  @Override
   public void resign() {}
 
   @Override

@@ -33,6 +33,14 @@ public final class Quorums {
     return Math.max(MIN, voters) / 2 + 1;
   }
 
+  /** Whether the seats of suspects are all that keeps the pool from sparing one more voter. */
+  public static boolean strainedBySuspects(AgreedView view) {
+    List<Member> seated =
+        view.voters().subList(0, view.voters().size() - view.stoppedVoters().size());
+    long running = seated.stream().filter(voter -> voter.state() != State.SUSPECT).count();
+    return running > majority((int) running) && running <= majority(seated.size());
+  }
+
   /** How many voters must answer if restarted ones are among them. */
   static int recoveryQuorum(int voters) {
     return Math.max(majority(voters), Math.ceilDiv(3 * voters, 4));

@@ -326,12 +326,13 @@ class ReplacedDiskStoriesTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 4, 5})
   void soCanMachinesBeReplacedByOthersAtNewAddresses(int size) {
-    replaceEveryMachine(size, 6_000);
+    replaceEveryMachine(size, 6_000, size);
+    replaceEveryMachine(size, 6_000, 1);
   }
 
   @Test
   void evenIfEachComesRightAfterAPowerCut() {
-    replaceEveryMachine(3, 2_000);
+    replaceEveryMachine(3, 2_000, 1);
   }
 
   /** It asks at once, while the machine before may still be a voter. */
@@ -348,8 +349,8 @@ class ReplacedDiskStoriesTest {
     }
   }
 
-  /** The first machine loses its power, and the others are stopped as the manual says. */
-  private static void replaceEveryMachine(int size, long gapMs) {
+  /** The first machines lose their power, and the others are stopped as the manual says. */
+  private static void replaceEveryMachine(int size, long gapMs, int powerCuts) {
     Stage stage = new Stage(2, Map.of("a", lane(1)), peers(size, 50));
     List<String> ids = stage.submit(100, sleep("a", 1));
     stage.world.runForMs(5_000);
@@ -357,7 +358,7 @@ class ReplacedDiskStoriesTest {
 
     for (int replaced = 0; replaced < size; replaced++) {
       SimulatedHost old = running.removeFirst();
-      if (replaced > 0) {
+      if (replaced >= powerCuts) {
         stopWithLeave(stage, old, running.getFirst());
       }
       stage.pool.retire(old);
