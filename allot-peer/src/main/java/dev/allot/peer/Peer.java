@@ -92,12 +92,12 @@ public final class Peer implements Network.Listener {
 
   /** Whether it is a member, and in touch with the rest. */
   public boolean ready() {
-    return present.duties() != null && present.membership.inTouch();
+    return present.duties() != null && present.membership.inTouch() && !plannedStop.outlivedPoolStop();
   }
 
   /** Whether it is ready, the shards have their copies, and it is not about to stop. */
   public boolean caughtUp() {
-    return present.caughtUp() && !plannedStop.goingAway();
+    return ready() && present.caughtUp() && !plannedStop.goingAway();
   }
 
   /** Whether clients would be served sooner by another peer. */

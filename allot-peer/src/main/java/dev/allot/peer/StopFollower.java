@@ -38,6 +38,9 @@ final class StopFollower {
   private long failedAtMs;
   private boolean stepping;
 
+  /** It exits in any case then, as the operator has been told so. */
+  private boolean poolStopped;
+
   /** The incarnation that {@link #stop} is of. */
   private @Nullable Member holder;
 
@@ -62,6 +65,11 @@ final class StopFollower {
   /** Whether it will soon be gone, while others serve on. */
   boolean goingAway() {
     return stop.hasTurn() && !stop.is(Kind.POOL);
+  }
+
+  /** A peer that restarted at once has ended the pool's stop, but this one is about to exit. */
+  boolean outlivedPoolStop() {
+    return poolStopped && !stop.poolStopped();
   }
 
   boolean granted() {
@@ -105,7 +113,9 @@ final class StopFollower {
     if (stop.failing() && (!stop.equals(before) || self.state() == Member.State.SUSPECT)) {
       failedAtMs = world.loop().nowMs();
     }
-    if (stop.poolStopped() && !before.poolStopped()) {
+    if (stop.poolStopped() && !poolStopped) {
+      poolStopped = true;
+      requireNonNull(present.get().duties()).worker.drain();
       world.trace().log("the whole pool has agreed to stop");
       exitAfterLingering();
     }

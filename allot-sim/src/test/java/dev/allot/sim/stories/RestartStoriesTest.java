@@ -266,6 +266,31 @@ class RestartStoriesTest {
     assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
   }
 
+  /** Its first view ends the stop, in the seconds for which the others still answer. */
+  @Test
+  void peersThatAgreedToStopStartNothingThoughOneIsBackEarly() {
+    Stage stage = poolOf(4, 0, 0);
+    Peer first = requireNonNull(stage.pool.host(0).peer());
+    List<String> ids = stage.submit(16, once(10_000));
+    plan(stage, Action.STOP, StopRequest.ALL);
+    assertThat(stage.world.runUntil(() -> stageOf(first) == PlannedStop.Stage.GRANTED, 30_000))
+        .isTrue();
+
+    stage.world.runForMs(100);
+    Machine proposer =
+        requireNonNull(stage.world.machineAt(stage.view().voters().getFirst().address()));
+    proposer.crash();
+    stage.pool.start(stage.pool.host(proposer.index()));
+    long backAtMs = stage.world.nowMs();
+    stage.world.runForMs(10_000);
+
+    assertThat(down(stage)).hasSize(3);
+    assertThat(stage.runs(run -> run.fromMs() > backAtMs && !run.machine().running())).isEmpty();
+    down(stage).forEach(stage.pool::start);
+    stage.world.runForMs(60_000);
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
   private static void awaitRestartOf(Stage stage, List<Peer> before) {
     assertThat(
             stage.pool.await(() -> processes(stage).stream().noneMatch(before::contains), 300_000))
