@@ -13,7 +13,10 @@ public record PlannedStop(Stage stage, long epoch, long sinceMs, @Nullable Terms
   /** A peer that is back must stay up for this long, or the change may be what ended it. */
   public static final long TRIAL_MS = 60_000;
 
-  /** The stages from {@link #QUEUED} on follow in this order. Only a grant can be taken back, to {@link #READY}. */
+  /**
+   * The stages from {@link #QUEUED} on follow in this order. Only a grant can be taken back, to
+   * {@link #READY}.
+   */
   public enum Stage {
     NONE,
     /** It failed soon after it was back, and counts as out until it has stayed up. */

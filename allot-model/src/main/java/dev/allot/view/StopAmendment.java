@@ -16,7 +16,8 @@ public sealed interface StopAmendment extends Amendment {
   }
 
   /** These members need not stop after all. Those that are away are no longer waited for. */
-  record CancelLeave(long epoch, List<PeerId> peers, @Nullable AuditStamp stamp) implements StopAmendment {}
+  record CancelLeave(long epoch, List<PeerId> peers, @Nullable AuditStamp stamp)
+      implements StopAmendment {}
 
   /** A member that has its turn waits for its tasks no longer. */
   record ReadyToStop(long epoch, PeerId member) implements StopAmendment {}

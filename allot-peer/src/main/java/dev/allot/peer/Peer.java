@@ -92,7 +92,9 @@ public final class Peer implements Network.Listener {
 
   /** Whether it is a member, and in touch with the rest. */
   public boolean ready() {
-    return present.duties() != null && present.membership.inTouch() && !plannedStop.outlivedPoolStop();
+    return present.duties() != null
+        && present.membership.inTouch()
+        && !plannedStop.outlivedPoolStop();
   }
 
   /** Whether it is ready, the shards have their copies, and it is not about to stop. */

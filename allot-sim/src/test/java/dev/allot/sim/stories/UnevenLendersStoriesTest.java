@@ -50,7 +50,6 @@ class UnevenLendersStoriesTest implements Observer {
         .isEmpty();
   }
 
-
   @Override
   public void runSpeed(Machine machine, PeerId peer, String taskId, int attempt, double speed) {
     Long sinceMs = lowSinceMs.remove(taskId);
