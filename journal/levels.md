@@ -50,7 +50,7 @@ The test finds its records by who calls the decoder, as a list of them would go 
 
 ## Trials
 
-**`upgrade-live` has not yet passed.** It ran twice, with seven peers and their clients on two cores of a machine whose load was about 100 on 32. The black box expects four cores for a scenario. Its limits were not changed.
+Both scenarios [later passed on five cores](trying-restarts-and-upgrades.md), where the failures below are traced. At first `upgrade-live` ran twice, with seven peers and their clients on two cores of a machine whose load was about 100 on 32. The black box expects four cores for a scenario. Its limits were not changed.
 
 | Run | How far it came | What failed |
 | --- | --- | --- |

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Peers stop when the pool grants them leave, so that no task is killed and none is refused. */
 class RestartStoriesTest {
@@ -264,6 +265,22 @@ class RestartStoriesTest {
     assertThat(stops(stage).stops()).isEmpty();
     stage.world.runForMs(30_000);
     assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  @ExpectedToFail("the request leaves the view with a member that never heard of it")
+  void aPeerThatWasCutOffFromTheRequestRestartsToo() {
+    Stage stage = poolOf(5, 0, 0);
+    SimulatedHost cutOff = stage.pool.host(4);
+    Peer before = cutOff.peer();
+    stage.world.network().split(List.of(cutOff.machine()));
+
+    plan(stage, Action.RESTART, naming(List.of(cutOff)));
+    stage.world.runForMs(60_000);
+    stage.world.network().heal();
+    stage.world.runForMs(60_000);
+
+    assertThat(cutOff.peer()).isNotSameAs(before);
   }
 
   /** Its first view ends the stop, in the seconds for which the others still answer. */
