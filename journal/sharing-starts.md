@@ -37,3 +37,11 @@ These were built together, so we do not know what each gains alone.
 - **The pace followed a stall of the whole pool down.** Two real runs, with the machine's load at 50 to 150, had stalls of 2 and 19 s, and lanes 90% off. The stalls were probably the machine's. But in the trace the lanes came out of each at the pace that they had in it, so the pace now falls no faster than a mean over 2 s.
 
 A thread's CPU time also hid an owner that shares its core: with a quarter of a core it never counted as busy. The loop now measures the time for which it has work.
+
+## What is still off
+
+On 32 idle cores, three runs of `short-tasks` were 3.9, 6.9 and 7.7% off over 20 s, and those of 0.6.0 were 2.8, 3.3 and 8.1% off. On 24 peers it was 10 to 22%. No run of ten minutes was made.
+
+The black box's `uneven-cpus` failed on a crowded machine, with three light lanes 26 to 36% over. 0.6.0 was 447% off there, on cores that were more crowded still. We guessed that a lane of one shard gains more than the 3 s that were remembered whenever its owner has no queue, and that holding it to nothing released it. A lead is now remembered up to 15 s, and a paced lane stays congested. Together these took one simulated run with [kept offers](kept-offers.md) from 12.3 to 5.6%. The scenario has not been run again.
+
+With that, half of `short-tasks` on four real peers was 8.8 and 8.5% off over 20 s, and 0.8% off over two minutes. A longer lead is also repaid for longer, which probably spoils the short windows.
