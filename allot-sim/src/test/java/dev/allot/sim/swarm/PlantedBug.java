@@ -64,8 +64,8 @@ enum PlantedBug {
       Promise.CONSERVATION),
   DENY_A_LANE_ON_A_STALE_VIEW(
       "gateway/submit/Submitter",
-      "fresh.then(reply, view -> sendUnlessInvalid(view.charter().lanes()));",
-      "sendUnlessInvalid(lanes);",
+      "fresh.then(reply, this::sendUnlessInvalid);",
+      "sendUnlessInvalid(router.view());",
       Promise.PROGRESS),
   SLOW_AGAINST_ITS_WISH(
       "worker/Execution",
