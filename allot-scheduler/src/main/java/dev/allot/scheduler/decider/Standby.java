@@ -53,8 +53,13 @@ final class Standby {
             || (queue.search.blockedForMs(nowMs) >= HARD_TO_FIND_MS
                 && queue.wide()
                 && queue.shape.holdsDevices()
-                && queue.fit.places().stream()
-                    .allMatch(place -> suits(queue.shape, ring.at(place))));
+                && suitsAll(queue.shape, ring));
+  }
+
+  /** The queue's own fit may still name places in the ring of the view before. */
+  private static boolean suitsAll(Shape shape, Ring ring) {
+    Ring.Fit fit = ring.fit(shape);
+    return fit.peers() > 0 && fit.places().stream().allMatch(place -> suits(shape, ring.at(place)));
   }
 
   /** To keep the peer must waste little more than one task's devices. */
