@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Doubles;
 import dev.allot.api.Job;
 import dev.allot.gateway.forecast.Rivals.Rival;
 import dev.allot.lane.Lane;
@@ -67,17 +68,26 @@ final class Forecast {
         });
     double slotsInUse =
         lanes.values().stream().flatMap(List::stream).mapToDouble(b -> b.slots).sum();
+    // Dues come by gossip, so for a moment after a lane has run out they leave slots over.
+    double slotsDue =
+        lanes.values().stream().flatMap(List::stream).anyMatch(this::takesAnySlot)
+            ? view.members().stream().filter(Member::takesTasks).mapToDouble(Member::slots).sum()
+            : 0;
     for (boolean atWorst : List.of(false, true)) {
       // A lane that is not at its share may be on its way there, or be kept from it.
       for (boolean byDue : List.of(false, true)) {
         Map<Integer, Rival> guessed =
             new LinkedHashMap<>(Maps.asMap(lanes.keySet(), id -> laneAsRival(id, byDue, atWorst)));
         double poolSlots =
-            Math.max(slotsInUse, guessed.values().stream().mapToDouble(Rival::slots).sum());
+            Doubles.max(slotsInUse, byDue ? slotsDue : 0, guessed.values().stream().mapToDouble(Rival::slots).sum());
         guesses.add(
             new Guess(atWorst, guessed, new Rivals(List.copyOf(guessed.values())), poolSlots));
       }
     }
+  }
+
+  private boolean takesAnySlot(Batch batch) {
+    return batch.waiting > 0 && !batch.held && batch.room.mostSlots() >= NEVER_MS && capOf(batch.key.lane()) == Lane.NO_CAP;
   }
 
   /** Null if it cannot be told. */
