@@ -79,7 +79,10 @@ final class Forecast {
         Map<Integer, Rival> guessed =
             new LinkedHashMap<>(Maps.asMap(lanes.keySet(), id -> laneAsRival(id, byDue, atWorst)));
         double poolSlots =
-            Doubles.max(slotsInUse, byDue ? slotsDue : 0, guessed.values().stream().mapToDouble(Rival::slots).sum());
+            Doubles.max(
+                slotsInUse,
+                byDue ? slotsDue : 0,
+                guessed.values().stream().mapToDouble(Rival::slots).sum());
         guesses.add(
             new Guess(atWorst, guessed, new Rivals(List.copyOf(guessed.values())), poolSlots));
       }
@@ -87,7 +90,10 @@ final class Forecast {
   }
 
   private boolean takesAnySlot(Batch batch) {
-    return batch.waiting > 0 && !batch.held && batch.room.mostSlots() >= NEVER_MS && capOf(batch.key.lane()) == Lane.NO_CAP;
+    return batch.waiting > 0
+        && !batch.held
+        && batch.room.mostSlots() >= NEVER_MS
+        && capOf(batch.key.lane()) == Lane.NO_CAP;
   }
 
   /** Null if it cannot be told. */
