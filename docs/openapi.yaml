@@ -576,7 +576,14 @@ paths:
   /v1/waits:
     get:
       operationId: waits
-      summary: Waits from acceptance to the first start in the last 5 to 10 minutes, for each lane and group.
+      summary: Waits from acceptance to the first start, for each lane and group.
+      description: With no parameter, it covers the last 5 to 10 minutes and has no `history`.
+      parameters:
+        - $ref: "#/components/parameters/lane"
+        - name: since
+          in: query
+          description: How far back, up to 7d; 10m if left out. It is widened to whole minutes, or beyond 2h to whole hours.
+          schema: {type: string}
       responses:
         "200":
           description: The waits.
@@ -598,6 +605,21 @@ paths:
                 required: [revision]
                 properties:
                   revision: {type: integer}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/rights:
+    get:
+      operationId: rights
+      summary: What the caller's token may do.
+      responses:
+        "200":
+          description: Its rights.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [may_change]
+                properties:
+                  may_change: {type: boolean, description: "It may submit, change and cancel work in the lanes that it sees."}
         default: {$ref: "#/components/responses/Failure"}
   /v1/tokens:
     get:
@@ -1721,6 +1743,22 @@ components:
       properties:
         lanes: {type: array, items: {$ref: "#/components/schemas/Waits.Lane"}}
         unreachable_shards: {type: array, items: {type: integer}}
+        history: {$ref: "#/components/schemas/Waits.History"}
+    Waits.History:
+      type: object
+      description: The waits of all these lanes together, by when the tasks started. The last step is not over yet.
+      required: [from_ms, step_ms, steps]
+      properties:
+        from_ms: {type: integer}
+        step_ms: {type: integer}
+        steps: {type: array, items: {$ref: "#/components/schemas/Waits.Step"}}
+    Waits.Step:
+      type: object
+      required: [starts]
+      properties:
+        starts: {type: integer}
+        p50_ms: {type: integer, description: "As for a lane, and missing if no task started."}
+        p99_ms: {type: integer}
     Waits.Lane:
       type: object
       required: [lane, starts, p50_ms, p99_ms]

@@ -152,7 +152,7 @@ public final class Gateway {
     auditor = new Auditor(context.loop(), router, rpc, fresh);
     usage = new UsageReader(context.loop(), router, rpc);
     demand = new DemandReader(context.loop(), router, rpc);
-    waits = new WaitsReader(context.loop(), router, rpc);
+    waits = new WaitsReader(context.loop(), router, rpc, fresh);
     editor = new CharterEditor(context, membership, fresh, stamps, router.view());
     auditLog = new AuditReader(context.loop(), rpc, fresh);
     backups = new BackupCalls(context, router, rpc, fresh);
@@ -329,6 +329,10 @@ public final class Gateway {
 
   public RestoreCalls restores() {
     return restores;
+  }
+
+  public void waitsSince(String lane, long sinceMs, Reply<Waits> reply) {
+    waits.readSince(lane, sinceMs, reply);
   }
 
   public void waits(Reply<Waits> reply) {

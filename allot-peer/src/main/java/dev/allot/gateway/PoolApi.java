@@ -127,6 +127,9 @@ public interface PoolApi {
 
   void waits(Reply<Waits> reply);
 
+  /** The waits of a lane and those under it, with their history. */
+  void waitsSince(@Nullable String lane, long sinceMs, Reply<Waits> reply);
+
   /** A page of the audit log. {@code after} is the last page's cursor, for the same filter. */
   void audit(AuditFilter filter, @Nullable String after, Reply<AuditPage> reply);
 

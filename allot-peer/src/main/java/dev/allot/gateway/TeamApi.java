@@ -70,6 +70,10 @@ public final class TeamApi implements PoolApi {
     this.sender = sender;
   }
 
+  public boolean readOnly() {
+    return readOnly;
+  }
+
   @Override
   public void submit(TaskBatch batch, @Nullable Sender caller, Reply<List<Submission>> reply) {
     List<OpenPart> parts = batch.partsOrDefault();
@@ -263,6 +267,13 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
+  public void waitsSince(@Nullable String lane, long sinceMs, Reply<Waits> reply) {
+    if (allowed(lane, "lane", reply)) {
+      pool.waitsSince(requireNonNullElse(lane, subtree), sinceMs, reply);
+    }
+  }
+
+  @Override
   public void waits(Reply<Waits> reply) {
     pool.waits(reply.mapping(this::ownWaits));
   }
@@ -428,7 +439,7 @@ public final class TeamApi implements PoolApi {
   }
 
   private Waits ownWaits(Waits all) {
-    return new Waits(own(all.lanes(), Waits.Lane::lane), all.unreachableShards());
+    return new Waits(own(all.lanes(), Waits.Lane::lane), all.unreachableShards(), all.history());
   }
 
   private LedgerReport ownLedger(LedgerReport all) {

@@ -318,6 +318,11 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
+  public void waitsSince(@Nullable String lane, long sinceMs, Reply<Waits> reply) {
+    serve(reply, (gateway, once) -> gateway.waitsSince(requireNonNullElse(lane, ""), sinceMs, once));
+  }
+
+  @Override
   public void waits(Reply<Waits> reply) {
     serve(reply, Gateway::waits);
   }

@@ -15,6 +15,7 @@ import dev.allot.shard.record.Settlement;
 import dev.allot.shard.result.Bookmark;
 import dev.allot.shard.store.LaneKey;
 import dev.allot.shard.usage.ChargeHistory;
+import dev.allot.shard.usage.WaitGrain;
 import dev.allot.task.TaskRef;
 import dev.allot.view.AuditStamp;
 import java.util.List;
@@ -81,6 +82,9 @@ public sealed interface Request {
 
   /** Answered with {@link Response.Waited}. */
   record RecentWaits() implements Request {}
+
+  /** Answered with {@link Response.WaitedInSteps}. */
+  record PastWaits(WaitGrain grain, long firstStep, int steps) implements Request {}
 
   /** Answered with {@link Response.Demanded}. */
   record ReadDemand() implements Request {}

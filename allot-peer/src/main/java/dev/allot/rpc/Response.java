@@ -28,6 +28,7 @@ import dev.allot.shard.usage.LaneCount;
 import dev.allot.shard.usage.LaneDemand;
 import dev.allot.shard.usage.LaneUsage;
 import dev.allot.shard.usage.LaneWaits;
+import dev.allot.shard.usage.StepWaits;
 import dev.allot.view.AgreedView;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -151,6 +152,8 @@ public sealed interface Response {
   record Demanded(List<LaneDemand> lanes) implements Response {}
 
   record Waited(List<LaneWaits> lanes) implements Response {}
+
+  record WaitedInSteps(List<StepWaits> steps) implements Response {}
 
   /** Leaves out lanes that have no task here. */
   record LanesCounted(int shard, List<LaneCount> lanes) implements Response {}

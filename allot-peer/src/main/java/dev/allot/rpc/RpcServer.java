@@ -285,6 +285,10 @@ public final class RpcServer {
           onceCommitted.accept(
               JobServer.find(jobs, new Request.FindJobs(0, read.names(), List.of())));
       case Request.ReadDemand _ -> reply.accept(new Response.Demanded(shard.metrics().demand()));
+      case Request.PastWaits past ->
+          reply.accept(
+              new Response.WaitedInSteps(
+                  shard.pastWaits(past.grain(), past.firstStep(), past.steps())));
       case Request.RecentWaits _ ->
           reply.accept(new Response.Waited(shard.metrics().recentWaits()));
       case Request.ReadWork(int most) ->

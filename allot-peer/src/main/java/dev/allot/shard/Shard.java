@@ -35,7 +35,10 @@ import dev.allot.shard.store.ShardBatch;
 import dev.allot.shard.usage.ChargeHistory;
 import dev.allot.shard.usage.ChargeTally;
 import dev.allot.shard.usage.LaneUsage;
+import dev.allot.shard.usage.StepWaits;
 import dev.allot.shard.usage.UsageHistory;
+import dev.allot.shard.usage.WaitGrain;
+import dev.allot.shard.usage.WaitHistory;
 import dev.allot.task.Assignment;
 import dev.allot.task.OwnerMessage;
 import dev.allot.view.View;
@@ -73,6 +76,7 @@ public final class Shard {
   private final ChargeTally tally;
   private final ChargeHistory charges;
   private final UsageHistory history;
+  private final WaitHistory waitHistory;
   private final Expiry expiry;
   private final DeadLanes deadLanes;
   private final ShardMetrics metrics;
@@ -117,6 +121,7 @@ public final class Shard {
         new Results(state, batch, tally, loop, context.random().nextInt(1, Integer.MAX_VALUE));
     feed = new ShardFeed(state, batch, rows, results);
     outbox = new WorkerOrders(id, batch, router, onChange, this::takeBack, loop);
+    waitHistory = new WaitHistory(state, batch);
     history = new UsageHistory(state, batch, loop.wallMs());
     claims = new Claims(state, backlog, results, history, outbox, router, onChange, loop);
     Cancellations cancellations =
@@ -347,6 +352,10 @@ public final class Shard {
     return history.usageBetween(wallMs, loop.wallMs());
   }
 
+  public List<StepWaits> pastWaits(WaitGrain grain, long firstStep, int steps) {
+    return waitHistory.read(grain, firstStep, steps, loop.wallMs());
+  }
+
   public void audit(Consumer<ShardAudit> reply) {
     ShardAudit audit = metrics.audit(context.self());
     batch.afterCommit(() -> reply.accept(audit));
@@ -382,6 +391,7 @@ public final class Shard {
     if (roomForChores && state.ageMs - sampledAtAgeMs >= UsageHistory.USAGE_SAMPLE_MS) {
       sampledAtAgeMs = state.ageMs;
       history.sampleUsage(loop.wallMs());
+      waitHistory.store(loop.wallMs());
     }
     outbox.tick();
     snapshots.tick();

@@ -332,7 +332,9 @@ public final class Tasks {
     }
     return new Explanation(
         Explanation.Cause.JOB_LIMIT,
-        "Job %s runs at most %d tasks at once, and others of its tasks have those places."
+        (queue.key().maxRunning() == 1
+                ? "Job %s runs at most %d task at once, and another of its tasks has that place."
+                : "Job %s runs at most %d tasks at once, and others of its tasks have those places.")
             .formatted(queue.key().job(), queue.key().maxRunning()));
   }
 

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class PoolRoutes {
   private static final int MAX_SHARDS = 1024;
   private static final long DEFAULT_USAGE_MS = TimeUnit.HOURS.toMillis(1);
+  private static final long DEFAULT_WAITS_MS = TimeUnit.MINUTES.toMillis(10);
 
   private record Founded(String token) {}
 
@@ -76,7 +77,7 @@ final class PoolRoutes {
             "/v1/status", Access.TEAM, in -> in.pool().json(PoolApi::status, PoolStatus::lanes)),
         Route.get("/v1/usage", Access.TEAM, PoolRoutes::usage).withQuery("since", "steps"),
         Route.get("/v1/demand", Access.TEAM, in -> in.pool().json(PoolApi::demand, Demand::shapes)),
-        Route.get("/v1/waits", Access.TEAM, in -> in.pool().json(PoolApi::waits, Waits::lanes)),
+        Route.get("/v1/waits", Access.TEAM, PoolRoutes::waits).withQuery("since", "lane"),
         Route.get("/v1/upgrade", Access.TEAM, in -> in.pool().<Upgrade>largeJson(PoolApi::upgrade)),
         Route.post("/v1/upgrade/finish", Access.ADMIN, PoolRoutes::finishUpgrade)
             .withQuery(Revisions.PARAMETER),
@@ -126,6 +127,15 @@ final class PoolRoutes {
     long sinceMs = request.durationMs("since", DEFAULT_USAGE_MS);
     int steps = requireNonNullElse(request.number("steps", 1, Usage.MAX_STEPS), 1L).intValue();
     return request.pool().json((api, reply) -> api.usage(sinceMs, steps, reply), Usage::lanes);
+  }
+
+  private static CompletableFuture<ApiResponse> waits(ApiRequest request) {
+    String lane = request.query("lane");
+    if (lane == null && request.query("since") == null) {
+      return request.pool().json(PoolApi::waits, Waits::lanes);
+    }
+    long sinceMs = request.durationMs("since", DEFAULT_WAITS_MS);
+    return request.pool().json((api, reply) -> api.waitsSince(lane, sinceMs, reply), Waits::lanes);
   }
 
   private CompletableFuture<ApiResponse> found(ApiRequest request) {

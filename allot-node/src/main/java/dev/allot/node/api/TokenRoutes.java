@@ -6,6 +6,7 @@ import dev.allot.api.ApiException;
 import dev.allot.api.Times;
 import dev.allot.api.Token;
 import dev.allot.gateway.PoolApi;
+import dev.allot.gateway.TeamApi;
 import dev.allot.node.http.Access;
 import dev.allot.node.http.ApiRequest;
 import dev.allot.node.http.ApiResponse;
@@ -29,10 +30,13 @@ final class TokenRoutes {
 
   private record Listing(List<Token> tokens) {}
 
+  private record Rights(boolean mayChange) {}
+
   private TokenRoutes() {}
 
   static List<Route> routes() {
     return List.of(
+        Route.get("/v1/rights", Access.TEAM, TokenRoutes::rights),
         Route.get(
             "/v1/tokens",
             Access.ADMIN,
@@ -42,6 +46,13 @@ final class TokenRoutes {
             .withQuery(Revisions.PARAMETER),
         Route.post("/v1/admin-token", Access.ADMIN, TokenRoutes::replaceAdmin)
             .withQuery(Revisions.PARAMETER));
+  }
+
+  private static CompletableFuture<ApiResponse> rights(ApiRequest request) {
+    return request
+        .pool()
+        .<Rights>json(
+            (api, reply) -> reply.ok(new Rights(!(api instanceof TeamApi team && team.readOnly()))));
   }
 
   private static CompletableFuture<ApiResponse> add(ApiRequest request) {

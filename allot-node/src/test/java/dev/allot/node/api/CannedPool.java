@@ -405,7 +405,13 @@ final class CannedPool implements PoolApi {
 
   @Override
   public void waits(Reply<Waits> reply) {
-    reply.ok(new Waits(List.of(new Waits.Lane("a", 5, 2, 64)), List.of()));
+    reply.ok(new Waits(List.of(new Waits.Lane("a", 5, 2, 64)), List.of(), null));
+  }
+
+  @Override
+  public void waitsSince(String lane, long sinceMs, Reply<Waits> reply) {
+    var history = new Waits.History(0, 60_000, List.of(new Waits.Step(5, 2L, 64L)));
+    reply.ok(new Waits(List.of(new Waits.Lane("a", 5, 2, 64)), List.of(), history));
   }
 
   @Override

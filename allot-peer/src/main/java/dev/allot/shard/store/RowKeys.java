@@ -44,6 +44,7 @@ public final class RowKeys {
   private static final byte PARKED_IN_LINE = 'l';
   private static final byte PARKED = 'q';
   private static final byte SUCCESSOR = 's';
+  private static final byte WAITS = 'u';
   private static final byte RESTORE_CHECKS = 'v';
   private static final byte WATCHERS = 'w';
   private static final byte RESTORE = 'x';
@@ -81,6 +82,10 @@ public final class RowKeys {
 
   public static byte[] openUsage() {
     return new byte[] {OPEN_USAGE};
+  }
+
+  public static byte[] waits(long stepMs, long place) {
+    return paired(WAITS, stepMs, place);
   }
 
   public static byte[] lostRuns(long hour, long claim) {

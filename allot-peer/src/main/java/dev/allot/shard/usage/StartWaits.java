@@ -1,20 +1,21 @@
 package dev.allot.shard.usage;
 
+import java.util.Arrays;
+
 /**
  * Counts one lane part's waits from a task's arrival at its shard until it first starts. It is only
- * for people to read, so it is never stored and begins again under each owner. Recording allocates
+ * for people to read. It begins again under each owner, and {@link WaitHistory} keeps the past. Recording allocates
  * nothing.
  */
 public final class StartWaits {
   /** {@link #recent} covers between one and two of these. */
   public static final long PERIOD_MS = 300_000;
 
-  private static final WaitCounts NONE = new WaitCounts(new long[WaitCounts.BUCKETS], 0);
-
   private final long[] buckets = new long[WaitCounts.BUCKETS];
   private long sumMs;
-  private WaitCounts beforeLastPeriod = NONE;
-  private WaitCounts beforeThisPeriod = NONE;
+  private WaitCounts beforeLastPeriod = WaitCounts.NONE;
+  private WaitCounts beforeThisPeriod = WaitCounts.NONE;
+  private WaitCounts stored = WaitCounts.NONE;
 
   /** The wait of a task whose claim is on its way, by the owner's monotonic clock. */
   public static final class Pending {
@@ -48,6 +49,18 @@ public final class StartWaits {
 
   public WaitCounts total() {
     return new WaitCounts(buckets.clone(), sumMs);
+  }
+
+  boolean hasUnstored() {
+    return !Arrays.equals(buckets, stored.buckets());
+  }
+
+  WaitCounts unstored() {
+    return total().minus(stored);
+  }
+
+  void markStored() {
+    stored = total();
   }
 
   public WaitCounts recent() {

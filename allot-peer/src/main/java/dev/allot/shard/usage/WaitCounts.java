@@ -15,6 +15,8 @@ public record WaitCounts(long[] buckets, long sumMs) {
   /** The last bound is 25 days, and its bucket takes anything longer too. */
   public static final int BUCKETS = 32;
 
+  public static final WaitCounts NONE = new WaitCounts(new long[BUCKETS], 0);
+
   public static long boundMs(int bucket) {
     return 1L << bucket;
   }

@@ -10,6 +10,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,6 +41,7 @@ final class StoredFields {
           Map.entry("52", "shard.result.ResultBlock"),
           Map.entry("54", "shard.store.TaskRow"),
           Map.entry("55", "shard.usage.UsageSample"),
+          Map.entry("75", "shard.usage.StepWaits"),
           Map.entry("58", "shard.upgrade.OldRows$Listed"),
           Map.entry("41", "shard.record.RecordRow"),
           Map.entry("46", "shard.record.Followers$Follower"),
@@ -137,6 +139,7 @@ final class StoredFields {
           add(path + name, component + name, call(part.getAccessor(), value));
         }
       }
+      case long[] numbers -> keep(path, component, Arrays.toString(numbers));
       case AgreedView view -> add(path, component, view.image());
       case LaneTree tree -> add(path, component, List.of(tree.version(), tree.all()));
       default -> keep(path, component, value.toString());
