@@ -15,7 +15,19 @@ export const NARROW = { width: 390, height: 800 };
 export function launch(env) {
   const executablePath =
     process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-  const args = ["--disable-gpu", "--disable-quic"];
+  const args = [
+    "--disable-gpu",
+    "--disable-quic",
+    // The browser must talk to nobody but the pool.
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-domain-reliability",
+    "--disable-breakpad",
+    "--disable-sync",
+    "--no-pings",
+    "--no-proxy-server",
+    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE localhost, EXCLUDE 127.*",
+  ];
   return chromium.launch({ executablePath, args, env: { ...process.env, ...env } });
 }
 
@@ -113,4 +125,51 @@ export async function inspect(page, name) {
     await page.emulateMedia({ colorScheme });
     await save(colorScheme);
   }
+}
+
+/**
+ * The badges whose text has a contrast under 4.5 to 1, in either colour scheme.
+ *
+ * @param {Page} page
+ * @param {string[]} tones
+ */
+export async function faintBadges(page, tones) {
+  const faint = [];
+  for (const colorScheme of /** @type {const} */ (["dark", "light"])) {
+    await page.emulateMedia({ colorScheme });
+    for (const tone of tones) {
+      const [ground, ink] = (await page.evaluate(badgeColours, tone)).map(luminance);
+      const contrast = (Math.max(ground, ink) + 0.05) / (Math.min(ground, ink) + 0.05);
+      if (contrast < 4.5) {
+        faint.push(`${colorScheme} ${tone}: ${contrast.toFixed(2)}`);
+      }
+    }
+  }
+  return faint;
+}
+
+/** @param {string} tone it runs in the page */
+function badgeColours(tone) {
+  const card = /** @type {Element} */ (document.querySelector(".card"));
+  const badge = card.appendChild(document.createElement("span"));
+  badge.className = `badge ${tone}`;
+  const canvas = /** @type {CanvasRenderingContext2D} */ (
+    document.createElement("canvas").getContext("2d")
+  );
+  const { backgroundColor, color } = getComputedStyle(badge);
+  badge.remove();
+  const layers = [getComputedStyle(card).backgroundColor, backgroundColor, color].map((colour) => {
+    canvas.fillStyle = colour;
+    canvas.fillRect(0, 0, 1, 1);
+    return [...canvas.getImageData(0, 0, 1, 1).data];
+  });
+  return layers.slice(1);
+}
+
+/** @param {number[]} colour as WCAG 2 defines it */
+function luminance(colour) {
+  const [red, green, blue] = colour
+    .map((value) => value / 255)
+    .map((value) => (value <= 0.04045 ? value / 12.92 : ((value + 0.055) / 1.055) ** 2.4));
+  return 0.2126 * red + 0.7152 * green + 0.0722 * blue;
 }

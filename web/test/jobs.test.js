@@ -98,7 +98,7 @@ test("a task's key, job, command and output stay text", async (t) => {
   await find(page, `${HOSTILE}!`);
   await page.locator(".refusal", { hasText: "<img" }).waitFor();
   assert.equal(await page.locator("main img, main script").count(), 0);
-  assert.equal(await page.title(), "allot");
+  assert.equal(await page.title(), `Task ${HOSTILE}! · allot`);
 });
 
 test("a mistyped id is asked for once, and is no trouble of the pool's", async (t) => {
@@ -110,7 +110,8 @@ test("a mistyped id is asked for once, and is no trouble of the pool's", async (
   for (let polls = 0; polls < 2; polls++) {
     await page.waitForResponse("**/v1/status");
   }
-  assert.deepEqual([asked, await page.locator("#problems li").count()], [1, 0]);
+  await page.locator("#problems").waitFor({ state: "hidden" });
+  assert.equal(asked, 1);
 });
 
 test("output opens at its end and follows the task, until the reader scrolls away", async (t) => {
@@ -129,7 +130,7 @@ test("output opens at its end and follows the task, until the reader scrolls awa
   await pre.evaluate((it) => (it.scrollTop = 500));
   await moreOutput();
   assert.ok((await fromEnd()) > 1000);
-  await see(page, "Part is left out");
+  assert.equal(await page.getByLabel("Part").inputValue(), "end");
   await inspect(page, "running");
   await pool.call("POST", `/v1/tasks/${id}/cancel`);
   await see(page, /^Cancelled/);
@@ -187,4 +188,7 @@ test("a borrower's tasks are shown as slowed: how much, and for whom", async (t)
     fact(page, "Slowed"),
     /^for .* to make way for web\. Its speed over the whole run was [\d.]+%/,
   );
+  await find(page, "borrower");
+  await see(page, /Slowed to make way for web: \d+ of the 12 finished tasks listed below/);
+  await see(page, "made way for web");
 });

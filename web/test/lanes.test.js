@@ -117,7 +117,9 @@ test("when the peer stops answering, the page says so and keeps its figures", as
   await page.context().setOffline(true);
   await see(page, "this peer does not answer");
   assert.equal(await row(page, "held").count(), 1);
+  await page.locator(".tiles .as-of").waitFor();
   await page.context().setOffline(false);
+  await page.locator(".as-of").first().waitFor({ state: "detached" });
   await page.locator("#problems").waitFor({ state: "hidden" });
 });
 
@@ -129,7 +131,7 @@ test("a tree that is slow or fails costs only the weights, until it comes", asyn
   await see(page, "all are up");
   await follow(page, "Peers");
   await see(page, "3 up");
-  assert.equal(await page.getByText("Not up to date").count(), 0);
+  assert.equal(await page.getByText("does not answer").count(), 0);
 
   await follow(page, "Lanes");
   await page.route("**/v1/lanes", (route) => route.fulfill(UNAVAILABLE));

@@ -1,7 +1,7 @@
 // A real pool of three peers, in a folder of its own, and a browser that visits it.
 
 import { execFile } from "node:child_process";
-import { mkdtemp, rm, writeFile } from "node:fs/promises";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before } from "node:test";
@@ -43,6 +43,10 @@ async function startPool(lanes, slots) {
     urls,
     token,
     call,
+    /** @param {NodeJS.Signals} signal for the peer that serves the first URL */
+    async signalFirst(signal) {
+      process.kill(Number(await readFile(join(folder, "allot/pool/peer-0/pid"), "utf8")), signal);
+    },
     /**
      * @param {object[]} tasks
      * @returns {Promise<string>} the id of the first

@@ -24,20 +24,42 @@ export class Refusal extends Error {
 
 /**
  * @param {string} path
- * @returns {Promise<any>}
+ * @param {RequestInit} [options]
  */
-export async function get(path) {
+export async function call(path, options) {
   const response = await fetch(`v1/${path}`, {
+    ...options,
     headers: { Authorization: `Bearer ${session.token()}` },
     cache: "no-store",
     signal: AbortSignal.timeout(TIMEOUT_MS),
-  }).catch((cause) => {
-    throw new Error("this peer does not answer; any other serves the same page", { cause });
-  });
-  const body = await response.json();
+  }).catch(silence);
   if (response.ok) {
-    return body;
+    return response;
   }
+  // A proxy's answer is not JSON.
+  const { message } = (await response.json().catch(silence)).error;
   const passing = response.status >= 500 || response.status === 429;
-  throw passing ? new Error(body.error.message) : new Refusal(response.status, body.error.message);
+  throw passing ? new Error(message) : new Refusal(response.status, message);
 }
+
+/**
+ * @param {unknown} cause
+ * @returns {never}
+ */
+function silence(cause) {
+  throw new Error("this peer does not answer", { cause });
+}
+
+/**
+ * @param {string} path
+ * @returns {Promise<any>}
+ */
+export const get = async (path) => (await call(path)).json().catch(silence);
+
+/**
+ * @param {string} path
+ * @param {object} [body]
+ * @returns {Promise<any>}
+ */
+export const post = async (path, body) =>
+  (await call(path, { method: "POST", body: JSON.stringify(body) })).json().catch(silence);

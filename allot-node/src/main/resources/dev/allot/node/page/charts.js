@@ -105,15 +105,47 @@ export function stackedChart(series, fromMs, toMs) {
   const lines = due
     .slice(1)
     .map((values) => svg("polyline", { class: "due", points: points(values, top).join(" ") }));
-  const slots = [top, top / 2, 0].map((value) => html("span", {}, amount(value)));
+  const plot = drawing("stack", "slots received and due, over time", [...areas, ...lines]);
+  return withAxes(plot, [top, top / 2, 0].map(amount), fromMs, toMs);
+}
+
+/**
+ * @param {string} label
+ * @param {{low: number, high: number, hint: string}[]} bars with two heights, from 0 to 1
+ * @param {string[]} marks from the top down
+ * @param {number} fromMs
+ * @param {number} toMs
+ */
+export function barChart(label, bars, marks, fromMs, toMs) {
+  const pitch = SIDE / bars.length;
+  const shapes = bars.flatMap(({ low, high, hint }, index) => {
+    const place = { x: (index + 0.1) * pitch, width: 0.8 * pitch };
+    /** @type {(colour: string, part: number) => Element} */
+    const bar = (colour, part) =>
+      svg("rect", { class: colour, ...place, y: SIDE * (1 - part), height: SIDE * part });
+    return high > 0
+      ? svg("g", {}, svg("title", {}, hint), bar("bar-high", high), bar("bar-low", low))
+      : [];
+  });
+  return withAxes(drawing("bars", label, shapes), marks, fromMs, toMs);
+}
+
+/**
+ * @param {Element} plot
+ * @param {string[]} marks from the top down
+ * @param {number} fromMs
+ * @param {number} toMs
+ */
+function withAxes(plot, marks, fromMs, toMs) {
+  const values = marks.map((mark) => html("span", {}, mark));
   const times = [0, 0.25, 0.5, 0.75, 1].map((part) =>
     html("span", {}, timeOfDay(fromMs + part * (toMs - fromMs))),
   );
   return html(
     "div",
     { class: "chart" },
-    html("div", { class: "axis slots" }, slots),
-    drawing("stack", "slots received and due, over time", [...areas, ...lines]),
+    html("div", { class: "axis values" }, values),
+    plot,
     html("div", { class: "axis times" }, times),
   );
 }

@@ -41,11 +41,14 @@ function fill(element, attributes, children) {
     if (child instanceof Node) {
       element.append(child);
     } else if (child || child === 0) {
-      element.append(String(child).replace(INVISIBLE, spellOut));
+      element.append(visible(String(child)));
     }
   }
   return element;
 }
+
+/** @param {string} text */
+export const visible = (text) => text.replace(INVISIBLE, spellOut);
 
 /** @param {string} character */
 function spellOut(character) {

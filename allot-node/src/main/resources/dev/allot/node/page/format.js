@@ -66,7 +66,7 @@ export function few(items, most = 3) {
 
 /** @param {string} words */
 export function sentence(words) {
-  return `${words.charAt(0).toUpperCase()}${words.slice(1)}.`;
+  return `${words.charAt(0).toUpperCase()}${words.slice(1).replace(/\.$/, "")}.`;
 }
 
 /** @param {number} ms */
@@ -91,12 +91,14 @@ export function moment(ms) {
 }
 
 /**
- * How long it has been. The pool's clock may be ahead of the browser's.
+ * How long it had been when a value was read, so that no timer runs on without the pool. The
+ * pool's clock may be ahead of the browser's.
  *
  * @param {number} ms
+ * @param {number} readAtMs
  */
-export function since(ms) {
-  return duration(1000 * Math.max(1, Math.round((Date.now() - ms) / 1000)));
+export function since(ms, readAtMs) {
+  return duration(1000 * Math.max(1, Math.round((readAtMs - ms) / 1000)));
 }
 
 /** @param {number[]} values */

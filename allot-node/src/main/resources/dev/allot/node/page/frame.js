@@ -1,14 +1,15 @@
-// What surrounds every view: the top bar, the pool's figures and problems, and the sign-in form.
+// What surrounds every view: the top bar, the pool's figures, and the sign-in form.
 
-import { html } from "./dom.js";
-import { amount, counted, few, moment, percent, sentence, sum } from "./format.js";
+import { setting } from "./address.js";
+import { html, visible } from "./dom.js";
+import { amount, counted, percent, sentence, sum } from "./format.js";
 import { buildTree, everyLane } from "./lane-tree.js";
-import { card, note, tile } from "./parts.js";
-import { peerName, shownState } from "./peers-view.js";
+import { asOf, card, note, tile } from "./parts.js";
+import { shownState } from "./peers-view.js";
 
 /** @import {Pool, Status} from "./types.js" */
-/** @import {Source} from "./sources.js" */
 
+/** @type {Record<string, string>} */
 const TABS = {
   lanes: "Lanes",
   jobs: "Jobs",
@@ -17,17 +18,12 @@ const TABS = {
   usage: "Usage",
   ledger: "Ledger",
 };
-const MAX_PROBLEMS = 5;
 
-/** @type {Record<string, string>} */
-const ABSENCES = {
-  dead: "Died",
-  unreachable: "Out of this peer's reach",
-  suspect: "Not answering",
-  draining: "Draining",
-  stopping: "Stopping",
-  cordoned: "Cordoned",
-};
+/** @param {string} place a tab, or one of the things that it lists */
+export function title(place) {
+  const name = TABS[place] ?? `${TABS[`${place}s`].slice(0, -1)} ${setting(place)}`;
+  return visible(`${name} · allot`);
+}
 
 function brand() {
   return html("h1", {}, html("img", { src: "page/icon.svg", alt: "" }), "allot");
@@ -81,62 +77,6 @@ export function signIn(problem) {
   );
 }
 
-/** @param {Status} status */
-function absentPeers({ unavailable = [], shards }) {
-  const byState = Map.groupBy(unavailable, shownState);
-  const dead = new Set(byState.get("dead")?.map((peer) => peer.id));
-  const recovered = shards.every(
-    ({ serving, replicas }) => serving && !replicas.some((id) => dead.has(id)),
-  );
-  return Object.entries(ABSENCES).flatMap(([state, words]) => {
-    const names = (byState.get(state) ?? []).map(
-      (peer) =>
-        peerName(peer) +
-        (peer.since_ms ? ` ${state === "dead" ? "at" : "since"} ${moment(peer.since_ms)}` : ""),
-    );
-    const outcome = state === "dead" && recovered ? " The pool has recovered." : "";
-    return names.length > 0 ? [`${words}: ${few(names)}.${outcome}`] : [];
-  });
-}
-
-/**
- * @param {Status | undefined} status
- * @param {Source<any>[]} failing
- */
-export function problems(status, failing) {
-  const stuck = [
-    ...(status?.waiting_for ?? []),
-    ...(status?.troubles ?? []).map(({ host, peer, what }) => `${host} (peer ${peer}) ${what}`),
-  ];
-  // A peer that is cut off says so once, in its status, and again in each answer that it refuses.
-  const explained = status?.ready === false && stuck.length > 0;
-  const failures = failing.flatMap((source) => source.failure ?? []);
-  const news = failures.filter((failure) => !explained || failure.cause);
-  const oldestMs = Math.min(...failing.filter((each) => each.value).map((each) => each.readAtMs));
-  const lines = [
-    ...new Set(news.map((failure) => `Not up to date: ${failure.message}`)),
-    ...(oldestMs < Infinity
-      ? [`Some figures below are from ${moment(oldestMs)}, and cannot be read again now.`]
-      : []),
-    ...(status?.ready === false && !explained ? ["This peer is not in touch with the pool."] : []),
-    ...(status ? absentPeers(status) : []),
-    ...stuck.slice(0, MAX_PROBLEMS),
-    ...(stuck.length > MAX_PROBLEMS
-      ? [`\`allot status\` lists ${stuck.length - MAX_PROBLEMS} more.`]
-      : []),
-  ];
-  return html(
-    "ul",
-    { id: "problems", role: "alert" },
-    lines.map((line) => html("li", {}, withCode(line))),
-  );
-}
-
-/** @param {string} text one of the pool's messages, which have commands between backticks */
-function withCode(text) {
-  return text.split("`").map((part, index) => (index % 2 ? html("code", {}, part) : part));
-}
-
 /**
  * A team's token gets its own figure, with the pool's beneath it.
  *
@@ -154,8 +94,9 @@ function slotsTile({ status, tree }) {
   return tile("Slots in use", amount(all), `${part}of ${whole}`);
 }
 
-/** @param {Status} status */
-function peersTile({ ready, slots_open, peers, unavailable = [] }) {
+/** @param {Pool} pool */
+function peersTile({ status, source: { old } }) {
+  const { ready, slots_open, peers, unavailable = [] } = status;
   // A peer that is not ready as it still copies shards does know who answers.
   const inTouch = ready || slots_open !== undefined;
   const byState = Map.groupBy(unavailable, shownState);
@@ -164,7 +105,7 @@ function peersTile({ ready, slots_open, peers, unavailable = [] }) {
   );
   const silent = sum(["suspect", "unreachable"].map((state) => byState.get(state)?.length ?? 0));
   const answering = inTouch ? `${amount(peers - silent)} of ${amount(peers)}` : "unknown";
-  const words = counts.join(", ") || (inTouch ? "all are up" : "");
+  const words = counts.join(", ") || (inTouch && !old ? "all are up" : "");
   return tile("Peers answering", answering, words, silent > 0 || !inTouch ? "bad" : "");
 }
 
@@ -187,6 +128,7 @@ export function summary(pool) {
   return html(
     "div",
     { class: "tiles" },
+    asOf(pool.source),
     slotsTile(pool),
     tile(
       tree?.partial ? "Your tasks waiting" : "Tasks waiting",
@@ -195,7 +137,7 @@ export function summary(pool) {
         ? `${amount(unknown)} ${among} out of reach`
         : `in ${amount(backlogs.filter((waiting) => waiting > 0).length)} ${among}`,
     ),
-    peersTile(pool.status),
+    peersTile(pool),
     tile(
       "Shards serving",
       `${amount(shards.length - down)} of ${amount(shards.length)}`,

@@ -6,6 +6,7 @@ import { splitBar } from "./charts.js";
 import { amount, duration, moment, sum } from "./format.js";
 import {
   absence,
+  asOf,
   badge,
   card,
   filterBox,
@@ -40,12 +41,20 @@ export const finished = (job) => job.succeeded + job.failed + job.lost + job.can
 export const unfinished = (job) => job.waiting + job.running;
 
 /** @param {Job} job */
-export const stateCounts = (job) =>
-  STATES.filter((state) => job[state] > 0).map((state) => ({
-    name: `${amount(job[state])} ${state}`,
-    colour: state === "waiting" ? "track" : state,
-    value: job[state],
-  }));
+export const unsuccessful = (job) => job.failed + job.lost + job.cancelled - (job.skipped ?? 0);
+
+/** @param {Job} job */
+export function stateCounts(job) {
+  const { succeeded, failed, lost, running, skipped = 0, held = 0 } = job;
+  const [cancelled, waiting] = [job.cancelled - skipped, job.waiting - held];
+  return Object.entries({ succeeded, skipped, failed, lost, cancelled, running, held, waiting })
+    .filter(([, value]) => value > 0)
+    .map(([state, value]) => ({
+      name: `${amount(value)} ${state}`,
+      colour: state === "waiting" ? "track" : state,
+      value,
+    }));
+}
 
 /** @param {Job} job */
 export const progressBar = (job) => splitBar(stateCounts(job), size(job));
@@ -54,11 +63,20 @@ export const progressBar = (job) => splitBar(stateCounts(job), size(job));
 export function jobBadge(job) {
   switch (job.state) {
     case "unfinished":
-      return badge(job.running > 0 || unfinished(job) === 0 ? "running" : "waiting");
+      if (job.rerun) {
+        return badge("being rerun", "running");
+      }
+      if (job.running > 0 || job.waiting === 0) {
+        return badge(job.held ? "running, partly held" : "running", "running");
+      }
+      return badge(job.held === job.waiting ? "held" : "waiting");
     case "failed":
-      return badge(job.failed + job.lost > 0 ? "failed" : "cancelled");
+      return badge(job.failed + job.lost === 0 && unsuccessful(job) > 0 ? "cancelled" : "failed");
     case "succeeded":
-      return badge("succeeded");
+      if (job.rerun) {
+        return badge("mended by a rerun", "succeeded");
+      }
+      return badge(job.skipped === size(job) ? "skipped" : "succeeded");
     default:
       return badge(job.state, "waiting");
   }
@@ -68,20 +86,21 @@ export function jobBadge(job) {
  * When the job finished, or is likely to.
  *
  * @param {Job} job
+ * @param {number} readAtMs
  */
-export function finish({ finished_at_ms: atMs, expected_finish_at_ms: expectedMs }) {
+export function finish({ finished_at_ms: atMs, expected_finish_at_ms: expectedMs }, readAtMs) {
   if (expectedMs === undefined) {
     return atMs === undefined ? undefined : moment(atMs);
   }
-  const leftMs = expectedMs - Date.now();
+  const leftMs = expectedMs - readAtMs;
   const grainMs = leftMs > 60_000 ? 60_000 : 1000;
   return leftMs > 0
     ? `in about ${duration(grainMs * Math.ceil(leftMs / grainMs))}`
     : "any moment now";
 }
 
-/** @type {Column<Job>[]} */
-const COLUMNS = [
+/** @type {(readAtMs: number) => Column<Job>[]} */
+const columns = (readAtMs) => [
   { title: "Job", class: "words", cell: jobLink },
   { title: "Lane", class: "words", cell: (job) => laneLink(job.lane) },
   { title: "State", cell: jobBadge },
@@ -98,7 +117,7 @@ const COLUMNS = [
       failed + lost > 0 ? link({ job, lane, state: "failed" }, amount(failed + lost)) : 0,
   },
   { title: "Running", class: "number extra", cell: (job) => amount(job.running) },
-  { title: "Finish", class: "number", cell: (job) => finish(job) ?? "unknown" },
+  { title: "Finish", class: "number", cell: (job) => finish(job, readAtMs) ?? "unknown" },
   {
     title: "Submitted",
     class: "number",
@@ -148,9 +167,9 @@ export function jobList(sources, scope) {
     );
   return card(
     "Jobs",
-    [filterBox("filter", "Filter jobs")],
+    [asOf(source), filterBox("filter", "Filter jobs")],
     jobs
-      ? table("job", COLUMNS, jobs, {
+      ? table("job", columns(source.readAtMs), jobs, {
           key: ({ lane, job }) => `${lane} ${job}`,
           first: FIRST_ROWS,
           none: source.value?.jobs.length ? "No job matches." : "There are no jobs.",

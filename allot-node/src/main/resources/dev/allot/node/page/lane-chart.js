@@ -3,8 +3,9 @@
 import { chosen } from "./address.js";
 import { get } from "./api.js";
 import { legend, stackedChart } from "./charts.js";
+import { few, slotTime, sum } from "./format.js";
 import { received, total, within } from "./lane-tree.js";
-import { absence, card, choice, leftOut, note } from "./parts.js";
+import { absence, asOf, card, choice, leftOut, note } from "./parts.js";
 
 /** @import {Usage} from "./types.js" */
 /** @import {Lane} from "./lane-tree.js" */
@@ -39,10 +40,14 @@ async function loadUsage(path) {
   return usage;
 }
 
+export function chosenPeriod() {
+  const since = chosen("period", PERIODS);
+  return { since, ...PERIODS[since] };
+}
+
 /** @param {Sources} sources */
 export function readUsage(sources) {
-  const since = chosen("period", PERIODS);
-  const { title, everyMs } = PERIODS[since];
+  const { since, title, everyMs } = chosenPeriod();
   const path = `usage?since=${since}&steps=60`;
   const usage = sources.read(path, {
     load: () => loadUsage(path),
@@ -73,8 +78,9 @@ export function chartedLanes(lanes) {
 export function historyCard(charted, usage) {
   return card(
     "Slots received",
-    [choice("period", "Period", PERIODS)],
+    [asOf(usage), choice("period", "Period", PERIODS)],
     usage.value ? historyChart(charted, usage.value) : absence(usage),
+    usage.value && evictions(charted, usage.value),
     leftOut(usage.value?.unreachable_shards),
   );
 }
@@ -83,8 +89,23 @@ export function historyCard(charted, usage) {
  * @param {Charted} charted
  * @param {Usage} usage
  */
+function evictions({ coloured, rest }, usage) {
+  const losses = usage.lanes
+    .map(({ lane, evicted_ms: steps = [] }) => ({ lane, ms: sum(steps) }))
+    .filter(
+      ({ lane, ms }) => ms > 0 && [...coloured, ...rest].some(({ path }) => within(lane, path)),
+    )
+    .sort((one, other) => other.ms - one.ms)
+    .map(({ lane, ms }) => `${slotTime(ms)} of ${lane}`);
+  return losses.length > 0 && note(`Evictions threw away ${few(losses)}, at no charge.`);
+}
+
+/**
+ * @param {Charted} charted
+ * @param {Usage} usage
+ */
 function historyChart({ coloured, rest }, usage) {
-  if (!coloured.some((lane) => received(lane) > 0)) {
+  if (![...coloured, ...rest].some((lane) => received(lane) + sum(lane.history.due) > 0)) {
     return [usage.unreachable_shards.length === 0 && note("Nothing has run in this period.")];
   }
   const series = coloured.map((lane, index) => ({

@@ -106,7 +106,7 @@ function shareCell({ lane }) {
 function waitColumn(title, field) {
   return {
     title,
-    hint: "From submission to start, for tasks started in the last 5 to 10 minutes",
+    hint: "From submission to start, for tasks started in the chosen period",
     class: "number",
     cell: ({ lane }) => (lane.waits ? `≤ ${duration(lane.waits[field])}` : "–"),
   };

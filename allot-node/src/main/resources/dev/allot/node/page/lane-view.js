@@ -7,9 +7,10 @@ import { jobList } from "./job-list.js";
 import { chartedLanes, historyCard, readUsage } from "./lane-chart.js";
 import { laneBadges } from "./lane-columns.js";
 import { buildTree, everyLane } from "./lane-tree.js";
-import { absence, card, unanswered } from "./parts.js";
+import { absence, asOf, card, unanswered } from "./parts.js";
 import { standing } from "./standing.js";
 import { taskList } from "./task-list.js";
+import { readWaits, waitCard } from "./wait-chart.js";
 
 /** @import {Lane} from "./lane-tree.js" */
 /** @import {View} from "./types.js" */
@@ -22,7 +23,7 @@ export function laneView(sources, pool) {
   return [
     card(
       `Lane ${path}`,
-      lane ? laneBadges(lane) : [],
+      [asOf(pool?.source), ...(lane ? laneBadges(lane) : [])],
       lane && html("p", { class: "lead" }, load(lane)),
       pool && !lane && !pool.tree.value && absence(pool.tree),
       pool ? standing(pool, path) : unanswered(),
@@ -30,6 +31,7 @@ export function laneView(sources, pool) {
     jobList(sources, { lane: path }),
     taskList(sources, { lane: path }),
     lane && historyCard(chartedLanes([lane]), usage),
+    lane && waitCard(readWaits(sources, path)),
   ];
 }
 

@@ -1,16 +1,27 @@
 // The weight tree: what each lane is due and receives, its backlog and its start wait.
 
 import { chosen, setting } from "./address.js";
+import { sum } from "./format.js";
 import { chartedLanes, historyCard, readUsage } from "./lane-chart.js";
 import { laneColumns } from "./lane-columns.js";
-import { buildTree, everyLane, receivedOfDue } from "./lane-tree.js";
-import { absence, card, choice, filterBox, leftOut, matcher, table, unanswered } from "./parts.js";
+import { buildTree, everyLane, received } from "./lane-tree.js";
+import {
+  absence,
+  asOf,
+  card,
+  choice,
+  filterBox,
+  leftOut,
+  matcher,
+  table,
+  unanswered,
+} from "./parts.js";
 import { standing } from "./standing.js";
+import { readWaits, waitCard } from "./wait-chart.js";
 
-/** @import {View, Waits} from "./types.js" */
+/** @import {View} from "./types.js" */
 /** @import {Row} from "./lane-columns.js" */
 /** @import {Lane} from "./lane-tree.js" */
-/** @import {Source} from "./sources.js" */
 
 const FIRST_ROWS = 200;
 /** A tree with more rows than this starts with its groups folded. */
@@ -26,9 +37,16 @@ const ORDERS = {
   wait: { title: "Longest wait", rank: longestWaitMs },
 };
 
-/** @param {Lane} lane one that has nothing waiting misses nothing now, so it comes later */
+/**
+ * The slots that it lacks, now or on average over the period, whichever is more.
+ *
+ * @param {Lane} lane one that has nothing waiting and is not slowed misses nothing now, so it comes later
+ */
 function behind(lane) {
-  return (lane.waiting === 0 ? -1 : 1) - receivedOfDue(lane);
+  const { due } = lane.history;
+  const mean = (sum(due) - received(lane)) / Math.max(1, due.length);
+  const slots = Math.max(0, mean, lane.due - lane.running);
+  return lane.waiting === 0 && !lane.slowed ? -1 / (1 + slots) : slots;
 }
 
 /** @param {Lane} lane if none of its waiting tasks has started lately, its wait is not known */
@@ -42,15 +60,18 @@ export function lanesView(sources, pool) {
     return [card("Weight tree", [], unanswered())];
   }
   const { usage, period } = readUsage(sources);
-  /** @type {Source<Waits>} */
-  const waits = sources.read("waits", { everyMs: 10_000 });
+  const waits = readWaits(sources);
   const roots = buildTree(pool, usage.value, waits.value);
   const charted = chartedLanes(roots);
   return [
     historyCard(charted, usage),
     card(
       "Weight tree",
-      [filterBox("filter", "Filter lanes"), choice("order", "Order", ORDERS)],
+      [
+        asOf(pool.source, pool.tree, usage, waits),
+        filterBox("filter", "Filter lanes"),
+        choice("order", "Order", ORDERS),
+      ],
       standing(pool),
       pool.tree.value || pool.tree.failure
         ? table("lane", laneColumns(charted, period), rows(roots), {
@@ -61,6 +82,7 @@ export function lanesView(sources, pool) {
         : absence(pool.tree),
       leftOut(waits.value?.unreachable_shards),
     ),
+    waitCard(waits),
   ];
 }
 

@@ -5,6 +5,7 @@ import { percent, slotTime, sum } from "./format.js";
 import { html } from "./dom.js";
 import {
   absence,
+  asOf,
   badge,
   card,
   filterBox,
@@ -35,12 +36,12 @@ export function ledgerView(sources, pool) {
     return [card("Balance", [], absence(source))];
   }
   return [
-    balance(ledger),
+    balance(ledger, source),
     html(
       "div",
       { class: "columns" },
-      card("Spent", [filterBox("filter", "Filter lanes")], spenders(ledger)),
-      card("Largest holders", [], holders(ledger, peers)),
+      card("Spent", [asOf(source), filterBox("filter", "Filter lanes")], spenders(ledger)),
+      card("Largest holders", [asOf(source)], holders(ledger, peers)),
     ),
   ];
 }
@@ -56,8 +57,11 @@ function atLeast(ms, partial) {
   return ms > 0 ? `at least ${slotTime(ms)}` : "unknown";
 }
 
-/** @param {Ledger} ledger */
-function balance(ledger) {
+/**
+ * @param {Ledger} ledger
+ * @param {Source<Ledger>} source
+ */
+function balance(ledger, source) {
   /** @param {string} role */
   const heldBy = (role) =>
     sum(ledger.holders.filter((holder) => holder.role === role).map((holder) => holder.held_ms));
@@ -73,7 +77,7 @@ function balance(ledger) {
   parts.push({ name, colour: "colour-rest", value: rest });
   return card(
     "Balance",
-    [verdict(ledger, restMs)],
+    [asOf(source), verdict(ledger, restMs)],
     html("p", { class: "lead" }, `${slotTime(ledger.minted_ms)} minted`),
     splitBar(parts, Math.max(ledger.minted_ms, ledger.spent_ms + ledger.held_ms)),
     legend(parts),
@@ -95,12 +99,26 @@ function verdict(ledger, restMs) {
     : badge("within what was minted", "up");
 }
 
+/**
+ * A group's figure includes its lanes'. It is listed only for the rest, which it spent as a leaf.
+ *
+ * @param {Ledger} ledger
+ */
+function ownSpending({ lanes }) {
+  const children = Map.groupBy(Object.keys(lanes), (path) => path.replace(/\/?[^/]*$/, ""));
+  return Object.entries(lanes)
+    .map(([path, { spent_ms: allMs, partial = false }]) => {
+      const belowMs = sum((children.get(path) ?? []).map((child) => lanes[child].spent_ms));
+      return { path, spentMs: allMs - belowMs, partial };
+    })
+    .filter(({ path, spentMs }) => spentMs > 0 || !children.has(path));
+}
+
 /** @param {Ledger} ledger */
 function spenders(ledger) {
   const whole = ledger.unreachable_shards.length === 0;
   const matches = matcher("filter");
-  const lanes = Object.entries(ledger.lanes)
-    .map(([path, lane]) => ({ path, spentMs: lane.spent_ms, partial: !!lane.partial }))
+  const lanes = ownSpending(ledger)
     .filter(({ path }) => matches(path))
     .sort((one, other) => other.spentMs - one.spentMs);
   return table(

@@ -1,15 +1,17 @@
 // Picks the view from the address, keeps its figures fresh, and draws the page after each change.
 
+import { Actions } from "./actions.js";
 import { change, place, query } from "./address.js";
 import { get, session } from "./api.js";
 import { html, update } from "./dom.js";
-import { problems, signIn, summary, topBar } from "./frame.js";
+import { signIn, summary, title, topBar } from "./frame.js";
 import { jobView } from "./job-view.js";
 import { jobList } from "./job-list.js";
 import { laneView } from "./lane-view.js";
 import { lanesView } from "./lanes-view.js";
 import { ledgerView } from "./ledger-view.js";
 import { peersView } from "./peers-view.js";
+import { notices, problems } from "./problems.js";
 import { Sources } from "./sources.js";
 import { taskList } from "./task-list.js";
 import { taskView } from "./task-view.js";
@@ -35,15 +37,17 @@ const VIEWS = {
 };
 
 let sources = session.token() ? new Sources() : undefined;
+let actions = new Actions();
 let signInProblem = "";
+let drawnAges = "";
 /** Counts the moves between addresses. Each gets new controls, which show its settings. */
 let moves = 0;
 /** @type {Record<string, string>} each view's last address, to which its tab leads back */
 const addresses = {};
 
 /**
- * @param {Omit<Pool, "tree"> | undefined} last
- * @returns {Promise<Omit<Pool, "tree">>}
+ * @param {Omit<Pool, "tree" | "source"> | undefined} last
+ * @returns {Promise<Omit<Pool, "tree" | "source">>}
  */
 async function loadStatus(last) {
   return { status: await get("status"), lanesBefore: last?.status.lanes ?? [] };
@@ -62,37 +66,51 @@ function readTree(sources, { epoch, peers }) {
   return sources.read("lanes", { everyMs: Infinity, version: epoch, load });
 }
 
+const viewName = () => (Object.hasOwn(VIEWS, place()) ? place() : "lanes");
+
 /** @param {Sources} sources */
 function render(sources) {
   sources.beginDrawing();
-  const name = Object.hasOwn(VIEWS, place()) ? place() : "lanes";
+  actions.beginDrawing();
+  const name = viewName();
   addresses[name] = name === place() ? location.hash : `#${name}`;
-  const { value, failure } = sources.read("status", { everyMs: 2000, load: loadStatus });
-  const pool = value && { ...value, tree: readTree(sources, value.status) };
+  const source = sources.read("status", { everyMs: 2000, load: loadStatus, steady: true });
+  const { value, failure } = source;
+  sources.health.silent = source.late || !!failure?.cause;
+  sources.health.whole = !!value?.status.shards.every((shard) => shard.serving);
+  const pool = value && { ...value, source, tree: readTree(sources, value.status) };
   // Nothing else is asked until the first call has ended, as that finds out a wrong token.
-  const view = (pool ? pool.status.peers > 0 : failure) && VIEWS[name](sources, pool);
-  const failing = [...sources.used].filter((each) => each.failure && !each.refusal);
+  const view = (pool ? pool.status.peers > 0 : failure) && VIEWS[name](sources, pool, actions);
+  const overview = pool && (!view || name === "lanes" || name === "peers");
   return [
     topBar(name, addresses),
     html(
       "main",
       {},
-      problems(pool?.status, failing),
-      pool && (!view || name === "lanes" || name === "peers") && summary(pool),
+      problems(sources, pool?.status),
+      overview && [notices(pool.status), summary(pool)],
       view && html("div", { id: `view-${moves}`, class: "view" }, view),
     ),
   ];
 }
 
+/** Values grow old while nothing happens, and that too must be drawn. */
+const ages = () => [...(sources?.used ?? [])].map(({ old, late }) => [old, late]).join();
+
 function draw() {
   update(document.body, html("body", {}, sources ? render(sources) : signIn(signInProblem)));
   document.getElementById("token")?.focus();
+  document.title = sources ? title(viewName()) : "allot";
+  drawnAges = ages();
 }
 
 function poll() {
   const polling = sources;
   if (!polling || document.hidden) {
     return;
+  }
+  if (ages() !== drawnAges) {
+    draw();
   }
   for (const source of [...polling.used].filter((each) => each.due)) {
     source.refresh().then(() => {
@@ -113,6 +131,7 @@ function changed() {
 function signOut(problem) {
   session.end();
   sources = undefined;
+  actions = new Actions();
   signInProblem = problem;
 }
 
@@ -151,21 +170,30 @@ function take(target) {
 
 document.addEventListener("input", ({ target }) => take(target));
 
-document.addEventListener("click", ({ target }) => {
+document.addEventListener("click", ({ target, detail: clicks }) => {
   const button = target instanceof Element ? target.closest("button") : null;
   if (button?.id === "sign-out") {
     signOut("");
     changed();
-  } else if (button) {
+  } else if (button?.name) {
     take(button);
+  } else if (button && clicks < 2) {
+    // The second click of a pair on "Hold" would land on "Release".
+    actions.press(button)?.then(() => {
+      sources?.readAgain();
+      changed();
+    });
+    draw();
   }
 });
 
 addEventListener("hashchange", () => {
   moves++;
+  actions.forgetOutcomes();
   scrollTo(0, 0);
   changed();
 });
 
+document.addEventListener("visibilitychange", poll);
 setInterval(poll, POLL_MS);
 changed();

@@ -1,54 +1,25 @@
-// Follows what one attempt prints, keeps the end of it, and says what became of the rest.
+// Follows what one attempt prints, shows any part of it, and says what became of the rest.
 
 import { chosen } from "./address.js";
-import { get } from "./api.js";
 import { html } from "./dom.js";
-import { absence, card, choice, note, warning } from "./parts.js";
+import { few } from "./format.js";
+import { absence, asOf, card, choice, note, warning } from "./parts.js";
 import { styledText } from "./terminal.js";
+import { download, Transcript } from "./transcript.js";
 
-/** @import {Output, Task} from "./types.js" */
+/** @import {Task} from "./types.js" */
+/** @import {Actions} from "./actions.js" */
+/** @import {Child} from "./dom.js" */
 /** @import {Source, Sources} from "./sources.js" */
-
-const KEPT_CHARS = 200_000;
-/** A cut moves the text under a reader who has scrolled back, so one is made seldom. */
-const MAX_CHARS = 300_000;
-/** A task may print faster than it is read, so the page is drawn after this many pieces. */
-const PIECES_PER_TURN = 40;
 
 const FORMS = { terminal: { title: "As in a terminal" }, raw: { title: "As printed" } };
 
-class Transcript {
-  text = "";
-  /** Whether something before the end of the text is missing. */
-  cut = false;
-  ended = false;
-  caughtUp = false;
-  #offset = 0;
-  #decoder = new TextDecoder();
-
-  /** @param {string} path */
-  async readMore(path) {
-    this.caughtUp = false;
-    for (let pieces = 0; pieces < PIECES_PER_TURN && !this.caughtUp; pieces++) {
-      /** @type {Output} */
-      const piece = await get(`${path}&offset=${this.#offset}`);
-      const bytes = Uint8Array.from(atob(piece.bytes), (byte) => byte.charCodeAt(0));
-      const text = this.text + this.#decoder.decode(bytes, { stream: !piece.ended });
-      this.cut ||= piece.offset > this.#offset || text.length > MAX_CHARS;
-      this.text = text.length > MAX_CHARS ? text.slice(-KEPT_CHARS) : text;
-      this.#offset = piece.offset + bytes.length;
-      this.ended = piece.ended;
-      this.caughtUp = piece.ended || bytes.length === 0;
-    }
-    return this;
-  }
-}
-
 /**
  * @param {Sources} sources
+ * @param {Actions} actions
  * @param {Task} task one that has had an attempt
  */
-export function outputCard(sources, task) {
+export function outputCard(sources, actions, task) {
   const attempts = Object.fromEntries([
     ["latest", { title: "Latest attempt" }],
     ...Array.from({ length: task.attempts }, (_, n) => [
@@ -60,7 +31,7 @@ export function outputCard(sources, task) {
   const latest = attempt === task.attempts;
   const [out, err] = ["stdout", "stderr"].map((stream) => {
     const path = `tasks/${task.id}/output?attempt=${attempt}&stream=${stream}`;
-    return sources.read(path, {
+    const source = sources.read(path, {
       /** @param {Transcript} transcript */
       load: (transcript = new Transcript()) => transcript.readMore(path),
       everyMs: ({ ended, caughtUp }) => (ended ? Infinity : caughtUp ? 1000 : 0),
@@ -68,12 +39,17 @@ export function outputCard(sources, task) {
       // Its peer may come back.
       refusalsPass: true,
     });
+    const file = `${task.id}.${attempt}.${stream}.txt`;
+    const printed = !!source.value?.end.text && !source.refusal;
+    const saving = printed && { title: "Download", run: () => download(path, file) };
+    return { source, setting: `${stream}-part`, buttons: actions.buttons(file, [saving]) };
   });
   const result = latest ? task.result : undefined;
-  const common = { task, going: latest && task.state === "running", lost: result?.output_lost };
+  const common = { going: latest && task.state === "running", lost: result?.output_lost };
   return card(
     "Output",
     [
+      asOf(out.source, err.source),
       task.attempts > 1 && choice("attempt", "Attempt", attempts),
       choice("form", "Show output", FORMS),
     ],
@@ -84,15 +60,25 @@ export function outputCard(sources, task) {
 
 /**
  * @param {string} title
- * @param {Source<Transcript>} source
- * @param {{task: Task, going: boolean, lost?: boolean, file?: string, tail?: string}} about
+ * @param {{source: Source<Transcript>, setting: string, buttons: Child}} reading
+ * @param {{going: boolean, lost?: boolean, file?: string, tail?: string}} about
  *   `tail` is what the result holds of the stream
  */
-function stream(title, source, { task, going, lost, file, tail }) {
-  const { ended, cut } = source.value ?? {};
+function stream(title, { source, setting, buttons }, { going, lost, file, tail }) {
+  const { ended, end, earlier = [] } = source.value ?? {};
+  const parts = Object.fromEntries([
+    ["end", { title: `The end (part ${end?.number})` }],
+    ...earlier.map(({ number }) => [
+      `p${number}`,
+      { title: number === 1 ? "The start (part 1)" : `Part ${number}` },
+    ]),
+  ]);
+  const wanted = chosen(setting, parts);
+  const part = earlier.find(({ number }) => `p${number}` === wanted) ?? end;
+  const gaps = [...earlier, end].flatMap((each) => (each?.afterGap ? `part ${each.number}` : []));
   // The result has the end of a stream, even if its peer is gone.
   const onlyTail = !ended && !!source.failure && !!tail;
-  const text = onlyTail ? tail : source.value?.text;
+  const text = onlyTail ? tail : part?.text;
   const shown =
     chosen("form", FORMS) === "raw"
       ? { children: [text], lostText: false }
@@ -109,8 +95,8 @@ function stream(title, source, { task, going, lost, file, tail }) {
       const expired = lost ? "" : ", or is no longer kept";
       return warning(`${text ? "The rest" : "It"} was lost with its peer${expired}.`);
     }
-    if (cut) {
-      return note(`Part is left out. "allot logs ${task.id}" prints all that is kept.`);
+    if (source.old) {
+      return warning("This is not being followed now. The task may have printed more.");
     }
     if (!source.value) {
       return absence(source);
@@ -124,9 +110,17 @@ function stream(title, source, { task, going, lost, file, tail }) {
   return html(
     "section",
     { class: "stream", "aria-label": title },
-    html("h3", {}, title),
-    !!text && html("pre", { tabindex: 0, "data-follow": true }, shown.children),
+    html(
+      "header",
+      {},
+      html("h3", {}, title),
+      earlier.length > 0 && !onlyTail && choice(setting, "Part", parts),
+      buttons,
+    ),
+    !!text &&
+      html("pre", { tabindex: 0, "data-key": wanted, "data-follow": part === end }, shown.children),
     shown.lostText && note('Some text was drawn over. "As printed" shows all of it.'),
+    gaps.length > 0 && warning(`Some output before ${few(gaps)} was not kept.`),
     remark(),
   );
 }

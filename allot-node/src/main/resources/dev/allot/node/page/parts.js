@@ -2,7 +2,7 @@
 
 import { chosen, query, setting } from "./address.js";
 import { html } from "./dom.js";
-import { amount, counted, sentence } from "./format.js";
+import { amount, counted, moment, sentence } from "./format.js";
 
 /** @import {Child} from "./dom.js" */
 /** @import {Source} from "./sources.js" */
@@ -39,6 +39,16 @@ export function tile(label, value, note, tone = "") {
  */
 export function badge(text, tone = text) {
   return html("span", { class: `badge ${tone}` }, text);
+}
+
+/**
+ * Says when these values were read, if any is old. It dims the card or the tiles that hold it.
+ *
+ * @param {(Source<any> | undefined)[]} sources
+ */
+export function asOf(...sources) {
+  const times = sources.flatMap((source) => (source?.old ? source.readAtMs : []));
+  return times.length > 0 && badge(`as of ${moment(Math.min(...times))}`, "as-of");
 }
 
 /** @param {Child[]} text */
@@ -181,4 +191,9 @@ export function choice(name, label, options) {
 export function leftOut(shards = []) {
   const missing = `${counted(shards.length, "shard")} that did not answer`;
   return shards.length > 0 && warning(`This leaves out ${missing}.`);
+}
+
+/** @param {string} text one of the pool's messages, which have commands between backticks */
+export function withCode(text) {
+  return text.split("`").map((part, index) => (index % 2 ? html("code", {}, part) : part));
 }

@@ -4,13 +4,26 @@ import { query } from "./address.js";
 import { legend } from "./charts.js";
 import { html } from "./dom.js";
 import { amount, counted, moment } from "./format.js";
-import { absence, badge, card, filterBox, matcher, table, unanswered } from "./parts.js";
+import {
+  absence,
+  asOf,
+  badge,
+  card,
+  filterBox,
+  matcher,
+  note,
+  table,
+  unanswered,
+  warning,
+  withCode,
+} from "./parts.js";
 
-/** @import {Peer, Peers, Shard, Status, View} from "./types.js" */
+/** @import {Peer, Peers, Shard, Status, Stops, View} from "./types.js" */
 /** @import {Column} from "./parts.js" */
 /** @import {Source, Sources} from "./sources.js" */
 
 const FIRST_ROWS = 50;
+const FIRST_STOPS = 10;
 /** More zones than this are drawn as one. */
 const MAX_ZONES = 24;
 const STATES = [
@@ -25,6 +38,15 @@ const STATES = [
   "up",
   "left",
 ];
+
+/** @type {Record<string, string>} those of a stop, from the last to the first */
+const STAGES = {
+  away: "away",
+  granted: "has leave to stop",
+  ready: "waits for leave to stop",
+  finishing: "finishes its tasks",
+  queued: "waits for its turn",
+};
 
 /**
  * @param {Sources} sources
@@ -55,7 +77,9 @@ export function peersView(sources, pool) {
     );
   const matches = matcher("filter");
   const found = peers.filter((peer) =>
-    [peer.id, peer.host ?? "", peer.address, peer.state, peer.zone, offers(peer)].some(matches),
+    [peer.id, peer.host ?? "", peer.address, peer.state, peer.zone, role(peer), offers(peer)].some(
+      matches,
+    ),
   );
   const states = [...Map.groupBy(peers.toReversed(), (peer) => peer.state)].map(
     ([state, some]) => ({
@@ -64,17 +88,23 @@ export function peersView(sources, pool) {
     }),
   );
   return [
-    card("Peers", [legend(states)], zones(peers.filter((peer) => peer.state !== "left"))),
+    card(
+      "Peers",
+      [asOf(source), legend(states)],
+      zones(peers.filter((peer) => peer.state !== "left")),
+      roles(source.value.peers),
+    ),
+    stopsCard(sources),
     card(
       "Hosts",
-      [filterBox("filter", "Filter peers")],
+      [asOf(source), filterBox("filter", "Filter peers")],
       table("peer", columns(status?.shards), found, {
         key: (peer) => peer.id,
         first: FIRST_ROWS,
         none: "No peer matches.",
       }),
     ),
-    card("Shards", [], status ? shards(status.shards, peers) : unanswered()),
+    card("Shards", [asOf(pool?.source)], status ? shards(status.shards, peers) : unanswered()),
   ];
 }
 
@@ -85,9 +115,60 @@ export const shownState = ({ state, cordoned }) =>
 /**
  * Several peers may share a host.
  *
- * @param {Peer} peer
+ * @param {{host?: string, address: string}} peer
  */
 export const peerName = ({ host, address }) => (host ? `${host} (${address})` : address);
+
+/** @param {Peer} peer a link to the present view, as that peer serves it */
+export function pageLink({ url = "" }) {
+  return /^https?:\/\//.test(url) && html("a", { href: `${url}/${location.hash}` }, url);
+}
+
+/** @param {Peer} peer */
+const role = (peer) => (peer.worker_only ? "worker-only" : "stable");
+
+/** @param {Peer[]} members */
+function roles(members) {
+  const workers = members.filter((peer) => peer.worker_only).length;
+  return (
+    workers > 0 &&
+    note(
+      `Squares: ${counted(members.length - workers, "stable peer")}. `,
+      `Circles: ${counted(workers, "worker-only peer")}, with no shard and no vote.`,
+    )
+  );
+}
+
+/** @param {Sources} sources */
+function stopsCard(sources) {
+  /** @type {Source<Stops>} */
+  const source = sources.read("stops", { everyMs: 5000 });
+  const { stops = [], held_by: obstacles = [], stuck } = source.value ?? {};
+  const order = Object.keys(STAGES);
+  return (
+    stops.length > 0 &&
+    card(
+      "Stops and restarts",
+      [asOf(source), stuck && badge("stuck", "bad")],
+      obstacles.map((words) => warning(...withCode(words))),
+      table(
+        "stop",
+        [
+          { title: "Peer", class: "words", cell: peerName },
+          { title: "To", cell: (stop) => (stop.restart ? "restart" : "stay down") },
+          {
+            title: "Stage",
+            cell: ({ stage, overdue }) =>
+              overdue ? badge("overdue", "bad") : (STAGES[stage] ?? stage),
+          },
+          { title: "Since", cell: (stop) => moment(stop.since_ms) },
+        ],
+        stops.toSorted((one, other) => order.indexOf(one.stage) - order.indexOf(other.stage)),
+        { key: (stop) => stop.id, first: FIRST_STOPS },
+      ),
+    )
+  );
+}
 
 /** @param {Peer} peer */
 function offers({ labels, devices = {} }) {
@@ -114,7 +195,11 @@ function zones(peers) {
         "div",
         { class: "squares" },
         members.map((peer) =>
-          html("i", { class: peer.state, title: `${peerName(peer)}: ${peer.state}` }),
+          html("i", {
+            class: peer.state,
+            "data-worker": peer.worker_only,
+            title: `${peerName(peer)}: ${peer.state}`,
+          }),
         ),
       ),
     ),
@@ -154,7 +239,13 @@ function columns(all) {
     },
     { title: "State", cell: (peer) => badge(peer.state) },
     { title: "Since", cell: ({ since_ms: atMs }) => (atMs ? moment(atMs) : "") },
-    { title: "Address", cell: (peer) => peer.address },
+    { title: "Role", cell: role },
+    { title: "Page", cell: (peer) => !["dead", "left"].includes(peer.state) && pageLink(peer) },
+    {
+      title: "Peer address",
+      hint: "Where it listens for other peers",
+      cell: (peer) => peer.address,
+    },
     { title: "Id", cell: (peer) => html("code", {}, peer.id) },
     { title: "Zone", cell: (peer) => peer.zone },
     { title: "Devices and labels", cell: offers },

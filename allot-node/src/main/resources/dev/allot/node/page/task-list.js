@@ -3,7 +3,7 @@
 import { chosen, query, setting } from "./address.js";
 import { get } from "./api.js";
 import { html } from "./dom.js";
-import { amount, duration, moment, percent, since } from "./format.js";
+import { amount, counted, duration, few, moment, percent, since } from "./format.js";
 import * as parts from "./parts.js";
 import { withoutEscapes } from "./terminal.js";
 
@@ -33,6 +33,7 @@ const CAUSES = {
   after_job: "an earlier job has not finished",
   job_limit: "its job runs as many as it may",
   paused: "its lane is paused",
+  file_store: "it waits for the file store",
   no_eligible_peer: "no peer fits it",
   capped: "a cap leaves no room for it",
   no_allowance: "its lane has no allowance",
@@ -44,7 +45,13 @@ const CAUSES = {
 };
 
 /** @param {Task} task */
-export function taskBadge({ state, suspended, speed = 1 }) {
+export function taskBadge({ state, suspended, speed = 1, cause, result }) {
+  if (state === "cancelled" && result?.reason?.startsWith("skipped: ")) {
+    return parts.badge("skipped");
+  }
+  if (cause === "held") {
+    return parts.badge("held");
+  }
   return parts.badge(suspended ? "suspended" : speed < 1 ? "slowed" : state);
 }
 
@@ -57,16 +64,21 @@ function detail({ state, cause, suspended, speed = 1, attempts, result }) {
     !!result?.exit_code && `exit code ${result.exit_code}`,
     state !== "succeeded" && reason && withoutEscapes(reason),
     !!result?.slowed_ms && `slowed for ${duration(result.slowed_ms)}`,
+    !!result?.slowed_for?.length && `made way for ${few(result.slowed_for)}`,
+    !!result?.evictions && `evicted ${counted(result.evictions, "time")}`,
     attempts > 1 && `attempt ${attempts}`,
   ]
     .filter(Boolean)
     .join("; ");
 }
 
-/** @param {Task} task */
-function time({ result, started_at_ms: startedAtMs, accepted_at_ms: acceptedAtMs }) {
+/**
+ * @param {Task} task
+ * @param {number} readAtMs
+ */
+function time({ result, started_at_ms: startedAtMs, accepted_at_ms: acceptedAtMs }, readAtMs) {
   if (!result) {
-    return since(startedAtMs ?? acceptedAtMs);
+    return since(startedAtMs ?? acceptedAtMs, readAtMs);
   }
   return result.started_at_ms ? duration(result.finished_at_ms - result.started_at_ms) : "–";
 }
@@ -76,9 +88,10 @@ const clipped = (text = "") => html("div", { title: text }, text.replaceAll("\n"
 
 /**
  * @param {{lane?: string, job?: string}} scope
+ * @param {number} readAtMs
  * @returns {Column<Task>[]}
  */
-function columns({ job }) {
+function columns({ job }, readAtMs) {
   /** @param {Task} task */
   const name = ({ id, key, job }) => (job && key?.startsWith(`${job}:`) ? key : id);
   /** @type {Column<Task>[]} */
@@ -92,7 +105,12 @@ function columns({ job }) {
     { title: "Detail", class: "clipped", cell: (task) => clipped(detail(task)) },
     ...(job ? [] : where),
     { title: "Host", cell: (task) => task.host ?? task.result?.host },
-    { title: "Time", hint: "How long it has waited or run", class: "number", cell: time },
+    {
+      title: "Time",
+      hint: "How long it has waited or run",
+      class: "number",
+      cell: (task) => time(task, readAtMs),
+    },
     {
       title: "Ended",
       class: "number",
@@ -128,7 +146,7 @@ async function readRows(path, rows) {
  * @param {Sources} sources
  * @param {{lane?: string, job?: string}} scope
  */
-export function taskList(sources, scope) {
+export function readTasks(sources, scope) {
   const shown = chosen("state", STATES);
   const host = setting("host");
   const path = `tasks?${query({ ...scope, host, state: STATES[shown].state })}`;
@@ -138,6 +156,15 @@ export function taskList(sources, scope) {
     load: () => readRows(path, rows),
     version: rows,
   });
+  return { source, shown, host, rows };
+}
+
+/**
+ * @param {Sources} sources
+ * @param {{lane?: string, job?: string}} scope
+ */
+export function taskList(sources, scope) {
+  const { source, shown, host, rows } = readTasks(sources, scope);
   const page = source.value;
   const buttons = Object.entries(STATES).map(([value, { title }]) =>
     html("button", { name: "state", value, "aria-pressed": String(value === shown) }, title),
@@ -145,11 +172,12 @@ export function taskList(sources, scope) {
   return parts.card(
     host ? `Tasks on ${host}` : "Tasks",
     [
+      parts.asOf(source),
       !!host && html("button", { name: "host", value: "" }, "All hosts"),
       html("div", { class: "switch", role: "group", "aria-label": "State" }, buttons),
     ],
     page && (page.tasks.length > 0 || !page.unreachable_shards?.length)
-      ? parts.table("task", columns(scope), page.tasks, {
+      ? parts.table("task", columns(scope, source.readAtMs), page.tasks, {
           key: (task) => task.id,
           none: `No ${shown === "all" ? "" : shown} tasks were found${host && ` on ${host}`}.`,
         })

@@ -2,21 +2,22 @@
 
 import { setting } from "./address.js";
 import { get, Refusal } from "./api.js";
+import { taskActions } from "./changes.js";
 import { html } from "./dom.js";
 import { counted, duration, few, memory, moment, percent, since, slotTime } from "./format.js";
 import { readJobs } from "./job-list.js";
 import { outputCard } from "./output.js";
-import { absence, card, facts, jobLink, laneLink } from "./parts.js";
+import { absence, asOf, card, facts, jobLink, laneLink } from "./parts.js";
 import { taskBadge } from "./task-list.js";
 
-/** @import {Explanation, Result, Task, View} from "./types.js" */
+/** @import {Explanation, Job, Result, Task, View} from "./types.js" */
 /** @import {Child} from "./dom.js" */
 /** @import {Source} from "./sources.js" */
 
 const DOTS = "a key of only dots cannot be looked up here, so give the task's id";
 
 /** @type {View} */
-export function taskView(sources) {
+export function taskView(sources, _pool, actions) {
   const name = setting("task");
   const path = `tasks/${encodeURIComponent(name)}`;
   /** @type {Source<Task>} */
@@ -28,8 +29,15 @@ export function taskView(sources) {
   });
   const task = source.value;
   if (source.refusal) {
-    if (readJobs(sources, { job: name }).value?.jobs.length) {
+    const named = readJobs(sources, { job: name }).value?.jobs;
+    if (named?.length) {
       location.replace(`#${new URLSearchParams({ job: name })}`);
+    } else if (named && /^\d+$/.test(name)) {
+      /** @type {Source<Job>} */
+      const { value: job } = sources.read(`jobs/${name}`, { everyMs: Infinity });
+      if (job) {
+        location.replace(`#${new URLSearchParams({ job: job.job, lane: job.lane })}`);
+      }
     }
     return [card(`Task ${name}`, [], absence(source))];
   }
@@ -41,16 +49,26 @@ export function taskView(sources) {
   const plain = why?.value?.cause === "running" && (task?.speed ?? 1) === 1;
   const reason = why?.value && !plain && html("p", { class: "lead why" }, why.value.message);
   if (!task) {
-    return [card(`Task ${name}`, [], reason || absence(source))];
+    return [card(`Task ${name}`, [asOf(why)], reason || absence(source))];
   }
   return [
     html(
       "div",
       { class: "columns" },
-      card(`Task ${task.id}`, [taskBadge(task)], reason, details(task)),
-      card("History", [], html("ol", { class: "history" }, events(task))),
+      card(
+        `Task ${task.id}`,
+        [asOf(source, why), taskBadge({ ...task, cause: why?.value?.cause })],
+        reason,
+        details(task),
+        actions.buttons(`task ${task.id}`, taskActions(sources, task)),
+      ),
+      card(
+        "History",
+        [asOf(source)],
+        html("ol", { class: "history" }, events(task, source.readAtMs)),
+      ),
     ),
-    task.attempts > 0 && outputCard(sources, task),
+    task.attempts > 0 && outputCard(sources, actions, task),
   ];
 }
 
@@ -68,6 +86,7 @@ function details(task) {
     "Exit code": result?.exit_code,
     Slowed: result && slowing(result),
     Suspended: !!result?.suspended_ms && `for ${duration(result.suspended_ms)}`,
+    Evicted: !!result?.evictions && counted(result.evictions, "time"),
     Charged: result && slotTime(result.charged_ms),
     "CPU time": result?.cpu_ms !== undefined && duration(result.cpu_ms),
     "Peak memory": result?.peak_memory_mb !== undefined && memory(result.peak_memory_mb),
@@ -82,8 +101,11 @@ function slowing({ slowed_ms: slowedMs, slowed_for: lanes, mean_speed: speed }) 
   return !!slowedMs && `for ${duration(slowedMs)}${whom}${mean}`;
 }
 
-/** @param {Task} task */
-function events(task) {
+/**
+ * @param {Task} task
+ * @param {number} readAtMs
+ */
+function events(task, readAtMs) {
   const { result, accepted_at_ms: acceptedAtMs, earlier_attempts: earlier = [] } = task;
   const startedAtMs = task.started_at_ms ?? result?.started_at_ms;
   const untold = (earlier.at(0)?.attempt ?? task.attempts) - 1;
@@ -107,7 +129,7 @@ function events(task) {
   const state = task.state[0].toUpperCase() + task.state.slice(1);
   if (!result) {
     const fromMs = startedAtMs ?? earlier.at(-1)?.ended_at_ms ?? acceptedAtMs;
-    return [...events, event(state, `for ${since(fromMs)}`)];
+    return [...events, event(state, `for ${since(fromMs, readAtMs)}`)];
   }
   const ran = startedAtMs ? `, after ${duration(result.finished_at_ms - startedAtMs)}` : "";
   const title = ending(result) ? `${state}: ${ending(result)}` : state;

@@ -1,18 +1,21 @@
 // The parts of the API's replies that the page reads. docs/openapi.yaml has them all.
 
+import type { Actions } from "./actions.js";
 import type { Child } from "./dom.js";
 import type { Source, Sources } from "./sources.js";
 
 /** What every view is given, unless the status could not be read. */
 export interface Pool {
   status: Status;
+  /** What the status was read by, which knows its age. */
+  source: Source<any>;
   /** It may be missing, or of an earlier epoch than the status. */
   tree: Source<Lanes & { epoch: number }>;
   /** Those of the status before this one. */
   lanesBefore: LaneStatus[];
 }
 
-export type View = (sources: Sources, pool?: Pool) => Child[];
+export type View = (sources: Sources, pool: Pool | undefined, actions: Actions) => Child[];
 
 export interface LaneNode {
   weight: number;
@@ -60,12 +63,20 @@ export interface Status {
   shards: Shard[];
   waiting_for: string[];
   unavailable?: Peer[];
+  upgrade?: string;
+  risks?: string[];
 }
 
 export interface Usage {
   from_ms: number;
   step_ms: number;
-  lanes: { lane: string; due_ms: number[]; received_ms: number[]; partial?: boolean }[];
+  lanes: {
+    lane: string;
+    due_ms: number[];
+    received_ms: number[];
+    evicted_ms?: number[];
+    partial?: boolean;
+  }[];
   unreachable_shards: number[];
 }
 
@@ -78,6 +89,11 @@ export interface LaneWaits {
 
 export interface Waits {
   lanes: LaneWaits[];
+  history?: {
+    from_ms: number;
+    step_ms: number;
+    steps: { starts: number; p50_ms?: number; p99_ms?: number }[];
+  };
   unreachable_shards: number[];
 }
 
@@ -93,6 +109,21 @@ export interface Peer {
   labels: string[];
   devices?: Record<string, number>;
   zone: string;
+  worker_only?: boolean;
+}
+
+export interface Stops {
+  stops: {
+    id: string;
+    host: string;
+    address: string;
+    stage: string;
+    restart: boolean;
+    since_ms: number;
+    overdue: boolean;
+  }[];
+  held_by: string[];
+  stuck: boolean;
 }
 
 export interface Peers {
@@ -126,6 +157,7 @@ export interface Result {
   mean_speed?: number;
   cpu_ms?: number;
   peak_memory_mb?: number;
+  evictions?: number;
   output_lost?: boolean;
   reason?: string;
 }
@@ -158,6 +190,7 @@ export interface Task {
   stderr_file?: string;
   cause?: string;
   result?: Result;
+  request?: object;
 }
 
 export interface TaskPage {
@@ -187,6 +220,9 @@ export interface Job {
   id: number;
   open_parts: string[];
   rerun_of?: string;
+  skipped?: number;
+  held?: number;
+  priority?: number;
 }
 
 export interface Charges {
@@ -204,11 +240,4 @@ export interface Charges {
 export interface Explanation {
   cause: string;
   message: string;
-}
-
-export interface Output {
-  attempt: number;
-  offset: number;
-  bytes: string;
-  ended: boolean;
 }

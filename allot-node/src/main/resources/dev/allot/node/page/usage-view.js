@@ -38,6 +38,7 @@ export function usageView(sources) {
   /** @type {Source<Charges>} */
   const source = sources.read(path, { everyMs: 30_000 });
   const tools = [
+    parts.asOf(source),
     parts.filterBox("filter", "Filter rows"),
     parts.choice("by", "Grouping", GROUPINGS),
     parts.choice("period", "Period", PERIODS),
