@@ -375,6 +375,7 @@ public final class Shard {
     if (roomForChores) {
       charges.sweep();
       history.expire(loop.wallMs(), retentionMs);
+      waitHistory.expire(loop.wallMs());
       if (!batch.withheld()) {
         expiry.tick(retentionMs);
         jobs.tick(retentionMs);

@@ -84,8 +84,8 @@ public final class RowKeys {
     return new byte[] {OPEN_USAGE};
   }
 
-  public static byte[] waits(long stepMs, long place) {
-    return paired(WAITS, stepMs, place);
+  public static byte[] waits(long stepMs, long step) {
+    return paired(WAITS, stepMs, step);
   }
 
   public static byte[] lostRuns(long hour, long claim) {

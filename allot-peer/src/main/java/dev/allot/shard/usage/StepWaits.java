@@ -6,17 +6,17 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The waits of the tasks that one shard started in one step of a {@link WaitGrain}. */
-public record StepWaits(long step, List<OfLane> lanes) {
+public record StepWaits(long step, long storedAtAgeMs, List<OfLane> lanes) {
   public record OfLane(long serial, WaitCounts waits) {
     OfLane plus(OfLane other) {
       return new OfLane(serial, waits.plus(other.waits));
     }
   }
 
-  StepWaits plus(List<OfLane> more) {
+  StepWaits plus(List<OfLane> more, long ageMs) {
     Map<Long, OfLane> sums = new TreeMap<>();
     Stream.concat(lanes.stream(), more.stream())
         .forEach(lane -> sums.merge(lane.serial(), lane, OfLane::plus));
-    return new StepWaits(step, List.copyOf(sums.values()));
+    return new StepWaits(step, ageMs, List.copyOf(sums.values()));
   }
 }

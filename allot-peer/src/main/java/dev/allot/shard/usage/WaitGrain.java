@@ -18,9 +18,4 @@ public enum WaitGrain {
   public long stepAt(long wallMs) {
     return Math.floorDiv(wallMs, stepMs);
   }
-
-  /** The ring also has places for the open step, and for one that opens during a read. */
-  long placeOf(long step) {
-    return Math.floorMod(step, keptMs / stepMs + 2);
-  }
 }

@@ -48,10 +48,10 @@ class WaitHistoryStoriesTest {
   }
 
   @Test
-  void aPlaceInTheRingForgetsItsEarlierStep() {
+  void aWeekStillHasWhatAnHourHasLost() {
     stage.submit(3, Stage.sleep("team/a", 1));
     stage.world.runForMs(15_000);
-    stage.world.machines().forEach(each -> each.moveWallClockMs(122 * 60_000 - 30_000));
+    stage.world.machines().forEach(each -> each.moveWallClockMs(3 * HOUR_MS));
     stage.world.runForMs(15_000);
     assertThat(waits(null, HOUR_MS).lanes()).isEmpty();
 
