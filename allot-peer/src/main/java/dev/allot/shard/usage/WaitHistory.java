@@ -52,7 +52,7 @@ public final class WaitHistory {
     }
     nextExpiryAgeMs = state.ageMs + EXPIRE_EVERY_MS;
     for (WaitGrain grain : WaitGrain.values()) {
-      byte[] firstKept = keyOf(grain, grain.stepAt(wallMs - grain.keptMs));
+      byte[] firstKept = keyOf(grain, grain.stepAt(wallMs - grain.keptMs) + 1);
       for (var row : batch.scan(keyOf(grain, 0), firstKept, MAX_ROWS_EXPIRED, MAX_BYTES_EXPIRED)) {
         StepWaits waits = Codec.PLAIN.decode(row.value(), StepWaits.class);
         if (state.servedSinceMs(waits.storedAtAgeMs()) >= grain.keptMs) {
