@@ -319,7 +319,8 @@ final class PeerApi implements PoolApi {
 
   @Override
   public void waitsSince(@Nullable String lane, long sinceMs, Reply<Waits> reply) {
-    serve(reply, (gateway, once) -> gateway.waitsSince(requireNonNullElse(lane, ""), sinceMs, once));
+    serve(
+        reply, (gateway, once) -> gateway.waitsSince(requireNonNullElse(lane, ""), sinceMs, once));
   }
 
   @Override

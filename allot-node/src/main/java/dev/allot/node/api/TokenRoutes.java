@@ -52,7 +52,8 @@ final class TokenRoutes {
     return request
         .pool()
         .<Rights>json(
-            (api, reply) -> reply.ok(new Rights(!(api instanceof TeamApi team && team.readOnly()))));
+            (api, reply) ->
+                reply.ok(new Rights(!(api instanceof TeamApi team && team.readOnly()))));
   }
 
   private static CompletableFuture<ApiResponse> add(ApiRequest request) {

@@ -4,8 +4,8 @@ import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
 import dev.allot.api.Waits;
 import dev.allot.env.Loop;
-import dev.allot.gateway.Gather;
 import dev.allot.gateway.FreshViews;
+import dev.allot.gateway.Gather;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
@@ -13,8 +13,8 @@ import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.usage.LaneWaits;
-import dev.allot.shard.usage.WaitCounts;
 import dev.allot.shard.usage.StepWaits;
+import dev.allot.shard.usage.WaitCounts;
 import dev.allot.shard.usage.WaitGrain;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -90,7 +90,9 @@ public final class WaitsReader {
       Gather.byShard(leaves)
           .forEach(
               (shard, lanes) -> {
-                int most = Math.clamp(MAX_LANE_STEPS_PER_QUESTION / lanes.size(), 1, MAX_STEPS_PER_QUESTION);
+                int most =
+                    Math.clamp(
+                        MAX_LANE_STEPS_PER_QUESTION / lanes.size(), 1, MAX_STEPS_PER_QUESTION);
                 for (long step = firstStep; step < endStep; step += most) {
                   int steps = (int) Math.min(most, endStep - step);
                   questions.add(

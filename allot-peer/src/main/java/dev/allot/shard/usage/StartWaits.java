@@ -4,8 +4,8 @@ import java.util.Arrays;
 
 /**
  * Counts one lane part's waits from a task's arrival at its shard until it first starts. It is only
- * for people to read. It begins again under each owner, and {@link WaitHistory} keeps the past. Recording allocates
- * nothing.
+ * for people to read. It begins again under each owner, and {@link WaitHistory} keeps the past.
+ * Recording allocates nothing.
  */
 public final class StartWaits {
   /** {@link #recent} covers between one and two of these. */

@@ -8,7 +8,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 
 /**
- * Stores a shard's start waits by the minute and by the hour. An owner that goes takes with it what it counted since it last stored.
+ * Stores a shard's start waits by the minute and by the hour. An owner that goes takes with it what
+ * it counted since it last stored.
  */
 public final class WaitHistory {
   private static final int MAX_ROWS_EXPIRED = 200;
