@@ -127,13 +127,35 @@ class BorrowingStoriesTest {
 
   @Test
   void aClaimThatIsCancelledBeforeItStartsPaysNothing() {
+    Stage stage = new Stage(1, LANES, peers(4, 4), peers(1, 4, "far"));
+    stage.world.machines().forEach(machine -> machine.disk().setSyncDelayMs(50));
+    // Such a task must ask for its allowance, so the cancel finds it at its worker, unstarted.
+    TaskRequest once = sleep("batch", 1_000, 0, 1, "far").toBuilder().atMostOnce(true).build();
+    stage.world.afterMs(25, stage.pool.host(4).machine()::pause);
+    stage.world.afterMs(200, stage.pool.host(4).machine()::resume);
+    String id = stage.submit(1, once).getFirst();
+    stage.world.runForMs(60);
+    assertThat(stage.task(id).state()).as("claimed").isEqualTo(Task.State.RUNNING);
+
+    assertCancelIsFree(stage, id);
+  }
+
+  @Test
+  void aTaskThatIsCancelledWhileItWaitsForRoomPaysNothing() {
     Stage stage = new Stage(1, LANES, peers(3, 4));
     stage.submit(12, pinned("web", 600_000));
     String wide = stage.submit(1, pinned("batch", 1_000).toBuilder().slots(4).build()).getFirst();
     stage.world.runForMs(20_000);
 
-    Task cancelled = stage.call((api, reply) -> api.cancel(wide, reply));
+    assertCancelIsFree(stage, wide);
+  }
 
+  private static void assertCancelIsFree(Stage stage, String id) {
+    long askedAtMs = stage.world.nowMs();
+    Task cancelled = stage.call((api, reply) -> api.cancel(id, reply));
+
+    assertThat(stage.world.nowMs() - askedAtMs).isLessThan(500);
+    assertThat(stage.runs(run -> run.id().equals(id))).isEmpty();
     assertThat(cancelled.state()).isEqualTo(Task.State.CANCELLED);
     assertThat(cancelled.attempts()).isZero();
     assertThat(resultOf(cancelled).startedAtMs()).isNull();
