@@ -118,14 +118,20 @@ def _slept_slots(history: History, lane: str, window: Mark) -> float:
 
 
 def sleepers_get_their_due(history: History) -> Iterator[str]:
-    """Slowed sleepers add to the pool's slots, and lanes that are `alike` gain the same part."""
+    """Slowed sleepers add to the pool's slots, and lanes that are `alike` gain the same part.
+
+    Counted by speed, those lanes together still have no more than their due.
+    """
     for window in history.marks("sleepers-due"):
-        dues = window.data["slots"]
+        since, dues = window.data["since"], window.data["slots"]
         got = {lane: _slept_slots(history, lane, window) for lane in dues}
         gains: dict[str, float] = {}
         for lanes in window.data["alike"]:
-            gain = sum(got[lane] for lane in lanes) / sum(dues[lane] for lane in lanes)
-            gains |= dict.fromkeys(lanes, max(1, gain))
+            due = sum(dues[lane] for lane in lanes)
+            gains |= dict.fromkeys(lanes, max(1, sum(got[lane] for lane in lanes) / due))
+            held_s = sum(slot_seconds(history, lane, since, window.at) for lane in lanes)
+            if (held := held_s / (window.at - since)) > due * (1 + TOLERANCE):
+                yield f"{', '.join(lanes)} had {held:.2f} slots by speed, not {due:.2f}"
         for lane, used in got.items():
             if _is_off(window, used, due := dues[lane] * gains.get(lane, 1)):
                 yield f"{lane} had {used:.2f} slots, not {due:.2f}, until {history.when(window.at)}"

@@ -63,8 +63,8 @@ def one_lane_has_all_that_sleepers_gain(s: Sample) -> None:
     s.mark("sleepers-due", 3, since=2, slots={"a": 0.4, "b": 0.4}, alike=[["a", "b"]])
 
 
-@allowed
-def slowed_sleepers_gain(s: Sample) -> None:
+@breaks("sleepers_get_their_due")
+def sleepers_gain_without_being_slowed(s: Sample) -> None:
     s.mark("sleepers-due", 3, since=2, slots={"a": 0.8}, alike=[["a"]])
 
 

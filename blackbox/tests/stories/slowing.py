@@ -23,6 +23,12 @@ def loan_is_called(s: Sample) -> None:
     _call_loan(s)
 
 
+@allowed
+def slowed_sleepers_gain(s: Sample) -> None:
+    _call_loan(s)
+    s.mark("sleepers-due", 20, since=12, slots={"a": 1}, alike=[["a"]])
+
+
 @breaks("slots_not_exceeded")
 def borrowers_keep_too_much(s: Sample) -> None:
     _call_loan(s, speed=0.51)
