@@ -1193,7 +1193,7 @@ components:
         collect: {type: array, items: {type: string}, description: "Globs for the files of its scratch folder that are stored when it ends."}
         may_collect: {type: array, items: {type: string}, description: "As `collect`, for files that it seldom makes. It starts even while the file store is away."}
         input_from: {type: array, items: {$ref: "#/components/schemas/JobInput"}, description: "Jobs whose collected files it gets. One that it does not wait for is added to `after`."}
-        image: {type: string, description: "The OCI image that it runs in: `HOST/NAME[:TAG][@DIGEST]`, or `oci:DIGEST[:TAG]` for a layout that its lane has stored as a set. A tag gets its digest when the task is accepted."}
+        image: {type: string, description: "The OCI image that it runs in: `HOST/NAME[:TAG][@DIGEST]`, or `oci:DIGEST[:TAG]` for a layout that its lane has stored as a set. A tag gets the digest that the job's earlier tasks have, or else the one that it has now."}
         mounts: {type: array, items: {type: string}, description: "Paths of its peer that it sees in its image, each as `SRC:DST` or `SRC:DST:ro`."}
         fork_server: {type: string, description: "Its program can stay on its peer, and fork later tasks that have this same text. tasks.md has the protocol."}
         kill_leftovers: {type: boolean, default: false, description: "Processes that outlive the main one are killed at once, and the task still succeeds."}

@@ -100,3 +100,45 @@ def images(stage: Stage) -> None:
     version, stored = done.stdout.split()
     stage.require("images", version == "local", "a local layout travels with its task")
     _require_refusal(stage, _task(stored, lane="strangers"), "strangers")
+
+
+@scenario(tree=TREE, by_default=False)
+def moved_tag(stage: Stage) -> None:
+    """A job keeps its image when the tag moves, through resends, new tasks and reruns."""
+    registry = Registry(stage.folder / "disks")
+    for peer in stage.pool.peers:
+        peer.options = registry.options(LANE)
+    stage.found(stage.pool.peers, only_lane="others")
+    stage.recorder.mark("unrecorded", lane=LANE)
+    stage.load.keep_backlog("others", 4, (100, 1000), commands=True)
+    image = registry.push(registry.tiny("one"), "team/tool:1")
+
+    def submit(options: str, code: int = 0) -> str:
+        words = f"submit --lane {LANE} --image {image} {options} -- sh -c".split()
+        done = stage.pool.allot(*words, f"cat /version; exit {code}")
+        stage.require("images", done.returncode == 0, f"{options} is accepted: {done.stderr}")
+        return done.stdout
+
+    def outputs_of(job: str) -> tuple[int, set[str]]:
+        tasks = stage.ask("GET", "/v1/tasks", lane=LANE, job=job).reply["tasks"]
+        return len(tasks), _outputs(stage, [task["id"] for task in tasks])
+
+    submit("--job array --array 1-3", 1)
+    sole, keyed = submit("--job sole"), submit("--key keyed")
+    stage.require("images", outputs_of("array") == (3, {"one"}), "the first tasks end")
+    submit("--job array --array 1-3", 1)
+    registry.push(registry.tiny("two"), "team/tool:1")
+    submit("--job array --array 1-6", 1)
+    same = (submit("--job sole"), submit("--key keyed")) == (sole, keyed)
+    stage.require("images", same, "a task that is sent again does not run again")
+    submit("--job new")
+    stage.require("images", outputs_of("new") == (1, {"two"}), "a new job has the new image")
+    stage.require("images", outputs_of("array") == (6, {"one"}), "a job has one image")
+    stage.pool.allot("job", "rerun", "array")
+    jobs = {each["job"] for each in stage.ask("GET", "/v1/jobs", lane=LANE).reply["jobs"]}
+    [rerun] = jobs - {"array", "sole", "new"}
+    stage.require("images", outputs_of(rerun) == (6, {"one"}), "so has its rerun")
+    registry.stop()
+    submit("--job array --array 1-7", 1)
+    registry.start()
+    stage.require("images", outputs_of("array") == (7, {"one"}), "a job grows with no registry")

@@ -22,9 +22,10 @@ public final class TaskDigest {
 
   /**
    * Who reads the output, {@code followed}, is no part of it, nor is its position in its job. Nor
-   * are {@code hold} and its begin time, which a resend may state anew.
+   * are {@code hold} and its begin time, which a resend may state anew, nor its {@link ImagePin}.
    */
-  public static long of(TaskSpec task) {
+  public static long of(TaskSpec accepted) {
+    TaskSpec task = ImagePin.without(accepted);
     TaskDigest digest = new TaskDigest();
     digest.putFieldsOfFormat1(task);
     digest.putLaterFields(task);

@@ -1,0 +1,54 @@
+package dev.allot.spec;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.TaskRequest;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The digest that the pool chose for an image whose name had none. It is noted in the task's tags,
+ * which outlive its request, so that the job's later tasks can find it.
+ */
+public record ImagePin(String name, String digest) {
+  public static final String NAME_TAG = "allot.image";
+  private static final String DIGEST_TAG = "allot.image_digest";
+
+  /** Null unless they hold a valid one, as a sender may give any tags. */
+  public static @Nullable ImagePin in(@Nullable Map<String, String> tags) {
+    String name = tags == null ? null : tags.get(NAME_TAG);
+    String digest = tags == null ? null : tags.get(DIGEST_TAG);
+    if (name == null || digest == null) {
+      return null;
+    }
+    var pin = new ImagePin(name, digest);
+    return ImageName.parse(pin.fullName()) instanceof ImageName.InRegistry ? pin : null;
+  }
+
+  /** The task as its sender wrote it, which is what a resend repeats. */
+  static TaskSpec without(TaskSpec task) {
+    ImagePin pin = in(task.tags());
+    if (pin == null) {
+      return task;
+    }
+    var tags = new TreeMap<>(requireNonNull(task.tags()));
+    tags.remove(NAME_TAG);
+    tags.remove(DIGEST_TAG);
+    TaskRequest request = task.toRequest();
+    String image = pin.fullName().equals(request.image()) ? pin.name : request.image();
+    return TaskSpec.of(request.toBuilder().image(image).tags(tags).build(), task.sender());
+  }
+
+  public TaskRequest addTo(TaskRequest task) {
+    var tags = new TreeMap<String, String>(requireNonNullElse(task.tags(), Map.of()));
+    tags.put(NAME_TAG, name);
+    tags.put(DIGEST_TAG, digest);
+    return task.toBuilder().image(fullName()).tags(tags).build();
+  }
+
+  private String fullName() {
+    return name + "@" + digest;
+  }
+}
