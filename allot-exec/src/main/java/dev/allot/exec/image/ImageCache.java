@@ -15,6 +15,7 @@ import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +30,6 @@ final class ImageCache implements AutoCloseable {
 
   /** A job's other tasks get a failure's cause at once, for as long as it took to find, or this. */
   private static final Duration LEAST_FAILURE_LIFE = Duration.ofSeconds(2);
-
-  /** A tool that finds the disk full deletes the layer that it was writing. */
-  private static final long FULL_BELOW_BYTES = 4L << 30;
 
   interface Source {
     /** Throws unless its login may pull the image. */
@@ -62,6 +60,10 @@ final class ImageCache implements AutoCloseable {
   private final long limitBytes;
   private final Log log;
   private final Map<String, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** How often the images in use were found to exceed the limit. */
+  private final AtomicLong overdrafts = new AtomicLong();
+
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("allot-image-", 1).factory());
 
@@ -112,6 +114,7 @@ final class ImageCache implements AutoCloseable {
   private UnpackedImage pull(Entry entry, Source source)
       throws IOException, ImageFailure, InterruptedException {
     Path own = folder.resolve(UUID.randomUUID().toString());
+    long overdraftsBefore = overdrafts.get();
     try {
       UnpackedImage image = source.pull(own, bytes -> resize(entry, bytes));
       synchronized (this) {
@@ -123,13 +126,14 @@ final class ImageCache implements AutoCloseable {
         entry.image = image;
       }
       return image;
-    } catch (ImageFailure e) {
-      // A registry can say anything, so its words alone must not put the peer at fault.
-      if (String.valueOf(e.getMessage()).contains("no space left on device")
-          && folder.toFile().getUsableSpace() < FULL_BELOW_BYTES) {
-        throw new IOException("its disk has no room for an image", e);
+    } catch (ImagePull.DiskFull e) {
+      var _ = shrinkTo(0);
+      // Or else a lane could have any peer set aside, by sending it many large images at once.
+      if (overdrafts.get() != overdraftsBefore) {
+        throw new ImageFailure(
+            "its peer's disk has no room, and the images in use there exceed its --image-cache");
       }
-      throw e;
+      throw new IOException("its disk has no room for an image", e);
     } finally {
       if (entry.image == null) {
         delete(own);
@@ -154,9 +158,16 @@ final class ImageCache implements AutoCloseable {
   }
 
   private void makeRoom() {
+    if (!shrinkTo(limitBytes)) {
+      overdrafts.incrementAndGet();
+    }
+  }
+
+  /** False if the images in use take more. */
+  private synchronized boolean shrinkTo(long mostBytes) {
     long bytes = entries.values().stream().mapToLong(entry -> entry.bytes).sum();
     Iterator<Entry> oldestFirst = entries.values().iterator();
-    while (bytes > limitBytes && oldestFirst.hasNext() && !threads.isShutdown()) {
+    while (bytes > mostBytes && oldestFirst.hasNext() && !threads.isShutdown()) {
       Entry entry = oldestFirst.next();
       Path own = entry.folder;
       if (entry.users == 0 && own != null) {
@@ -165,6 +176,7 @@ final class ImageCache implements AutoCloseable {
         threads.execute(() -> delete(own));
       }
     }
+    return bytes <= mostBytes;
   }
 
   /** Ends the pulls that no task waits for, and forgets those that failed. */

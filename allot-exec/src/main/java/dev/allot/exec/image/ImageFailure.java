@@ -9,9 +9,9 @@ public final class ImageFailure extends Exception {
   /** skopeo has one exit code for all failures, so only its words tell them apart. */
   private static final Pattern OUTAGE =
       Pattern.compile(
-          "connection (refused|reset)|(i/o|handshake) timeout|made no progress|\\bEOF\\b"
+          "connection (refused|reset)|(i/o|handshake) timeout|made no progress|(:|unexpected) EOF"
               + "|no route to host|network is unreachable|server misbehaving|Temporary failure"
-              + "|toomanyrequests|[Tt]oo [Mm]any [Rr]equests|[Ss]tatus[^/]{0,25}\\b(5\\d\\d|429)\\b");
+              + "|toomanyrequests|[Tt]oo [Mm]any [Rr]equests|[Ss]tatus[^/]{0,25} (5\\d\\d|429)\\b");
 
   ImageFailure(String cause) {
     super(cause, null, false, false);

@@ -1,5 +1,6 @@
 package dev.allot.exec.image;
 
+import static dev.allot.env.Room.mostMarginBytes;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -7,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.allot.exec.Folders;
 import dev.allot.exec.limit.DiskUse;
 import dev.allot.exec.linux.Architecture;
+import dev.allot.exec.linux.FreeSpace;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -26,9 +28,17 @@ final class ImagePull {
   /** Measuring a large tree takes seconds, and gets this part of the time. */
   private static final int MEASURING_PARTS = 10;
 
+  /** The store takes no team's tasks once its margin is touched, so a pull stops well before. */
+  private static final int MARGINS_KEPT = 2;
+
   /** Hears how much the folder holds, and throws if that is too much. */
   interface Room {
     void take(long bytes) throws ImageFailure;
+  }
+
+  /** The pull has reached the part of the disk that is kept for the peer's store. */
+  static final class DiskFull extends IOException {
+    private static final long serialVersionUID = 1;
   }
 
   private final Path folder;
@@ -82,7 +92,12 @@ final class ImagePull {
     return new UnpackedImage(root, variablesIn(described));
   }
 
-  private void watch() throws ImageFailure {
+  private void watch() throws IOException, ImageFailure {
+    long floorBytes = MARGINS_KEPT * mostMarginBytes(folder.toFile().getTotalSpace());
+    if (FreeSpace.of(folder).bytes() < floorBytes) {
+      room.take(DiskUse.bytesUnder(folder));
+      throw new DiskFull();
+    }
     long now = System.nanoTime();
     if (now - measureAtNanos < 0) {
       return;

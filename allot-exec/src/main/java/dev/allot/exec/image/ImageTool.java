@@ -27,10 +27,11 @@ final class ImageTool {
 
   private static final Duration PATIENCE = Duration.ofSeconds(15);
   private static final int MOST_OUTPUT_BYTES = 8 << 20;
+  private static final long LOOK_MS = 20;
 
-  /** Called every second while a tool runs, which it ends by throwing. */
+  /** Called often while a tool runs, which it ends by throwing, and once more if it fails. */
   interface Watch {
-    void check() throws ImageFailure;
+    void check() throws IOException, ImageFailure;
   }
 
   private ImageTool() {}
@@ -68,11 +69,16 @@ final class ImageTool {
       tool.getOutputStream().close();
       Future<byte[]> output = read(tool.getInputStream());
       Future<byte[]> errors = read(tool.getErrorStream());
-      while (!tool.waitFor(1, TimeUnit.SECONDS)) {
+      while (!tool.waitFor(LOOK_MS, TimeUnit.MILLISECONDS)) {
         watch.check();
       }
       if (tool.exitValue() != 0) {
+        watch.check();
         throw new ImageFailure(causeIn(errors.get(), words.getFirst() + " was killed"));
+      }
+      if (output.get().length == MOST_OUTPUT_BYTES) {
+        throw new ImageFailure(
+            "its description is larger than %d MiB".formatted(MOST_OUTPUT_BYTES >> 20));
       }
       return output.get();
     } catch (ExecutionException e) {

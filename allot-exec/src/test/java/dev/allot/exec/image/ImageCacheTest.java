@@ -59,6 +59,24 @@ class ImageCacheTest {
   }
 
   @Test
+  void aDiskThatImagesFilledBeyondTheirCacheIsNotThePeersFault() throws Exception {
+    assertThatThrownBy(() -> rootOf(take("last straw", "one", 60))).isInstanceOf(IOException.class);
+    assertThat(rootOf(take("held", "one", 60))).exists();
+    assertThatThrownBy(() -> rootOf(take("last straw", "two", 60)))
+        .isInstanceOf(ImageFailure.class)
+        .hasMessageContaining("--image-cache");
+  }
+
+  @Test
+  void anImagesNameDoesNotPassForAnOutage() {
+    String missing = "reading manifest EOF in example.org/status-500: manifest unknown";
+    assertThat(new ImageFailure(missing).mayPass()).isFalse();
+    for (String outage : Set.of("Get \"x\": EOF", "unexpected EOF", "HTTP status: 503 Busy")) {
+      assertThat(new ImageFailure(outage).mayPass()).isTrue();
+    }
+  }
+
+  @Test
   void aLaneHasTheCredentialsOfItsNearestSubtree() {
     var registries = new Registries(Map.of("a", Path.of("/1"), "a/b", Path.of("/2")), Set.of());
     assertThat(registries.login("a/b/c")).endsWith("/2");
@@ -94,6 +112,9 @@ class ImageCacheTest {
             pulls.incrementAndGet();
             Files.createDirectory(own);
             room.take(bytes);
+            if (content.equals("last straw")) {
+              throw new ImagePull.DiskFull();
+            }
             return new UnpackedImage(own, Map.of());
           }
         });

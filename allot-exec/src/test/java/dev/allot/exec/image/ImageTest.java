@@ -178,6 +178,19 @@ class ImageTest extends RunnerCase {
     assertRefused(run("true"), "it is built for linux/s390x");
   }
 
+  @Test
+  void aHugeConfigurationIsTheTasksOwnFailure() throws IOException {
+    onHost(
+        """
+        cd oci; store() { sum=$(sha256sum new | cut -c-64); size=$(wc -c <new); mv new blobs/sha256/$sum
+          blob='{"mediaType":"application/vnd.oci.image.'$1'.v1+json","digest":"sha256:'$sum'","size":'$size'}'; }
+        (printf '{"author":"'; head -c 2000000 /dev/zero | tr '\\0' '<'; echo '"}') >new; store config
+        echo '{"schemaVersion":2,"layers":[],"config":'"$blob}" >new; store manifest
+        echo '{"schemaVersion":2,"manifests":['"$blob]}" >index.json
+        """);
+    assertRefused(run("true"), "its description is larger than 8 MiB");
+  }
+
   private static void assertRefused(Runner.Exit exit, String cause) {
     assertThat(exit.peerFault()).isNull();
     assertThat(exit.reason()).contains(cause);
