@@ -57,4 +57,4 @@ The image's name stands in for `near`, so its tasks start from one point of the 
 
 ## Checks
 
-`images` passed on five peers with Debian's registry and a password. `map-reduce-in-an-image` gave every total right, with three workers destroyed and four tasks run again. The first was run twice, and the second once. An ordinary user's pool and the `Executor` were tried by hand. Slowing, ARM64, GPUs, a registry with TLS or a token service, and an image of several architectures were not tried.
+`images` passed on five peers with Debian's registry and a password. `map-reduce-in-an-image` gave every total right, with three workers destroyed and four tasks run again. The first was run twice, and the second once. An ordinary user's pool and the `Executor` were tried by hand. [A later trial](trying-images.md) covers more.
