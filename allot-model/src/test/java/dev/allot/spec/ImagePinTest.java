@@ -16,7 +16,9 @@ class ImagePinTest {
   void aResendIsTheSameTaskWhereverItsTagPoints() {
     TaskRequest noted = in(NAME).toBuilder().tags(Map.of("own", "note")).build();
     for (TaskRequest sent : List.of(in(NAME), noted)) {
-      assertThat(digest(OLD.addTo(sent))).isEqualTo(digest(sent)).isEqualTo(digest(NEW.addTo(sent)));
+      assertThat(digest(OLD.addTo(sent)))
+          .isEqualTo(digest(sent))
+          .isEqualTo(digest(NEW.addTo(sent)));
     }
     assertThat(digest(OLD.addTo(noted))).isNotEqualTo(digest(OLD.addTo(in(NAME))));
   }

@@ -25,7 +25,10 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Gives each image that is named by a tag its digest, so that all of a job's tasks and attempts run the same one. */
+/**
+ * Gives each image that is named by a tag its digest, so that all of a job's tasks and attempts run
+ * the same one.
+ */
 public final class ImageTags {
   /** For each lane, so that one's slow registry holds up no other. */
   private static final int CALLS_AT_ONCE = 4;
