@@ -23,7 +23,7 @@ As a control, both ran on ec690845 with no change, on five cores in place of two
 | All three, and the refusal above | 0, 0 | 8, 4 | 811, 40 |
 | **No lane takes it that has lately had a long task on that peer**, and the refusal above | 0, 0 | 15, 9 | 788, 64 |
 
-I first blamed the second and third rows, as the record showed the floor going 0.1 s before a start. That also fits a task that runs at most once, which gets its slot before it starts. The last rule won because it keeps [what lanes of short tasks gain](switching-to-deciders.md#taking-a-pool-back) on a packed pool, though that was not measured again. Uneven lanes pay with a search for another peer. A lender that fits nowhere else still fills a peer, so the check can still fail on a pool that is full of lenders. The losing rules are in the commit "Try four rules for the borrowers' floor, each behind a flag".
+I first blamed the second and third rows, as the record showed the floor going 0.1 s before a start. That also fits a task that runs at most once, which gets its slot before it starts. The last rule won because it keeps [what lanes of short tasks gain](switching-to-deciders.md#taking-a-pool-back) on a packed pool, though that was not measured again. Uneven lanes pay with a search for another peer. A lender that fits nowhere else still fills a peer, so the check can still fail on a pool that is full of lenders. The losing rules are in 4333a815.
 
 ## What else was found
 
@@ -41,3 +41,5 @@ Each mend has a story that failed first.
 - `roll-through-faults`: with a zone of two down, the workers restarted and the three stable peers waited. The roll went on when the zone was back, outlasted a kill of the proposer, and was called off with no peer left cordoned.
 - **Grants.** 247 drawn pools in the simulator had 4 to 24 stable peers in 1 to 4 zones. No granted peer came back, and up to two peers or a zone lost power before or during the roll. In 242, all shards were whole 90 s later, and tasks were accepted. The other five had four or five peers. In four of them the failure came after a peer had left, and in one within 35 ms of the time of its grant. Pools that small have no spare peer during a restart.
 - Swarm seeds 601 to 900 passed with the mends.
+- Seeds 1 to 40 of the share swarm gave the same verdicts with the old and the new `PeerRoom`: 8, 15 and 19 fail, and 90.3% of the slots are busy.
+- With the mends, these ran once each and passed: `upgrade-live` (276 s), `upgrade-by-the-manual` (256 s), `shard-lost`, `stop-the-pool`, which wipes a disk, `roll-is-held` and `roll-of-a-crashing-build`. The last stands for such a build by killing each new process. Nothing was run again on two cores.
