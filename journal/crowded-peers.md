@@ -56,3 +56,18 @@ We did not try packing narrow tasks on small pools. It would leave a peer for a 
 The black box's `eviction` cleared its two machines one after the other on crowded cores, in 7.9 s. A lane must keep 90% of its due, and what it had was counted less the time that its claims spent in transit. We found that by reading, and it fits the record. With the mend, one run took 4.6 s.
 
 `shares` was 18.5% off in one run beside three simulations, and 4.7% in another. 0.6.0 had 1.1% just after that. The lane that was off has tasks of 50 to 80 ms. We did not trace it.
+
+## Where it stands
+
+These are seeds 80001 to 80526, with the usual 64 shards. No rule was changed for them. The sweep was stopped when time ran out.
+
+| | Fail: old judge; mended | A lane over 5% off | A lane under half | Long pauses |
+| --- | --- | --- | --- | --- |
+| The deciders | 31; 35 | 15 | 6 | 6 |
+| The twin | 24; 24 | 17 | 10 | Not modelled |
+
+**Both targets are missed:** the twin's rate, and 1%. We did not run the earlier rules on all these seeds, and the gain over their 9.0% on others is within chance. Of ten failures that we did run on them, seven fail there too.
+
+Three of the first five long pauses are new. All three workloads have wide tasks that grow, so we suspect [the rule for their memory](expected-memory.md), but did not trace them. The likeliest gap is that a lane within its share may still take memory that a growing wide task is expected to need.
+
+Of the files in `workloads/`, 49 ran, 30 of them before the last change for small lanes that are ahead. Only `own-mix`, by the stricter reading, and the two `whole-machine-wait` files still have a violation. 0.6.0 is further off on `own-mix`, but the twin passes it. In `take-back` the p99 start wait is 175 ms, where an earlier run had at most 22 ms; we did not trace that. The large-pool mixes, `stale-demand` and the other large files were not run.

@@ -34,7 +34,7 @@ Without eviction, the chosen rule gives these waits:
 | The file's, with the first wait | 95 s | 294 s. Earlier builds had 190 to 260 s, and other variants of the rule 211 to 235 s. The first machine happens to clear after 210 s. |
 | 900 to 1,500 s of a longer run | 0 s | 44 s. Two GPU lanes are 5 to 6% short. |
 
-We did not run the longer window without standby.
+The twin, which has no standby, has a median of 155 s and a p99 of 251 s in that later window, and its wide lane is 60% short. With preemptible borrowers it has 6.7 s and 52 s, and every lane is within 5%.
 
 ## Why this one
 
