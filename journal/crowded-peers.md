@@ -28,7 +28,7 @@ For tuning we ran pools of two shards, with one for each lane. On seeds 70001 to
 | 18 of the first kind | Peers are ranked by crowding | 18 | 10 |
 | | Then labels that nobody needs count for nothing | 10 | 7 |
 | | Then needed ones count for little | 7 | 5 |
-| 6 with a small lane over its due | Large lanes start beside it | 6 | 3 |
+| 5 with a small lane over its due | Large lanes start beside it | 5 | 3 |
 | 8 more, among them `tiny-lanes` | They do so sooner | 7 | 8 |
 | | Then a small lane remembers being 24 s ahead | 8 | 4 |
 | 25 with scarce peers | Making up for a wait is no debt, and a lane rounds up only once it is half as far behind as the task would put it ahead | 24 | 21 |
@@ -66,7 +66,7 @@ These are seeds 80001 to 80526, with the usual 64 shards. No rule was changed fo
 | The deciders | 31; 35 | 15 | 6 | 6 |
 | The twin | 24; 24 | 17 | 10 | Not modelled |
 
-**Both targets are missed:** the twin's rate, and 1%. We did not run the earlier rules on all these seeds, and the gain over their 9.0% on others is within chance. Of ten failures that we did run on them, seven fail there too.
+**Both targets are missed:** the twin's rate, and 1%. We did not run the earlier rules on all these seeds, and the gain over their 9.0% on others is within chance. Of eleven failures that we did run on them, eight fail there too.
 
 Three of the first five long pauses are new. All three workloads have wide tasks that grow, so we suspect [the rule for their memory](expected-memory.md), but did not trace them. The likeliest gap is that a lane within its share may still take memory that a growing wide task is expected to need.
 
