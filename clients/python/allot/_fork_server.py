@@ -54,6 +54,43 @@ def _find_sent_modules() -> None:
         places = (place for place, entry in enumerate(sys.path) if entry in own)
         sys.path.insert(1 + max(places, default=0), folder)
         os.environ["PYTHONPATH"] = os.pathsep.join([*own, folder])
+    if folder in sys.path:
+        from importlib.machinery import PathFinder
+
+        sys.meta_path.insert(sys.meta_path.index(PathFinder), _SentCode(folder, PathFinder))
+
+
+class _SentCode:
+    """Runs the caller's code, also where a peer has another version at the caller's path.
+
+    Such a module keeps that path, as it may read the data beside it.
+    """
+
+    def __init__(self, folder: str, finder: Any) -> None:
+        self._folder, self._find = folder, finder.find_spec
+        self._names = {name.partition(".")[0] for name in os.listdir(folder)}
+
+    def find_spec(self, name: str, path: Any = None, _target: object = None) -> Any:
+        names = name.split(".")
+        if names[0] not in self._names:
+            return None
+        sent = self._find(name, ["/".join([self._folder, *names[:-1]])])
+        if not sent or not sent.origin:
+            return None
+        here = self._find(name, path)
+        if here and here.origin and here.parent == sent.parent:
+            with contextlib.suppress(OSError):
+                if here.origin == sent.origin or _content(here.origin) == _content(sent.origin):
+                    return here
+                if sent.origin.endswith(".py"):
+                    sent.origin = here.origin
+                    sent.submodule_search_locations = here.submodule_search_locations
+        return sent
+
+
+def _content(path: str) -> bytes:
+    with open(path, "rb") as file:  # noqa: PTH123
+        return file.read()
 
 
 def _leave(code: int, libc: Any) -> NoReturn:

@@ -42,11 +42,16 @@ class _Piece:
             file.seek(self.offset)
             data = file.read(self.size)
         if len(data) < self.size:
-            raise self.changed()
+            raise _changed(self.source)
         return data
 
-    def changed(self) -> AllotError:
-        return AllotError("invalid", f"{self.source} changed while it was being stored")
+
+def _changed(source: Path | memoryview) -> AllotError:
+    return AllotError("invalid", f"{source} changed while it was being stored")
+
+
+def version_of(status: os.stat_result) -> object:
+    return status.st_ino, status.st_size, status.st_mtime_ns
 
 
 class PackedSet:
@@ -55,8 +60,9 @@ class PackedSet:
     def __init__(self, contents: Mapping[str, Content]) -> None:
         entries: dict[str, Json] = {}
         pieces: dict[str, list[_Piece]] = {}
+        stamps: dict[Path, object] = {}
         for name, content in contents.items():
-            for entry, source in _walk(name, content):
+            for entry, source in _walk(name, content, stamps):
                 entries[entry["path"]] = entry
                 size = entry.get("size", 0)
                 pieces[entry["path"]] = [
@@ -65,6 +71,10 @@ class PackedSet:
                 ]
         placed = [(path, piece) for path in pieces for piece in pieces[path]]
         digests = _in_parallel(lambda each: _digest(each[1].read()), placed)
+        # Pieces are read one by one, so they might otherwise be of different versions.
+        for file, stamp in stamps.items():
+            if version_of(file.lstat()) != stamp:
+                raise _changed(file)
         self.pieces: dict[str, _Piece] = {}
         for (path, piece), digest in zip(placed, digests, strict=True):
             entries[path]["pieces"].append(digest)
@@ -190,7 +200,7 @@ class LaneFiles:
                 self._call("PUT", f"/pieces/{digest}", data)
             except AllotError:
                 if _digest(data) != digest:
-                    raise pieces[digest].changed() from None
+                    raise _changed(pieces[digest].source) from None
                 raise
 
         _in_parallel(put, self._call("PUT", f"/sets/{packed.digest}", packed.listing)["missing"])
@@ -246,7 +256,9 @@ class LaneFiles:
         return self._transport.send(Request(method, target, body, _HOLD_S, harmless_if_late=True))
 
 
-def _walk(name: str, content: Content) -> Iterator[tuple[Json, Path | memoryview]]:
+def _walk(
+    name: str, content: Content, stamps: dict[Path, object]
+) -> Iterator[tuple[Json, Path | memoryview]]:
     """Pipes, sockets and devices have no content, and are left out."""
     if not isinstance(content, Path):
         yield {"path": name, "size": len(content), "pieces": []}, memoryview(content)
@@ -255,13 +267,14 @@ def _walk(name: str, content: Content) -> Iterator[tuple[Json, Path | memoryview
     if stat.S_ISLNK(status.st_mode):
         yield {"path": name, "link": content.readlink().as_posix()}, content
     elif stat.S_ISREG(status.st_mode):
+        stamps[content] = version_of(status)
         mode = {"executable": True} if status.st_mode & stat.S_IXUSR else {}
         yield {"path": name, "size": status.st_size, **mode, "pieces": []}, content
     elif stat.S_ISDIR(status.st_mode):
         if name != ".":
             yield {"path": name}, content
         for child in content.iterdir():
-            yield from _walk(child.name if name == "." else f"{name}/{child.name}", child)
+            yield from _walk(child.name if name == "." else f"{name}/{child.name}", child, stamps)
 
 
 def _stays_inside(path: str, link: str) -> bool:

@@ -1,5 +1,6 @@
 """Files that travel with tasks, through the command line and the client, on real peers."""
 
+import hashlib
 import os
 import subprocess
 import tempfile
@@ -7,9 +8,24 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 from allot import AllotError, Client, Executor, Result, TaskRequest
 from tests.local_pool import LAUNCHER, PoolTestCase
+
+EDITS_ITS_MODULES = """
+import allot, importlib, pathlib, sys
+here = pathlib.Path(__file__).parent
+def write(name, value): (here / name).write_text(f"def f(): return {value}")
+def show(module): print(pool.submit(module.f).result())
+write("lib/aside.py", 1); write("aside.py", 0); write("edited.py", 22)
+sys.path.insert(0, str(here / "lib")); import aside; sys.path.pop(0)
+importlib.invalidate_caches(); import edited
+with allot.Executor("batch") as pool:
+    show(aside); show(edited)
+    write("edited.py", 333); show(edited)
+    show(importlib.reload(edited))
+"""
 
 
 class FilesTest(PoolTestCase):
@@ -102,6 +118,29 @@ class FilesTest(PoolTestCase):
             self.assertEqual((result.exit_code, result.files), (126, None))
             self.assertIn(cause, str(result.reason))
 
+    def test_a_task_that_has_failed_says_why_it_has_no_files(self) -> None:
+        result = self.shell("ln -s ../up o; exit 3", collect=["o"])
+        self.assertEqual(result.exit_code, 3)
+        self.assertIn("lead out", str(result.reason))
+
+    def test_equal_files_of_two_sets_are_two_files(self) -> None:
+        for content in b"", b"equal":
+            sets = [self.files.send_as({f"{d}/{n}": content for n in range(3)}) for d in "ab"]
+            self.assertEqual(self.shell("cp a/0 b/0", send=sets).stderr, "")
+
+    def test_a_file_that_changes_while_it_is_read_is_refused(self) -> None:
+        (file := self.here / "file").write_text("old")
+
+        def rewrite(data: bytes) -> str:
+            file.write_text("old and new")
+            return hashlib.sha256(data).hexdigest()
+
+        with (
+            mock.patch("allot.files._digest", rewrite),
+            self.assertRaisesRegex(AllotError, "changed while"),
+        ):
+            self.files.send(file)
+
     def test_a_lane_has_only_its_own_files(self) -> None:
         sent = self.files.send_as({"secret": b"text"})
         team = Client(self.urls, self.client.create_token("team", "small"))
@@ -132,6 +171,7 @@ class FilesTest(PoolTestCase):
             self.client.release_job("batch", "outage")
             self.until(lambda: self.client.why(reads).cause == "file_store")
             self.until(lambda: self.client.why(writes).cause == "file_store")
+            self.until(lambda: "file store" in str(self.client.status()["waiting_for"]))
             self.assertEqual(self.shell("sleep 2; echo plain").output, "plain\n")
         finally:
             away.rename(store)
@@ -166,5 +206,16 @@ class FilesTest(PoolTestCase):
         (hidden / "kit/data").write_text("data")
         (hidden / "late.py").write_text("WORD = 'late '")
         script = "import allot, kit\nwith allot.Executor('batch') as pool:\n"
-        script += " print({pool.submit(kit.run).result() for _ in range(12)})"
-        self.assertEqual(self.python(script, hidden).communicate()[0], "{'late data'}\n")
+        script += " print({pool.submit(kit.run).result() for _ in range(12)})\n"
+        script += " open(kit.__path__[0] + '/data', 'w').write('newer')\n"
+        script += " print(pool.submit(kit.run).result())"
+        self.assertEqual(
+            self.python(script, hidden).communicate()[0], "{'late data'}\nlate newer\n"
+        )
+
+    def test_calls_run_the_code_that_the_program_has_loaded(self) -> None:
+        self.here.chmod(0o755)
+        for folder in self.here, self.folder / "allot/pool/unshared":
+            (folder / "lib").mkdir(parents=True)
+            printed = self.python(EDITS_ITS_MODULES, folder).communicate()[0]
+            self.assertEqual(printed, "1\n22\n22\n333\n")

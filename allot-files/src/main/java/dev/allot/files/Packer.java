@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers local files into a set, and stores those pieces of it that a depot lacks. */
 public final class Packer {
@@ -40,7 +40,7 @@ public final class Packer {
   }
 
   /** Its entry has no digests yet. */
-  private record Found(Path file, FileSet.Entry entry) {
+  private record Found(SeenFile file, FileSet.Entry entry) {
     List<Piece> pieces() {
       return IntStream.range(0, (int) Math.ceilDiv(entry.bytes(), FileSet.PIECE_BYTES))
           .mapToObj(i -> new Piece(file, (long) i * FileSet.PIECE_BYTES, entry.bytesOfPiece(i)))
@@ -48,17 +48,13 @@ public final class Packer {
     }
   }
 
-  private record Piece(Path file, long offset, int size) {
+  private record Piece(SeenFile file, long offset, int size) {
     byte[] read() throws IOException {
-      try (FileChannel in = FileChannel.open(file, StandardOpenOption.READ, NOFOLLOW_LINKS)) {
+      try (FileChannel in = file.open()) {
         return Slices.read(in, offset, size);
       } catch (EOFException _) {
-        throw changed();
+        throw file.changed();
       }
-    }
-
-    ApiException changed() {
-      return ApiException.invalid(file + " changed while it was being stored");
     }
   }
 
@@ -79,13 +75,13 @@ public final class Packer {
     if (name == null || !(Files.isRegularFile(real) || Files.isDirectory(real))) {
       throw ApiException.invalid(path + " is not a file or folder that can be sent");
     }
-    walk(real, name.toString(), new Globs(List.of(".")));
+    walk(null, real, name.toString(), new Globs(List.of(".")));
     return this;
   }
 
   /** Adds what matches in a folder, and follows no link. */
   public Packer addMatches(Path folder, Globs globs) throws IOException {
-    walk(folder, "", globs);
+    walk(folder, folder, "", globs);
     return this;
   }
 
@@ -94,31 +90,32 @@ public final class Packer {
   }
 
   /** Pipes, sockets and devices have no content, and are left out. */
-  private void walk(Path file, String name, Globs globs) throws IOException {
+  private void walk(@Nullable Path fence, Path file, String name, Globs globs) throws IOException {
     var kind = Files.readAttributes(file, PosixFileAttributes.class, NOFOLLOW_LINKS);
+    var seen = SeenFile.of(fence, file, kind);
     boolean wanted = !name.isEmpty() && globs.match(name);
     if (wanted && kind.isSymbolicLink()) {
-      note(file, FileSet.Entry.link(name, Files.readSymbolicLink(file).toString()));
+      note(seen, FileSet.Entry.link(name, Files.readSymbolicLink(file).toString()));
     } else if (wanted && kind.isRegularFile()) {
       boolean executable = kind.permissions().contains(PosixFilePermission.OWNER_EXECUTE);
-      note(file, FileSet.Entry.file(name, kind.size(), executable, List.of()));
+      note(seen, FileSet.Entry.file(name, kind.size(), executable, List.of()));
     } else if (kind.isDirectory() && globs.mayMatchIn(name)) {
       if (wanted) {
-        note(file, FileSet.Entry.folder(name));
+        note(seen, FileSet.Entry.folder(name));
       }
       List<Path> children;
       try (Stream<Path> listed = Files.list(file)) {
         children = listed.toList();
       }
       for (Path child : children) {
-        walk(child, (name.isEmpty() ? "" : name + "/") + child.getFileName(), globs);
+        walk(fence, child, (name.isEmpty() ? "" : name + "/") + child.getFileName(), globs);
       }
     }
   }
 
-  private void note(Path file, FileSet.Entry entry) {
-    if (entry.path().indexOf('\uFFFD') >= 0) {
-      throw ApiException.invalid(entry.path() + ": its name is not UTF-8");
+  private void note(SeenFile file, FileSet.Entry entry) {
+    if ((entry.path() + entry.link()).indexOf('\uFFFD') >= 0) {
+      throw ApiException.invalid(entry.path() + ": its name or target is not UTF-8");
     }
     bytes += entry.bytes();
     if (found.size() == MAX_ENTRIES || bytes > MAX_BYTES) {
@@ -135,6 +132,9 @@ public final class Packer {
     Parallel.forEachPiece(
         found.stream().flatMap(file -> file.pieces().stream()).toList(),
         piece -> digests.put(piece, FileSets.digest(piece.read())));
+    Parallel.forEach(
+        found.stream().filter(each -> each.entry().size() != null).toList(),
+        each -> each.file().requireUnchanged());
     byte[] json =
         FileSets.write(FileSets.of(found.stream().map(file -> withDigests(file, digests))));
     if (json.length > FileSet.MAX_BYTES) {
@@ -182,7 +182,7 @@ public final class Packer {
           try {
             depot.putPiece(digest, content);
           } catch (ApiException e) {
-            throw FileSets.digest(content).equals(digest) ? e : piece.changed();
+            throw FileSets.digest(content).equals(digest) ? e : piece.file().changed();
           }
           progress.at(done.addAndGet(piece.size()), total);
         });

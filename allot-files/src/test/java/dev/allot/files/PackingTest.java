@@ -113,6 +113,25 @@ class PackingTest {
     assertThat(there.resolve("a")).hasContent("new");
   }
 
+  @Test
+  void aFileThatIsReplacedMeanwhileIsNotStoredInPart() throws IOException {
+    Packer packer = new Packer().add(Files.writeString(here.resolve("a"), "old"));
+    Files.writeString(here.resolve("a"), "new and longer");
+    assertThatThrownBy(() -> packer.store(depot, Packer.Progress.NONE))
+        .hasMessageContaining("changed while");
+  }
+
+  @Test
+  void collectingFollowsNoLinkThatTakesAFoldersPlace() throws IOException {
+    Path folder = Files.createDirectory(here.resolve("out"));
+    Files.writeString(folder.resolve("a"), "text");
+    Packer packer = new Packer().addMatches(here, new Globs(List.of("out")));
+    Files.createSymbolicLink(folder, Files.move(folder, there.resolve("out")));
+    assertThatThrownBy(() -> packer.store(depot, Packer.Progress.NONE))
+        .isInstanceOf(IOException.class);
+    assertThat(stored).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "*.csv, a.csv, true",

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 
 /**
  * Keeps unpacked sets on this peer's disk, as <em>trees</em> of hard links to <em>blobs</em>, so
@@ -63,6 +64,11 @@ final class FileCache {
       this.bytes = bytes;
       usedBytes += bytes;
     }
+
+    /** As by someone who needed the space. */
+    boolean wasDeleted() {
+      return made.state() == Future.State.SUCCESS && !Files.exists(path);
+    }
   }
 
   /** A tree that stays until it is released. */
@@ -97,10 +103,13 @@ final class FileCache {
     Kept tree;
     synchronized (this) {
       Kept known = trees.get(key);
-      if (known != null) {
+      if (known != null && !known.wasDeleted()) {
         tree = known;
       } else {
-        tree = new Kept((long) BYTES_PER_ENTRY * (1 + set.entries().size()));
+        if (known != null) {
+          wipe(drop(key));
+        }
+        tree = new Kept(ownBytes(key.scope(), set));
         trees.put(key, tree);
         toFetch = claimBlobs(tree, key.scope(), set);
       }
@@ -109,6 +118,7 @@ final class FileCache {
     if (toFetch != null) {
       trim();
       try {
+        Folders.create(folder, "rwx------");
         fetch(toFetch, owner, depot);
         link(tree, key.scope(), set, owner);
         tree.made.complete(true);
@@ -121,6 +131,17 @@ final class FileCache {
     return new Lease(tree.path, () -> release(tree));
   }
 
+  /** What a tree takes besides its blobs: its entries, and its further copies of equal files. */
+  private static long ownBytes(Scope scope, FileSet set) {
+    long inBlobs =
+        set.entries().stream()
+            .map(entry -> BlobKey.of(scope, entry))
+            .distinct()
+            .mapToLong(BlobKey::bytes)
+            .sum();
+    return BYTES_PER_ENTRY * (1L + set.entries().size()) + set.bytes() - inBlobs;
+  }
+
   /** Returns those that nobody has fetched or is fetching. */
   private Map<Kept, FileSet.Entry> claimBlobs(Kept tree, Scope scope, FileSet set) {
     Map<Kept, FileSet.Entry> fresh = new HashMap<>();
@@ -128,7 +149,7 @@ final class FileCache {
       BlobKey key = BlobKey.of(scope, entry);
       if (entry.size() != null && !tree.blobs.containsKey(key)) {
         Kept blob = blobs.get(key);
-        if (blob == null || blob.made.isCompletedExceptionally()) {
+        if (blob == null || blob.made.isCompletedExceptionally() || blob.wasDeleted()) {
           blob = new Kept(entry.bytes());
           blobs.put(key, blob);
           fresh.put(blob, entry);
@@ -175,7 +196,7 @@ final class FileCache {
       } else if (entry.size() != null) {
         Kept blob = requireNonNull(tree.blobs.get(BlobKey.of(scope, entry)));
         Loading.await(blob.made);
-        if (linked.add(blob)) {
+        if (entry.bytes() > 0 && linked.add(blob)) {
           Files.createLink(path, blob.path);
         } else {
           // Tools such as cp and tar must not take two equal files for one.

@@ -20,13 +20,13 @@ import dev.allot.lane.FileLane;
 import dev.allot.spec.FileSpec;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Brings a task's inputs into the cache. */
@@ -34,7 +34,8 @@ final class InputFetcher {
   private static final int ENTRIES_REMEMBERED = 200_000;
 
   /** A set, with what would take too long to work out for each task. */
-  private record Source(String digest, FileSet set, long bytes, Set<String> topNames) {
+  private record Source(
+      String digest, FileSet set, long bytes, Set<String> topNames, Set<List<String>> contents) {
     static Source of(String digest, FileSet set) {
       return new Source(
           digest,
@@ -42,7 +43,20 @@ final class InputFetcher {
           set.bytes(),
           set.entries().stream()
               .map(entry -> entry.path().split("/", 2)[0])
+              .collect(Collectors.toSet()),
+          set.entries().stream()
+              .filter(entry -> entry.bytes() > 0)
+              .map(FileSet.Entry::digests)
               .collect(Collectors.toSet()));
+    }
+
+    /** In two layers, equal files would be one blob, and so one file to tools such as cp. */
+    boolean isApartFrom(Source other) {
+      return disjoint(topNames, other.topNames) && disjoint(contents, other.contents);
+    }
+
+    private static boolean disjoint(Set<?> a, Set<?> b) {
+      return a.size() > b.size() ? disjoint(b, a) : a.stream().noneMatch(b::contains);
     }
 
     static Source of(Stream<FileSet.Entry> entries) throws IOException {
@@ -111,11 +125,7 @@ final class InputFetcher {
       byDigest.put(source.digest(), source);
     }
     List<Source> sources = List.copyOf(byDigest.values());
-    Set<String> seen = new HashSet<>();
-    boolean apart =
-        sources.size() == 1
-            || sources.stream().flatMap(source -> source.topNames().stream()).allMatch(seen::add);
-    return apart && sources.size() <= FileSupply.Fetch.MOST_LAYERS
+    return sources.size() <= FileSupply.Fetch.MOST_LAYERS && areApart(sources)
         ? sources
         : List.of(
             Loading.get(
@@ -124,6 +134,11 @@ final class InputFetcher {
                 () ->
                     Source.of(
                         sources.stream().flatMap(source -> source.set().entries().stream()))));
+  }
+
+  private static boolean areApart(List<Source> sources) {
+    return IntStream.range(0, sources.size())
+        .allMatch(i -> sources.subList(0, i).stream().allMatch(sources.get(i)::isApartFrom));
   }
 
   private static Source ofJob(JobInput input, List<Collected> tasks, Depot depot)

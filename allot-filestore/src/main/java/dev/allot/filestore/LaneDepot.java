@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** One lane's part of the store. Its methods throw {@link FileSupply.Away} while the store is. */
 public final class LaneDepot implements Depot {
@@ -24,12 +26,31 @@ public final class LaneDepot implements Depot {
   private final FileLane lane;
   private final ObjectKeys keys;
 
+  /** The start of the keys of the task that keeps the sets which are put here. */
+  private final @Nullable String collector;
+
   LaneDepot(WatchedStore store, Quotas quotas, SafeKeys safe, FileLane lane) {
+    this(store, quotas, safe, lane, null);
+  }
+
+  private LaneDepot(
+      WatchedStore store, Quotas quotas, SafeKeys safe, FileLane lane, @Nullable String collector) {
+    this.collector = collector;
     this.store = store;
     this.quotas = quotas;
     this.safe = safe;
     this.lane = lane;
     keys = new ObjectKeys(lane.identity());
+  }
+
+  /**
+   * For what this task collects. A short retention can pass before its result is recorded, as in a
+   * long upload or an outage, so the store is then told whose set it is.
+   */
+  LaneDepot collectingFor(String taskId, long acceptedAtMs) {
+    return lane.retentionMs() >= LaneSweep.LONGEST_GRACE_MS
+        ? this
+        : new LaneDepot(store, quotas, safe, lane, keys.outputs(taskId, acceptedAtMs));
   }
 
   public FileUsage usage() throws IOException {
@@ -42,18 +63,28 @@ public final class LaneDepot implements Depot {
 
   @Override
   public List<String> putSet(String digest, byte[] json) throws IOException {
+    // Another peer may just have found a piece damaged, and this sender is here to mend it.
+    return putSet(digest, json, _ -> false);
+  }
+
+  private List<String> putSet(String digest, byte[] json, Predicate<String> surelyStored)
+      throws IOException {
     requireDigest(digest, json);
     Map<String, Integer> pieces = FileSets.read(json).pieces();
+    if (collector != null) {
+      store.put(collector + ObjectKeys.COLLECTED + digest, new byte[1]);
+    }
     if (!safe.has(keys.set(digest))) {
       protect(keys.set(digest), json, pieces.keySet());
     }
     Set<String> missing = ConcurrentHashMap.newKeySet();
     Parallel.forEach(
-        pieces.keySet().stream().filter(piece -> !safe.has(keys.piece(piece))).toList(),
+        pieces.keySet().stream().filter(piece -> !surelyStored.test(keys.piece(piece))).toList(),
         piece -> {
           if (store.has(keys.piece(piece))) {
             safe.add(keys.piece(piece), lane);
           } else {
+            safe.remove(keys.piece(piece));
             missing.add(piece);
           }
         });
@@ -88,7 +119,7 @@ public final class LaneDepot implements Depot {
   public void requireWhole(String digest) throws IOException {
     String whole = keys.set(digest) + " is whole";
     if (!safe.has(whole)) {
-      int missing = putSet(digest, set(digest)).size();
+      int missing = putSet(digest, set(digest), safe::has).size();
       if (missing > 0) {
         throw ApiException.invalid(
             "the set " + digest + " still lacks " + missing + " of its pieces");
@@ -128,7 +159,7 @@ public final class LaneDepot implements Depot {
         safe.remove(key);
         throw new ApiException(
             ApiError.Code.NOT_FOUND,
-            "lane %s has no %s %s in the file store; it was never stored, or has expired"
+            "lane %s has no %s %s in the file store; it was never stored, has expired, or was found damaged"
                 .formatted(lane.path(), kind, digest));
       }
       if (FileSets.digest(bytes).equals(digest)) {

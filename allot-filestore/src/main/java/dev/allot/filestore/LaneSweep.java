@@ -1,6 +1,7 @@
 package dev.allot.filestore;
 
 import com.google.common.collect.Lists;
+import dev.allot.api.FileRules;
 import dev.allot.api.Task;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
  * task or a result names it, and a piece while a set that is young or needed has it.
  */
 final class LaneSweep {
-  private static final long LONGEST_GRACE_MS = Duration.ofDays(1).toMillis();
+  static final long LONGEST_GRACE_MS = Duration.ofDays(1).toMillis();
 
   /** Each upload reads the list of the doomed, and may have to wait for their end. */
   private static final int DOOMED_AT_ONCE = 5_000;
@@ -87,7 +88,13 @@ final class LaneSweep {
   }
 
   private void note(Task task) {
-    needed.addAll(outputs.getOrDefault(keys.outputs(task.id(), task.acceptedAtMs()), List.of()));
+    String own = keys.outputs(task.id(), task.acceptedAtMs());
+    for (String key : outputs.getOrDefault(own, List.of())) {
+      needed.add(key);
+      if (key.startsWith(own + ObjectKeys.COLLECTED)) {
+        needed.add(keys.set(key.substring(key.lastIndexOf('.') + 1)));
+      }
+    }
     TaskRequest toRerun = task.request();
     List<String> sent = toRerun == null ? task.send() : ProcessSpec.of(toRerun).sets();
     if (sent != null) {
@@ -127,7 +134,8 @@ final class LaneSweep {
         needed.stream().filter(key -> key.startsWith(prefix) && read.add(key)).toList(),
         key -> {
           byte[] json = store.get(key);
-          if (json != null) {
+          // Any other name is a draft, which a killed peer may have left.
+          if (json != null && FileRules.isDigest(key.substring(key.lastIndexOf('/') + 1))) {
             if (!key.endsWith(FileSets.digest(json))) {
               throw new IOException(key + " is damaged, so it is not known which files it keeps");
             }

@@ -8,6 +8,9 @@ import dev.allot.files.FileSets;
 record ObjectKeys(long identity) {
   static final String LANES = "lanes/";
 
+  /** Comes between a task's {@link #outputs} and the digest of a set that it has collected. */
+  static final String COLLECTED = "set.";
+
   String all() {
     return LANES + identity + "/";
   }

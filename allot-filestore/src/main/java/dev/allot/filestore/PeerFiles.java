@@ -60,7 +60,7 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
   public PeerFiles(Config config, Path cacheFolder, boolean mayVanish, PoolFacts pool, Log log)
       throws IOException {
     this.pool = pool;
-    store = new WatchedStore(config.store(), log);
+    store = new WatchedStore(config.store(), pool::id, log);
     quotas = new Quotas(store);
     outputs = new JobOutputs(store, pool);
     this.mayVanish = mayVanish;
@@ -150,7 +150,10 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
             try {
               if (reachable()) {
                 return Optional.of(
-                    found.store(depot(pool.lane(launch.laneId())), Packer.Progress.NONE));
+                    found.store(
+                        depot(pool.lane(launch.laneId()))
+                            .collectingFor(launch.taskId(), launch.acceptedAtMs()),
+                        Packer.Progress.NONE));
               }
             } catch (Away _) {
               // What has been stored so far need not be sent again.

@@ -11,6 +11,7 @@ import dev.allot.lane.FileLane;
 import dev.allot.lane.Lane;
 import dev.allot.view.Charter;
 import dev.allot.view.View;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,12 @@ import org.jspecify.annotations.Nullable;
 public interface PoolFacts {
   /** Null while this peer is no member. */
   @Nullable View view();
+
+  /** Null as long as the view is. */
+  default @Nullable String id() {
+    View view = view();
+    return view == null ? null : HexFormat.of().toHexDigits(view.pool());
+  }
 
   /** True of one peer, or for a moment of two. */
   boolean sweeps();

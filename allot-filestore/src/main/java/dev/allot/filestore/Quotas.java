@@ -2,6 +2,7 @@ package dev.allot.filestore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Longs;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.ByteSizes;
@@ -44,8 +45,10 @@ final class Quotas {
       byte[] stored = store.get(new ObjectKeys(lane.identity()).usage());
       synchronized (use) {
         String counted = stored == null ? use.counted : new String(stored, UTF_8);
-        if (!counted.equals(use.counted)) {
-          use.bytes.set(Long.parseLong(counted.substring(0, counted.indexOf(' '))));
+        // The next count replaces one that is damaged.
+        Long bytes = Longs.tryParse(counted.split(" ", 2)[0]);
+        if (bytes != null && !counted.equals(use.counted)) {
+          use.bytes.set(bytes);
           use.counted = counted;
         }
         use.readAtNanos = System.nanoTime();

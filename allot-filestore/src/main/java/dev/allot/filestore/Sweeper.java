@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -67,15 +66,7 @@ final class Sweeper {
   }
 
   private void visitAll(View view, long sweepPeriodMs) throws IOException {
-    String self = HexFormat.of().toHexDigits(view.pool());
-    String owner = store.claim(self);
-    if (!owner.equals(self)) {
-      log.sayRarely(
-          "sweep",
-          "files are not counted or expired, as the file store belongs to the pool %s; if that is gone for good, put %s in the store's object `%s`"
-              .formatted(owner, self, WatchedStore.MARK));
-      return;
-    }
+    store.claim();
     List<String> folders = store.folders(ObjectKeys.LANES);
     if (folders.isEmpty()) {
       return;

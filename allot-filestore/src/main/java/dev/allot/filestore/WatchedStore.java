@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ final class WatchedStore implements ObjectStore {
   private static final long SILENT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final ObjectStore store;
+  private final Supplier<@Nullable String> pool;
   private final Log log;
   private final AtomicInteger calls = new AtomicInteger();
   private volatile long heardAtNanos;
@@ -37,7 +39,8 @@ final class WatchedStore implements ObjectStore {
     T make() throws IOException;
   }
 
-  WatchedStore(ObjectStore store, Log log) {
+  WatchedStore(ObjectStore store, Supplier<@Nullable String> pool, Log log) {
+    this.pool = pool;
     this.store = store;
     this.log = log;
   }
@@ -72,18 +75,15 @@ final class WatchedStore implements ObjectStore {
     }
   }
 
-  /** Returns the pool that the store belongs to, which is this one if it had none. */
-  String claim(String pool) throws IOException {
-    return watched(
+  /** As {@link #confirm}, but takes a store that no pool has used. */
+  void claim() throws IOException {
+    watched(
         () -> {
-          byte[] owner = store.get(MARK);
-          if (owner == null && !marked) {
-            store.put(MARK, pool.getBytes(UTF_8));
-          } else if (owner == null) {
-            findMark();
+          String self = pool.get();
+          if (self != null && !marked && store.get(MARK) == null) {
+            store.put(MARK, self.getBytes(UTF_8));
           }
-          marked = true;
-          return owner == null ? pool : new String(owner, UTF_8).strip();
+          return findMark();
         });
   }
 
@@ -93,13 +93,24 @@ final class WatchedStore implements ObjectStore {
   }
 
   private boolean findMark() throws IOException {
-    if (store.get(MARK) == null) {
+    byte[] mark = store.get(MARK);
+    if (mark == null) {
       throw new IOException(
           "it lacks the object `"
               + MARK
               + "`, so it is new, not mounted, or not the one that the other peers have");
     }
-    marked = true;
+    // The owner's sweeps would delete what another pool stores.
+    String owner = new String(mark, UTF_8).strip();
+    String self = pool.get();
+    if (self != null && !self.equals(owner)) {
+      throw new IOException(
+          "it belongs to the pool %s; give this pool a store of its own, or, if that one is gone for good, put %s in the store's object `%s`"
+              .formatted(owner, self, MARK));
+    }
+    if (self != null) {
+      marked = true;
+    }
     return true;
   }
 
@@ -107,6 +118,9 @@ final class WatchedStore implements ObjectStore {
     String cause = trouble();
     if (cause != null) {
       throw new FileSupply.Away(cause);
+    }
+    if (!marked) {
+      watched(this::findMark);
     }
     return watched(call);
   }

@@ -87,8 +87,8 @@ class FileStoreTest {
 
   @BeforeEach
   void open() throws IOException {
-    store = new WatchedStore(new FolderStore(root), log);
-    store.claim("pool");
+    store = new WatchedStore(new FolderStore(root), () -> "pool", log);
+    store.claim();
   }
 
   @Test
@@ -117,7 +117,7 @@ class FileStoreTest {
     Files.move(root, local.resolve("unmounted"));
     Files.createDirectory(root);
     assertThatThrownBy(() -> depot(LANE).set(set)).isInstanceOf(FileSupply.Away.class);
-    assertThatThrownBy(() -> store.claim("pool")).isInstanceOf(FileSupply.Away.class);
+    assertThatThrownBy(store::claim).isInstanceOf(FileSupply.Away.class);
     assertThat(root).isEmptyDirectory();
   }
 
@@ -228,6 +228,88 @@ class FileStoreTest {
       sweep();
       assertThat(peer.get().read(LANE, task, query)).isNull();
     }
+  }
+
+  @Test
+  void sendingAgainMendsAlsoThroughAPeerThatHasJustSeenThePiece() throws IOException {
+    String set = send("sound");
+    LaneDepot peer = depot(LANE);
+    peer.requireWhole(set);
+    Files.delete(fileOf("sound"));
+    assertThat(peer.putSet(set, peer.set(set))).containsExactly(digest("sound"));
+  }
+
+  @Test
+  void aDamagedCountStopsNoSender() throws IOException {
+    store.put(new ObjectKeys(1).usage(), new byte[1]);
+    depot(LANE).requireWhole(send("text"));
+  }
+
+  @Test
+  void aSetThatAKilledPeerLeftHalfWrittenStopsNoSweep() throws IOException {
+    send("old");
+    age();
+    store.put(new ObjectKeys(1).sets() + "00/draft1", new byte[1]);
+    sweep();
+    assertThat(fileOf("old")).doesNotExist();
+  }
+
+  @Test
+  void aCacheThatWasDeletedIsFilledAgain() throws IOException {
+    var cache = new FileCache(local.resolve("cache"), 150_000, Runnable::run, log);
+    String set = send("text");
+    take(cache, set).release().run();
+    Files.move(local.resolve("cache"), local.resolve("deleted"));
+    assertThat(take(cache, set).tree().resolve("file")).hasContent("text");
+  }
+
+  @Test
+  void theCacheCountsEachCopyOfAFile() throws IOException {
+    var cache = new FileCache(local.resolve("cache"), 150_000, Runnable::run, log);
+    var twins = new Packer();
+    for (String name : List.of("a", "b")) {
+      twins.add(Files.writeString(local.resolve(name), "x".repeat(100_000)));
+    }
+    FileCache.Lease lease = take(cache, twins.store(depot(LANE), Packer.Progress.NONE));
+    lease.release().run();
+    assertThat(lease.tree()).doesNotExist();
+  }
+
+  @Test
+  void anotherPoolStoresNothingUntilTheStoreIsHandedOver() throws IOException {
+    Supplier<WatchedStore> other =
+        () -> new WatchedStore(new FolderStore(root), () -> "other", log);
+    assertThatThrownBy(() -> other.get().put("key", new byte[1]))
+        .isInstanceOf(FileSupply.Away.class)
+        .hasMessageContaining("put other in");
+    assertThatThrownBy(other.get()::claim).isInstanceOf(FileSupply.Away.class);
+    Files.writeString(root.resolve("pool"), "other\n");
+    other.get().put("key", new byte[1]);
+    assertThatThrownBy(store::claim).hasMessageContaining("belongs to the pool other");
+  }
+
+  @Test
+  void collectedFilesStayHoweverLateTheirResultIs() throws IOException {
+    tasks.add(task("1", "running", "'attempts': 1"));
+    new Packer()
+        .add(Files.writeString(local.resolve("file"), "made"))
+        .store(depot(LANE).collectingFor("1", 0), Packer.Progress.NONE);
+    age();
+    sweep();
+    assertThat(fileOf("made")).exists();
+    tasks.clear();
+    sweep();
+    assertThat(store.list(ObjectKeys.LANES)).isEmpty();
+  }
+
+  @Test
+  void withNoStoreATaskThatMayCollectFailsOnlyIfItDoes() throws Exception {
+    var request = TaskRequest.command("a", "k", List.of("true")).toBuilder().mayCollect(List.of("out")).build();
+    var launch = Runner.Launch.of("1", 0, 1, TaskSpec.of(request), 1, Map.of(), 1, null, 64);
+    var none = new NoFileStore();
+    assertThat(none.collect(launch, local).get()).isEmpty();
+    Files.createFile(local.resolve("out"));
+    assertThatThrownBy(none.collect(launch, local)::get).hasMessageContaining("no --file-store");
   }
 
   private FileCache.Lease take(FileCache cache, String set) throws IOException {

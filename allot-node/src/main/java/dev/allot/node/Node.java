@@ -4,6 +4,7 @@ import dev.allot.env.Environment;
 import dev.allot.env.PeerConfig;
 import dev.allot.exec.ProcessRunner;
 import dev.allot.exec.image.PeerImages;
+import dev.allot.filestore.NoFileStore;
 import dev.allot.filestore.PeerFiles;
 import dev.allot.log.Log;
 import dev.allot.node.api.FileRoutes;
@@ -167,8 +168,8 @@ public final class Node implements AutoCloseable {
                   config.workerOnly(),
                   new OwnPoolFacts(snapshot, pool),
                   log));
-      runner.useFileStore(files);
     }
+    runner.useFileStore(files == null ? new NoFileStore() : files);
     List<Route> routes =
         new ArrayList<>(
             Routes.all(

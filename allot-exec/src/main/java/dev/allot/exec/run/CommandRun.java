@@ -485,6 +485,9 @@ public final class CommandRun implements Runner.Run {
       String fenced = seen.cell().blame(errors);
       reason = fenced != null ? fenced : user.blame(errors);
     }
+    if (unstored != null && seen.code() != 0 && !stopWanted()) {
+      reason = (reason == null ? "" : reason + "; ") + unstored.getMessage();
+    }
     return new Runner.Exit(
         code,
         output.stdout().tail(),

@@ -58,6 +58,9 @@ public final class Staging implements AutoCloseable {
    *     a slot
    */
   public boolean awaitInputs() throws IOException, InterruptedException {
+    if (!launch.process().needsFileStore()) {
+      return !stopWanted.getAsBoolean();
+    }
     List<FileSupply.Layer> ready = await(fetch, supply, stopWanted);
     layers = ready == null ? List.of() : ready;
     return ready != null;

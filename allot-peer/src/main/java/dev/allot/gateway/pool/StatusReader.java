@@ -71,7 +71,11 @@ public final class StatusReader {
                                 all.running(),
                                 lanes,
                                 shardsOf(view, serving),
-                                Stream.concat(waitingFor.stream(), beyondExcerpt(view)).toList(),
+                                Streams.concat(
+                                        waitingFor.stream(),
+                                        beyondExcerpt(view),
+                                        fileStoreOutage(view))
+                                    .toList(),
                                 all.suspended(),
                                 // Dues come by gossip, and so must the use beside them.
                                 PoolStatus.Borrower.among(heard),
@@ -102,6 +106,18 @@ public final class StatusReader {
     return router.view().isExcerpt()
         ? new ShardOverview(widest).waitingFor().stream()
         : Stream.empty();
+  }
+
+  /** A peer says so only once a task has needed the store there. */
+  private static Stream<String> fileStoreOutage(View view) {
+    List<Member> cutOff = view.members().stream().filter(Member::lacksFileStore).toList();
+    return cutOff.stream()
+        .limit(1)
+        .map(
+            first ->
+                "The file store is out of reach of %d of %d peers, so tasks with files cannot run there. Check the --file-store and the log of %s (%s)."
+                    .formatted(
+                        cutOff.size(), view.members().size(), first.host(), first.address()));
   }
 
   private static List<String> risksOf(View view) {

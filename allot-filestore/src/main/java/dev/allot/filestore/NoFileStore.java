@@ -1,0 +1,67 @@
+package dev.allot.filestore;
+
+import dev.allot.spec.FileSpec;
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.Globs;
+import dev.allot.api.Output;
+import dev.allot.env.Runner;
+import dev.allot.exec.linux.UnixAccount;
+import dev.allot.exec.staging.FileSupply;
+import dev.allot.files.Packer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Lets a peer that has no store run the tasks that only may collect, as long as they do not. */
+public final class NoFileStore implements FileSupply {
+  private static final String CAUSE = "its peer has no --file-store";
+
+  @Override
+  public boolean reachable() {
+    return false;
+  }
+
+  @Override
+  public Fetch fetch(Runner.Launch launch, FileSpec wanted, UnixAccount owner) {
+    return new Fetch() {
+      @Override
+      public Future<List<Layer>> layers() {
+        return CompletableFuture.failedFuture(new Away(CAUSE));
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public Future<Optional<String>> collect(Runner.Launch launch, Path folder) {
+    var globs = new Globs(requireNonNull(launch.process().files()).globs());
+    var search =
+        new FutureTask<Optional<String>>(
+            () -> {
+              if (!new Packer().addMatches(folder, globs).isEmpty()) {
+                throw new IOException(CAUSE);
+              }
+              return Optional.empty();
+            });
+    search.run();
+    return search;
+  }
+
+  @Override
+  public void keepOutput(
+      Runner.Launch launch, Output.Stream stream, LongFunction<Runner.@Nullable Output> from) {}
+
+  @Override
+  public boolean owesOutput() {
+    return false;
+  }
+}
