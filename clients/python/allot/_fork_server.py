@@ -77,10 +77,13 @@ class _SentCode:
         sent = self._find(name, ["/".join([self._folder, *names[:-1]])])
         if not sent or not sent.origin:
             return None
-        here = self._find(name, path)
+        # `pip install -e` adds a finder that comes after the one for `sys.path`.
+        others = (each for each in sys.meta_path if each is not self and hasattr(each, "find_spec"))
+        found = (finder.find_spec(name, path) for finder in others)
+        here = next((spec for spec in found if spec and spec.origin != sent.origin), None)
         if here and here.origin and here.parent == sent.parent:
             with contextlib.suppress(OSError):
-                if here.origin == sent.origin or _content(here.origin) == _content(sent.origin):
+                if _content(here.origin) == _content(sent.origin):
                     return here
                 if sent.origin.endswith(".py"):
                     sent.origin = here.origin

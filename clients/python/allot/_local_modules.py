@@ -88,7 +88,7 @@ class LocalModules:
 
     def _add(self, name: str, spec: ModuleSpec) -> None:
         places = spec.submodule_search_locations or ([str(spec.origin)] * spec.has_location)
-        for top in filter(_is_own, map(Path, places if spec.name == name else ())):
+        for top in filter(_is_own, map(Path, places)):
             for file in _worth_sending(top, _DATA_BYTES_OF_PACKAGE if spec.origin else 0):
                 self._sent.add(name)
                 sent = Path(name + file.suffix) if file == top else name / file.relative_to(top)
@@ -102,7 +102,7 @@ class LocalModules:
     def _read_again(self, name: str, spec: ModuleSpec) -> None:
         file = Path(str(spec.origin))
         ending = "/__init__.py" if spec.submodule_search_locations else ".py"
-        if spec.name == name and file.suffix == ".py" and _is_own(file):
+        if file.suffix == ".py" and _is_own(file):
             with suppress(OSError):
                 content, sent = file.read_bytes(), name.replace(".", "/") + ending
                 if self.files.get(sent) != content:
@@ -132,7 +132,7 @@ def _loaded_spec(name: str) -> ModuleSpec | None:
         spec = object.__getattribute__(sys.modules.get(name), "__spec__")
     except (AttributeError, TypeError):
         return None
-    return spec if isinstance(spec, ModuleSpec) else None
+    return spec if isinstance(spec, ModuleSpec) and spec.name == name else None
 
 
 def _worth_sending(top: Path, data_bytes: int) -> list[Path]:

@@ -122,6 +122,10 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
 
       try {
         FileLane lane = pool.lane(launch.laneId());
+        if (launch.process().needsFileStore()) {
+          // Or a task that only collects would run, and then wait on a peer that has a wrong store.
+          store.confirmOnce();
+        }
         return inputs.fetch(launch, wanted, owner, lane, depot(lane), leases);
       } catch (Away e) {
         if (tries == FETCH_TRIES || !reachable()) {

@@ -92,6 +92,11 @@ final class WatchedStore implements ObjectStore {
     call(this::findMark);
   }
 
+  /** As {@link #confirm}, but it asks only until that has worked once. */
+  void confirmOnce() throws IOException {
+    call(() -> true);
+  }
+
   private boolean findMark() throws IOException {
     byte[] mark = store.get(MARK);
     if (mark == null) {

@@ -312,6 +312,17 @@ class FileStoreTest {
     assertThatThrownBy(none.collect(launch, local)::get).hasMessageContaining("no --file-store");
   }
 
+  @Test
+  void aTaskThatCollectsDoesNotStartBesideAWrongStore() throws IOException {
+    var request = TaskRequest.command("a", "k", List.of("true")).toBuilder().collect(List.of("out")).build();
+    var launch = Runner.Launch.of("1", 0, 1, TaskSpec.of(request), 1, Map.of(), 1, null, 64);
+    var wrong = new PeerFiles.Config(new FolderStore(local), null);
+    try (var peer = new PeerFiles(wrong, local.resolve("cache"), false, pool, log);
+        var fetch = peer.fetch(launch, launch.process().files(), UnixAccount.of("me", TaskUser.PEER_UID))) {
+      assertThatThrownBy(fetch.layers()::get).hasCauseInstanceOf(FileSupply.Away.class);
+    }
+  }
+
   private FileCache.Lease take(FileCache cache, String set) throws IOException {
     return cache.take(
         LANE,
