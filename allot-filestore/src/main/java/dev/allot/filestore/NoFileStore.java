@@ -1,6 +1,5 @@
 package dev.allot.filestore;
 
-import dev.allot.spec.FileSpec;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Globs;
@@ -9,6 +8,7 @@ import dev.allot.env.Runner;
 import dev.allot.exec.linux.UnixAccount;
 import dev.allot.exec.staging.FileSupply;
 import dev.allot.files.Packer;
+import dev.allot.spec.FileSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -304,7 +304,10 @@ class FileStoreTest {
 
   @Test
   void withNoStoreATaskThatMayCollectFailsOnlyIfItDoes() throws Exception {
-    var request = TaskRequest.command("a", "k", List.of("true")).toBuilder().mayCollect(List.of("out")).build();
+    var request =
+        TaskRequest.command("a", "k", List.of("true")).toBuilder()
+            .mayCollect(List.of("out"))
+            .build();
     var launch = Runner.Launch.of("1", 0, 1, TaskSpec.of(request), 1, Map.of(), 1, null, 64);
     var none = new NoFileStore();
     assertThat(none.collect(launch, local).get()).isEmpty();
@@ -314,11 +317,13 @@ class FileStoreTest {
 
   @Test
   void aTaskThatCollectsDoesNotStartBesideAWrongStore() throws IOException {
-    var request = TaskRequest.command("a", "k", List.of("true")).toBuilder().collect(List.of("out")).build();
+    var request =
+        TaskRequest.command("a", "k", List.of("true")).toBuilder().collect(List.of("out")).build();
     var launch = Runner.Launch.of("1", 0, 1, TaskSpec.of(request), 1, Map.of(), 1, null, 64);
     var wrong = new PeerFiles.Config(new FolderStore(local), null);
     try (var peer = new PeerFiles(wrong, local.resolve("cache"), false, pool, log);
-        var fetch = peer.fetch(launch, launch.process().files(), UnixAccount.of("me", TaskUser.PEER_UID))) {
+        var fetch =
+            peer.fetch(launch, launch.process().files(), UnixAccount.of("me", TaskUser.PEER_UID))) {
       assertThatThrownBy(fetch.layers()::get).hasCauseInstanceOf(FileSupply.Away.class);
     }
   }
