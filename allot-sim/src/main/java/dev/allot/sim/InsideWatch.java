@@ -34,12 +34,16 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the views and the owners' orders, to tell which waits no pool could have spared. */
 final class InsideWatch implements Observer {
+  /** A task that starts later than this after its doubt has ended has no excuse. */
+  private static final long GRACE_MICROS = 1_000_000;
+
   private record Order(long atMicros, String worker) {}
 
   /** A new owner's question about a claim, which was granted in that term. */
@@ -155,25 +159,30 @@ final class InsideWatch implements Observer {
           List<Seat> seats = set.seats();
           Predicate<Seat> gone = seat -> hidden.contains(seat.address().toString());
           boolean ownerHidden = gone.test(seats.getFirst());
-          // An heir cannot know whether the owner sent the orders of a claim that it committed.
-          if ((ownerHidden
-                  && course.checks.stream()
-                      .anyMatch(
-                          check ->
-                              check.term() <= set.term()
-                                  && hiddenIn(new Span(check.atMicros(), course.startedAt), outages)
-                                      .contains(check.worker())))
-              || course.orders.stream()
-                  .anyMatch(
-                      order ->
-                          hiddenIn(new Span(order.atMicros(), course.startedAt), outages)
-                              .contains(order.worker()))) {
+          if (inDoubt(course, set, outages)) {
             inDoubt.add(task);
           } else if (ownerHidden && seats.stream().filter(gone).count() >= ReplicaSet.COPIES) {
             shardLost.add(task);
           }
         });
     return new InsideView(inDoubt, shardLost, ownerMoves());
+  }
+
+  private static boolean inDoubt(Course course, ReplicaSet set, List<History.Strike> outages) {
+    LongFunction<Set<String>> hiddenSince =
+        atMicros ->
+            hiddenIn(
+                new Span(Math.max(atMicros, course.startedAt - GRACE_MICROS), course.startedAt),
+                outages);
+    String owner = set.seats().getFirst().address().toString();
+    // Only the old owner or the worker can tell an heir whether a claim's orders were sent.
+    Predicate<Check> unanswerable =
+        check ->
+            check.term() <= set.term()
+                && hiddenSince.apply(check.atMicros()).containsAll(List.of(owner, check.worker()));
+    return course.checks.stream().anyMatch(unanswerable)
+        || course.orders.stream()
+            .anyMatch(order -> hiddenSince.apply(order.atMicros()).contains(order.worker()));
   }
 
   private static Set<String> hiddenIn(Span span, List<History.Strike> outages) {
