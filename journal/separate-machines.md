@@ -91,3 +91,9 @@ It ran once, on the build with the mend for trickles. All 4,000 joined within 90
 ## Collectors for stable peers
 
 The question: which collector gives a stable peer with 4,000 workers no long pause, and at what cost? Pauses on our crowded machine mean nothing. The same pool runs again, with another collector in each zone, and with the sentinels' patience falling faster.
+
+@@GC@@
+
+## Short tasks on 80 machines
+
+The question: do [kept offers](kept-offers.md) raise the rate on 80 machines of four cores? On one machine, 24 peers already share their cores.
