@@ -97,3 +97,13 @@ The question: which collector gives a stable peer with 4,000 workers no long pau
 ## Short tasks on 80 machines
 
 The question: do [kept offers](kept-offers.md) raise the rate on 80 machines of four cores? On one machine, 24 peers already share their cores.
+
+Six machines kept 96,000 tasks of `short-tasks` outstanding on 32,000 slots. Each build ran once, in turn, on a new pool. The runs were stopped before their checks, so they show rates only.
+
+| Thousands a second | Each 10 s | Mean | Log lines of suspicions and takeovers |
+| --- | --- | --- | --- |
+| 0.6.0 | 331, 359, 345, 346, 298, 365, 339 | 340 | 0 |
+| 03e7f699 | 48, 126, 201, 278, 264, 169, 274 | 237 in the last five, when all six sent | 36 |
+| The same with G1 | 138, 194, 206, 182, 188, 178, 248 | 191 | 53 |
+
+**The new build is a third slower than 0.6.0.** The next question is which of three changes does it: quick takeovers, the pacing of starts, or kept offers.
