@@ -92,7 +92,19 @@ It ran once, on the build with the mend for trickles. All 4,000 joined within 90
 
 The question: which collector gives a stable peer with 4,000 workers no long pause, and at what cost? Pauses on our crowded machine mean nothing. The same pool runs again, with another collector in each zone, and with the sentinels' patience falling faster.
 
-@@GC@@
+One run of 03e7f699 had three stable peers with each collector. Each of 343,223 tasks got one right result.
+
+| From 60 to 178 s, for each peer | Median pause | Pauses in all | Pauses over 50 ms | Cores | Memory |
+| --- | --- | --- | --- | --- | --- |
+| Parallel, the default | 4 to 5 ms | 740 to 930 ms | Two in all, of 155 and 227 ms | 0.52 to 0.62 | 550 MB |
+| G1 | 6 to 7 ms | 270 to 560 ms | Two, of 138 and 154 ms | 0.46 to 0.69 | 575 to 760 MB |
+| ZGC | None | 3 ms | None | 0.46 to 0.50 | 940 to 1,550 MB |
+
+**Our own `HeapTrimmer` spoiled the trial.** It calls `System.gc()` on the protocol thread. That made both of G1's long pauses. Under ZGC it fired about 50 times, and held the thread for 0.3 to 0.8 s, so those peers were passed over again and again. The healthy p99 of the worst lane rose to between 192 and 380 ms.
+
+We had guessed that a full old generation caused Parallel's long pauses. They came from the trimmer, and from the JVM's sweeps of compiled code. G1 without the trimmer should have neither. It is not the default yet, as it has not run so with 4,000 workers, and gave fewer short tasks below.
+
+After 5% stopped, the worst p99 was 235 ms and the longest wait 250. But that stable peer was passed over only after 0.8 s, so it can have served none of the trickles. The zone was passed over after 0.23 s, and gave 693; 1,049.
 
 ## Short tasks on 80 machines
 
