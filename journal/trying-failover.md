@@ -9,6 +9,7 @@ A model that wrote none of them tried [the changes to failover](silent-workers-a
 | 5b1b18be | about 2,330 from 701 on | 1129, 1279, 1977, 2054 |
 | a124c776, with both mends | 1900 to 4000 | none |
 | aaab8681 | 1 to 1899 | none |
+| ec7fece1 | 1 to 4000 | none |
 
 Seeds 1129 and 1279 ended a peer with an exception. A queue remembers the places in the ring that its shape fits, as of its last count. `Standby` looked those up in the present ring, and a view can arrive between the two. It now asks the present ring for the fit. `StandbyTest` failed before that.
 
@@ -28,7 +29,7 @@ Each of 6,815 tasks ran once, and had one result. A patch logged each claim that
 
 ## Orders in doubt
 
-The new way of counting was honest in every case that it met. Seven simulated runs had four tasks apart. Three had orders on their way to a worker as it went silent. The fourth waited 4,047 ms in `flapping-zone`, seed 4. Its orders never left, but its owner and its worker were both cut off, so no heir could know that. It started 44 ms after they came back.
+The new way of counting was honest in every case that it met. Eight simulated runs had four tasks apart. Three had orders on their way to a worker as it went silent. The fourth waited 4,047 ms in `flapping-zone`, seed 4. Its orders never left, but its owner and its worker were both cut off, so no heir could know that. It started 44 ms after they came back.
 
 The rule was wider than its reason, though, as the one before it had been. An owner that was hidden for a moment excused a wait of any length for a dead worker, which is the very wait that naming unsent claims should end. The excuse now lapses a second after the owner or the worker is back. All four tasks keep it, by their recorded times. No test shows the difference.
 
@@ -46,7 +47,7 @@ Random values of 421 types of level 5 went through the new codec and that of f9b
 
 | Check | Cases | Result |
 | --- | --- | --- |
-| Each codec reads what either wrote | 12,500 | All equal. Five more were invalid views, on which the old codec itself failed. |
+| Each codec reads what either wrote | 12,499 | All equal. Six more were invalid views, on which the old codec itself failed. |
 | The bytes are the same | the same | 322 differ, all of them near 4,000 bytes or more. Jackson stores a long text in chunks. |
 | Cut short | 74,993 | All refused as bad input |
 | One byte changed | 74,993 | A value or bad input, but for one |
