@@ -7,14 +7,17 @@ import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.report.LaneShare;
 import dev.allot.workload.report.Report;
 import java.util.List;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The peers have CPU for 1,500 starts a second, and slots for 4,800. */
 class SharedStartsTest {
   private static final List<Integer> WEIGHTS = List.of(80, 40, 27, 20, 16, 13, 11, 9, 8, 7, 5, 4);
+  private static final Supplier<Report> REPORT = Suppliers.memoize(SharedStartsTest::run);
 
-  @Test
-  void manyLanesShareTheStartsByWeight() {
+  private static Report run() {
     String lanes =
         WEIGHTS.stream().map(weight -> "\"w%1$d\": %1$d".formatted(weight)).collect(joining(","));
     // Light lanes keep more tasks outstanding for their weight, which must not win them starts.
@@ -28,7 +31,7 @@ class SharedStartsTest {
                         .formatted(weight, 30 + 3 * weight))
             .collect(joining(","));
 
-    Report report =
+    return
         Simulation.run(
             WorkloadFile.parse(
                 """
@@ -37,6 +40,17 @@ class SharedStartsTest {
        "lanes": {%s}, "streams": [%s]}
       """
                     .formatted(lanes, streams)));
+  }
+
+  @Test
+  @ExpectedToFail("pacing leaves some CPU idle, and 0.6.0 started 1,350 tasks a second")
+  void sharingCostsHardlyAnyStarts() {
+    assertThat(REPORT.get().tasksPerS()).isGreaterThan(1_300);
+  }
+
+  @Test
+  void manyLanesShareTheStartsByWeight() {
+    Report report = REPORT.get();
 
     assertThat(report.violations()).isEmpty();
     assertThat(report.tasksPerS()).isGreaterThan(1_150);

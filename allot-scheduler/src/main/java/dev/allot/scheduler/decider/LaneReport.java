@@ -55,8 +55,12 @@ public record LaneReport(
           0, 0, 0, List.of(), List.of(), 1, 0, false, false, 0, 0, 0, 0, List.of(), 0, 0, 0, null,
           0, false, List.of(), null);
 
-  /** The starts that a lane gets, and those that it could use if its claims took no time. */
-  public record Starts(float perMs, float wantedPerMs) {}
+  /**
+   * The starts that a lane gets, and those that it could use if its claims took no time.
+   *
+   * @param lead how many it has had beyond its part
+   */
+  public record Starts(float perMs, float wantedPerMs, float lead) {}
 
   /** What keeps tasks of one shape from starting. */
   public record Blocked(Shape shape, Obstacle obstacle) {}
@@ -88,7 +92,7 @@ public record LaneReport(
     return lane > 0
         && demand >= 0
         && Float.isFinite(fill + behindMs + serving + surplus + slowed + debtMs)
-        && (starts == null || Float.isFinite(starts.perMs + starts.wantedPerMs))
+        && (starts == null || Float.isFinite(starts.perMs + starts.wantedPerMs + starts.lead))
         && special.stream().allMatch(part -> part.slots() >= 0 && part.shape().slots() > 0)
         && bids.stream().allMatch(bid -> bid.slots() > 0 && Float.isFinite(bid.deadlineMs()));
   }

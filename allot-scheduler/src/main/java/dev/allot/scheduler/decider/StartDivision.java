@@ -11,6 +11,9 @@ import java.util.List;
 
 /** Divides the starts that congested lanes get in all, in proportion to their shares of slots. */
 final class StartDivision {
+  /** A lead that all rivals have in common is forgiven in about this time. */
+  private static final double FORGIVEN_MS = 10_000;
+
   private StartDivision() {}
 
   private record Claimant(int lane, double weight, LaneReport.Starts starts) {}
@@ -31,6 +34,8 @@ final class StartDivision {
     }
     // A lane's part follows what it gets, so one with no rival would hold itself ever further back.
     if (rivals.size() > 1) {
+      // Errors add up in the leads, until every lane would be ahead and held back.
+      starts += Math.max(0, rivals.stream().mapToDouble(each -> each.starts.lead()).sum()) / FORGIVEN_MS;
       for (Claimant each : rivals) {
         parts[each.lane] = Math.max(0, starts) * each.weight / weight;
       }

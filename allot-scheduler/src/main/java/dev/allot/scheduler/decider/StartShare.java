@@ -65,7 +65,7 @@ final class StartShare {
   /** Null unless the lane has lately been congested. */
   LaneReport.@Nullable Starts report(long nowMs) {
     return nowMs < congestedUntilMs
-        ? new LaneReport.Starts((float) perMs, (float) (demand / taskMs))
+        ? new LaneReport.Starts((float) perMs, (float) (demand / taskMs), (float) lead)
         : null;
   }
 
