@@ -3,11 +3,11 @@ package dev.allot.sim;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Suppliers;
 import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.report.LaneShare;
 import dev.allot.workload.report.Report;
 import java.util.List;
-import com.google.common.base.Suppliers;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -31,15 +31,14 @@ class SharedStartsTest {
                         .formatted(weight, 30 + 3 * weight))
             .collect(joining(","));
 
-    return
-        Simulation.run(
-            WorkloadFile.parse(
-                """
+    return Simulation.run(
+        WorkloadFile.parse(
+            """
       {"seed": 1, "run_s": 70, "warmup_s": 10,
        "pool": [{"peers": 6, "slots": 40, "cpu_ms_per_task": 4}],
        "lanes": {%s}, "streams": [%s]}
       """
-                    .formatted(lanes, streams)));
+                .formatted(lanes, streams)));
   }
 
   @Test

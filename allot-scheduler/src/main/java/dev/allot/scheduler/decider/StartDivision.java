@@ -35,7 +35,8 @@ final class StartDivision {
     // A lane's part follows what it gets, so one with no rival would hold itself ever further back.
     if (rivals.size() > 1) {
       // Errors add up in the leads, until every lane would be ahead and held back.
-      starts += Math.max(0, rivals.stream().mapToDouble(each -> each.starts.lead()).sum()) / FORGIVEN_MS;
+      starts +=
+          Math.max(0, rivals.stream().mapToDouble(each -> each.starts.lead()).sum()) / FORGIVEN_MS;
       for (Claimant each : rivals) {
         parts[each.lane] = Math.max(0, starts) * each.weight / weight;
       }

@@ -18,7 +18,8 @@ class StartDivisionTest {
 
   @Test
   void aLeadThatAllLanesHaveFadesAndTheirDifferenceStays() {
-    assertThat(afterAnEvenMinute(1_200, 800)).containsExactly(new double[] {200, -200}, within(5.0));
+    assertThat(afterAnEvenMinute(1_200, 800))
+        .containsExactly(new double[] {200, -200}, within(5.0));
   }
 
   @Test
@@ -43,7 +44,7 @@ class StartDivisionTest {
 
   private static LaneReport report(int lane, LaneReport.Starts starts) {
     return new LaneReport(
-        lane, 100, 0, List.of(), List.of(), 1, 0, false, false, 0, 0, 0, 0, List.of(), 0, 0, 0, starts,
-        0, false, List.of(), null);
+        lane, 100, 0, List.of(), List.of(), 1, 0, false, false, 0, 0, 0, 0, List.of(), 0, 0, 0,
+        starts, 0, false, List.of(), null);
   }
 }
