@@ -29,9 +29,9 @@ Lanes now gossip their leads, and a positive sum is forgiven over 10 s, by weigh
 | Before | 1,088 | 1.8% | 2.9% |
 | After | 1,220 | 0.6% | 4.9% |
 
-Over one minute, two other seeds lose 1 and 4% of their starts by it. A tenth of 0.6.0's rate is still missing.
+Over one minute, two other seeds lose 1 and 4% of their starts by it. `short-of-cpu` has no violation either way: 728 tasks a second and 1.4% off, against 734 and 0.8%. A tenth of 0.6.0's rate is still missing.
 
-The judge reports violations both before and after, and more of them after. It finds the heaviest lane due only 76 of its 80 slots, as it does not count tasks that are on their way in. So it finds the other lanes 3 to 4% short. We left the judge as it is.
+The judge reports violations in all three ten-minute runs, and most after the mend. It finds the heaviest lane due only 76 of its 80 slots, as it does not count tasks that are on their way in. So it finds the other lanes 3 to 4% short. We left the judge as it is.
 
 ## Changed tests
 
