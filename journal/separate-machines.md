@@ -119,3 +119,7 @@ Six machines kept 96,000 tasks of `short-tasks` outstanding on 32,000 slots. Eac
 | The same with G1 | 138, 194, 206, 182, 188, 178, 248 | 191 | 53 |
 
 **The new build is a third slower than 0.6.0.** The next question is which of three changes does it: quick takeovers, the pacing of starts, or kept offers.
+
+**All three guesses were wrong.** With takeovers off, kept offers off, both, or those and the pacing, the means of 50 s were 154, 180, 120 and 166 thousand. In each run some peers' threads were full for seconds, and were suspected.
+
+So we profiled every peer, and read the busiest two. They spent 70 and 79% of their time in `LaneTally.count`. At each grant, a decider walked all the grants that its shards had yet to obey. A slow decider reads no reports, so the list only grew. `PartState` now keeps running sums. We should have profiled first, which took one run where the guesses took four.

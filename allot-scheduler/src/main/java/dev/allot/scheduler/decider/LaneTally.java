@@ -76,12 +76,12 @@ final class LaneTally {
       for (PartReport.OfShape told : part.report.shapes()) {
         add(queueOf(told.shape(), ring, nowMs), told, part.tasks(told.shape()));
       }
-      part.forEachGrant(
-          grant -> {
-            ShapeQueue queue = queueOf(grant.shape(), ring, nowMs);
-            queue.claimed += grant.slots();
-            queue.held += grant.slots();
-            served += grant.slots();
+      part.forEachGranted(
+          (shape, slots) -> {
+            ShapeQueue queue = queueOf(shape, ring, nowMs);
+            queue.claimed += slots;
+            queue.held += (double) slots;
+            served += (double) slots;
           });
     }
     if (queues.removeIf(ShapeQueue::unused)) {

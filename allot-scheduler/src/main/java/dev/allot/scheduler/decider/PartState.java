@@ -6,7 +6,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.LinkedHashMap;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What a decider knows of one shard: its last report, and the orders that it has yet to obey. */
@@ -33,10 +35,22 @@ final class PartState {
 
   private final Deque<Sent> unobeyed = new ArrayDeque<>();
 
+  // Sums over those. Thousands may be on their way, and they are counted at each further grant.
+  private final Map<Shape, Granted> granted = new LinkedHashMap<>();
+  private long delegatedMs;
+
   private final Map<PeerId, Long> avoidedUntilMs = new HashMap<>();
   private final Map<Shape, PartReport.OfShape> byShape = new HashMap<>();
 
   private record Sent(PartOrder order, long atMs) {}
+
+  private record Granted(long tasks, long slots) {
+    static final Granted NONE = new Granted(0, 0);
+
+    @Nullable Granted plus(Granted more) {
+      return tasks + more.tasks == 0 ? null : new Granted(tasks + more.tasks, slots + more.slots);
+    }
+  }
 
   PartState(PeerId owner, PartReport report, long nowMs) {
     shard = report.shard();
@@ -54,13 +68,13 @@ final class PartState {
     }
     budget = from.equals(owner) && next.obeyed() > 0 ? budget : null;
     if (!from.equals(owner)) {
-      unobeyed.clear();
+      forget(_ -> true);
     }
     doubted = false;
     owner = from;
     report = next;
     heardAtMs = nowMs;
-    unobeyed.removeIf(sent -> sent.order.serial() <= next.obeyed());
+    forget(sent -> sent.order.serial() <= next.obeyed());
     readReport();
     return true;
   }
@@ -77,11 +91,29 @@ final class PartState {
 
   void sent(PartOrder order, long nowMs) {
     unobeyed.add(new Sent(order, nowMs));
+    count(order, 1);
+  }
+
+  private void forget(Predicate<Sent> which) {
+    for (Sent sent : unobeyed) {
+      if (which.test(sent)) {
+        count(sent.order, -1);
+      }
+    }
+    unobeyed.removeIf(which);
+  }
+
+  private void count(PartOrder order, long sign) {
+    delegatedMs += sign * order.delegateMs();
+    PartOrder.Grant grant = order.grant();
+    if (grant != null) {
+      granted.merge(grant.shape(), new Granted(sign, sign * grant.slots()), Granted::plus);
+    }
   }
 
   /** An idle shard acknowledges nothing, so only a later report shows that allowance was lost. */
   void lapse(long nowMs) {
-    unobeyed.removeIf(
+    forget(
         sent -> (sent.order.grant() == null ? heardAtMs : nowMs) - sent.atMs > ORDER_LAPSES_MS);
     for (Sent sent : unobeyed) {
       doubted |= sent.order.grant() != null && nowMs - Math.max(sent.atMs, heardAtMs) > LATE_MS;
@@ -89,13 +121,9 @@ final class PartState {
     avoidedUntilMs.values().removeIf(untilMs -> untilMs <= nowMs);
   }
 
-  /** The grants that its report does not count yet. */
-  void forEachGrant(Consumer<PartOrder.Grant> action) {
-    for (Sent sent : unobeyed) {
-      if (sent.order.grant() != null) {
-        action.accept(sent.order.grant());
-      }
-    }
+  /** The slots of the grants that its report does not count yet. */
+  void forEachGranted(ObjLongConsumer<Shape> action) {
+    granted.forEach((shape, sum) -> action.accept(shape, sum.slots));
   }
 
   PartReport.@Nullable OfShape of(Shape shape) {
@@ -106,10 +134,7 @@ final class PartState {
   long tasks(Shape shape) {
     PartReport.OfShape told = of(shape);
     long tasks = told == null ? 0 : told.tasks();
-    for (Sent sent : unobeyed) {
-      tasks -= sent.order.grant() != null && sent.order.grant().shape().equals(shape) ? 1 : 0;
-    }
-    return Math.max(0, tasks);
+    return Math.max(0, tasks - granted.getOrDefault(shape, Granted.NONE).tasks);
   }
 
   /**
@@ -131,8 +156,8 @@ final class PartState {
     for (PartReport.OfShape each : report.shapes()) {
       held += each.held();
     }
-    for (Sent sent : unobeyed) {
-      held += sent.order.grant() == null ? 0 : sent.order.grant().slots();
+    for (Granted sum : granted.values()) {
+      held += (double) sum.slots;
     }
     return held;
   }
@@ -141,9 +166,6 @@ final class PartState {
   double lagMs(long nowMs) {
     double lagMs =
         (double) report.lagMs() - (report.serving() + report.gained()) * (nowMs - heardAtMs);
-    for (Sent sent : unobeyed) {
-      lagMs += (double) sent.order.delegateMs();
-    }
-    return lagMs;
+    return lagMs + (double) delegatedMs;
   }
 }
