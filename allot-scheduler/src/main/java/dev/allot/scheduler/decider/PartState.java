@@ -5,8 +5,8 @@ import dev.allot.task.Shape;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.Map;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -113,8 +113,7 @@ final class PartState {
 
   /** An idle shard acknowledges nothing, so only a later report shows that allowance was lost. */
   void lapse(long nowMs) {
-    forget(
-        sent -> (sent.order.grant() == null ? heardAtMs : nowMs) - sent.atMs > ORDER_LAPSES_MS);
+    forget(sent -> (sent.order.grant() == null ? heardAtMs : nowMs) - sent.atMs > ORDER_LAPSES_MS);
     for (Sent sent : unobeyed) {
       doubted |= sent.order.grant() != null && nowMs - Math.max(sent.atMs, heardAtMs) > LATE_MS;
     }

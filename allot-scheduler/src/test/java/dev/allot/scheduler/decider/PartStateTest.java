@@ -19,7 +19,8 @@ class PartStateTest {
   void anyNumberOfGrantsCountUntilTheyAreObeyedOrLapse() {
     PartState part = new PartState(PeerId.ANY, report(1, 0), 0);
     var grant =
-        new PartOrder.Grant(Shape.PLAIN, PeerId.ANY, 1, 0, Urgency.PAYS, new Standing(1, false, false));
+        new PartOrder.Grant(
+            Shape.PLAIN, PeerId.ANY, 1, 0, Urgency.PAYS, new Standing(1, false, false));
     for (long sent = 1; sent <= TASKS; sent++) {
       part.sent(new PartOrder(0, 1, sent, null, 10, 0, grant), 0);
       assertThat(part.tasks(Shape.PLAIN)).isEqualTo(TASKS - sent);
@@ -38,8 +39,26 @@ class PartStateTest {
   }
 
   private static PartReport report(long serial, long obeyed) {
-    var plain = new PartReport.OfShape(Shape.PLAIN, obeyed, (float) obeyed, TASKS - obeyed, 0, 0, 0);
+    var plain =
+        new PartReport.OfShape(Shape.PLAIN, obeyed, (float) obeyed, TASKS - obeyed, 0, 0, 0);
     return new PartReport(
-        0, 1, serial, obeyed, List.of(plain), 0, 0, 0, 0, false, false, 0, 0, 0, 0, 0, List.of(), null);
+        0,
+        1,
+        serial,
+        obeyed,
+        List.of(plain),
+        0,
+        0,
+        0,
+        0,
+        false,
+        false,
+        0,
+        0,
+        0,
+        0,
+        0,
+        List.of(),
+        null);
   }
 }
