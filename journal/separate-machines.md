@@ -123,3 +123,13 @@ Six machines kept 96,000 tasks of `short-tasks` outstanding on 32,000 slots. Eac
 **All three guesses were wrong.** With takeovers off, kept offers off, both, or those and the pacing, the means of 50 s were 154, 180, 120 and 166 thousand. In each run some peers' threads were full for seconds, and were suspected.
 
 So we profiled every peer, and read the busiest two. They spent 70 and 79% of their time in `LaneTally.count`. At each grant, a decider walked all the grants that its shards had yet to obey. A slow decider reads no reports, so the list only grew. `PartState` now keeps running sums. We should have profiled first, which took one run where the guesses took four.
+
+| With that mend, on another cluster, in turn | Thousands a second, each 10 s | Mean | Log lines of suspicions and takeovers |
+| --- | --- | --- | --- |
+| New | 138, 206, 231, 294, 329, 349 | 258 | 13 |
+| 0.6.0 | 235, 278, 320, 294, 282, 292 | 283 | 0 |
+| New | 241, 325, 316, 370, 317, 257 | 304 | 9 |
+
+That is level with 0.6.0, and misses 500,000. Busy, healthy peers are still passed over now and then, which 0.6.0 never did. The same recount may have caused the storm when 4,000 workers were filled; that has not been run again.
+
+All these clusters took 460 core-hours.
