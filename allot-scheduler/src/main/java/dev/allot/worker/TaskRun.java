@@ -59,6 +59,10 @@ final class TaskRun {
   private long ceilingMb;
   private boolean paused;
   private boolean ended;
+
+  /** A sleep has no measured peak, so what it held at its end stands for that. */
+  private long lastOfSleepMb;
+
   private boolean requeued;
   private @Nullable TaskSignal warningToCome;
   private Runner.@Nullable Run process;
@@ -186,9 +190,10 @@ final class TaskRun {
   }
 
   long heldMb() {
-    return process == null
-        ? Math.min(ceilingMb, runner.memoryOfSleepMb(launch))
-        : process.memoryMb();
+    if (process != null) {
+      return process.memoryMb();
+    }
+    return ended ? lastOfSleepMb : Math.min(ceilingMb, runner.memoryOfSleepMb(launch));
   }
 
   long usedMs() {
@@ -443,6 +448,7 @@ final class TaskRun {
   }
 
   private void finish(Runner.Exit exit, RunClock.Reading last, double chargedMicros) {
+    lastOfSleepMb = process == null ? heldMb() : 0;
     ended = true;
     cancelTimer();
     if (requeued) {

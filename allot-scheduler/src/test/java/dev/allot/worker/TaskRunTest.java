@@ -66,6 +66,15 @@ class TaskRunTest {
   }
 
   @Test
+  void aSleepThatHasEndedStillTellsWhatItHeld() {
+    TaskRun run = start(TaskRequest.sleep("a", null, 50), 1);
+    loop.runForMs(100);
+
+    assertThat(outcome().exitCode()).isZero();
+    assertThat(run.heldMb()).isEqualTo(80);
+  }
+
+  @Test
   void aCommandIsChargedUntilItsEndHoweverManyChangesFollow() {
     TaskRun run = start(COMMAND, 0.5);
     loop.stallMs(7_000);
@@ -261,7 +270,10 @@ class TaskRunTest {
   private Runner runner() {
     return Reflection.newProxy(
         Runner.class,
-        (_, _, arguments) -> {
+        (_, called, arguments) -> {
+          if (called.getName().equals("memoryOfSleepMb")) {
+            return outcomes.isEmpty() ? 80L : 0L;
+          }
           onExit = (Consumer<Runner.Exit>) arguments[1];
           return Reflection.newProxy(
               Runner.Run.class,
