@@ -29,6 +29,14 @@ final class Execution implements Tenant {
    */
   private static final long MISRECKONED_MS = 250;
 
+  /**
+   * A very slow run would take tens of seconds to be so far off, and its lane's weight would swing.
+   * So it may be off only by what it uses in this time.
+   */
+  private static final long MISRECKONED_FOR_MS = 2_500;
+
+  private static final long LEAST_MISRECKONED_MS = 25;
+
   /** A task that has only just started holds nothing yet. */
   private static final long SETTLED_AFTER_MS = 250;
 
@@ -278,10 +286,15 @@ final class Execution implements Tenant {
     return mayHaveMissedNews
         || !funded()
         || preemption() != (told == null ? Preemption.FORBIDDEN : told.preemption())
-        || Math.abs(usedMs() - reckonedMs) > MISRECKONED_MS * slots()
-        || Math.abs(givenOffMs) > MISRECKONED_MS * slots()
+        || Math.abs(usedMs() - reckonedMs) > toleratedMs()
+        || Math.abs(givenOffMs) > toleratedMs()
         || paused != (told != null && told.suspended())
         || inTheWay != (told != null && told.inTheWay());
+  }
+
+  private double toleratedMs() {
+    double fastest = Math.max(speed, told == null ? 1 : told.pace());
+    return slots() * Math.clamp(fastest * MISRECKONED_FOR_MS, LEAST_MISRECKONED_MS, MISRECKONED_MS);
   }
 
   OwnerMessage.Progress progress() {

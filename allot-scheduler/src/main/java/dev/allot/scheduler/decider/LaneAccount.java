@@ -38,7 +38,7 @@ final class LaneAccount {
   private static final double LEAST_DUE = 1e-3;
 
   /** Workers tell of small differences late, so a tiny lane's lag counts as if it were due more. */
-  private static final double COARSE_SLOTS = 0.12;
+  private static final double COARSE_SLOTS = 0.03;
 
   /** Lag that all lanes have in common is taken out in this time. */
   static final double DRIFT_FADES_MS = 10_000;
