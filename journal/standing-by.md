@@ -2,6 +2,8 @@
 
 Figures are simulated, from one run each. A p99 rests on 30 to 45 tasks, so it is the longest wait. Runs marked * had two shards, which is quicker to simulate.
 
+The sixteenth chosen here was [later cut to a thousandth](trying-the-share-rules.md#spare-gpu-peers).
+
 ## The problem
 
 In `real-pools/whole-machine-wait.json` a team sends a whole-machine task every 20 s, and keeps 1.8 machines busy on average. It drained up to twelve machines, cleared its backlog, gave them all back to tasks of ten minutes, and began again. The twin does the same, and waits 222 s. Keeping a peer from one task to the next helps only while a task waits.
