@@ -55,3 +55,7 @@ The black box's `roll` has five stable peers and three workers. They ran on thre
 - The new exit status also reached `drain --within`, which then exited with 75, so that systemd would have started the peer again on a machine that was about to go. A trial of that option as a user found it.
 - In a pool of three, a peer that had ended its tasks after `--task-wait` waited for a lull, which those very tasks prevented, and so halted the pool for good. Seed 594 of the swarm found it, after 500 had passed. The limit now bounds that wait too.
 - I expected to simulate 4,000 peers of 8 slots through a whole roll. That runs at about half of real time, with a flat profile, so it needs over two hours of a core. It was not run.
+
+## A restart that outlasted its storm
+
+Fault seed 1521 failed with "no audit reaches every shard". A stop of the whole pool had been called off after peers had ended their tasks. Those peers owe a restart, and ask for it again after each cancel, so the roll went on in the healed pool. The swarm's auditor only ever asked the last machine, and asked for 5 s of the 8 s in which that one was restarting. It now asks the last machine that has not stopped with leave. Its deadline and its checks are the same.

@@ -153,13 +153,21 @@ final class Operator {
   }
 
   Optional<LedgerReport> audit() {
-    return ask(pool.hosts().getLast(), PoolApi::ledger);
+    return ask(hostToRead(), PoolApi::ledger);
+  }
+
+  /** Peers that stopped their tasks for a stop that was called off restart even in a calm pool. */
+  private SimulatedHost hostToRead() {
+    return pool.hosts().reversed().stream()
+        .filter(host -> !host.stoppedWithLeave())
+        .findFirst()
+        .orElse(pool.hosts().getLast());
   }
 
   /** Empty unless every shard answers. */
   Optional<Charges> charges() {
     return this.<Charges>ask(
-            pool.hosts().getLast(),
+            hostToRead(),
             (api, reply) -> api.charges(null, Charges.By.JOB, 0, Long.MAX_VALUE, reply))
         .filter(charges -> charges.unreachableShards().isEmpty());
   }
