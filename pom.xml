@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.allot</groupId>
   <artifactId>allot</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <description>A leaderless weighted fair-share scheduler.</description>
 
@@ -14,6 +14,9 @@
     <module>allot-membership</module>
     <module>allot-replication</module>
     <module>allot-scheduler</module>
+    <module>allot-shard</module>
+    <module>allot-dispatch</module>
+    <module>allot-gateway</module>
     <module>allot-peer</module>
     <module>allot-exec</module>
     <module>allot-files</module>
@@ -34,7 +37,7 @@
     <argLine/>
     <!-- Simulations make garbage quickly, and no pause can disturb them. Each planted bug compiles a peer of its own. -->
     <simulation.flags>-XX:+UseParallelGC -XX:+UseCompactObjectHeaders -XX:ReservedCodeCacheSize=1500m</simulation.flags>
-    <!-- Tests with this tag need many cores. `.ci/run` runs them too, with -DexcludedGroups=none. -->
+    <!-- Tests with this tag take long, or need many cores. `.ci/run` runs them too, with -DexcludedGroups=none. -->
     <excludedGroups>sweep</excludedGroups>
   </properties>
 

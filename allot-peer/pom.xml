@@ -4,20 +4,15 @@
   <parent>
     <groupId>dev.allot</groupId>
     <artifactId>allot</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>allot-peer</artifactId>
-  <description>The whole protocol of a peer: shards, calls and the gateway, on top of the other parts.</description>
+  <description>Joins membership, replication, the worker, shards and the gateway into the whole protocol of a peer.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.allot</groupId>
-      <artifactId>allot-replication</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.allot</groupId>
-      <artifactId>allot-scheduler</artifactId>
+      <artifactId>allot-gateway</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

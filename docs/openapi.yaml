@@ -270,6 +270,11 @@ paths:
       operationId: changeJob
       summary: Hold or release a job, or set its priority.
       description: The answer comes once the change is in force on every shard. After a 503 it may be in force on some; repeat the call.
+      parameters:
+        - name: revision
+          in: query
+          description: Apply the change only to this revision of the job, and answer 412 if another change overtakes it.
+          schema: {type: integer, minimum: 0}
       requestBody:
         required: true
         content:
@@ -277,6 +282,24 @@ paths:
             schema: {$ref: "#/components/schemas/JobChange"}
       responses:
         "200": {$ref: "#/components/responses/Jobs"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/jobs/revision:
+    get:
+      operationId: jobRevision
+      summary: A number that rises with each hold, release and change of priority of a job.
+      parameters:
+        - {name: lane, in: query, required: true, description: The job's own lane., schema: {type: string}}
+        - {name: job, in: query, required: true, description: Its name., schema: {type: string}}
+      responses:
+        "200":
+          description: The job's latest revision.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [revision]
+                properties:
+                  revision: {type: integer}
         default: {$ref: "#/components/responses/Failure"}
   /v1/jobs/close:
     post:
@@ -1195,7 +1218,7 @@ components:
         input_from: {type: array, items: {$ref: "#/components/schemas/JobInput"}, description: "Jobs whose collected files it gets. One that it does not wait for is added to `after`."}
         image: {type: string, description: "The OCI image that it runs in: `HOST/NAME[:TAG][@DIGEST]`, or `oci:DIGEST[:TAG]` for a layout that its lane has stored as a set. A tag gets the digest that the job's earlier tasks have, or else the one that it has now."}
         mounts: {type: array, items: {type: string}, description: "Paths of its peer that it sees in its image, each as `SRC:DST` or `SRC:DST:ro`."}
-        fork_server: {type: string, description: "Its program can stay on its peer, and fork later tasks that have this same text. tasks.md has the protocol."}
+        fork_server: {type: string, description: "Its program can stay on its peer, and fork later tasks that have this same text. fork-servers.md has the protocol."}
         kill_leftovers: {type: boolean, default: false, description: "Processes that outlive the main one are killed at once, and the task still succeeds."}
         append: {type: boolean, default: false, description: "The files of `stdout` and `stderr` are appended to."}
         after: {type: array, items: {type: string}, description: "It starts once every task of these jobs has succeeded, and is cancelled if one does not."}

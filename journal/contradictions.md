@@ -1,6 +1,6 @@
 # Contradictions in the manual of 0.5.0
 
-A model that wrote none of the code listed what the brief and the manual promise. It found 26 places where the manual contradicts itself, or promises less than the brief. Each was then checked against today's code and manual.
+A model that wrote none of the code listed what the requirements and the manual promise. It found 26 places where the manual contradicts itself, or promises less than the requirements. Each was then checked against today's code and manual.
 
 | Place | Outcome |
 | --- | --- |

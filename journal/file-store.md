@@ -66,3 +66,9 @@ Three faults of the first design were found by reasoning. A sender could be told
 The first version left `.allot-modules` in each call's working folder, which an existing test caught. A call now starts in an empty folder beside it. Sent modules come after the caller's own paths, so that a program on a shared disk still finds the data beside its code.
 
 One call took 34.6 ms with no store, 35.5 ms with one, and 39.7 ms with modules to send, as medians of 120.
+
+## A cached file that changes
+
+A peer checked a file as it entered the cache, and never again. So a bad disk, or a cleaner that deleted old files, gave tasks wrong inputs until the peer restarted.
+
+Reading all inputs before each start would take about a second for a gigabyte, against a target of 5 ms. Comparing sizes and times is cheaper, but misses a bad disk, and still takes a call for each file. `TreeCheck` therefore reads a small set before each use, and a large one beside its tasks. A tree that fails is fetched again, and stays on disk until its running tasks have ended. Some tasks can still get a large set between the damage and the check.

@@ -59,3 +59,5 @@ The black box's `roll` has five stable peers and three workers. They ran on thre
 ## A restart that outlasted its storm
 
 Fault seed 1521 failed with "no audit reaches every shard". A stop of the whole pool had been called off after peers had ended their tasks. Those peers owe a restart, and ask for it again after each cancel, so the roll went on in the healed pool. The swarm's auditor only ever asked the last machine, and asked for 5 s of the 8 s in which that one was restarting. It now asks the last machine that has not stopped with leave. Its deadline and its checks are the same.
+
+A second reader noted that restarts without end could then pass. So each trial now also requires, after its audits, that no stop is planned and no peer is down.

@@ -22,3 +22,7 @@ These three were reasoned about, and not built.
 On [separate machines](separate-machines.md), polls of tasks or of the status did not raise the others' p99. Polls of the list of jobs raised it from about 90 ms to 230, and in one lane to 894, which was the fault of pacing that the same run found. The target is twice the healthy p99. That run had no control without this change.
 
 Different questions are still limited only to 64 at once for each token, and not by weight.
+
+## One client is no crowd
+
+The benchmark of the interfaces read one task 500 times in a row, on an idle pool. In one run of three its median was 18 ms, where 0.6.0 had 1.0 to 1.5: the client had used up its twentieth. The benchmark was then changed to read different tasks, which hid this. A call that overlaps no other request for the same URL is now free.

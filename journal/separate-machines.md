@@ -5,7 +5,7 @@
 One machine cannot answer these. With several peers on a core, a peer that waits for the CPU looks like a silent one, and the quick takeover rightly holds back. Nine stable peers and 4,000 workers under load collapsed on four cores, which says nothing of nine machines.
 
 1. On 150 machines in three zones, 2 ms apart: what are the healthy wait, the wait of a job of 200, and the waits after 5% or a zone go silent? We ask it of 150 stable peers, as 0.6.0 was measured, and of nine with 141 workers.
-2. Do nine stable peers with cores of their own carry 4,000 real worker-only peers at the brief's load? What are their CPU and links, the healthy wait, and the longest after 5% go silent?
+2. Do nine stable peers with cores of their own carry 4,000 real worker-only peers at the target load? What are their CPU and links, the healthy wait, and the longest after 5% go silent?
 
 The smallest cluster for both has nine machines of four cores, 141 of two, and one for the clients. For the second question each small machine runs 28 or 29 workers.
 
@@ -133,3 +133,48 @@ So we profiled every peer, and read the busiest two. They spent 70 and 79% of th
 That is level with 0.6.0, and misses 500,000. Busy, healthy peers are still passed over now and then, which 0.6.0 never did. The same recount may have caused the storm when 4,000 workers were filled; that has not been run again.
 
 All these clusters took 460 core-hours.
+
+## G1 without the trimmer
+
+Two questions are left for 4,000 workers. Does G1, with no `System.gc()`, shorten the healthy tail? And did the mended recount end the storm when an idle pool is filled? The same pool runs twice on one cluster, once with each collector on all nine stable peers.
+
+Both ran 6ec30c84, once. We forgot to lengthen the backlogs' commands, so the pool finished about 6,700 a second, twelve times the target load. Each of 2,904,633 tasks got one right result.
+
+| | Parallel, the default | G1, with a goal of 10 ms and no `System.gc()` |
+| --- | --- | --- |
+| Longest pause of each stable peer, in 105 s | 14, 21, and seven of 139 to 220 ms | 13 to 34 ms |
+| Its cores; its memory | 0.72 to 0.90; 660 to 760 MB | 0.76 to 0.99; 680 to 1,110 MB |
+| Healthy, no job: median; worst lane's p99 | 24; 181 | 27; 188 |
+| Healthy, own keys in a job | 35; 193 | 42; 190 |
+| Three jobs of 200: p99 | 64 to 152 | 115 to 226 |
+| 5% stop: p99; longest | 378; 404 | 186; 247 |
+| A zone stops | 381; 507 | 935; 1,001 |
+| The first 20 s of the load | 6,970; 10,770 | 6,220; 8,360 |
+
+**G1 ends the long pauses, and the tail stays as it was.** One pause in 100 s holds a peer for a five-hundredth of the time, too little to reach the p99. The medians rose by 3 to 7 ms, so Parallel stays.
+
+**Filling the idle pool still delays others by seconds.** The p99 of acknowledgements fell from 9.4 s to between 1.4 and 2.9 s, and most of the wait now comes after them. Each machine of four cores then runs 32 cold workers that launch 256 commands at once, which may be the cause. These runs cannot tell.
+
+## 150 machines, beside 0.6.0
+
+The question: what are the waits on 150 machines now that trickles are not paced, and what are 0.6.0's under the same faults, on the same hosts? The second runs had that fault, and 0.6.0 has never met our faults or pollers on these noisy machines. One worker on each machine also shows whether filling a pool delays others when launches have CPU.
+
+Each build ran once, in turn, with the same victims stopped by SIGSTOP at an agreed instant. These hosts were quiet: 0.6.0 had 12; 38 where it once had 19; 83. Each of 238,421 tasks got one right result.
+
+| Worst lane, ms | 0.6.0, 150 stable peers | 6ec30c84, 9 and 141 workers |
+| --- | --- | --- |
+| Healthy, no job: median; p99 | 12; 38 | 11; 24 |
+| Healthy, own keys in a job | 12; 40 | 14; 31 |
+| Three jobs of 200: p99 | 143, 69, 72 | 52, 43, 44 |
+| 5% stop, a stable peer among them: p99; longest | 2,335; 3,248 | 98; 173 |
+| A zone stops | 2,554; 3,419, and four tasks on lost peers up to 13,881 | 228; 243 |
+| Another zone stops, 35 s after that one came back | not run | 139; 162 |
+| 1,000 clients poll a task each: p99 | 47 | 49 |
+| They poll the status | 57 | 59 |
+| They poll a list of 1,000 jobs | 78 | 403 |
+| The first 20 s of the load: p99; longest | 651; 1,156 | 439; 675 |
+
+- The silent peers were passed over after 252, 181 and 187 ms. A window has about 120 tasks of each lane, so its p99 is nearly its longest wait.
+- **Polled lists of jobs cost more than in 0.6.0.** Nine peers now answer for all shards, where 150 did. Their protocol threads stayed under half busy, but one host withheld a core just then, and one healthy peer was passed over. We did not separate the two causes.
+- The healthy p99 still misses 20 ms. The medians are at [the floor](silent-workers-and-lost-packets.md) of a way through a gateway and a home, which is 11 ms, or 15.5 in a job.
+- With a machine for each worker, filling the pool delays others by under a second, and less than in 0.6.0.

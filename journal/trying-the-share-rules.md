@@ -59,4 +59,4 @@ On three real peers with 1,000 MB each, nine wide commands held 50 MB. Then four
 
 ## Not traced
 
-The p99 start wait of `take-back` was not measured again. One run takes over eight minutes.
+The p99 start wait of `take-back` was not measured again. One run takes over eight minutes. It was [traced later](whole-machines.md#the-take-back).

@@ -74,4 +74,4 @@ When every call once cost 70 ms again, the first guess was a server that kept re
 
 In whole runs of `benchmark.py`, `submit` made 135 and 163 calls a second, against 14 for 0.6.0 and 334 for Dask. Before lone calls were awaited, one took 26 and 28 ms, against 105 for 0.6.0 and 10.7 for Dask. `/bin/true` alone ran at 331 and 378 a second on those pools, and took 9 ms. Dask's scheduler is one thread, so the rates should come closer with more cores. That was not measured.
 
-What is left to try: each task carries 8 KB of program, which is stored on several disks; a task in a job took 3 to 11 ms longer than one in none; and a child could be forked before its task comes.
+What is left to try: each task carries 8 KB of program, which is stored on several disks; a task in a job took 3 to 11 ms longer than one in none; and a child could be forked before its task comes. [Single calls](single-calls.md) goes on from here.

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from blackbox.attach import attach
 from blackbox.report import verdict
-from blackbox.rig import cpu, sandbox
+from blackbox.rig import cgroup, cpu, sandbox
 from blackbox.rig.peer import Build
 from blackbox.scenarios import SCENARIOS
 from blackbox.scenarios.stage import Stage
@@ -97,6 +97,7 @@ def play_alone(plays: list[tuple[str, int]], build: Build, out: Path) -> list[bo
 
 
 def play_all(options: argparse.Namespace, out: Path) -> bool:
+    cgroup.make_room()
     build = build_of(options)
     # This builds them, which needs the network that the sandboxes lack.
     for allot in {build.allot, build.previous, build.next or build.allot}:

@@ -136,9 +136,10 @@ def time_client(options: argparse.Namespace) -> None:
 
     # No peer has this label, so running the tasks takes nothing from the measurement.
     idle = TaskRequest(LANE, ["echo", "hello"], needs=["no-such-label"], job=job)
-    task_id = str(pool.submit([idle])[0].id)
-    latency("submit one", lambda: pool.submit([idle])[0].status, "accepted", 499)
-    latency("read one", lambda: pool.task(task_id).state, "waiting", 500)
+    latency("submit one", lambda: pool.submit([idle])[0].status, "accepted", 500)
+    # Each is read once, as a peer paces a read that is repeated.
+    ids = [task.id for task in pool.tasks(LANE, job=job)]
+    latency("read one", lambda: pool.task(ids.pop()).state, "waiting", 500)
     many = [idle] * options.tasks
     rate("submit many", lambda: (sent.stored for sent in pool.submit(many)), [True] * len(many), 1)
     pool.cancel_job(LANE, job)
@@ -148,7 +149,7 @@ def time_client(options: argparse.Namespace) -> None:
 
 
 def time_cli(options: argparse.Namespace) -> None:
-    pool, job, count = Client(), f"cli-{uuid.uuid4().hex}", options.tasks
+    pool = Client()
     submit = "submit", f"--lane={LANE}"
     ids: list[str] = []
     latency("submit", lambda: ids.append(allot(*submit, "--", "echo", "hi").strip()), None, 7)
@@ -173,19 +174,37 @@ def time_cli(options: argparse.Namespace) -> None:
     latency(f"{options.output_mib} MiB through a local pipe", lambda: digest(source), expected, 1)
     latency("the same through submit --wait", lambda: digest(remote), expected, 1)
 
-    def submit_array() -> int:
-        allot(*submit, f"--job={job}", f"--array=1-{count}", "--hold", "--sleep=0")
-        return pool.jobs(LANE, job)[0].waiting
 
-    def rows(word: str, *command: str) -> int:
-        return sum(word in line for line in allot(*command).splitlines())
+def time_bulk(options: argparse.Namespace) -> None:
+    """Twice, as the first round also pays for the peers' compiling."""
+    for _ in range(2):
+        time_large_job(options.tasks)
 
-    latency(f"submit --array of {count:,}", submit_array, count, 1)
-    latency("queue of those", lambda: rows(LANE, "queue", f"--job={job}"), count, 1)
-    pool.release_job(LANE, job)
+
+def time_large_job(count: int) -> None:
+    pool, job, items = Client(), f"bulk-{uuid.uuid4().hex[:8]}", range(1, count + 1)
+    submit = "submit", f"--lane={LANE}", f"--array=1-{count}"
+
+    def timed(name: str, *words: str) -> list[str]:
+        began = time.perf_counter()
+        printed = allot(*words)
+        report(name, [time.perf_counter() - began])
+        return printed.splitlines()
+
+    # No peer has this label, so running the tasks takes nothing from the measurement.
+    idle = f"--job={job}", "--needs=no-such-label", "--", "echo", "{}"
+    timed(f"submit --array of {count:,}", *submit, *idle)
+    rows = map(str.split, timed("queue of those", "queue", f"--job={job}")[1:])
+    check([(row[1], row[-1]) for row in rows], [(f"{job}:{n}", str(n)) for n in items])
+
+    job += "-run"
+    timed("submit as many that run at once", *submit, f"--job={job}", "--sleep=0")
     pool.wait_for_job(LANE, job)
-    latency("job tasks of those", lambda: rows("succeeded", "job", "tasks", job), count, 1)
-    latency("job logs of those", lambda: allot("job", "logs", job), "slept 0 ms\n" * count, 1)
+    rows = map(str.split, timed("job tasks of those", "job", "tasks", job)[1:])
+    expected = sorted(f"{job}:{n} succeeded" for n in items)
+    check(sorted(f"{row[1]} {row[4]}" for row in rows), expected)
+    logs = timed("job logs of those", "job", "logs", "--headers", job)
+    check(logs, [line for n in items for line in (f"==> {job}:{n} <==", "slept 0 ms")])
 
 
 def spin(seconds: float) -> float:
@@ -293,6 +312,7 @@ PARTS = {
     "executor": time_executor,
     "client": time_client,
     "cli": time_cli,
+    "bulk": time_bulk,
     "files": time_files,
 }
 

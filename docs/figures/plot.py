@@ -6,7 +6,6 @@ from pathlib import Path
 HERE = Path(__file__).parent
 TITLES = {
     "commands": "Commands a second on 16 cores, each run",
-    "throughput": "Tasks of 50 ms a second, on 80 machines",
 }
 WIDTH_PX, LABEL_PX, LONGEST_BAR_PX, ROW_PX = 640, 110, 460, 16
 

@@ -110,8 +110,7 @@ test("a mistyped id is asked for once, and is no trouble of the pool's", async (
   for (let polls = 0; polls < 2; polls++) {
     await page.waitForResponse("**/v1/status");
   }
-  await page.locator("#problems").waitFor({ state: "hidden" });
-  assert.equal(asked, 1);
+  assert.deepEqual([asked, await page.locator("#problems li").count()], [1, 0]);
 });
 
 test("output opens at its end and follows the task, until the reader scrolls away", async (t) => {

@@ -131,7 +131,7 @@ test("a tree that is slow or fails costs only the weights, until it comes", asyn
   await see(page, "all are up");
   await follow(page, "Peers");
   await see(page, "3 up");
-  assert.equal(await page.getByText("does not answer").count(), 0);
+  assert.equal(await page.getByText(/Not up to date|does not answer/).count(), 0);
 
   await follow(page, "Lanes");
   await page.route("**/v1/lanes", (route) => route.fulfill(UNAVAILABLE));

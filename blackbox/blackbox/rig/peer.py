@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 
 from blackbox.history import LOG_SKEW_S
 from blackbox.record import LoggedStart, Pause, Recorder, Speed
-from blackbox.rig import cpu
+from blackbox.rig import cgroup, cpu
 
 SLOTS = 8
 _RUN_LINE = re.compile(r"^([SVPRE])\t(\d+)\t(\S+)\t(\S+)\t(\d+)\t(.*)\n", re.MULTILINE)
@@ -78,7 +78,7 @@ class Peer:
         self._run_logs.append(self.log.with_suffix(f".runs{len(self._run_logs)}"))
         self._run_logs[-1].touch()
         command = [
-            *cpu.pinned(self.cpus, named),
+            *cgroup.alone(self.host, cpu.pinned(self.cpus, named)),
             *(str(allot), "peer", "--key", str(self.key), "--data", str(self.data)),
             *("--listen", self.address, "--http", urlsplit(self.url).netloc),
             *("--join", ",".join(self.join), "--slots", str(self.slots), *self.options),

@@ -31,7 +31,8 @@ def _implied(job: Json) -> Json:
     """Earlier releases lack these fields, which must be true of their jobs."""
     ended = "failed" if job["failed"] + job["cancelled"] + job["lost"] else "succeeded"
     state = "unfinished" if job["waiting"] + job["running"] else ended
-    return {"suspended": 0, "slowed": 0, "missing": 0, "open_parts": [], "state": state}
+    counts = dict.fromkeys(("suspended", "slowed", "missing", "skipped", "held"), 0)
+    return counts | {"open_parts": [], "state": state}
 
 
 def _lasting(job: Json) -> Json:

@@ -1,6 +1,6 @@
 """Keeps a warm interpreter on a peer, and forks each task from it. Part of `_program`.
 
-The server loads no call, so it is the same for each. docs/tasks.md has its side of the protocol.
+The server loads no call, so it is the same for each. docs/fork-servers.md has the protocol.
 """
 
 # ruff: noqa: PTH116, PTH208

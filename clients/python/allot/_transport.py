@@ -63,17 +63,19 @@ class Transport:
                 raise reply.error
         raise attempts.failure
 
-    def change(self, method: str, target: str, body: Json | None = None) -> Json:
-        """Changes lanes, tokens or cordons.
+    def change(
+        self, method: str, target: str, body: Json | None = None, revision_at: str = "/v1/revision"
+    ) -> Json:
+        """Changes lanes, tokens, cordons or a job.
 
-        Each try names the pool's revision, so one left with a stalled peer undoes nothing later.
+        Each try names their revision, so one left with a stalled peer undoes nothing later.
         """
         payload = None if body is None else json.dumps(body).encode()
         target += "&" if "?" in target else "?"
         attempts = Attempts(self)
         revision_in_doubt = None
         for _ in attempts:
-            reply = attempts.send(Request("GET", "/v1/revision", None, 0, True))
+            reply = attempts.send(Request("GET", revision_at, None, 0, True))
             revision = None
             if reply.error is None:
                 revision = reply.body["revision"]

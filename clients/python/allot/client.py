@@ -493,7 +493,8 @@ class Client:
 
     def _change_job(self, lane: str, job: str, **change: int) -> list[Job]:
         body = {"lane": lane, "job": job, **change}
-        return _jobs(self._transport.call("POST", "/v1/jobs/change", body))
+        revision_at = _target("/v1/jobs/revision", lane=lane, job=job)
+        return _jobs(self._transport.change("POST", "/v1/jobs/change", body, revision_at))
 
     def _abandon_job(self, lane: str, job: str) -> None:
         body = {"lane": lane, "job": job, "abandon": True}

@@ -90,13 +90,8 @@ public record Lanes(
 
     /** The same node over these children; with none, a leaf. */
     public Node withChildren(Map<String, Node> children) {
-      return new Node(
-          weight,
-          cap,
-          paused,
-          shards,
+      return with(
           children.isEmpty() ? null : children,
-          maxWaiting,
           account,
           timeLimit,
           suspend,
@@ -105,78 +100,34 @@ public record Lanes(
     }
 
     public Node withAccount(@Nullable String name) {
-      return new Node(
-          weight,
-          cap,
-          paused,
-          shards,
-          lanes,
-          maxWaiting,
-          name,
-          timeLimit,
-          suspend,
-          preemptible,
-          fileQuota);
+      return with(lanes, name, timeLimit, suspend, preemptible, fileQuota);
     }
 
     public Node withTimeLimit(@Nullable String time) {
-      return new Node(
-          weight,
-          cap,
-          paused,
-          shards,
-          lanes,
-          maxWaiting,
-          account,
-          time,
-          suspend,
-          preemptible,
-          fileQuota);
+      return with(lanes, account, time, suspend, preemptible, fileQuota);
     }
 
     public Node withSuspend(@Nullable Boolean allowed) {
-      return new Node(
-          weight,
-          cap,
-          paused,
-          shards,
-          lanes,
-          maxWaiting,
-          account,
-          timeLimit,
-          allowed,
-          preemptible,
-          fileQuota);
+      return with(lanes, account, timeLimit, allowed, preemptible, fileQuota);
     }
 
     public Node withPreemptible(@Nullable Boolean allowed) {
-      return new Node(
-          weight,
-          cap,
-          paused,
-          shards,
-          lanes,
-          maxWaiting,
-          account,
-          timeLimit,
-          suspend,
-          allowed,
-          fileQuota);
+      return with(lanes, account, timeLimit, suspend, allowed, fileQuota);
     }
 
     public Node withFileQuota(@Nullable String size) {
+      return with(lanes, account, timeLimit, suspend, preemptible, size);
+    }
+
+    private Node with(
+        @Nullable Map<String, Node> below,
+        @Nullable String runAs,
+        @Nullable String limit,
+        @Nullable Boolean slowable,
+        @Nullable Boolean evictable,
+        @Nullable String quota) {
       return new Node(
-          weight,
-          cap,
-          paused,
-          shards,
-          lanes,
-          maxWaiting,
-          account,
-          timeLimit,
-          suspend,
-          preemptible,
-          size);
+          weight, cap, paused, shards, below, maxWaiting, runAs, limit, slowable, evictable, quota);
     }
 
     /** Those that are set, by their names in the lane file. */
@@ -191,6 +142,7 @@ public record Lanes(
       set.compute("time_limit", (_, _) -> timeLimit);
       set.compute("suspend", (_, _) -> suspend);
       set.compute("preemptible", (_, _) -> preemptible);
+      set.compute("file_quota", (_, _) -> fileQuota);
       return set;
     }
 

@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +64,7 @@ class CrashTest {
    */
   @Test
   @Timeout(900)
+  @Tag("sweep")
   void killingTwoOfFiveJustAfterAnAcknowledgementLosesNothing() {
     start(5);
     int rounds = Boolean.getBoolean("allot.everyPair") ? 10 : 1;
@@ -81,6 +83,7 @@ class CrashTest {
   }
 
   @Test
+  @Tag("sweep")
   void aFollowerGetsOneCopyOfTheOutputWhenTheTasksPeerDiesMidway() throws IOException {
     start(4);
     AllotClient client = client(pool.peers());
@@ -113,6 +116,7 @@ class CrashTest {
   }
 
   @Test
+  @Tag("sweep")
   void withTwoOfThreeReachableSubmissionIsRefused() {
     start(3);
     submit(client(pool.peers()), "before");
@@ -139,6 +143,7 @@ class CrashTest {
   }
 
   @Test
+  @Tag("sweep")
   void aWholePoolComesBackWithOneDiskOldAndOneEmpty() {
     start(5);
     AllotClient client = client(pool.peers());

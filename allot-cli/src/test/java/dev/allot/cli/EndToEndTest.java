@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
@@ -105,6 +106,7 @@ class EndToEndTest {
   }
 
   @Test
+  @Tag("sweep")
   void aCancelWaitsForATaskToSaveItsWorkAndSaysSo() throws IOException {
     String script = "trap 'sleep 3; echo saved; exit' TERM; echo begun; sleep 600 & wait";
     String id = shell.ok("submit --lane batch --grace 1m -- sh -c", script);
@@ -310,6 +312,7 @@ class EndToEndTest {
   }
 
   @Test
+  @Tag("sweep")
   void aCommandListMeansWhatItMeansInBash() {
     shell
         .typing("echo kept &> log; [[ $(<log) == kept ]]\n")
@@ -409,6 +412,7 @@ class EndToEndTest {
   }
 
   @Test
+  @Tag("sweep")
   void waitGivesMoreOutputThanAPeerKeeps() {
     String expected =
         IntStream.rangeClosed(1, 3_000_000).mapToObj(Integer::toString).collect(joining("\n"));
@@ -525,6 +529,7 @@ class EndToEndTest {
 
   @Test
   @Order(AFTER_THE_REST)
+  @Tag("sweep")
   void twoPeersOfThreeAcceptNothingUntilTheThirdIsBack() {
     String earlier = shell.ok("submit --lane batch --sleep 1ms");
     pool.peer(0).kill();

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A job's name cannot steer the terminal of whoever looks at it. */
 class EscapesTest {
   @Test
+  @Tag("sweep")
   void controlCharactersAreSpeltOut(@TempDir Path home) throws IOException {
     Shell shell = new Shell(home);
     shell.ok(

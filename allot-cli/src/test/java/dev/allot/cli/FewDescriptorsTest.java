@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +35,7 @@ class FewDescriptorsTest {
   }
 
   @Test
+  @Tag("sweep")
   void idleCallersLeaveItDescriptorsToWorkWith() throws IOException, InterruptedException {
     Shell shell = new Shell(home);
     shell.ok("up --peers 3 --slots 1");

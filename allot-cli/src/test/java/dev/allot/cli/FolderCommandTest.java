@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.env.NodeId;
 import dev.allot.log.Log;
-import dev.allot.membership.consensus.FolderState;
+import dev.allot.membership.local.FolderState;
 import dev.allot.node.disk.DataFolder;
 import dev.allot.node.disk.NodeIdFile;
 import dev.allot.node.disk.StateFiles;

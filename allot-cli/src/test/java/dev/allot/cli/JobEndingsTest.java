@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -109,6 +110,7 @@ class JobEndingsTest {
   }
 
   @Test
+  @Tag("sweep")
   void aHalfSentJobIsWholeOnceItHasAllItsTasksInAnyGrouping() {
     sendUntilInterrupted("rest");
     shell.ok("submit --lane a --job rest -- true");
@@ -267,6 +269,7 @@ class JobEndingsTest {
   }
 
   @Test
+  @Tag("sweep")
   void aWaitGoesOnWithTheRerunOnceTheJobsTasksHaveExpired() throws IOException {
     String lanes = "{retention: %s, lanes: {a: {weight: 1}}}";
     String script = "case $ALLOT_TASK_KEY in *rerun*) sleep 600;; *) exit 1;; esac";
@@ -296,6 +299,7 @@ class JobEndingsTest {
   }
 
   @Test
+  @Tag("sweep")
   void aRerunDoesNotLeaveOutExpiredFailures() throws IOException {
     String lanes = "{retention: %s, lanes: {a: {weight: 1}}}";
     shell.ok("lanes apply", shell.write("short.yaml", lanes.formatted("10s")));
@@ -370,6 +374,7 @@ class JobEndingsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 1_000})
+  @Tag("sweep")
   void norIsOneAddedAgainWhoseEarlierSiblingHasExpired(int others, @TempDir Path other)
       throws IOException {
     Shell brief = new Shell(other);
@@ -399,6 +404,7 @@ class JobEndingsTest {
   }
 
   @Test
+  @Tag("sweep")
   void tasksThatAreLargerThanTheHeapAreListed() throws IOException, InterruptedException {
     String script = shell.write("large.sh", "# a line\n".repeat(22_000));
     shell.ok("submit --lane a --job large --array 1-400 --needs nothing --script", script);

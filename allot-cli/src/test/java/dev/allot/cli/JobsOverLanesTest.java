@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class JobsOverLanesTest {
   @Test
+  @Tag("sweep")
   void whatFollowsARerunWaitsForAllItsLanes(@TempDir Path home) throws IOException {
     var shell = new Shell(home);
     String lanes = shell.write("lanes.yaml", "lanes: {a: {weight: 1}, b: {weight: 1}}");
@@ -45,6 +47,7 @@ class JobsOverLanesTest {
   }
 
   @Test
+  @Tag("sweep")
   void aRerunThatStopsBetweenLanesIsNotWhole(@TempDir Path home) throws IOException {
     var shell = new Shell(home);
     String lanes = shell.write("lanes.yaml", "lanes: {a: {weight: 1}, b: {weight: 1}}");

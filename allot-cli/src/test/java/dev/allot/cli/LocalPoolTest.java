@@ -20,6 +20,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +48,7 @@ class LocalPoolTest {
   }
 
   @Test
+  @Tag("sweep")
   void noTwoTasksGetOneDevice() throws IOException {
     Path work = Files.createDirectory(home.resolve("work"));
 
@@ -109,6 +111,7 @@ class LocalPoolTest {
   }
 
   @Test
+  @Tag("sweep")
   void aStoppedPoolStartsInAnotherFolder(@TempDir Path other) throws IOException {
     Shell second = new Shell(other);
     Path first = other.resolve("first");
@@ -215,6 +218,7 @@ class LocalPoolTest {
   }
 
   @Test
+  @Tag("sweep")
   void norDoesItLeaveTheOthersOfAGroup(@TempDir Path dir) throws IOException, InterruptedException {
     Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxrwxrwx"));
     Process process =
@@ -230,6 +234,7 @@ class LocalPoolTest {
   }
 
   @Test
+  @Tag("sweep")
   void norThoseOfAPatternRuleAndAskingMakeForThemRunsNoRecipe(@TempDir Path dir)
       throws IOException, InterruptedException {
     Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxrwxrwx"));
@@ -256,6 +261,7 @@ class LocalPoolTest {
   }
 
   @Test
+  @Tag("sweep")
   void theNextMakeTakesBackALineThatTheLastOneLostSightOf(@TempDir Path dir)
       throws IOException, InterruptedException {
     Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxrwxrwx"));

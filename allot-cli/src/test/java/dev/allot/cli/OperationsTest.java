@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
@@ -57,6 +58,7 @@ class OperationsTest {
 
   @Test
   @Order(1)
+  @Tag("sweep")
   void aTeamSeesTheSlotsThatOthersUseAndTheAdminWhoIsSlowedForIt() throws InterruptedException {
     Shell team = shell.with("ALLOT_TOKEN", shell.ok("token create web --lane web"));
     shell.ok("submit --lane batch --job full --array 1-4 --sleep 10m");
@@ -109,6 +111,7 @@ class OperationsTest {
 
   @Test
   @Order(3)
+  @Tag("sweep")
   void thePoolKeyIsReplacedUnderARunningTask() throws Exception {
     String id = shell.ok("submit --lane batch --sleep 10m");
     until(shell, "task " + id, task -> task.out().contains("running"));
@@ -173,6 +176,7 @@ class OperationsTest {
 
   @Test
   @Order(6)
+  @Tag("sweep")
   void aBacklogThatIsOutOfReachIsUnknown() throws InterruptedException {
     shell.ok("submit --lane batch --job stuck --array 1-50 --needs gpu --sleep 1ms");
     until(shell, "status", status -> status.out().contains("50 tasks"));

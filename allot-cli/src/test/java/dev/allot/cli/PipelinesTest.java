@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,6 +70,7 @@ class PipelinesTest {
   }
 
   @Test
+  @Tag("sweep")
   void aJobThatBeginsLaterCanBeSentAgain() {
     shell.ok("submit --lane a --job night --array 1-2 --begin now+1h --sleep 1ms");
 

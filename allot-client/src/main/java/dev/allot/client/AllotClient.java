@@ -41,6 +41,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -131,13 +132,21 @@ public final class AllotClient {
    * in memory. One that has no tasks throws if the pool cannot serve it.
    */
   public List<Submission> submit(TaskBatch request) {
+    return prepare(request).get();
+  }
+
+  /**
+   * Encodes a request, so that a caller can do that while the pool works on the one before. The
+   * result's {@code get} sends it, as {@link #submit(TaskBatch)} does.
+   */
+  public Supplier<List<Submission>> prepare(TaskBatch request) {
     if (request.tasks().isEmpty()) {
-      var _ = failover.send(Call.idempotentPost("/v1/tasks", request));
-      return List.of();
+      return () -> {
+        var _ = failover.send(Call.idempotentPost("/v1/tasks", request));
+        return List.of();
+      };
     }
-    SubmissionBatch batch = SubmissionBatch.of(request.tasks());
-    var _ = batch.send(failover, request.partsOrDefault());
-    return batch.outcomes();
+    return SubmissionBatch.of(request.tasks()).prepare(failover, request.partsOrDefault());
   }
 
   public Submission submit(TaskRequest task) {
@@ -197,7 +206,7 @@ public final class AllotClient {
    *     task was cancelled or lost
    */
   public Task await(String id, OutputSink out, OutputSink err) throws IOException {
-    return new OutputFollower(this, id, out, err).follow();
+    return new OutputTailer(this, id, out, err).follow();
   }
 
   /** Tells a followed task's peer that its reader has given up, so that the task need not wait. */
@@ -304,6 +313,10 @@ public final class AllotClient {
    * @param after the last page's {@code next}; null for the first page
    */
   public TaskPage tasks(TaskQuery query, @Nullable String after, int limit) {
+    return page(query, after, limit).as(TaskPage.class);
+  }
+
+  private PeerReply page(TaskQuery query, @Nullable String after, int limit) {
     String states = query.states().stream().map(AllotClient::word).collect(Collectors.joining(","));
     Call call =
         Call.get("/v1/tasks")
@@ -317,7 +330,7 @@ public final class AllotClient {
                 "finished_since_ms", query.finishedSinceMs() == 0 ? null : query.finishedSinceMs())
             .with("after", after)
             .with("limit", limit);
-    return failover.send(call).as(TaskPage.class);
+    return failover.send(call);
   }
 
   /**
@@ -327,7 +340,7 @@ public final class AllotClient {
    */
   public Stream<Task> tasks(TaskQuery query) {
     return StreamSupport.stream(
-        new TaskPages(after -> tasks(query, after, TaskQuery.MAX_LIMIT)), false);
+        new TaskPages(after -> page(query, after, TaskQuery.MAX_LIMIT)), false);
   }
 
   /** As {@link #tasks(TaskQuery)}, but it waits for a shard until patience ends. */
@@ -335,14 +348,14 @@ public final class AllotClient {
     return StreamSupport.stream(new TaskPages(after -> wholePage(query, after)), false);
   }
 
-  private TaskPage wholePage(TaskQuery query, @Nullable String after) {
+  private PeerReply wholePage(TaskQuery query, @Nullable String after) {
     var end = new FeedEnd(config.patience());
     while (true) {
-      TaskPage page = tasks(query, after, TaskQuery.MAX_LIMIT);
-      if (page.unreachableShards() == null) {
+      PeerReply page = page(query, after, TaskQuery.MAX_LIMIT);
+      if (!page.body().hasNonNull("unreachable_shards")) {
         return page;
       }
-      end.pauseFor(page.unreachableShards());
+      end.pauseFor(requireNonNull(page.as(TaskPage.class).unreachableShards()));
     }
   }
 
@@ -399,7 +412,9 @@ public final class AllotClient {
   }
 
   public List<Job> changeJob(JobChange change) {
-    return failover.send(Call.post("/v1/jobs/change", change)).as(JobPage.class).jobs();
+    Call revision =
+        Call.get("/v1/jobs/revision").with("lane", change.lane()).with("job", change.job());
+    return failover.change(Call.post("/v1/jobs/change", change), revision).as(JobPage.class).jobs();
   }
 
   /** Runs some of an ended job's tasks again, as a new job. It is safe to repeat. */

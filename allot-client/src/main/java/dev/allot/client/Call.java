@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 record Call(
     String method, String target, @Nullable Object body, Duration hold, boolean harmlessIfLate) {
 
+  /** A body that is JSON already. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Encoded(byte[] json) {}
+
   static Call get(String path) {
     return new Call("GET", path, null, Duration.ZERO, true);
   }

@@ -81,10 +81,15 @@ final class Failover {
    * left with a stalled peer cannot undo a later change.
    */
   PeerReply change(Call call) {
+    return change(call, Call.get("/v1/revision"));
+  }
+
+  /** As {@link #change(Call)}, for something that has a revision of its own. */
+  PeerReply change(Call call, Call readRevision) {
     Attempts attempts = new Attempts(false);
     Long revisionInDoubt = null;
     do {
-      PeerReply response = attempts.send(Call.get("/v1/revision"));
+      PeerReply response = attempts.send(readRevision);
       long revision = -1;
       if (response != null && response.isOk()) {
         revision = response.body().path("revision").asLong();

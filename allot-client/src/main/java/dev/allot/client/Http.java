@@ -164,6 +164,7 @@ final class Http {
         switch (call.body()) {
           case null -> null;
           case byte[] raw -> raw;
+          case Call.Encoded encoded -> encoded.json();
           default -> PeerReply.JSON.writeValueAsBytes(call.body());
         };
     if (body == null && !call.method().equals("GET")) {

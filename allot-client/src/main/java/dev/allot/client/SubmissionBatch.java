@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -68,7 +70,7 @@ final class SubmissionBatch {
     int firstIndex = 0;
     for (TaskRequest task : tasks) {
       TaskRequest keyed = keyed(task);
-      int bytes = sizeOf(keyed);
+      int bytes = json(keyed).length;
       if (!open.isEmpty() && (open.size() == MAX_TASKS || openBytes + bytes > MAX_BYTES)) {
         batches.add(new SubmissionBatch(tasks, firstIndex, open));
         firstIndex += open.size();
@@ -132,23 +134,37 @@ final class SubmissionBatch {
   boolean send(Failover failover, JobParts parts) {
     List<Integer> sent = unsettled();
     try {
-      return send(failover, parts.declare(sent.stream().map(given::get).toList()));
+      List<OpenPart> declared = parts.declare(sent.stream().map(given::get).toList());
+      return send(failover, declared, encode(sent, declared));
     } finally {
       parts.settle(
           sent.stream().filter(index -> isFinal(outcomes.get(index))).map(given::get).toList());
     }
   }
 
-  boolean send(Failover failover, List<OpenPart> parts) {
+  Supplier<List<Submission>> prepare(Failover failover, List<OpenPart> parts) {
+    var unused = new AtomicReference<@Nullable Call>(encode(unsettled(), parts));
+    return () -> {
+      // Once it has been sent, some of its tasks may have their answers, or other keys.
+      Call first = unused.getAndSet(null);
+      var _ = send(failover, parts, first != null ? first : encode(unsettled(), parts));
+      return outcomes;
+    };
+  }
+
+  private Call encode(List<Integer> open, List<OpenPart> parts) {
+    var request =
+        new TaskBatch(open.stream().map(tasks::get).toList(), parts.isEmpty() ? null : parts);
+    return Call.idempotentPost("/v1/tasks", new Call.Encoded(json(request)));
+  }
+
+  private boolean send(Failover failover, List<OpenPart> parts, Call first) {
     Failover.Attempts attempts = failover.begin();
     List<Integer> open = unsettled();
     if (open.isEmpty()) {
       return true;
     }
-    do {
-      var request =
-          new TaskBatch(open.stream().map(tasks::get).toList(), parts.isEmpty() ? null : parts);
-      Call call = Call.idempotentPost("/v1/tasks", request);
+    for (Call call = first; ; call = encode(open, parts)) {
       PeerReply response =
           tasks.size() == 1 ? attempts.submit(call, tasks.getFirst()) : attempts.send(call);
       if (response != null && response.body().path("tasks").size() == open.size()) {
@@ -166,8 +182,10 @@ final class SubmissionBatch {
       }
       open = unsettled();
       open.forEach(this::redrawKeyIfRefused);
-    } while (!open.isEmpty() && attempts.prepareNext());
-    return open.isEmpty();
+      if (open.isEmpty() || !attempts.prepareNext()) {
+        return open.isEmpty();
+      }
+    }
   }
 
   /**
@@ -234,9 +252,9 @@ final class SubmissionBatch {
     return new Submission(null, task.key(), status, cause);
   }
 
-  private static int sizeOf(TaskRequest task) {
+  private static byte[] json(Object value) {
     try {
-      return PeerReply.JSON.writeValueAsBytes(task).length;
+      return PeerReply.JSON.writeValueAsBytes(value);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

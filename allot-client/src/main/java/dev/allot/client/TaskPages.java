@@ -16,14 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A listing's tasks. Once the caller has used up a page, it keeps the next on its way. */
 final class TaskPages extends Spliterators.AbstractSpliterator<Task> {
-  private final Function<@Nullable String, TaskPage> pageAfter;
+  private final Function<@Nullable String, PeerReply> pageAfter;
   private final Deque<Task> unread = new ArrayDeque<>();
   private final List<Integer> unreachable = new ArrayList<>();
   private @Nullable String cursor;
-  private @Nullable Prefetch<TaskPage> coming;
+  private @Nullable Prefetch<PeerReply> coming;
   private boolean ended;
 
-  TaskPages(Function<@Nullable String, TaskPage> pageAfter) {
+  TaskPages(Function<@Nullable String, PeerReply> pageAfter) {
     super(Long.MAX_VALUE, ORDERED | NONNULL);
     this.pageAfter = pageAfter;
   }
@@ -32,17 +32,21 @@ final class TaskPages extends Spliterators.AbstractSpliterator<Task> {
   public boolean tryAdvance(Consumer<? super Task> action) {
     while (unread.isEmpty() && !ended) {
       boolean isFirst = cursor == null;
-      Prefetch<TaskPage> begun = coming;
+      Prefetch<PeerReply> begun = coming;
       coming = null;
-      TaskPage page = begun == null ? pageAfter.apply(cursor) : begun.get();
+      PeerReply reply = begun == null ? pageAfter.apply(cursor) : begun.get();
+      // The pool works on the next page while this one is turned into tasks.
+      String next = reply.body().path("next").textValue();
+      Prefetch<PeerReply> following =
+          isFirst || next == null ? null : new Prefetch<>(() -> pageAfter.apply(next));
+      TaskPage page = reply.as(TaskPage.class);
       unread.addAll(page.tasks());
       if (page.unreachableShards() != null) {
         unreachable.addAll(page.unreachableShards());
       }
-      cursor = page.next();
+      cursor = next;
       ended = cursor == null;
-      String next = cursor;
-      coming = isFirst || ended ? null : new Prefetch<>(() -> pageAfter.apply(next));
+      coming = following;
     }
     if (!unread.isEmpty()) {
       action.accept(unread.removeFirst());

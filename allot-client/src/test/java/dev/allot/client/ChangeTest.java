@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -36,6 +37,13 @@ class ChangeTest {
   }
 
   @Test
+  void soDoesEachTryOfAHold() throws IOException {
+    assertThat(clientOfPoolThatAnswers(412, 200).holdJob("a", "j")).isEmpty();
+
+    assertThat(tries).containsExactly("revision=0", "revision=1");
+  }
+
+  @Test
   void aRefusalAfterATryInDoubtDoesNotDenyTheChange() throws IOException {
     PoolAdmin admin = adminOfPoolThatAnswers(503, 404, 404);
 
@@ -53,18 +61,23 @@ class ChangeTest {
   }
 
   private PoolAdmin adminOfPoolThatAnswers(int... statuses) throws IOException {
+    return clientOfPoolThatAnswers(statuses).admin();
+  }
+
+  private AllotClient clientOfPoolThatAnswers(int... statuses) throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/v1/revision", exchange -> answer(exchange, 200));
-    server.createContext(
-        "/v1/tokens",
+    server.createContext("/v1/jobs/revision", exchange -> answer(exchange, 200));
+    HttpHandler change =
         exchange -> {
           tries.add(exchange.getRequestURI().getQuery());
           answer(exchange, statuses[tries.size() - 1]);
-        });
+        };
+    server.createContext("/v1/tokens", change);
+    server.createContext("/v1/jobs/change", change);
     server.start();
     URI url = URI.create("http://localhost:" + server.getAddress().getPort());
-    return new AllotClient(new ClientConfig(List.of(url), "token", null, Duration.ofMinutes(1)))
-        .admin();
+    return new AllotClient(new ClientConfig(List.of(url), "token", null, Duration.ofMinutes(1)));
   }
 
   private void answer(HttpExchange exchange, int status) throws IOException {
@@ -73,7 +86,9 @@ class ChangeTest {
         return;
       }
       exchange.sendResponseHeaders(status, 0);
-      exchange.getResponseBody().write(("{\"revision\": " + tries.size() + "}").getBytes(UTF_8));
+      exchange
+          .getResponseBody()
+          .write(("{\"jobs\": [], \"revision\": " + tries.size() + "}").getBytes(UTF_8));
     }
   }
 }

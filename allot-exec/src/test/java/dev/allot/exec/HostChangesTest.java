@@ -8,10 +8,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Splitter;
 import dev.allot.env.Runner;
-import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.account.TaskUsers;
-import dev.allot.exec.cell.PidRange;
+import dev.allot.exec.config.TaskLimits;
+import dev.allot.exec.host.Folders;
+import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.isolation.Isolation;
+import dev.allot.exec.isolation.PidRange;
 import dev.allot.exec.limit.Cgroup;
 import dev.allot.exec.linux.Architecture;
 import java.io.IOException;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Changes to the host under a running peer. Each story runs in a JVM with mounts of its own. */
@@ -185,6 +188,7 @@ class HostChangesTest extends RunnerCase {
   }
 
   @Test
+  @Tag("sweep")
   void namesThatATaskLeavesInSharedMemoryDoNotFillThePeersHeap() throws IOException {
     String smallHeap = "JAVA_TOOL_OPTIONS=-Xmx48m -XX:+ExitOnOutOfMemoryError";
     assertThat(tell(Story.MANY_NAMES, "env", smallHeap)).isEqualTo("ok\n");
@@ -289,6 +293,7 @@ class HostChangesTest extends RunnerCase {
   }
 
   @Test
+  @Tag("sweep")
   void aTaskCannotUndoItsSuspensionOnAHostWithOnlyCgroupV1() throws IOException {
     assumeCgroup("freezer");
     assumeFalse(Cgroup.ofPeer("freezer").unified());

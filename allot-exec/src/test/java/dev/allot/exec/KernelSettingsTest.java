@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.allot.env.Runner;
-import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.isolation.Isolation;
 import dev.allot.exec.limit.Cgroup;
 import java.io.IOException;

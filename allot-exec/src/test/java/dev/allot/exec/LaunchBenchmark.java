@@ -3,6 +3,7 @@ package dev.allot.exec;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.allot.api.TaskRequest;
+import dev.allot.exec.host.Folders;
 import dev.allot.exec.isolation.Isolation;
 import java.io.IOException;
 import java.nio.file.Files;

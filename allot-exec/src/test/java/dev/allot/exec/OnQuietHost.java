@@ -3,6 +3,7 @@ package dev.allot.exec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.exec.host.Stamp;
 import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.util.ArrayList;

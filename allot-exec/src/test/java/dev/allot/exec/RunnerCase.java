@@ -3,8 +3,10 @@ package dev.allot.exec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.account.TaskUsers;
+import dev.allot.exec.config.TaskLimits;
+import dev.allot.exec.host.Folders;
+import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.isolation.Isolation;
 import dev.allot.exec.limit.Cgroup;
 import java.io.IOException;

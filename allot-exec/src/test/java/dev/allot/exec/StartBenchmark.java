@@ -5,6 +5,8 @@ import static dev.allot.exec.TestRunner.shell;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
 import dev.allot.exec.account.TaskUsers;
+import dev.allot.exec.config.TaskLimits;
+import dev.allot.exec.host.Folders;
 import dev.allot.exec.isolation.Isolation;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -11,6 +11,8 @@ import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.env.Runner;
 import dev.allot.exec.account.TaskUsers;
+import dev.allot.exec.config.TaskLimits;
+import dev.allot.exec.host.Folders;
 import dev.allot.exec.isolation.Isolation;
 import dev.allot.exec.limit.Cgroup;
 import dev.allot.exec.output.SpillFile;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,6 +54,7 @@ class StoppedPeerTest extends RunnerCase {
   }
 
   @Test
+  @Tag("sweep")
   void noOutcomeOrTimeDependsOnWhenThePeerLooks() throws Exception {
     Path signs = Folders.create(folder.resolve("signs"), "rwxrwxrwx");
     Process child = TestRunner.startJava(Peer.class, folder.resolve("stopped"), signs);
@@ -79,6 +83,7 @@ class StoppedPeerTest extends RunnerCase {
   }
 
   @Test
+  @Tag("sweep")
   void orphansAndFullPipesLeaveTheTimesTrue() throws Exception {
     Path signs = Folders.create(folder.resolve("signs"), "rwxrwxrwx");
     Process child = TestRunner.startJava(Patient.class, folder.resolve("stopped"), signs);
@@ -113,11 +118,13 @@ class StoppedPeerTest extends RunnerCase {
 
   @ParameterizedTest
   @ValueSource(strings = {"head -c 1M /dev/zero", PRINT_ON})
+  @Tag("sweep")
   void aStallCountsForATaskThatWorksOnBehindAFullPipe(String printer) throws Exception {
     assertThat(stallBehindAFullPipe(printer).uncountedMs()).isLessThan(500);
   }
 
   @Test
+  @Tag("sweep")
   void aTaskThatPrintsMoreThanCanBeSpilledGainsNoMoreThanTheStall() throws Exception {
     Stall stall = stallBehindAFullPipe(FILL_SPILL + PRINT_ON);
 
@@ -125,6 +132,7 @@ class StoppedPeerTest extends RunnerCase {
   }
 
   @Test
+  @Tag("sweep")
   void outputKeepsItsOrderThroughManyStalls() throws Exception {
     Process child = TestRunner.startJava(Reader.class, folder.resolve("stopped"));
     try (BufferedReader lines = child.inputReader()) {
@@ -232,6 +240,7 @@ class StoppedPeerTest extends RunnerCase {
   }
 
   @Test
+  @Tag("sweep")
   void aCeilingHoldsWhileThePeerIsStopped() throws Exception {
     assumeCgroup("memory");
     assumeCgroup(Cgroup.UNIFIED);

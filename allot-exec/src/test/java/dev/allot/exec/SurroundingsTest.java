@@ -6,11 +6,12 @@ import static dev.allot.exec.TestRunner.shell;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.allot.exec.account.TaskUser;
-import dev.allot.exec.cell.PidRange;
-import dev.allot.exec.isolation.HiddenPaths;
+import dev.allot.exec.host.Folders;
+import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.isolation.Isolation;
+import dev.allot.exec.isolation.PidRange;
 import dev.allot.exec.linux.Syscall;
+import dev.allot.exec.mount.HiddenPaths;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,9 +3,9 @@ package dev.allot.filestore;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.FileSet;
-import dev.allot.exec.Folders;
+import dev.allot.exec.config.FileSupply;
+import dev.allot.exec.host.Folders;
 import dev.allot.exec.linux.UnixAccount;
-import dev.allot.exec.staging.FileSupply;
 import dev.allot.exec.staging.Staging;
 import dev.allot.files.Depot;
 import dev.allot.files.Packer;
@@ -53,10 +53,9 @@ final class FileCache {
   }
 
   /** A tree or a blob. No name is used twice, so one can be deleted while its successor is made. */
-  private final class Kept {
+  private class Kept {
     final Path path = folder.resolve(Long.toString(serial++));
     final CompletableFuture<Boolean> made = new CompletableFuture<>();
-    final Map<BlobKey, Kept> blobs = new HashMap<>(0);
     final long bytes;
     int users;
 
@@ -71,13 +70,28 @@ final class FileCache {
     }
   }
 
+  private final class Tree extends Kept {
+    final TreeKey key;
+    final Map<BlobKey, Kept> blobs = new HashMap<>();
+    final TreeCheck check = new TreeCheck(path);
+
+    /** No further task gets it, and it goes with its last user. */
+    volatile boolean retired;
+
+    Tree(TreeKey key, long bytes) {
+      super(bytes);
+      this.key = key;
+    }
+  }
+
   /** A tree that stays until it is released. */
   record Lease(Path tree, Runnable release) {}
 
   private final Path folder;
   private final long limitBytes;
+  private final Executor background;
   private final Log log;
-  private final Map<TreeKey, Kept> trees = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<TreeKey, Tree> trees = new LinkedHashMap<>(16, 0.75f, true);
   private final Map<BlobKey, Kept> blobs = new HashMap<>();
   private long usedBytes;
   private long serial;
@@ -88,6 +102,7 @@ final class FileCache {
     List<Path> earlier = Folders.list(Folders.create(parent, "rwx------"));
     folder = Files.createTempDirectory(parent, "");
     this.limitBytes = limitBytes;
+    this.background = background;
     this.log = log;
     background.execute(() -> wipe(earlier));
   }
@@ -99,17 +114,29 @@ final class FileCache {
   Lease take(FileLane lane, UnixAccount owner, String digest, FileSet set, Depot depot)
       throws IOException {
     var key = new TreeKey(new Scope(lane.identity(), owner.uid(), owner.gid()), digest);
+    for (int tries = 0; tries < 2; tries++) {
+      Tree tree = hold(key, owner, set, depot);
+      tree.check.beforeUse(set, background, () -> distrust(tree));
+      if (!tree.retired) {
+        return new Lease(tree.path, () -> release(tree));
+      }
+      release(tree);
+    }
+    throw new FileSupply.Away("its inputs keep changing in the cache of its peer");
+  }
+
+  private Tree hold(TreeKey key, UnixAccount owner, FileSet set, Depot depot) throws IOException {
     Map<Kept, FileSet.Entry> toFetch = null;
-    Kept tree;
+    Tree tree;
     synchronized (this) {
-      Kept known = trees.get(key);
+      Tree known = trees.get(key);
       if (known != null && !known.wasDeleted()) {
         tree = known;
       } else {
         if (known != null) {
-          wipe(drop(key));
+          wipe(retire(known));
         }
-        tree = new Kept(ownBytes(key.scope(), set));
+        tree = new Tree(key, ownBytes(key.scope(), set));
         trees.put(key, tree);
         toFetch = claimBlobs(tree, key.scope(), set);
       }
@@ -123,12 +150,31 @@ final class FileCache {
         link(tree, key.scope(), set, owner);
         tree.made.complete(true);
       } catch (IOException | RuntimeException e) {
-        wipe(drop(key));
+        wipe(retire(tree));
         tree.made.completeExceptionally(e);
       }
     }
-    Loading.await(tree.made);
-    return new Lease(tree.path, () -> release(tree));
+    try {
+      Loading.await(tree.made);
+    } catch (IOException | RuntimeException e) {
+      release(tree);
+      throw e;
+    }
+    return tree;
+  }
+
+  private void distrust(Tree tree) {
+    List<Path> dropped;
+    synchronized (this) {
+      if (tree.retired) {
+        return;
+      }
+      tree.blobs.forEach(blobs::remove);
+      dropped = retire(tree);
+    }
+    log.sayRarely(
+        "damaged cache", "files have changed in " + tree.path + ", and are fetched again");
+    wipe(dropped);
   }
 
   /** What a tree takes besides its blobs: its entries, and its further copies of equal files. */
@@ -143,7 +189,7 @@ final class FileCache {
   }
 
   /** Returns those that nobody has fetched or is fetching. */
-  private Map<Kept, FileSet.Entry> claimBlobs(Kept tree, Scope scope, FileSet set) {
+  private Map<Kept, FileSet.Entry> claimBlobs(Tree tree, Scope scope, FileSet set) {
     Map<Kept, FileSet.Entry> fresh = new HashMap<>();
     for (FileSet.Entry entry : set.entries()) {
       BlobKey key = BlobKey.of(scope, entry);
@@ -184,7 +230,7 @@ final class FileCache {
     }
   }
 
-  private static void link(Kept tree, Scope scope, FileSet set, UnixAccount owner)
+  private static void link(Tree tree, Scope scope, FileSet set, UnixAccount owner)
       throws IOException {
     Unpacker.makeFolders(
         set, Files.createDirectory(tree.path), made -> give(made, "rwxr-xr-x", owner));
@@ -210,20 +256,21 @@ final class FileCache {
     Staging.give(Files.setPosixFilePermissions(path, PosixFilePermissions.fromString(mode)), owner);
   }
 
-  private void release(Kept tree) {
+  private void release(Tree tree) {
+    List<Path> dropped;
     synchronized (this) {
-      tree.users--;
+      dropped = --tree.users == 0 && tree.retired ? drop(tree) : List.of();
     }
+    wipe(dropped);
     trim();
   }
 
   private void trim() {
     List<Path> dropped = new ArrayList<>();
     synchronized (this) {
-      for (var tree :
-          isOver() ? List.copyOf(trees.entrySet()) : List.<Map.Entry<TreeKey, Kept>>of()) {
-        if (isOver() && tree.getValue().users == 0) {
-          dropped.addAll(drop(tree.getKey()));
+      for (Tree tree : isOver() ? List.copyOf(trees.values()) : List.<Tree>of()) {
+        if (isOver() && tree.users == 0) {
+          dropped.addAll(retire(tree));
         }
       }
     }
@@ -235,8 +282,13 @@ final class FileCache {
   }
 
   /** Returns what is then to be deleted. */
-  private synchronized List<Path> drop(TreeKey key) {
-    Kept tree = requireNonNull(trees.remove(key));
+  private synchronized List<Path> retire(Tree tree) {
+    trees.remove(tree.key);
+    tree.retired = true;
+    return tree.users == 0 ? drop(tree) : List.of();
+  }
+
+  private List<Path> drop(Tree tree) {
     List<Kept> dropped = new ArrayList<>(List.of(tree));
     links -= tree.blobs.size();
     tree.blobs.forEach(

@@ -3,7 +3,7 @@ package dev.allot.filestore;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.exec.Folders;
+import dev.allot.exec.host.Folders;
 import dev.allot.files.Slices;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

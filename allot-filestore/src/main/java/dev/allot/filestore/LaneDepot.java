@@ -5,7 +5,7 @@ import dev.allot.api.ApiException;
 import dev.allot.api.ByteSizes;
 import dev.allot.api.FileSet;
 import dev.allot.api.FileUsage;
-import dev.allot.exec.staging.FileSupply;
+import dev.allot.exec.config.FileSupply;
 import dev.allot.files.Depot;
 import dev.allot.files.FileSets;
 import dev.allot.files.Parallel;

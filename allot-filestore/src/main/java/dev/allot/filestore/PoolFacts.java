@@ -6,10 +6,10 @@ import dev.allot.api.Job;
 import dev.allot.api.Task;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
-import dev.allot.exec.staging.FileSupply;
+import dev.allot.exec.config.FileSupply;
 import dev.allot.lane.FileLane;
 import dev.allot.lane.Lane;
-import dev.allot.view.Charter;
+import dev.allot.view.PoolConfig;
 import dev.allot.view.View;
 import java.util.HexFormat;
 import java.util.List;
@@ -40,10 +40,10 @@ public interface PoolFacts {
   default FileLane lane(long identity) throws FileSupply.Away {
     View view = view();
     if (view != null) {
-      Charter charter = view.charter();
-      for (Lane lane : charter.lanes().all()) {
+      PoolConfig poolConfig = view.poolConfig();
+      for (Lane lane : poolConfig.lanes().all()) {
         if (lane.identity() == identity) {
-          return FileLane.of(lane, charter.lanes(), charter.retentionMs());
+          return FileLane.of(lane, poolConfig.lanes(), poolConfig.retentionMs());
         }
       }
     }

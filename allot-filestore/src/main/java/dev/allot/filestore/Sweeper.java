@@ -2,12 +2,12 @@ package dev.allot.filestore;
 
 import com.google.common.primitives.Longs;
 import dev.allot.api.ApiException;
-import dev.allot.exec.staging.FileSupply;
+import dev.allot.exec.config.FileSupply;
 import dev.allot.files.Parallel;
 import dev.allot.lane.FileLane;
 import dev.allot.lane.Lane;
 import dev.allot.log.Log;
-import dev.allot.view.Charter;
+import dev.allot.view.PoolConfig;
 import dev.allot.view.View;
 import java.io.IOException;
 import java.time.Duration;
@@ -48,7 +48,7 @@ final class Sweeper {
     if (view == null || !pool.sweeps()) {
       return;
     }
-    long periodMs = view.charter().retentionMs() / PERIODS_PER_RETENTION;
+    long periodMs = view.poolConfig().retentionMs() / PERIODS_PER_RETENTION;
     if (nowMs() - countedAtMs < Math.min(periodMs, Math.max(restMs, LONGEST_COUNT_PERIOD_MS))) {
       return;
     }
@@ -74,20 +74,20 @@ final class Sweeper {
     store.put(CLOCK + "now", new byte[1]);
     long storeTimeMs =
         store.list(CLOCK).stream().mapToLong(ObjectStore.Listed::writtenAtMs).max().orElseThrow();
-    Charter charter = view.charter();
+    PoolConfig poolConfig = view.poolConfig();
     Map<Long, Lane> lanes = new HashMap<>();
-    charter.lanes().all().forEach(lane -> lanes.put(lane.identity(), lane));
+    poolConfig.lanes().all().forEach(lane -> lanes.put(lane.identity(), lane));
     for (String folder : folders) {
       Long identity = Longs.tryParse(folder);
       if (identity != null) {
         Lane lane = lanes.get(identity);
         if (lane != null) {
           visit(
-              FileLane.of(lane, charter.lanes(), charter.retentionMs()),
+              FileLane.of(lane, poolConfig.lanes(), poolConfig.retentionMs()),
               storeTimeMs,
               sweepPeriodMs);
         } else {
-          removeDead(new ObjectKeys(identity), storeTimeMs - charter.retentionMs());
+          removeDead(new ObjectKeys(identity), storeTimeMs - poolConfig.retentionMs());
         }
       }
     }

@@ -2,7 +2,7 @@ package dev.allot.filestore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.allot.exec.staging.FileSupply;
+import dev.allot.exec.config.FileSupply;
 import dev.allot.log.Log;
 import java.io.IOException;
 import java.io.InterruptedIOException;

@@ -14,9 +14,9 @@ import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
-import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.config.FileSupply;
+import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.linux.UnixAccount;
-import dev.allot.exec.staging.FileSupply;
 import dev.allot.files.Collected;
 import dev.allot.files.FileSets;
 import dev.allot.files.Packer;
@@ -261,6 +261,36 @@ class FileStoreTest {
     take(cache, set).release().run();
     Files.move(local.resolve("cache"), local.resolve("deleted"));
     assertThat(take(cache, set).tree().resolve("file")).hasContent("text");
+  }
+
+  @Test
+  void aFileThatChangedInTheCacheIsFetchedAgain() throws IOException {
+    var cache = new FileCache(local.resolve("cache"), 150_000, _ -> {}, log);
+    String set = send("sound");
+    FileCache.Lease running = take(cache, set);
+    Files.writeString(running.tree().resolve("file"), "sOund");
+    FileCache.Lease next = take(cache, set);
+    assertThat(next.tree().resolve("file")).hasContent("sound");
+    assertThat(running.tree()).exists();
+    running.release().run();
+    assertThat(running.tree()).doesNotExist();
+
+    Files.delete(next.tree().resolve("file"));
+    assertThat(take(cache, set).tree().resolve("file")).hasContent("sound");
+  }
+
+  @Test
+  void aLargeSetIsCheckedBesideItsTasks() throws IOException {
+    List<Runnable> background = new ArrayList<>();
+    var cache = new FileCache(local.resolve("cache"), 1 << 30, background::add, log);
+    var many = new Packer();
+    for (int i = 0; i < 200; i++) {
+      many.add(Files.writeString(local.resolve("file" + i), "sound" + i));
+    }
+    String set = many.store(depot(LANE), Packer.Progress.NONE);
+    Files.writeString(take(cache, set).tree().resolve("file7"), "sOund7");
+    background.forEach(Runnable::run);
+    assertThat(take(cache, set).tree().resolve("file7")).hasContent("sound7");
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,7 @@ class BenchTest {
   }
 
   @Test
+  @Tag("sweep")
   void runsAPoolOfItsOwnThroughFaults() throws IOException {
     String faults =
         """
@@ -65,6 +67,7 @@ class BenchTest {
   }
 
   @Test
+  @Tag("sweep")
   void loadsAPoolThatOthersStartedAndJudgesItFromGatheredRecords() throws IOException {
     List<Path> records = Stream.of("0", "1", "2").map(home::resolve).toList();
     List<PeerSpec> specs =

@@ -31,6 +31,11 @@ class LayersTest {
     slices().matching("dev.allot.(*)..").should().beFreeOfCycles().check(CODE);
   }
 
+  @Test
+  void soDoThePackagesWithinEachPart() {
+    slices().matching("dev.allot.(**)").should().beFreeOfCycles().check(CODE);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "scheduler|worker, membership|replication|shard|dispatch",

@@ -2,31 +2,32 @@ package dev.allot.membership;
 
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
-import dev.allot.membership.MembershipMessage.Beat;
-import dev.allot.membership.MembershipMessage.Beckon;
-import dev.allot.membership.MembershipMessage.Briefing;
-import dev.allot.membership.MembershipMessage.CheckIn;
-import dev.allot.membership.MembershipMessage.CheckedIn;
-import dev.allot.membership.MembershipMessage.Decided;
-import dev.allot.membership.MembershipMessage.Dismissed;
-import dev.allot.membership.MembershipMessage.FetchView;
-import dev.allot.membership.MembershipMessage.Invitation;
-import dev.allot.membership.MembershipMessage.Knock;
-import dev.allot.membership.MembershipMessage.Latest;
-import dev.allot.membership.MembershipMessage.MakeRoom;
-import dev.allot.membership.MembershipMessage.NewerView;
-import dev.allot.membership.MembershipMessage.Outbid;
-import dev.allot.membership.MembershipMessage.PetitionReceipt;
-import dev.allot.membership.MembershipMessage.Petitions;
-import dev.allot.membership.MembershipMessage.Present;
-import dev.allot.membership.MembershipMessage.Promised;
-import dev.allot.membership.MembershipMessage.Proposal;
-import dev.allot.membership.MembershipMessage.Referral;
-import dev.allot.membership.MembershipMessage.RollCall;
-import dev.allot.membership.MembershipMessage.RoomMade;
-import dev.allot.membership.MembershipMessage.Voted;
-import dev.allot.membership.MembershipMessage.WholeView;
-import dev.allot.membership.spread.ViewInstaller;
+import dev.allot.membership.local.Self;
+import dev.allot.membership.message.MembershipMessage;
+import dev.allot.membership.message.MembershipMessage.Beat;
+import dev.allot.membership.message.MembershipMessage.Beckon;
+import dev.allot.membership.message.MembershipMessage.Briefing;
+import dev.allot.membership.message.MembershipMessage.CheckIn;
+import dev.allot.membership.message.MembershipMessage.CheckedIn;
+import dev.allot.membership.message.MembershipMessage.Decided;
+import dev.allot.membership.message.MembershipMessage.Dismissed;
+import dev.allot.membership.message.MembershipMessage.FetchView;
+import dev.allot.membership.message.MembershipMessage.Invitation;
+import dev.allot.membership.message.MembershipMessage.Knock;
+import dev.allot.membership.message.MembershipMessage.Latest;
+import dev.allot.membership.message.MembershipMessage.MakeRoom;
+import dev.allot.membership.message.MembershipMessage.NewerView;
+import dev.allot.membership.message.MembershipMessage.Outbid;
+import dev.allot.membership.message.MembershipMessage.PetitionReceipt;
+import dev.allot.membership.message.MembershipMessage.Petitions;
+import dev.allot.membership.message.MembershipMessage.Present;
+import dev.allot.membership.message.MembershipMessage.Promised;
+import dev.allot.membership.message.MembershipMessage.Proposal;
+import dev.allot.membership.message.MembershipMessage.Referral;
+import dev.allot.membership.message.MembershipMessage.RollCall;
+import dev.allot.membership.message.MembershipMessage.RoomMade;
+import dev.allot.membership.message.MembershipMessage.Voted;
+import dev.allot.membership.message.MembershipMessage.WholeView;
 import dev.allot.view.AgreedView;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +55,7 @@ final class Inbox {
       case Beat beat -> beat(from, beat);
       case CheckIn checkIn -> {
         if (self.admitted() && !self.workerOnly()) {
-          parts.wards.receive(from, checkIn);
+          parts.watchedWorkers.receive(from, checkIn);
         }
       }
       case CheckedIn answer -> {

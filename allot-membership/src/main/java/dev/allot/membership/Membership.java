@@ -4,6 +4,8 @@ import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
+import dev.allot.membership.consensus.Founding;
+import dev.allot.membership.message.MembershipMessage;
 import dev.allot.view.Amendment;
 import dev.allot.view.AuditStamp;
 import dev.allot.view.View;

@@ -4,14 +4,15 @@ import static dev.allot.membership.detector.VoterLiveness.ADRIFT_MS;
 
 import com.google.common.collect.Maps;
 import dev.allot.env.PeerId;
-import dev.allot.membership.Petition.Plea;
-import dev.allot.membership.Petition.Resignation;
-import dev.allot.membership.consensus.LeaveRules;
 import dev.allot.membership.consensus.PetitionForwarder;
 import dev.allot.membership.detector.CheckIns;
 import dev.allot.membership.detector.Heartbeats;
 import dev.allot.membership.detector.LocalHealth;
 import dev.allot.membership.detector.VoterLiveness;
+import dev.allot.membership.local.Self;
+import dev.allot.membership.message.Petition.Plea;
+import dev.allot.membership.message.Petition.Resignation;
+import dev.allot.membership.rules.LeaveRules;
 import dev.allot.membership.spread.ViewFeed;
 import dev.allot.view.Member;
 import dev.allot.view.Member.State;

@@ -7,12 +7,14 @@ import dev.allot.env.Context;
 import dev.allot.env.DiskException;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
-import dev.allot.membership.Petition.Amend;
-import dev.allot.membership.consensus.LeaveRules;
-import dev.allot.membership.consensus.Quorums;
-import dev.allot.membership.consensus.VoterDisk;
+import dev.allot.membership.consensus.Founding;
 import dev.allot.membership.detector.Heartbeats;
-import dev.allot.membership.spread.ViewInstaller;
+import dev.allot.membership.local.Self;
+import dev.allot.membership.local.VoterDisk;
+import dev.allot.membership.message.MembershipMessage;
+import dev.allot.membership.message.Petition.Amend;
+import dev.allot.membership.rules.LeaveRules;
+import dev.allot.membership.rules.Quorums;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Amendment;
 import dev.allot.view.AuditStamp;
@@ -218,7 +220,7 @@ public final class ViewKeeper implements Membership {
     if (self.admitted()) {
       parts.heartbeats.refused(address);
       parts.checkIns.refused(address);
-      parts.wards.refused(address);
+      parts.watchedWorkers.refused(address);
     } else {
       parts.joiner.refused(address);
     }

@@ -3,9 +3,9 @@ package dev.allot.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.env.PeerId;
-import dev.allot.membership.MembershipFact.DecreeChosen;
-import dev.allot.membership.MembershipFact.RecoveryForced;
-import dev.allot.membership.MembershipFact.ViewInstalled;
+import dev.allot.membership.message.MembershipFact.DecreeChosen;
+import dev.allot.membership.message.MembershipFact.RecoveryForced;
+import dev.allot.membership.message.MembershipFact.ViewInstalled;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import dev.allot.view.AgreedView;

@@ -2,7 +2,7 @@ package dev.allot.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.allot.membership.consensus.Quorums;
+import dev.allot.membership.rules.Quorums;
 import dev.allot.testkit.Machine;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -7,6 +7,7 @@ import com.google.common.collect.SetMultimap;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.PeerId;
+import dev.allot.membership.message.MembershipMessage;
 import dev.allot.testkit.Fabric;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
@@ -15,6 +16,7 @@ import dev.allot.view.Member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,6 +79,7 @@ class FailureDetectionTest {
   /** The busiest door has 4 to 13 by chance. The seeds and oldest voters are only 11 doors. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
+  @Tag("sweep")
   void thoseThatASplitRemovedDoNotAllKnockAtTheSameFewDoors(long seed) {
     MembershipPool pool = MembershipPool.running(seed, 300);
     Fabric.Split split = pool.world.network().split(pool.pick(100));
@@ -127,6 +130,7 @@ class FailureDetectionTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Tag("sweep")
   void theLargerSideOfASplitCarriesOnAndTheSmallerLosesTouchFirst(boolean oneWay) {
     MembershipPool pool = MembershipPool.running(5, 150);
     List<Machine> minority = pool.pick(oneWay ? 15 : 50);
@@ -154,6 +158,7 @@ class FailureDetectionTest {
   }
 
   @Test
+  @Tag("sweep")
   void aSplitThatSpreadsSlowlyCostsTheLargerSideLittle() {
     SlowSplit.Outcome outcome = SlowSplit.run(1, 300, 10_000, 1000);
 

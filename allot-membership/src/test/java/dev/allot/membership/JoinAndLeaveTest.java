@@ -6,8 +6,9 @@ import dev.allot.api.ApiError;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.PeerId;
-import dev.allot.membership.MembershipMessage.FetchView;
-import dev.allot.membership.MembershipMessage.Knock;
+import dev.allot.membership.message.MembershipMessage;
+import dev.allot.membership.message.MembershipMessage.FetchView;
+import dev.allot.membership.message.MembershipMessage.Knock;
 import dev.allot.testkit.Fabric;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,7 +60,7 @@ class JoinAndLeaveTest {
     assertThat(found(pool, 0, "early").error.message()).contains("needs 3", "2 answered");
 
     pool.start(pool.machine(2));
-    assertThat(found(pool, 0, "again").value.charter().adminTokenHash()).isEqualTo("again");
+    assertThat(found(pool, 0, "again").value.poolConfig().adminTokenHash()).isEqualTo("again");
   }
 
   @Test
@@ -113,6 +115,7 @@ class JoinAndLeaveTest {
   }
 
   @Test
+  @Tag("sweep")
   void churnGetsNobodyElseSuspected() {
     MembershipPool pool = MembershipPool.running(4, 80);
     List<Machine> leavers = pool.pick(50);

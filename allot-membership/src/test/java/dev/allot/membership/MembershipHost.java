@@ -11,6 +11,7 @@ import dev.allot.env.Network;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.env.StateFile;
+import dev.allot.membership.message.MembershipMessage;
 import dev.allot.view.Member.State;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.ShardAmendment;

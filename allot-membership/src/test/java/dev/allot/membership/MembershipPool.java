@@ -10,6 +10,7 @@ import dev.allot.env.Address;
 import dev.allot.env.NodeId;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
+import dev.allot.membership.message.MembershipMessage;
 import dev.allot.testkit.Disk;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.World;

@@ -2,6 +2,7 @@ package dev.allot.membership;
 
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -10,11 +11,13 @@ import org.junit.jupiter.api.Test;
  */
 class MembershipSwarmTest {
   @Test
+  @Tag("sweep")
   void viewsStayAgreedAndThePoolSettles() {
     seeds(100).forEach(seed -> run(seed, Storms::run));
   }
 
   @Test
+  @Tag("sweep")
   void alsoWhenDisksMoveToOtherAddresses() {
     seeds(49).forEach(seed -> run(seed, Storms::runWithMoves));
   }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -98,6 +99,7 @@ class RecoveryTest {
     "70, 50, 8",
     "70, 61, 8"
   })
+  @Tag("sweep")
   void aMajorityMayComeBackAtOtherAddresses(int size, int moved, int seeds) {
     for (int seed = 0; seed < seeds; seed++) {
       MembershipPool pool = MembershipPool.running(seed, size);

@@ -1,6 +1,7 @@
 package dev.allot.membership;
 
 import dev.allot.env.PeerId;
+import dev.allot.membership.message.MembershipFact;
 import dev.allot.testkit.Fabric;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeLimitMs its own setting; see {@link LaneTree#timeLimitMsOf}
  * @param serial counts the lanes that the pool has made, so no two ever share one
  * @param formerWidths the numbers of shards that it had before each time that it spread, rising
- * @param neverSlowed its own setting; see {@link LaneTree#maySlow}
+ * @param neverSlowed its own setting; see {@link LaneTree#slowable}
  * @param identity see {@link Identities}
  * @param capMint of its cap's permits; without a cap, it only outdates earlier ones
  * @param heldSince the serial of the first in the unbroken row of leaves and groups that have had

@@ -355,8 +355,8 @@ public final class LaneTree {
   }
 
   /** False if the lane, or any group above it, has {@code suspend: false}. */
-  public boolean maySlow(int id) {
-    return id == Lane.ROOT || (!get(id).neverSlowed() && maySlow(get(id).parent()));
+  public boolean slowable(int id) {
+    return id == Lane.ROOT || (!get(id).neverSlowed() && slowable(get(id).parent()));
   }
 
   /** Whether all its tasks may be evicted, as the lane or the nearest group above it says. */

@@ -8,14 +8,15 @@ import org.jspecify.annotations.Nullable;
  * What a ledger counts: slot-time, or the permits to run tasks under a lane. Permits move between
  * shards just as slot-time does, which is why a limit holds in a split.
  *
- * @param capVersion that of the cap's mint; for pinned permits, the lane's serial within its era
- * @param pinned the permits are for tasks that ask never to be slowed, and not for a cap
+ * @param capVersion that of the cap's mint; for sure-share permits, the lane's serial within its
+ *     era
+ * @param neverSlowed the permits are for tasks that ask never to be slowed, and not for a cap
  */
-public record Currency(int cappedLane, long capVersion, boolean pinned) {
+public record Currency(int cappedLane, long capVersion, boolean neverSlowed) {
   public static final Currency SLOT_TIME = new Currency(Lane.ROOT, 0, false);
 
-  /** A lane's sure share, whatever it is, is this many pinned permits. */
-  public static final long PINNED_PARTS = 1L << 24;
+  /** A lane's sure share, whatever it is, is this many sure-share permits. */
+  public static final long SURE_SHARE_PARTS = 1L << 24;
 
   /**
    * A cap, whatever it is, is this many permits. Most usual caps divide it, which leaves no odd
@@ -27,17 +28,17 @@ public record Currency(int cappedLane, long capVersion, boolean pinned) {
     return new Currency(capped.capMint().namesake(capped.id()), capped.capMint().version(), false);
   }
 
-  public static Currency pinnedPermitsOf(Lane lane) {
+  public static Currency sureSharePermitsOf(Lane lane) {
     return new Currency(lane.id(), LaneTree.eraOf(lane.capVersion()) + lane.serial(), true);
   }
 
   /** The lane whose limit these permits enforce, if the tree has one. */
   public @Nullable Lane laneIn(LaneTree tree) {
-    if (!pinned) {
+    if (!neverSlowed) {
       return tree.cappedBy(cappedLane, capVersion);
     }
     Lane lane = tree.get(cappedLane);
-    return tree.has(cappedLane) && equals(pinnedPermitsOf(lane)) ? lane : null;
+    return tree.has(cappedLane) && equals(sureSharePermitsOf(lane)) ? lane : null;
   }
 
   /** Whether the tree has left these permits behind, and is not merely too old to know them. */
@@ -46,6 +47,6 @@ public record Currency(int cappedLane, long capVersion, boolean pinned) {
     return !equals(SLOT_TIME)
         && cappedLane < tree.size()
         && laneIn(tree) == null
-        && capVersion < (pinned ? pinnedPermitsOf(lane).capVersion : lane.capVersion());
+        && capVersion < (neverSlowed ? sureSharePermitsOf(lane).capVersion : lane.capVersion());
   }
 }

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.allot.api.TaskRequest;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
@@ -105,6 +107,10 @@ public final class TaskDigest {
 
   private void put(@Nullable String text) {
     String chars = requireNonNullElse(text, "");
-    hasher.putInt(chars.length()).putUnencodedChars(chars);
+    // The same bytes as putUnencodedChars, which takes them one at a time.
+    var bytes =
+        ByteBuffer.allocate(Character.BYTES * chars.length()).order(ByteOrder.LITTLE_ENDIAN);
+    bytes.asCharBuffer().put(chars.toCharArray());
+    hasher.putInt(chars.length()).putBytes(bytes);
   }
 }

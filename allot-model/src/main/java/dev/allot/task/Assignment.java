@@ -43,5 +43,5 @@ public record Assignment(
       long identity,
       @Nullable String account,
       @Nullable Long timeLimitMs,
-      boolean maySlow) {}
+      boolean slowable) {}
 }

@@ -8,7 +8,7 @@ package dev.allot.task;
  * @param starved the part of its due that its lane has lately gone without
  * @param width the fewest slots that each task takes
  * @param slots those that it would take at about this deadline
- * @param firm the tasks will not be slowed
+ * @param guaranteed the tasks will not be slowed
  * @param blocked it is owed a start, and has asked peers for room in vain
  * @param usualMs how long such tasks have lately taken; 0 if none has ended
  * @param peakMb the most memory that they have lately held; 0 if that is not known
@@ -21,7 +21,7 @@ public record Bid(
     float starved,
     int width,
     int slots,
-    boolean firm,
+    boolean guaranteed,
     boolean blocked,
     long usualMs,
     long peakMb) {
@@ -41,8 +41,8 @@ public record Bid(
   private static final float WELL_SHORT = 0.25f;
 
   /** For a task that a shard starts within its budget. */
-  public static Bid unasked(int lane, Shape shape, boolean firm, long usualMs) {
-    return new Bid(lane, shape, 0, 0, 0, 1, 1, firm, false, usualMs, 0);
+  public static Bid unasked(int lane, Shape shape, boolean guaranteed, long usualMs) {
+    return new Bid(lane, shape, 0, 0, 0, 1, 1, guaranteed, false, usualMs, 0);
   }
 
   /**
@@ -72,7 +72,17 @@ public record Bid(
   /** The same, once a peer has had no room for it. */
   public Bid turnedAway() {
     return new Bid(
-        lane, shape, deadlineMs, gatheringMs, starved, width, slots, firm, true, usualMs, peakMb);
+        lane,
+        shape,
+        deadlineMs,
+        gatheringMs,
+        starved,
+        width,
+        slots,
+        guaranteed,
+        true,
+        usualMs,
+        peakMb);
   }
 
   /** Whether its tasks will surely be out of the way soon. */

@@ -19,21 +19,25 @@ public record Clearance(Space coming, boolean underWay, List<Candidate> candidat
   /**
    * Some of a peer's room.
    *
-   * @param firmSlots the slots for tasks that cannot be slowed
+   * @param guaranteedSlots the slots for tasks that cannot be slowed
    */
-  public record Space(int slots, int firmSlots, long memoryMb, Map<String, Integer> devices) {
+  public record Space(int slots, int guaranteedSlots, long memoryMb, Map<String, Integer> devices) {
     public Space plus(Space other) {
       Map<String, Integer> all = new TreeMap<>(devices);
       other.devices.forEach((kind, count) -> all.merge(kind, count, Integer::sum));
       return new Space(
-          slots + other.slots, firmSlots + other.firmSlots, memoryMb + other.memoryMb, all);
+          slots + other.slots,
+          guaranteedSlots + other.guaranteedSlots,
+          memoryMb + other.memoryMb,
+          all);
     }
 
     /** How many such tasks it holds. Only the first may count on slowing others. */
     public long holds(Bid bid, Member peer) {
       Shape shape = bid.shape();
       int width = shape.slotsOn(peer);
-      long tasks = Math.min(Math.max(1, slots / width), firmSlots / (bid.firm() ? width : 1));
+      long tasks =
+          Math.min(Math.max(1, slots / width), guaranteedSlots / (bid.guaranteed() ? width : 1));
       tasks = Math.min(tasks, memoryMb / Math.max(1, shape.limitMb(peer.memoryMb(), peer.slots())));
       for (Map.Entry<String, Integer> need : shape.devices().entrySet()) {
         tasks = Math.min(tasks, devices.getOrDefault(need.getKey(), 0) / need.getValue());

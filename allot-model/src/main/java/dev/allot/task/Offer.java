@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param serial from 1
  * @param free false if borrowers run in these slots, which only a lane that can pay may then take
  * @param memoryMb the most that the limits of the tasks that are sent may add up to
- * @param firmSlots the slots that the worker has for tasks that cannot be slowed
+ * @param guaranteedSlots the slots that the worker has for tasks that cannot be slowed
  * @param devices those that no task holds
  * @param hops how often owners have passed it on
  */
@@ -23,7 +23,7 @@ public record Offer(
     int slots,
     boolean free,
     long memoryMb,
-    int firmSlots,
+    int guaranteedSlots,
     Map<String, Integer> devices,
     int hops,
     Terms terms) {
@@ -56,7 +56,7 @@ public record Offer(
   public boolean holds(Shape shape, Member peer) {
     return shape.fits(peer)
         && shape.limitMb(peer.memoryMb(), peer.slots()) <= memoryMb
-        && (shape.slowable() || shape.slotsOn(peer) <= firmSlots)
+        && (shape.slowable() || shape.slotsOn(peer) <= guaranteedSlots)
         && shape.findsDevicesIn(devices);
   }
 
@@ -77,17 +77,18 @@ public record Offer(
         slots - taken,
         free,
         memoryMb - limitMb,
-        firmSlots - (shape.slowable() ? 0 : taken),
+        guaranteedSlots - (shape.slowable() ? 0 : taken),
         left,
         hops,
         terms.less(taken, limitMb));
   }
 
   public Offer withSlots(int count) {
-    return new Offer(worker, serial, count, free, memoryMb, firmSlots, devices, hops, terms);
+    return new Offer(worker, serial, count, free, memoryMb, guaranteedSlots, devices, hops, terms);
   }
 
   public Offer passedOn(int count) {
-    return new Offer(worker, serial, count, free, memoryMb, firmSlots, devices, hops + 1, terms);
+    return new Offer(
+        worker, serial, count, free, memoryMb, guaranteedSlots, devices, hops + 1, terms);
   }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param slowing null if it never was slowed
  * @param obstacle why its worker had no room, if it was given back for that
  * @param files the digest of the set of files that it collected, which is stored by now
+ * @param cause null unless the worker ended the run, or refused its job; the reason is for people
  */
 public record Outcome(
     TaskRef task,
@@ -28,19 +29,8 @@ public record Outcome(
     long peakMemoryMb,
     @Nullable Slowing slowing,
     @Nullable Obstacle obstacle,
-    @Nullable String files) {
-
-  /** The reason of a run that its worker killed because the owner asked. */
-  public static final String CANCELLED = "cancelled while running";
-
-  /** The reason of a run that its team stopped, so that it starts again. It is charged. */
-  public static final String REQUEUED = "requeued";
-
-  /** The reason of a claim that is given back because its job keeps failing on this worker. */
-  public static final String FAILS_HERE = "its job fails here";
-
-  /** Starts the reason of a preemptible run that was evicted. */
-  public static final String EVICTED_FOR = "evicted to make way for ";
+    @Nullable String files,
+    @Nullable Cause cause) {
 
   private static final int CANNOT_RUN = 126;
 
@@ -72,9 +62,30 @@ public record Outcome(
     PREEMPTED
   }
 
+  /** Why a worker ended a run, or did not begin it. */
+  public enum Cause {
+    CANCELLED("cancelled while running"),
+    /** Its team stopped it, so that it starts again. It is charged. */
+    REQUEUED("requeued"),
+    /** Its reason goes on with the limit. */
+    TIME_LIMIT("over its time limit of "),
+    /** Its reason goes on with the lane that it made way for. */
+    PREEMPTED("evicted to make way for "),
+    /** Nothing but its peer's stop ended it, and it is to run again. */
+    PEER_STOPPED("its peer stopped"),
+    FAILS_HERE("its job fails here");
+
+    /** Stored attempts and results have only this text, so it must not change. */
+    public final String reason;
+
+    Cause(String reason) {
+      this.reason = reason;
+    }
+  }
+
   /** The task's state if this outcome becomes its result. */
   public Task.State ending() {
-    if (CANCELLED.equals(reason)) {
+    if (cause == Cause.CANCELLED) {
       return Task.State.CANCELLED;
     }
     return kind == Kind.RAN && exitCode == 0 ? Task.State.SUCCEEDED : Task.State.FAILED;
@@ -97,12 +108,30 @@ public record Outcome(
         0,
         null,
         null,
+        null,
         null);
   }
 
   public static Outcome givenBack(
-      TaskRef task, long claim, @Nullable String reason, @Nullable Obstacle obstacle) {
+      TaskRef task, long claim, @Nullable Cause cause, @Nullable Obstacle obstacle) {
+    String reason = cause == null ? null : cause.reason;
     return new Outcome(
-        task, claim, Kind.GIVEN_BACK, 0, "", reason, 0, 0, 0, "", 0, 0, 0, null, obstacle, null);
+        task,
+        claim,
+        Kind.GIVEN_BACK,
+        0,
+        "",
+        reason,
+        0,
+        0,
+        0,
+        "",
+        0,
+        0,
+        0,
+        null,
+        obstacle,
+        null,
+        cause);
   }
 }

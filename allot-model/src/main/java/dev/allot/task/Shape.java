@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What a task needs of a peer.
  *
  * @param memoryMb its limit, or 0 for its slots' part
- * @param pinned it is never slowed or paused
+ * @param neverSlowed it is never slowed or paused
  * @param devices how many it needs of each kind
  * @param account the Unix account that its token or its lane names
  * @param exclusive it takes all the slots of its peer, of which {@code slots} is then the least
@@ -22,7 +22,7 @@ public record Shape(
     int slots,
     List<String> labels,
     int memoryMb,
-    boolean pinned,
+    boolean neverSlowed,
     Map<String, Integer> devices,
     @Nullable String account,
     boolean exclusive,
@@ -46,10 +46,10 @@ public record Shape(
       int slots,
       List<String> labels,
       int memoryMb,
-      boolean pinned,
+      boolean neverSlowed,
       Map<String, Integer> devices,
       @Nullable String account) {
-    this(slots, labels, memoryMb, pinned, devices, account, false, false, false);
+    this(slots, labels, memoryMb, neverSlowed, devices, account, false, false, false);
   }
 
   public static Shape of(TaskSpec task) {
@@ -73,7 +73,7 @@ public record Shape(
 
   public Shape as(@Nullable String name) {
     return new Shape(
-        slots, labels, memoryMb, pinned, devices, name, exclusive, usesFileStore, usesImage);
+        slots, labels, memoryMb, neverSlowed, devices, name, exclusive, usesFileStore, usesImage);
   }
 
   /** The memory that comes with each of a peer's slots. */
@@ -92,7 +92,7 @@ public record Shape(
 
   /** Slowing a task that holds a device would only keep the device from others for longer. */
   public boolean slowable() {
-    return !pinned && !holdsDevices();
+    return !neverSlowed && !holdsDevices();
   }
 
   public boolean fits(Member peer) {
@@ -140,11 +140,11 @@ public record Shape(
 
   public Shape withoutFileStore() {
     return new Shape(
-        slots, labels, memoryMb, pinned, devices, account, exclusive, false, usesImage);
+        slots, labels, memoryMb, neverSlowed, devices, account, exclusive, false, usesImage);
   }
 
   public Shape withoutImage() {
     return new Shape(
-        slots, labels, memoryMb, pinned, devices, account, exclusive, usesFileStore, false);
+        slots, labels, memoryMb, neverSlowed, devices, account, exclusive, usesFileStore, false);
   }
 }

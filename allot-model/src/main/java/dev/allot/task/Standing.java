@@ -5,13 +5,13 @@ package dev.allot.task;
  *
  * @param weight the part of its slots that its lane pays for. Under 1 it is a borrower. Over 1 its
  *     lane is owed more than it runs.
- * @param firm it runs at full speed, as its lane is within its sure share or is never slowed
+ * @param guaranteed it runs at full speed, as its lane is within its sure share or is never slowed
  * @param modest its lane asks for no more than its share, and so goes before those with backlogs
  * @param paysFloor its lane's share pays for the {@link #FLOOR} of all its tasks, whatever its lag
  * @param usualMs how long such tasks of its lane have lately taken; 0 if that is not known
  */
 public record Standing(
-    float weight, boolean firm, boolean modest, boolean paysFloor, long usualMs) {
+    float weight, boolean guaranteed, boolean modest, boolean paysFloor, long usualMs) {
   public static final float LEAST_WEIGHT = 0.001f;
   public static final float MOST_WEIGHT = 4;
 
@@ -21,21 +21,21 @@ public record Standing(
   /** A borrower keeps this much of its slots, if its lane pays for that much. */
   public static final float FLOOR = 0.1f;
 
-  public Standing(float weight, boolean firm, boolean modest) {
-    this(weight, firm, modest, weight >= FLOOR, 0);
+  public Standing(float weight, boolean guaranteed, boolean modest) {
+    this(weight, guaranteed, modest, weight >= FLOOR, 0);
   }
 
   /** The same, for a task that is due its slots whatever its lane's other tasks get. */
   public Standing owed() {
-    return new Standing(Math.max(weight, MOST_WEIGHT), firm, modest, paysFloor, usualMs);
+    return new Standing(Math.max(weight, MOST_WEIGHT), guaranteed, modest, paysFloor, usualMs);
   }
 
   public Standing usually(long ms) {
-    return new Standing(weight, firm, modest, paysFloor, ms);
+    return new Standing(weight, guaranteed, modest, paysFloor, ms);
   }
 
   public double paidPart() {
-    return firm ? 1 : Math.min(1, weight);
+    return guaranteed ? 1 : Math.min(1, weight);
   }
 
   public double floor() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
 import dev.allot.api.ApiException;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
@@ -196,7 +197,7 @@ public final class TaskRules {
     JobLink link = JobLink.of(task);
     for (WaitKind kind : WaitKind.ALL) {
       List<String> jobs = link.awaited(kind);
-      if (jobs.size() > MAX_AWAITED_JOBS || !jobs.stream().allMatch(TaskRules::validName)) {
+      if (jobs.size() > MAX_AWAITED_JOBS || !Iterables.all(jobs, TaskRules::validName)) {
         return "%s: at most %d jobs, with names of 1 to %d characters"
             .formatted(kind.field, MAX_AWAITED_JOBS, MAX_NAME_CHARS);
       }
@@ -302,7 +303,7 @@ public final class TaskRules {
     }
     if (task.needs() != null
         && (task.needs().size() > MAX_LABELS
-            || !task.needs().stream().allMatch(TaskRules::validName))) {
+            || !Iterables.all(task.needs(), TaskRules::validName))) {
       return "needs: at most "
           + MAX_LABELS
           + " labels, of 1 to "
@@ -411,11 +412,11 @@ public final class TaskRules {
   private static boolean validEnv(Map<String, String> env) {
     return allPlain(env.keySet())
         && allPlain(env.values())
-        && env.keySet().stream().noneMatch(name -> name.isEmpty() || name.contains("="));
+        && !Iterables.any(env.keySet(), name -> name.isEmpty() || name.contains("="));
   }
 
   private static boolean allPlain(Collection<String> texts) {
-    return texts.stream().allMatch(TaskRules::plain);
+    return Iterables.all(texts, TaskRules::plain);
   }
 
   private static boolean plain(@Nullable String text) {

@@ -42,7 +42,7 @@ public final class AgreedView implements View {
   private final List<Member> stoppedVoters;
   private final List<Removal> removals;
   private final ShardTable shards;
-  private final Charter charter;
+  private final PoolConfig poolConfig;
   private final List<Member> gone;
   private final Ancestry ancestry;
   private final Supplier<Set<PeerId>> removedIds;
@@ -66,7 +66,7 @@ public final class AgreedView implements View {
       List<PeerId> voters,
       List<Removal> removals,
       ShardTable shards,
-      Charter charter,
+      PoolConfig poolConfig,
       List<Member> gone,
       List<Member> stoppedVoters,
       List<Ancestry.Restart> restarts) {
@@ -85,7 +85,7 @@ public final class AgreedView implements View {
 
   /** A worker's view. It is never stored or sent, and no decree applies to it. */
   public static AgreedView ofWorker(
-      long pool, long id, long epoch, Excerpt excerpt, Charter charter, Member worker) {
+      long pool, long id, long epoch, Excerpt excerpt, PoolConfig poolConfig, Member worker) {
     Excerpt.Keepers keepers = excerpt.keepers();
     Roster roster =
         Roster.EMPTY.with(
@@ -99,7 +99,7 @@ public final class AgreedView implements View {
             keepers.voters(),
             List.of(),
             new ShardTable(excerpt.owners(), List.of(), keepers.tightDisks()),
-            charter,
+            poolConfig,
             List.of(),
             keepers.stoppedVoters(),
             keepers.restarts());
@@ -128,7 +128,7 @@ public final class AgreedView implements View {
             () -> Watchers.of(voters.subList(0, voters.size() - stoppedVoters.size())));
     removals = image.removals();
     shards = image.shards();
-    charter = image.charter();
+    poolConfig = image.poolConfig();
     gone = image.gone();
     ancestry = new Ancestry(epoch, image.restarts());
     removedIds =
@@ -148,7 +148,7 @@ public final class AgreedView implements View {
             decree.voters(),
             List.of(),
             new ShardTable(sets, decree.sidelined()),
-            requireNonNull(decree.charter()),
+            requireNonNull(decree.poolConfig()),
             List.of(),
             List.of(),
             List.of()));
@@ -166,8 +166,8 @@ public final class AgreedView implements View {
 
   private AgreedView apply(Decree decree) {
     Roster members = roster.with(decree.members(), decree.removed());
-    Charter amended = charter;
-    for (CharterAmendment amendment : decree.amendments()) {
+    PoolConfig amended = poolConfig;
+    for (ConfigAmendment amendment : decree.amendments()) {
       amended = amended.amend(amendment, members.slots());
     }
     List<PeerId> nextVoters = decree.voters().isEmpty() ? voterIds() : decree.voters();
@@ -261,7 +261,7 @@ public final class AgreedView implements View {
         voterIds(),
         removals,
         shards,
-        charter,
+        poolConfig,
         gone,
         stoppedVoters,
         ancestry.restarts());
@@ -384,8 +384,8 @@ public final class AgreedView implements View {
   }
 
   @Override
-  public Charter charter() {
-    return charter;
+  public PoolConfig poolConfig() {
+    return poolConfig;
   }
 
   @Override

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param parent the id of the view that it follows, or zero at founding
  * @param members those admitted, and those whose state changes
  * @param voters all the voters, or none if they stay as they are
- * @param charter the first charter, at founding only
+ * @param poolConfig the first configuration, at founding only
  * @param wallMs by its proposer's clock, only for people to read; 0 at founding and in data format
  *     2
  * @param afterRestart whether its proposer was no member; see {@link Ancestry}
@@ -28,8 +28,8 @@ public record Decree(
     List<PeerId> voters,
     List<ShardChange> shards,
     List<PeerId> sidelined,
-    List<CharterAmendment> amendments,
-    @Nullable Charter charter,
+    List<ConfigAmendment> amendments,
+    @Nullable PoolConfig poolConfig,
     List<ShardTable.TightDisk> tightDisks,
     long wallMs,
     boolean afterRestart,
@@ -45,7 +45,7 @@ public record Decree(
 
   boolean forgets(long disk) {
     return amendments.stream()
-        .map(CharterAmendment::lostDisk)
+        .map(ConfigAmendment::lostDisk)
         .anyMatch(lost -> lost != null && lost.disk() == disk);
   }
 
@@ -55,6 +55,6 @@ public record Decree(
         + members.size()
         + removed.size()
         + shards.size()
-        + amendments.stream().mapToInt(CharterAmendment::weight).sum();
+        + amendments.stream().mapToInt(ConfigAmendment::weight).sum();
   }
 }

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * What a worker-only peer is told of a view, besides the charter and its own entry. It names no
- * other worker, so it neither grows with the fleet nor changes when workers come and go.
+ * What a worker-only peer is told of a view, besides the configuration and its own entry. It names
+ * no other worker, so it neither grows with the fleet nor changes when workers come and go.
  *
  * @param owners each shard's set, with only the owner's seat
  */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param memoryMb the memory that its tasks may use in all, or 0 if that is not known
  * @param host its machine's name, for people
  * @param url where it serves clients, or empty if that is not known
- * @param cordoned whether one of the {@link Charter#cordons} is of this peer, it has its turn to
+ * @param cordoned whether one of the {@link PoolConfig#cordons} is of this peer, it has its turn to
  *     stop, or the whole pool is coming to a stop
  * @param sinceMs the wall time at which it got a state other than up, only for people to read
  * @param devices how many it has of each kind
@@ -223,6 +223,34 @@ public record Member(
 
   private Member with(
       State newState, boolean cordon, long atMs, List<String> refused, boolean stops) {
+    return with(newState, cordon, atMs, refused, stops, probation, plannedStop);
+  }
+
+  public Member asStaying() {
+    return with(state, cordoned, sinceMs, refusedAccounts, false);
+  }
+
+  /** It leaves with the pool's leave, or has died just after it came back. */
+  public boolean keepsTurnIfRemoved() {
+    return stopping ? plannedStop.hasTurn() : plannedStop.failing() && state == State.SUSPECT;
+  }
+
+  public Member planning(PlannedStop stop) {
+    return with(state, cordoned, sinceMs, refusedAccounts, stopping, probation, stop);
+  }
+
+  public Member on(Probation stage) {
+    return with(state, cordoned, sinceMs, refusedAccounts, stopping, stage, plannedStop);
+  }
+
+  private Member with(
+      State newState,
+      boolean cordon,
+      long atMs,
+      List<String> refused,
+      boolean stops,
+      Probation stage,
+      PlannedStop stop) {
     return new Member(
         id,
         address,
@@ -239,49 +267,6 @@ public record Member(
         devices,
         refused,
         stops,
-        newDisk,
-        location,
-        node,
-        workerOnly,
-        probation,
-        release,
-        plannedStop);
-  }
-
-  public Member asStaying() {
-    return with(state, cordoned, sinceMs, refusedAccounts, false);
-  }
-
-  /** It leaves with the pool's leave, or has died just after it came back. */
-  public boolean keepsTurnIfRemoved() {
-    return stopping ? plannedStop.hasTurn() : plannedStop.failing() && state == State.SUSPECT;
-  }
-
-  public Member planning(PlannedStop stop) {
-    return with(probation, stop);
-  }
-
-  public Member on(Probation stage) {
-    return with(stage, plannedStop);
-  }
-
-  private Member with(Probation stage, PlannedStop stop) {
-    return new Member(
-        id,
-        address,
-        disk,
-        slots,
-        labels,
-        zone,
-        state,
-        memoryMb,
-        host,
-        url,
-        cordoned,
-        sinceMs,
-        devices,
-        refusedAccounts,
-        stopping,
         newDisk,
         location,
         node,

@@ -6,10 +6,10 @@ import dev.allot.lane.LaneTree;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** New values for some parts of the {@link Charter}. A part that is null stays as it is. */
+/** New values for some parts of the {@link PoolConfig}. A part that is null stays as it is. */
 public record Revision(
     LaneTree.@Nullable Change lanes,
-    @Nullable List<Charter.TeamToken> tokens,
+    @Nullable List<PoolConfig.TeamToken> tokens,
     @Nullable String adminTokenHash,
     @Nullable Long retentionMs,
     @Nullable List<Member> cordons,
@@ -29,7 +29,7 @@ public record Revision(
 
   public Revision(
       LaneTree.@Nullable Change lanes,
-      @Nullable List<Charter.TeamToken> tokens,
+      @Nullable List<PoolConfig.TeamToken> tokens,
       @Nullable String adminTokenHash,
       @Nullable Long retentionMs,
       @Nullable List<Member> cordons) {
@@ -44,7 +44,7 @@ public record Revision(
     return new Revision(lanes, null, null, null, null);
   }
 
-  public static Revision ofTokens(List<Charter.TeamToken> tokens) {
+  public static Revision ofTokens(List<PoolConfig.TeamToken> tokens) {
     return new Revision(null, tokens, null, null, null);
   }
 

@@ -78,7 +78,7 @@ public record ShardOverview(View view) {
     Map<String, List<String>> shardsByCause = new LinkedHashMap<>();
     for (int shard = 0; shard < view.shards().count(); shard++) {
       String cause = cause(view.shards().set(shard));
-      if (cause == null && view.charter().awaitsBackup(shard)) {
+      if (cause == null && view.poolConfig().awaitsBackup(shard)) {
         cause = "waits for its rows from a backup. If `allot restore` has stopped, run it again";
       }
       if (cause != null) {

@@ -16,7 +16,7 @@ public record ShardRestore(int shard, long backup, long era) {
   /**
    * A step of a restore, as a part of a {@link Revision}.
    *
-   * @param shards all that the charter then lists
+   * @param shards all that the configuration then lists
    * @param mintedMs what is minted for the shards that it fills
    * @param epoch that of the era that it begins, or 0 if it begins none
    */

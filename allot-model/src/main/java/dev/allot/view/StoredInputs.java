@@ -12,7 +12,7 @@ import java.util.List;
 final class StoredInputs {
   private StoredInputs() {}
 
-  static CharterAmendment.Minted outcome(CharterAmendment.MintRound round, Mint before, int slots) {
+  static ConfigAmendment.Minted outcome(ConfigAmendment.MintRound round, Mint before, int slots) {
     long roundMs = 60_000L * Math.max(slots, 256);
     double allNeeds = round.needs().stream().mapToDouble(need -> need).sum();
     List<Long> totals = new ArrayList<>();
@@ -20,15 +20,15 @@ final class StoredInputs {
       double fraction = allNeeds > 0 ? round.needs().get(shard) / allNeeds : 0;
       totals.add(before.mintedMs().get(shard) + (long) (fraction * roundMs));
     }
-    return new CharterAmendment.Minted(new Mint(round.round(), List.copyOf(totals)));
+    return new ConfigAmendment.Minted(new Mint(round.round(), List.copyOf(totals)));
   }
 
-  static CharterAmendment.Revised outcome(CharterAmendment.Revise change, Charter before) {
+  static ConfigAmendment.Revised outcome(ConfigAmendment.Revise change, PoolConfig before) {
     LaneTree.Change lanes =
         change.lanes() == null
             ? null
             : before.lanes().changeOfStoredDecree(change.lanes(), before.shardCount());
-    return new CharterAmendment.Revised(
+    return new ConfigAmendment.Revised(
         change.fromRevision(), change.id(), new Revision(lanes, change.tokens(), null, null, null));
   }
 }

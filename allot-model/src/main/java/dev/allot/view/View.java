@@ -100,10 +100,10 @@ public interface View {
 
   ShardTable shards();
 
-  Charter charter();
+  PoolConfig poolConfig();
 
   /** The agreed level. A format that is newer must be neither sent nor stored. */
   default int level() {
-    return charter().level();
+    return poolConfig().level();
   }
 }

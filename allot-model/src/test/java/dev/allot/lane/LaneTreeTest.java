@@ -123,11 +123,12 @@ class LaneTreeTest {
     int x = tree.open("a/x").id();
 
     assertThat(tree.toLanes()).isEqualTo(lanes);
-    assertThat(tree.maySlow(x)).isFalse();
-    assertThat(tree.maySlow(tree.open("b").id())).isTrue();
+    assertThat(tree.slowable(x)).isFalse();
+    assertThat(tree.slowable(tree.open("b").id())).isTrue();
     Lanes.Node overruled = steady.withChildren(Map.of("x", leaf(1).withSuspend(true)));
-    assertThat(tree.edit(new Lanes(Map.of("a", overruled)), 64).maySlow(x)).isFalse();
-    assertThat(tree.edit(new Lanes(Map.of("a", steady.withSuspend(null))), 64).maySlow(x)).isTrue();
+    assertThat(tree.edit(new Lanes(Map.of("a", overruled)), 64).slowable(x)).isFalse();
+    assertThat(tree.edit(new Lanes(Map.of("a", steady.withSuspend(null))), 64).slowable(x))
+        .isTrue();
   }
 
   @Test

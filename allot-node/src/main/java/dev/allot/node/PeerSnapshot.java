@@ -9,8 +9,8 @@ import dev.allot.env.StateFile;
 import dev.allot.lane.Lane;
 import dev.allot.log.Log;
 import dev.allot.peer.Peer;
-import dev.allot.view.Charter;
 import dev.allot.view.Member;
+import dev.allot.view.PoolConfig;
 import dev.allot.view.View;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +41,8 @@ final class PeerSnapshot {
 
   void refresh() {
     View view = peer.view();
-    if (view != null && !view.charter().adminTokenHash().equals(adminTokenHash)) {
-      String hash = view.charter().adminTokenHash();
+    if (view != null && !view.poolConfig().adminTokenHash().equals(adminTokenHash)) {
+      String hash = view.poolConfig().adminTokenHash();
       adminTokenHash = hash;
       state.write(TOKEN_FILE, hash.getBytes(UTF_8), () -> {});
     }
@@ -57,7 +57,7 @@ final class PeerSnapshot {
    */
   @Nullable String ownerHint(String path, String key) {
     View view = latest;
-    Lane lane = view == null ? null : view.charter().lanes().leaf(path);
+    Lane lane = view == null ? null : view.poolConfig().lanes().leaf(path);
     if (view == null || lane == null) {
       return null;
     }
@@ -71,7 +71,7 @@ final class PeerSnapshot {
 
   boolean isTeamToken(String hash) {
     View view = latest;
-    Charter.TeamToken token = view == null ? null : view.charter().token(hash);
+    PoolConfig.TeamToken token = view == null ? null : view.poolConfig().token(hash);
     return token != null && !token.expiredAt(System.currentTimeMillis());
   }
 

@@ -7,11 +7,11 @@ import dev.allot.log.Log;
 import dev.allot.node.http.DryRun;
 import dev.allot.node.http.Route;
 import dev.allot.peer.Wire;
-import dev.allot.shard.ShardRecord;
-import dev.allot.shard.result.ResultBlock;
-import dev.allot.shard.store.KeyRow;
-import dev.allot.shard.store.QueueRow;
-import dev.allot.shard.store.TaskRow;
+import dev.allot.shard.model.KeyRow;
+import dev.allot.shard.model.QueueRow;
+import dev.allot.shard.model.ResultBlock;
+import dev.allot.shard.model.ShardRecord;
+import dev.allot.shard.model.TaskRow;
 import dev.allot.shard.usage.LaneCharges;
 import java.util.List;
 

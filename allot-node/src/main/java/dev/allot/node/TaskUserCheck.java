@@ -21,7 +21,7 @@ final class TaskUserCheck {
 
   void viewIs(@Nullable View view) {
     if (view != null) {
-      lanesAre(view.charter().lanes());
+      lanesAre(view.poolConfig().lanes());
     }
   }
 

@@ -22,11 +22,11 @@ public final class Peer implements Network.Listener {
   private final PeerConfig config;
   private final Environment world;
   private final PoolApi api;
-  private final StopFollower plannedStop;
+  private final StopReconciler plannedStop;
   private Incarnation present;
   private long readersUntilMs = Long.MAX_VALUE;
   private boolean draining;
-  private @Nullable Lull lull;
+  private @Nullable IdleWatch idleWatch;
   private Consumer<Exit> onExit = _ -> {};
   private boolean over;
 
@@ -47,7 +47,8 @@ public final class Peer implements Network.Listener {
     this.world = world;
     api = new PeerApi(() -> present);
     plannedStop =
-        new StopFollower(world, () -> present, new Lull(world.loop(), api), this::exitWithLeave);
+        new StopReconciler(
+            world, () -> present, new IdleWatch(world.loop(), api), this::exitWithLeave);
     present = new Incarnation(config, world, plannedStop::viewChanged, this::ended);
   }
 
@@ -112,7 +113,7 @@ public final class Peer implements Network.Listener {
    * takes. If it is removed for another reason, it joins again and goes on draining.
    */
   public void drain(Consumer<Exit> then) {
-    if (draining || lull != null) {
+    if (draining || idleWatch != null) {
       return;
     }
     draining = true;
@@ -131,9 +132,9 @@ public final class Peer implements Network.Listener {
    * several calls, the earliest end counts.
    */
   public void stop(long graceMs, Consumer<Exit> then) {
-    boolean isLeaving = draining || lull != null;
-    if (lull == null) {
-      lull = new Lull(world.loop(), api);
+    boolean isLeaving = draining || idleWatch != null;
+    if (idleWatch == null) {
+      idleWatch = new IdleWatch(world.loop(), api);
       onExit = then;
     }
     Duties duties = present.duties();
@@ -167,7 +168,9 @@ public final class Peer implements Network.Listener {
     boolean read = !world.runner().outputAwaited() || world.loop().nowMs() >= readersUntilMs;
     if (duties.worker.idle() && read) {
       life.membership.leave();
-      if (lull != null && life.membership.halting() && (config.workerOnly() || lull.hasCome())) {
+      if (idleWatch != null
+          && life.membership.halting()
+          && (config.workerOnly() || idleWatch.hasCome())) {
         exit(Exit.STOPPED);
       }
     }
@@ -175,7 +178,7 @@ public final class Peer implements Network.Listener {
 
   /** SIGTERM or a drain has overruled a restart. */
   private void exitWithLeave(Exit how) {
-    exit(draining || lull != null ? Exit.STOPPED : how);
+    exit(draining || idleWatch != null ? Exit.STOPPED : how);
   }
 
   private void exit(Exit how) {
@@ -198,7 +201,7 @@ public final class Peer implements Network.Listener {
   private void ended() {
     if (present.membership.drained()) {
       exit(Exit.DRAINED);
-    } else if (lull != null) {
+    } else if (idleWatch != null) {
       exit(Exit.STOPPED);
     } else if (plannedStop.granted()) {
       plannedStop.depart();

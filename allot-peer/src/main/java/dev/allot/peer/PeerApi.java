@@ -218,8 +218,13 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
-  public void changeJob(JobChange change, Reply<List<Job>> reply) {
-    serve(reply, (gateway, once) -> gateway.changeJob(change, condition, once));
+  public void jobRevision(String lane, String job, Reply<Long> reply) {
+    serve(reply, (gateway, once) -> gateway.jobRevision(lane, job, condition, once));
+  }
+
+  @Override
+  public void changeJob(JobChange change, @Nullable Long revision, Reply<List<Job>> reply) {
+    serve(reply, (gateway, once) -> gateway.changeJob(change, revision, condition, once));
   }
 
   @Override
@@ -386,7 +391,7 @@ final class PeerApi implements PoolApi {
     if (shard == null) {
       run(reply, once -> life.membership.forceRecovery(confirmed, stamp, once));
     } else if (duties != null
-        && duties.router.view().charter().awaitsBackup(shard)
+        && duties.router.view().poolConfig().awaitsBackup(shard)
         && duties.router.view().shards().set(shard).waiting() == null) {
       String loss = "Shard " + shard + " waits for `allot restore`. Without that, it starts empty.";
       if (confirmed) {

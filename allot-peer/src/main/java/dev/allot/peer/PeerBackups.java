@@ -5,7 +5,7 @@ import dev.allot.api.BackupHead;
 import dev.allot.api.BackupPage;
 import dev.allot.api.Reply;
 import dev.allot.gateway.BackupApi;
-import dev.allot.gateway.backup.SavedCharter;
+import dev.allot.gateway.backup.SavedConfig;
 import dev.allot.gateway.lane.Precondition;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +31,7 @@ record PeerBackups(PeerApi api, Supplier<Incarnation> present, Precondition cond
     api.run(
         reply,
         once -> {
-          SavedCharter saved = SavedCharter.decode(state);
+          SavedConfig saved = SavedConfig.decode(state);
           life.membership.found(
               saved.founding(
                   life.config.release(), life.stamps.next(condition), life.context.random()),
@@ -44,7 +44,7 @@ record PeerBackups(PeerApi api, Supplier<Incarnation> present, Precondition cond
     api.serve(
         reply,
         (gateway, once) -> {
-          SavedCharter saved = SavedCharter.decode(state);
+          SavedConfig saved = SavedConfig.decode(state);
           gateway
               .restores()
               .refill(
@@ -53,7 +53,7 @@ record PeerBackups(PeerApi api, Supplier<Incarnation> present, Precondition cond
   }
 
   /** A conflict means that the shard has been forced already. */
-  private void force(List<Integer> shards, SavedCharter saved, Reply<String> reply) {
+  private void force(List<Integer> shards, SavedConfig saved, Reply<String> reply) {
     Incarnation life = present.get();
     List<ApiError> errors = new ArrayList<>();
     shards.forEach(

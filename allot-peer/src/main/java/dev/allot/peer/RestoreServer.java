@@ -11,7 +11,7 @@ import dev.allot.rpc.Response;
 import dev.allot.shard.backup.BackupCodec;
 import dev.allot.shard.backup.ShardLoader;
 import dev.allot.shard.backup.SnapshotPage;
-import dev.allot.view.Charter;
+import dev.allot.view.PoolConfig;
 import dev.allot.view.ShardRestore;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +34,7 @@ final class RestoreServer {
 
   void open(int shard, ShardLog log) {
     ShardLoader loader = new ShardLoader(shard, log);
-    if (loader.needed(charter())) {
+    if (loader.needed(poolConfig())) {
       loaders.put(shard, loader);
       follow(shard, loader);
     } else {
@@ -51,12 +51,12 @@ final class RestoreServer {
   }
 
   private void follow(int shard, ShardLoader loader) {
-    loader.wipeIfObsolete(charter(), () -> follow(shard, loader));
-    if (!loader.needed(charter())) {
+    loader.wipeIfObsolete(poolConfig(), () -> follow(shard, loader));
+    if (!loader.needed(poolConfig())) {
       // A shard counts on all that it reads when it opens to be committed.
       loader.commit(
           () -> {
-            if (!loader.needed(charter()) && loaders.remove(shard, loader)) {
+            if (!loader.needed(poolConfig()) && loaders.remove(shard, loader)) {
               serve.accept(shard, loader.log());
             }
           });
@@ -83,7 +83,7 @@ final class RestoreServer {
         backup ->
             loader.writable()
                 && new ShardRestore(call.shard(), backup, 0)
-                    .equals(charter().restoreOf(call.shard()));
+                    .equals(poolConfig().restoreOf(call.shard()));
     switch (call.request()) {
       case Request.LoadPage(long backup, byte[] page) when takes.test(backup) ->
           loader.load(
@@ -98,7 +98,7 @@ final class RestoreServer {
     }
   }
 
-  private Charter charter() {
-    return router.view().charter();
+  private PoolConfig poolConfig() {
+    return router.view().poolConfig();
   }
 }

@@ -2,7 +2,7 @@ package dev.allot.peer;
 
 import dev.allot.codec.Codec;
 import dev.allot.dispatch.DispatchMessage;
-import dev.allot.membership.MembershipMessage;
+import dev.allot.membership.message.MembershipMessage;
 import dev.allot.replication.ReplicationMessage;
 import dev.allot.routing.RoutingMessage;
 import dev.allot.rpc.CallMessage;

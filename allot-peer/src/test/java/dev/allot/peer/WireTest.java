@@ -8,7 +8,7 @@ import dev.allot.env.Envelope;
 import dev.allot.env.Message;
 import dev.allot.env.PeerId;
 import dev.allot.lane.LaneTree;
-import dev.allot.membership.MembershipMessage;
+import dev.allot.membership.message.MembershipMessage;
 import dev.allot.task.WorkerMessage;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;

@@ -1,7 +1,7 @@
 package dev.allot.replication;
 
 import dev.allot.env.Mutation;
-import dev.allot.replication.storage.RowBytes;
+import dev.allot.replication.state.RowBytes;
 import org.jspecify.annotations.Nullable;
 
 /**

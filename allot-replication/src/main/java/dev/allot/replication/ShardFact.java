@@ -1,6 +1,6 @@
 package dev.allot.replication;
 
-import dev.allot.replication.storage.Position;
+import dev.allot.replication.state.Position;
 
 /** What replication shows to checkers through {@link dev.allot.env.Trace#observe}. */
 public sealed interface ShardFact {

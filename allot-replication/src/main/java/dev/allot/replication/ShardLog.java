@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * of that turn.
  */
 public interface ShardLog {
+  /** New work is refused past this much that is not yet committed. */
+  long WINDOW_BYTES = 16 << 20;
+
   /** The term in which it opened, which is higher than that of any earlier log of this shard. */
   long term();
 

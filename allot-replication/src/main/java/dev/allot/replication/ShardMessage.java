@@ -3,11 +3,11 @@ package dev.allot.replication;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.allot.env.Mutation;
 import dev.allot.env.PeerId;
-import dev.allot.replication.storage.Lapses;
-import dev.allot.replication.storage.Position;
-import dev.allot.replication.storage.ReplicaState;
-import dev.allot.replication.storage.RowBytes;
-import dev.allot.replication.storage.UndoRecord;
+import dev.allot.replication.state.Lapses;
+import dev.allot.replication.state.Position;
+import dev.allot.replication.state.ReplicaState;
+import dev.allot.replication.state.RowBytes;
+import dev.allot.replication.state.UndoRecord;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

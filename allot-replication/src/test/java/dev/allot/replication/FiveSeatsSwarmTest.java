@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -14,6 +15,7 @@ class FiveSeatsSwarmTest {
   private static final int SEEDS = Integer.getInteger("replication.seeds", 100);
 
   @Test
+  @Tag("sweep")
   void noCommittedBatchIsLostWhileSetsGrowAndShrink() {
     LongStream.range(0, SEEDS)
         .parallel()

@@ -3,8 +3,8 @@ package dev.allot.replication;
 import dev.allot.api.Lanes;
 import dev.allot.env.PeerId;
 import dev.allot.view.Ancestry;
-import dev.allot.view.Charter;
 import dev.allot.view.Member;
+import dev.allot.view.PoolConfig;
 import dev.allot.view.ShardTable;
 import dev.allot.view.View;
 import java.util.Collection;
@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A view with only what replication reads. */
 record FixedView(long epoch, SortedMap<PeerId, Member> byId, ShardTable shards) implements View {
-  private static final Charter CHARTER =
-      Charter.founding(
+  private static final PoolConfig CONFIG =
+      PoolConfig.founding(
           new Lanes(Map.of("a", Lanes.Node.of(1))), "", 1, 1, 5, new SplittableRandom(1));
 
   @Override
@@ -46,7 +46,7 @@ record FixedView(long epoch, SortedMap<PeerId, Member> byId, ShardTable shards) 
   }
 
   @Override
-  public Charter charter() {
-    return CHARTER;
+  public PoolConfig poolConfig() {
+    return CONFIG;
   }
 }

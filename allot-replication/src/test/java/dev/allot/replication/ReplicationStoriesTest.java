@@ -284,13 +284,13 @@ class ReplicationStoriesTest {
   }
 
   @Test
-  void oneFollowerOfFourDoesNotVouchForItsTerm() {
-    cutOffAllButALaggingFollower(Bug.NONE);
-    assertThatThrownBy(() -> cutOffAllButALaggingFollower(Bug.ONE_WITNESS))
+  void oneSecondaryOfFourDoesNotVouchForItsTerm() {
+    cutOffAllButALaggingSecondary(Bug.NONE);
+    assertThatThrownBy(() -> cutOffAllButALaggingSecondary(Bug.ONE_WITNESS))
         .hasStackTraceContaining("lost committed batches");
   }
 
-  private static void cutOffAllButALaggingFollower(Bug bug) {
+  private static void cutOffAllButALaggingSecondary(Bug bug) {
     ReplicationRig rig = new ReplicationRig(1, 7, 1, bug);
     rig.awaitHealthy(1000);
     List<Machine> first = rig.machinesOf(0);
@@ -351,7 +351,7 @@ class ReplicationStoriesTest {
   }
 
   @Test
-  void footprintsStayBounded() {
+  void undoRecordsStayBounded() {
     ReplicationRig rig = ReplicationRig.founded(3, 1);
     rig.loadForMs(6000);
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -15,11 +16,13 @@ class ReplicationSwarmTest {
   private static final int SEEDS = Integer.getInteger("replication.seeds", 200);
 
   @Test
+  @Tag("sweep")
   void noCommittedBatchIsLostOrForkedAndEveryShardReopens() {
     LongStream.range(0, SEEDS).parallel().forEach(ReplicationSwarmTest::weather);
   }
 
   @Test
+  @Tag("sweep")
   void norWithTornLogsAndTightDisks() {
     LongStream.concat(LongStream.of(2836), LongStream.range(0, SEEDS / 2))
         .parallel()
@@ -31,6 +34,7 @@ class ReplicationSwarmTest {
   }
 
   @Test
+  @Tag("sweep")
   void anyTwoPeersMayDieForGoodWhileOneLags() {
     LongStream.range(0, SEEDS / 2)
         .parallel()
@@ -59,12 +63,14 @@ class ReplicationSwarmTest {
 
   @ParameterizedTest
   @EnumSource(names = {"SKIP_SYNC", "ACKNOWLEDGE_EARLY", "SKIP_SEAL", "TRUST_OLD_DISK"})
+  @Tag("sweep")
   void aPlantedBugIsCaught(Bug bug) {
     assertThatThrownBy(() -> LongStream.range(0, 2000).forEach(seed -> new Storm(seed, bug).run()))
         .hasStackTraceContaining(ShardHistory.class.getName() + ".require");
   }
 
   @Test
+  @Tag("sweep")
   void soIsAPatchThatHidesItsNewestBatch() {
     Bug bug = Bug.GOAL_STANDS_STILL;
     assertThatThrownBy(

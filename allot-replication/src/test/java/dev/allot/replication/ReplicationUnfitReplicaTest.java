@@ -194,7 +194,7 @@ class ReplicationUnfitReplicaTest {
   }
 
   @Test
-  void aFollowerIsReplacedWithoutClosingTheLog() {
+  void aSecondaryIsReplacedWithoutClosingTheLog() {
     ReplicationRig rig = ReplicationRig.founded(5, 1);
     rig.addBacklog(0, 20_000);
     List<Machine> first = rig.machinesOf(0);

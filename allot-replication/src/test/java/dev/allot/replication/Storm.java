@@ -162,7 +162,7 @@ final class Storm {
         replicas.getFirst().disk().setSlowMs(500);
         world.runForMs(random.nextLong(100));
         replicas.getFirst().disk().setSlowMs(0);
-        replicas.stream().skip(1).forEach(follower -> strike(Fault.PAUSE, follower));
+        replicas.stream().skip(1).forEach(secondary -> strike(Fault.PAUSE, secondary));
         strike(Fault.FULL_DISK, replicas.getFirst());
       }
       case ZONE_CUT_OFF ->

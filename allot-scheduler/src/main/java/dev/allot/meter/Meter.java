@@ -43,7 +43,7 @@ public final class Meter {
   private ObjLongConsumer<Shape> onClaimed = (_, _) -> {};
   private long runningSlots;
   private long suspendedSlots;
-  private long pinnedSlots;
+  private long neverSlowedSlots;
   private long runsInTheWay;
   private int lender = -1;
   private double givenSlots;
@@ -203,8 +203,8 @@ public final class Meter {
     return suspendedSlots;
   }
 
-  public long pinnedSlots() {
-    return pinnedSlots;
+  public long neverSlowedSlots() {
+    return neverSlowedSlots;
   }
 
   /** The slots that its tasks would take at full speed, less those in transit. */
@@ -329,7 +329,7 @@ public final class Meter {
     advance();
     int slots = sign * run.slots;
     allowanceMs += sign * run.allowanceMs;
-    pinnedSlots += run.shape.pinned() ? slots : 0;
+    neverSlowedSlots += run.shape.neverSlowed() ? slots : 0;
     if (run.state == Run.State.SILENT) {
       return;
     }

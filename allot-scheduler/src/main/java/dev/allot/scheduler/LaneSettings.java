@@ -6,7 +6,7 @@ import dev.allot.task.Shape;
 import java.util.List;
 
 /** What the lane tree says of one lane, with what it inherits from the nodes above. */
-public record LaneSettings(List<Integer> shards, boolean paused, int cap, boolean maySlow) {
+public record LaneSettings(List<Integer> shards, boolean paused, int cap, boolean slowable) {
   public static final LaneSettings UNKNOWN = new LaneSettings(List.of(), false, Lane.NO_CAP, false);
 
   public static LaneSettings of(LaneTree tree, int lane) {
@@ -14,7 +14,7 @@ public record LaneSettings(List<Integer> shards, boolean paused, int cap, boolea
         tree.get(lane).shards(),
         tree.pauseOn(lane) != null,
         tree.capsOn(lane).stream().mapToInt(Lane::cap).min().orElse(Lane.NO_CAP),
-        tree.maySlow(lane));
+        tree.slowable(lane));
   }
 
   public boolean capped() {
@@ -22,6 +22,6 @@ public record LaneSettings(List<Integer> shards, boolean paused, int cap, boolea
   }
 
   public boolean slowable(Shape shape) {
-    return maySlow && shape.slowable();
+    return slowable && shape.slowable();
   }
 }

@@ -73,7 +73,7 @@ public final class Renewals {
     if (!run.shape().slowable()) {
       return false;
     }
-    if (told == null || told.firm() != now.firm()) {
+    if (told == null || told.guaranteed() != now.guaranteed()) {
       return true;
     }
     double least = resting ? Math.min(now.weight(), told.weight()) : NOTICEABLE * told.weight();

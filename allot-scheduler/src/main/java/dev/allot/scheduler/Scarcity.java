@@ -260,21 +260,21 @@ public final class Scarcity {
           double slots = 0;
           double held = 0;
           double use = 0;
-          long pinnedElsewhere = 0;
-          long pinnedLimit = sure.pinnedSlots(lane);
+          long neverSlowedElsewhere = 0;
+          long neverSlowedLimit = sure.neverSlowedSlots(lane);
           for (ShapeDemand part : parts) {
             double cost = cost(part.shape(), resource);
             slots += cost > 0 ? (double) part.slots() : 0;
             held += cost > 0 ? (double) part.held() : 0;
             use += cost * part.slots();
-            if (cost == 0 && part.shape().pinned()) {
-              pinnedElsewhere += part.slots();
+            if (cost == 0 && part.shape().neverSlowed()) {
+              neverSlowedElsewhere += part.slots();
               // A task that is wider than the limit runs alone.
-              pinnedLimit = Math.max(pinnedLimit, ring.fit(part.shape()).width());
+              neverSlowedLimit = Math.max(neverSlowedLimit, ring.fit(part.shape()).width());
             }
           }
           if (slots > 0) {
-            long beyondSure = Math.max(0, pinnedElsewhere - pinnedLimit);
+            long beyondSure = Math.max(0, neverSlowedElsewhere - neverSlowedLimit);
             lanes.put(
                 lane,
                 new Confined(

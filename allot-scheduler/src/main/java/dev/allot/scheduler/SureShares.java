@@ -22,7 +22,7 @@ public final class SureShares {
   }
 
   /** The most slots in which the lane may run tasks that ask never to be slowed. */
-  public long pinnedSlots(int lane) {
+  public long neverSlowedSlots(int lane) {
     return Math.max(1, (long) of(lane));
   }
 }

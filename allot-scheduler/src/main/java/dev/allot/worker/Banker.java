@@ -138,7 +138,7 @@ final class Banker {
   private enum Precedence {
     NEVER_PAUSED,
     OVERDUE,
-    FIRM,
+    GUARANTEED,
     NEW,
     PAYS,
     BORROWS
@@ -151,8 +151,8 @@ final class Banker {
     if (overdue.contains(task)) {
       return Precedence.OVERDUE;
     }
-    if (task.firm()) {
-      return Precedence.FIRM;
+    if (task.guaranteed()) {
+      return Precedence.GUARANTEED;
     }
     if (!task.settled()) {
       return Precedence.NEW;

@@ -34,7 +34,7 @@ final class Clearances {
       var its =
           new Clearance.Space(
               task.paused() ? 0 : task.slots(),
-              task.firm() ? task.slots() : 0,
+              task.guaranteed() ? task.slots() : 0,
               countedMb.applyAsLong(task),
               task.devices());
       takenMb += its.memoryMb();

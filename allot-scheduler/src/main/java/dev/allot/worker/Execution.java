@@ -122,14 +122,14 @@ final class Execution implements Tenant {
 
   @Override
   public boolean pausable() {
-    return !shape.pinned() && assignment.team().maySlow();
+    return !shape.neverSlowed() && assignment.team().slowable();
   }
 
   /** A task that has been told to end needs the CPU to save its work. */
   @Override
   public Standing standing() {
     return ending()
-        ? new Standing(Standing.OWED_IN_FULL, standing.firm(), standing.modest())
+        ? new Standing(Standing.OWED_IN_FULL, standing.guaranteed(), standing.modest())
         : standing;
   }
 

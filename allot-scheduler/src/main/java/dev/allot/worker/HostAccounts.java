@@ -8,8 +8,8 @@ import dev.allot.task.Assignment;
 import dev.allot.task.Shape;
 import dev.allot.view.AccountsRefused;
 import dev.allot.view.Amendment;
-import dev.allot.view.Charter;
 import dev.allot.view.Member;
+import dev.allot.view.PoolConfig;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -55,13 +55,13 @@ public final class HostAccounts {
   }
 
   void viewChanged() {
-    Charter charter = router.view().charter();
-    if (charter.revision() != revision) {
-      revision = charter.revision();
+    PoolConfig poolConfig = router.view().poolConfig();
+    if (poolConfig.revision() != revision) {
+      revision = poolConfig.revision();
       learn(
           Stream.concat(
-                  charter.tokens().stream().map(Charter.TeamToken::account),
-                  charter.lanes().all().stream().map(Lane::account))
+                  poolConfig.tokens().stream().map(PoolConfig.TeamToken::account),
+                  poolConfig.lanes().all().stream().map(Lane::account))
               .filter(Objects::nonNull)
               .toList());
     }

@@ -24,7 +24,7 @@ final class MemoryGrowth {
 
   /** Whether it should be able to do without the rest of its limit for a while. */
   boolean lendable(Tenant task) {
-    if (task.firm()) {
+    if (task.guaranteed()) {
       return false;
     }
     long heldMb = task.heldMb();

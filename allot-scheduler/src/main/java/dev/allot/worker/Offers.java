@@ -175,7 +175,7 @@ final class Offers {
         count,
         free,
         room.memoryForPayerMb(count * memoryOfSlotMb) + ahead * memoryOfSlotMb,
-        room.firmRoom() + ahead,
+        room.guaranteedRoom() + ahead,
         room.freeDevices(),
         0,
         room.terms(ended));

@@ -76,10 +76,10 @@ final class PeerRoom {
   /** Those of the tasks that have not been paused. */
   private int busySlots;
 
-  /** In the order in which they became firm, which is that of their rights if not all fit. */
-  private final Set<Tenant> firm = new LinkedHashSet<>();
+  /** In the order in which they became guaranteed, which is that of their rights if not all fit. */
+  private final Set<Tenant> guaranteed = new LinkedHashSet<>();
 
-  private int firmSlots;
+  private int guaranteedSlots;
 
   /** At least the sum of slots times speed. */
   private double givenSlots;
@@ -136,7 +136,8 @@ final class PeerRoom {
   }
 
   private @Nullable Clearance clearance(Prospect task) {
-    var free = new Clearance.Space(freeSlots(), firmRoom(), memoryMb.getAsLong(), freeDevices());
+    var free =
+        new Clearance.Space(freeSlots(), guaranteedRoom(), memoryMb.getAsLong(), freeDevices());
     return Clearances.of(tasks, free, other -> countedMb(other, task));
   }
 
@@ -238,7 +239,7 @@ final class PeerRoom {
       fullAtMs = busySlots >= slots || !Bid.brief(1 + task.doneMs()) ? loop.nowMs() : fullAtMs;
       busySlots -= task.paused() ? 0 : task.slots();
       givenSlots -= task.paused() ? 0 : task.slots() * task.speed();
-      firmSlots -= firm.remove(task) ? task.slots() : 0;
+      guaranteedSlots -= guaranteed.remove(task) ? task.slots() : 0;
       misjudged |= latecomers.remove(task) && overran(task);
       banker.remove(task);
       growth.forget(task);
@@ -263,10 +264,10 @@ final class PeerRoom {
 
   /** Call it when a task's standing has changed. Then call {@link #rebalance}. */
   void regraded(Tenant task) {
-    if (task.firm() && tasks.contains(task)) {
-      firmSlots += firm.add(task) ? task.slots() : 0;
+    if (task.guaranteed() && tasks.contains(task)) {
+      guaranteedSlots += guaranteed.add(task) ? task.slots() : 0;
     } else {
-      firmSlots -= firm.remove(task) ? task.slots() : 0;
+      guaranteedSlots -= guaranteed.remove(task) ? task.slots() : 0;
     }
   }
 
@@ -310,8 +311,8 @@ final class PeerRoom {
   }
 
   /** The slots that it has for tasks that cannot be slowed. */
-  int firmRoom() {
-    return unfirmSlots() - (starvation.due(loop.nowMs()) ? 1 : 0);
+  int guaranteedRoom() {
+    return unguaranteedSlots() - (starvation.due(loop.nowMs()) ? 1 : 0);
   }
 
   Map<String, Integer> freeDevices() {
@@ -348,7 +349,9 @@ final class PeerRoom {
     boolean surelyFits = task.slots() <= freeSlots() && !anySlowed && !banker.squeezes();
     // What stranded tasks have earned is not taken from a trickle.
     boolean trickles = task.standing().modest() && Bid.brief(task.standing().usualMs());
-    if (!surelyFits && (task.firm() ? task.slots() : 1) > (trickles ? unfirmSlots() : firmRoom())) {
+    if (!surelyFits
+        && (task.guaranteed() ? task.slots() : 1)
+            > (trickles ? unguaranteedSlots() : guaranteedRoom())) {
       return Obstacle.SLOTS;
     }
     // Lanes that are due part of a slot could otherwise use up all the room for lenders.
@@ -363,7 +366,7 @@ final class PeerRoom {
    * needs room only for the rest, and for any other task to reach its limit.
    */
   private long neededMb(Tenant task) {
-    long expectedMb = task.firm() ? task.limitMb() : peaks.expectedMb(task);
+    long expectedMb = task.guaranteed() ? task.limitMb() : peaks.expectedMb(task);
     if (expectedMb == task.limitMb()) {
       return expectedMb;
     }
@@ -381,11 +384,11 @@ final class PeerRoom {
   }
 
   private boolean stopsOthers(Tenant task) {
-    return task.firm() && task.slots() > freeSlots() && task.slots() >= unfirmSlots();
+    return task.guaranteed() && task.slots() > freeSlots() && task.slots() >= unguaranteedSlots();
   }
 
-  private int unfirmSlots() {
-    return slots - firmSlots;
+  private int unguaranteedSlots() {
+    return slots - guaranteedSlots;
   }
 
   private @Nullable Bid waiter() {
@@ -402,7 +405,7 @@ final class PeerRoom {
       return false;
     }
     Shape shape = new Shape(task.slots(), List.of(), 0, false, task.devices(), null);
-    Bid bid = Bid.unasked(task.lane(), shape, task.firm(), task.standing().usualMs());
+    Bid bid = Bid.unasked(task.lane(), shape, task.guaranteed(), task.standing().usualMs());
     return !reserved.admits(bid, task.limitMb());
   }
 
@@ -414,13 +417,13 @@ final class PeerRoom {
   private boolean fitsBeside(Tenant task) {
 
     double yielded = Math.max(0, freeSlots());
-    boolean fleeting = task.firm() && fleetingLanes.include(task, tasks);
+    boolean fleeting = task.guaranteed() && fleetingLanes.include(task, tasks);
     for (Tenant other : tasks) {
       if (other.slots() > task.slots() && other.limitMb() + task.limitMb() > memoryMb.getAsLong()) {
         return false;
       }
       boolean yields =
-          !other.firm()
+          !other.guaranteed()
               && other.lane() != task.lane()
               && (task.standing().modest()
                   || other.standing().weight() < OUTRANKED * task.standing().weight());
@@ -430,7 +433,7 @@ final class PeerRoom {
                   * Math.max(0, other.speed() - (fleeting ? 0 : other.standing().floor()))
               : 0;
     }
-    return yielded >= task.slots() * (task.firm() ? 1 : 1 - Standing.FLOOR) - ROUNDING;
+    return yielded >= task.slots() * (task.guaranteed() ? 1 : 1 - Standing.FLOOR) - ROUNDING;
   }
 
   private @Nullable Prospect awaited() {
@@ -450,8 +453,8 @@ final class PeerRoom {
     int spareSlots = slots - task.slots();
     for (Tenant other : tasks) {
       boolean stays = other.alike(task) || latecomers.contains(other);
-      spareMb -= stays || !other.firm() ? countedMb(other, task) : 0;
-      spareSlots -= stays && other.firm() ? other.slots() : 0;
+      spareMb -= stays || !other.guaranteed() ? countedMb(other, task) : 0;
+      spareSlots -= stays && other.guaranteed() ? other.slots() : 0;
     }
     boolean backfills = !misjudged && latecomers.stream().noneMatch(PeerRoom::overran);
     return new Occupancy.Reserved(
@@ -467,10 +470,11 @@ final class PeerRoom {
     if (freeSlots() >= newcomer.slots()) {
       return 0;
     }
-    List<Tenant> yielding = tasks.stream().filter(task -> !task.firm() && !task.paused()).toList();
+    List<Tenant> yielding =
+        tasks.stream().filter(task -> !task.guaranteed() && !task.paused()).toList();
     return Speeds.weightForFullSpeed(
         yielding,
-        Math.max(Standing.FLOOR, unfirmSlots() - Math.min(newcomer.slots(), slots / 2.0)));
+        Math.max(Standing.FLOOR, unguaranteedSlots() - Math.min(newcomer.slots(), slots / 2.0)));
   }
 
   private Occupancy occupancy(boolean withTenants, float crowding) {
@@ -483,7 +487,7 @@ final class PeerRoom {
     for (Tenant task : tasks) {
       idle -= task.givenSlots();
       spareMb -= leastMb(task);
-      if (!task.firm()) {
+      if (!task.guaranteed()) {
         byLane.computeIfAbsent(task.lane(), _ -> new ArrayList<>()).add(task);
       }
     }
@@ -509,7 +513,7 @@ final class PeerRoom {
   }
 
   private static long leastMb(Tenant task) {
-    return task.firm() || !task.settled() ? task.limitMb() : Banker.squeezedMb(task);
+    return task.guaranteed() || !task.settled() ? task.limitMb() : Banker.squeezedMb(task);
   }
 
   private RoomForecast forecast(Tenant awaited) {
@@ -529,8 +533,9 @@ final class PeerRoom {
 
   /** Such a task counts only for what it holds, and may have to wait if it grows. */
   private boolean yieldsMemory(Tenant task, Tenant newcomer) {
-    boolean before = newcomer.standing().modest() && (newcomer.firm() || !task.standing().modest());
-    return (before && !task.firm()) || growth.lendable(task);
+    boolean before =
+        newcomer.standing().modest() && (newcomer.guaranteed() || !task.standing().modest());
+    return (before && !task.guaranteed()) || growth.lendable(task);
   }
 
   /**
@@ -549,7 +554,7 @@ final class PeerRoom {
       if (task.paused()) {
         continue;
       }
-      if (!task.firm()) {
+      if (!task.guaranteed()) {
         others.add(task);
       } else if (!task.slowable()) {
         speeds.put(task, 1.0);
@@ -557,7 +562,7 @@ final class PeerRoom {
       }
     }
     tasks.forEach(this::regraded);
-    for (Tenant task : firm) {
+    for (Tenant task : guaranteed) {
       if (task.slowable() && !task.paused()) {
         double given = Math.clamp(room, 0, task.slots());
         speeds.put(task, given / task.slots());
@@ -594,7 +599,7 @@ final class PeerRoom {
     return tasks.stream()
         .filter(other -> other.lane() != lane && !other.paused())
         .max(
-            Comparator.comparing(Tenant::firm)
+            Comparator.comparing(Tenant::guaranteed)
                 .thenComparingDouble(other -> other.standing().weight()))
         .map(Tenant::lane)
         .orElse(NO_LENDER);

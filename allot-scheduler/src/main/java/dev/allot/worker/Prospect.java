@@ -24,17 +24,17 @@ record Prospect(Bid bid, int slots, long limitMb) implements Tenant {
 
   @Override
   public boolean slowable() {
-    return !bid.firm();
+    return !bid.guaranteed();
   }
 
   @Override
   public boolean pausable() {
-    return !bid.shape().pinned();
+    return !bid.shape().neverSlowed();
   }
 
   @Override
   public Standing standing() {
-    return new Standing(1, bid.firm(), bid.modest()).usually(bid.usualMs());
+    return new Standing(1, bid.guaranteed(), bid.modest()).usually(bid.usualMs());
   }
 
   @Override

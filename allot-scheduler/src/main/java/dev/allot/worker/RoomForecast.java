@@ -34,12 +34,12 @@ record RoomForecast(long clearsInMs, long riskedMs) {
       Map<String, Integer> freeDevices,
       ToLongFunction<Tenant> countedMb) {
     long lackingMb = awaited.limitMb() - memoryMb;
-    int lackingSlots = (awaited.firm() ? awaited.slots() : 1) - slots;
+    int lackingSlots = (awaited.guaranteed() ? awaited.slots() : 1) - slots;
     Map<String, Integer> free = new TreeMap<>(freeDevices);
     List<Leaving> leaving = new ArrayList<>();
     for (Tenant task : tasks) {
       lackingMb += countedMb.applyAsLong(task);
-      lackingSlots += task.firm() ? task.slots() : 0;
+      lackingSlots += task.guaranteed() ? task.slots() : 0;
       if (!task.alike(awaited)) {
         leaving.add(new Leaving(task, leftMs(task)));
       }
@@ -56,7 +56,7 @@ record RoomForecast(long clearsInMs, long riskedMs) {
       Leaving next = rest.next();
       Tenant task = next.task;
       lackingMb -= countedMb.applyAsLong(task);
-      lackingSlots -= task.firm() ? task.slots() : 0;
+      lackingSlots -= task.guaranteed() ? task.slots() : 0;
       task.devices().forEach((kind, count) -> free.merge(kind, count, Integer::sum));
       waitMs = next.leftMs;
       squares += (double) waitMs * waitMs;

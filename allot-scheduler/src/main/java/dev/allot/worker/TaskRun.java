@@ -9,6 +9,7 @@ import dev.allot.env.Loop;
 import dev.allot.env.Runner;
 import dev.allot.task.Assignment;
 import dev.allot.task.Outcome;
+import dev.allot.task.Outcome.Cause;
 import dev.allot.task.Standing;
 import dev.allot.task.TaskId;
 import dev.allot.task.WorkerMessage;
@@ -24,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * and not from when the peer looked.
  */
 final class TaskRun {
-  /** The reason of a run that nothing but its peer's stop ended, and that is to run again. */
-  static final String PEER_STOPPED = "its peer stopped";
-
   private static final int KILLED_EXIT_CODE = 137;
   private static final int TIME_LIMIT_EXIT_CODE = 124;
   private static final long LEAST_GRACE_STEP_MICROS = 1_000;
@@ -70,7 +68,7 @@ final class TaskRun {
   private @Nullable Stop stop;
 
   /** That it was told to end, why, and when. */
-  private record Stop(String reason, int exitCode, RunClock.Reading told) {}
+  private record Stop(Cause cause, String reason, int exitCode, RunClock.Reading told) {}
 
   TaskRun(
       Context context,
@@ -237,30 +235,30 @@ final class TaskRun {
   void requeue() {
     if (!preempted()) {
       requeued = true;
-      stop(Outcome.REQUEUED, Long.MAX_VALUE);
+      stop(Cause.REQUEUED, "", Long.MAX_VALUE);
     }
   }
 
   /** Whatever it then exits with is no result, as it may have cut its work short. */
   boolean preempted() {
-    return stop != null && stop.reason().startsWith(Outcome.EVICTED_FOR);
+    return stop != null && stop.cause() == Cause.PREEMPTED;
   }
 
   /** Sends SIGTERM, and SIGKILL after the task's grace period or {@code withinMs}. */
-  void stop(String reason, long withinMs) {
-    stop(reason, KILLED_EXIT_CODE, withinMs);
+  void stop(Cause cause, String detail, long withinMs) {
+    stop(cause, cause.reason + detail, KILLED_EXIT_CODE, withinMs);
   }
 
-  private void stop(String reason, int exitCode, long withinMs) {
+  private void stop(Cause cause, String reason, int exitCode, long withinMs) {
     if (ended) {
       return;
     }
     boolean first = stop == null;
     long graceMs = Math.min(withinMs, launch.policy().graceMsOrDefault());
     if (stop == null) {
-      stop = new Stop(reason, exitCode, now());
+      stop = new Stop(cause, reason, exitCode, now());
     } else if (!stopsForItself()) {
-      stop = new Stop(reason, exitCode, stop.told());
+      stop = new Stop(cause, reason, exitCode, stop.told());
     }
     if (process == null) {
       if (!endSleepIfDue()) {
@@ -297,7 +295,7 @@ final class TaskRun {
   }
 
   private boolean stopsForItself() {
-    return stop != null && !stop.reason().equals(PEER_STOPPED) && !preempted();
+    return stop != null && stop.cause() != Cause.PEER_STOPPED && !preempted();
   }
 
   private double speedOfProcess() {
@@ -344,7 +342,7 @@ final class TaskRun {
       warningToCome = null;
     }
     if (process != null && limitLeftMicros(process) <= 0) {
-      stop(overLimit(), TIME_LIMIT_EXIT_CODE, Long.MAX_VALUE);
+      stop(Cause.TIME_LIMIT, overLimit(), TIME_LIMIT_EXIT_CODE, Long.MAX_VALUE);
     } else {
       setTimer();
     }
@@ -368,7 +366,7 @@ final class TaskRun {
   }
 
   private String overLimit() {
-    return "over its time limit of " + Times.format(requireNonNull(timeLimitMs));
+    return Cause.TIME_LIMIT.reason + Times.format(requireNonNull(timeLimitMs));
   }
 
   private long sleepLengthMs() {
@@ -395,7 +393,7 @@ final class TaskRun {
     double lengthMicros = sleepLengthMs() * 1e3;
     RunClock.Reading last = clock.when(RunClock.Reading::givenMicros, lengthMicros, now());
     boolean cut = sleepLengthMs() < sleepMs;
-    stop = cut ? new Stop(overLimit(), TIME_LIMIT_EXIT_CODE, last) : null;
+    stop = cut ? new Stop(Cause.TIME_LIMIT, overLimit(), TIME_LIMIT_EXIT_CODE, last) : null;
     finish(Runner.Exit.of(0, cut ? "" : "slept " + sleepMs + " ms\n"), last, lengthMicros);
     return true;
   }
@@ -410,7 +408,7 @@ final class TaskRun {
     long overMicros =
         Math.max(0, -limitLeftMicros(told, exit.keptFromCpuMs(), exit.heldUpMicros()));
     if (process != null && !stopsForItself() && overMicros > 0 && exit.peerFault() == null) {
-      stop = new Stop(overLimit(), TIME_LIMIT_EXIT_CODE, told);
+      stop = new Stop(Cause.TIME_LIMIT, overLimit(), TIME_LIMIT_EXIT_CODE, told);
     }
     double givenMicros = last.givenMicros();
     double ownMicros = process == null ? 0 : last.activeMicros() - exit.keptFromCpuMs() * 1e3;
@@ -452,7 +450,7 @@ final class TaskRun {
     ended = true;
     cancelTimer();
     if (requeued) {
-      stop = new Stop(Outcome.REQUEUED, KILLED_EXIT_CODE, last);
+      stop = new Stop(Cause.REQUEUED, Cause.REQUEUED.reason, KILLED_EXIT_CODE, last);
     }
     long frozenMicros = process == null ? 0 : process.frozenInAbsenceMicros();
     context.trace().runEnded(context.self(), taskId, assignment.attempt(), stop != null);
@@ -474,7 +472,8 @@ final class TaskRun {
             exit.peakMemoryMb(),
             slowing(last, frozenMicros, chargedMicros),
             null,
-            process == null ? null : process.collected()));
+            process == null ? null : process.collected(),
+            stop == null ? null : stop.cause()));
   }
 
   /** Time for which it was frozen without the clock knowing was not slowed, but suspended. */

@@ -22,7 +22,7 @@ interface Tenant {
     return slots() > 1;
   }
 
-  /** False if it is firm whatever its standing. */
+  /** False if it is guaranteed whatever its standing. */
   boolean slowable();
 
   /** False if it never waits, neither for allowance nor for memory. */
@@ -68,8 +68,8 @@ interface Tenant {
     return null;
   }
 
-  default boolean firm() {
-    return !slowable() || standing().firm();
+  default boolean guaranteed() {
+    return !slowable() || standing().guaranteed();
   }
 
   default double givenSlots() {
@@ -82,6 +82,6 @@ interface Tenant {
   }
 
   default boolean borrows() {
-    return !firm() && standing().weight() < 1;
+    return !guaranteed() && standing().weight() < 1;
   }
 }

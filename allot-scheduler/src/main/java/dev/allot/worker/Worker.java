@@ -173,7 +173,7 @@ public final class Worker {
     if (!takesWork() || (bid != null && !room.clearFor(bid))) {
       return;
     }
-    LaneTree lanes = router.view().charter().lanes();
+    LaneTree lanes = router.view().poolConfig().lanes();
     String lender =
         bid != null && lanes.has(bid.lane())
             ? "lane " + lanes.get(bid.lane()).path()
@@ -182,7 +182,7 @@ public final class Worker {
       Execution execution = links.to(named.shard()).executions.get(named.claim());
       Victim now = execution == null ? null : execution.asVictim();
       if (execution != null && now != null && now.ageMs() - named.ageMs() < EVICTION_LAPSES_MS) {
-        stop(execution, Outcome.EVICTED_FOR + lender, Long.MAX_VALUE);
+        stop(execution, Outcome.Cause.PREEMPTED, lender, Long.MAX_VALUE);
       }
     }
   }
@@ -222,7 +222,7 @@ public final class Worker {
 
   private void abandon(Execution execution, long graceMs) {
     if (execution.started()) {
-      stop(execution, TaskRun.PEER_STOPPED, graceMs);
+      stop(execution, Outcome.Cause.PEER_STOPPED, "", graceMs);
     }
   }
 
@@ -334,7 +334,8 @@ public final class Worker {
     }
     if (failures.shouldWarn(assignment)) {
       links.finish(
-          link, Outcome.givenBack(assignment.task(), assignment.claim(), Outcome.FAILS_HERE, null));
+          link,
+          Outcome.givenBack(assignment.task(), assignment.claim(), Outcome.Cause.FAILS_HERE, null));
       offers.settleSoon();
       return;
     }
@@ -419,13 +420,13 @@ public final class Worker {
     } else if (execution != null) {
       links.report(link, execution.progress());
       if (check.stop()) {
-        stop(execution, Outcome.CANCELLED, Long.MAX_VALUE);
+        stop(execution, Outcome.Cause.CANCELLED, "", Long.MAX_VALUE);
       }
     }
   }
 
-  private void stop(Execution execution, String reason, long withinMs) {
-    execution.run().stop(reason, withinMs);
+  private void stop(Execution execution, Outcome.Cause cause, String detail, long withinMs) {
+    execution.run().stop(cause, detail, withinMs);
     if (links.to(execution.shard).executions.containsKey(execution.assignment.claim())) {
       pauseOrResume(List.of(execution));
     }
@@ -444,7 +445,7 @@ public final class Worker {
     }
     room.remove(execution);
     ShardLink link = links.to(execution.shard);
-    if (TaskRun.PEER_STOPPED.equals(outcome.reason())) {
+    if (outcome.cause() == Outcome.Cause.PEER_STOPPED) {
       link.abandon(outcome.claim());
       return;
     }

@@ -163,7 +163,7 @@ class SchedulerTest {
 
     rig.round();
 
-    assertThat(rig.grants).hasSize(240).allMatch(grant -> grant.standing().firm());
+    assertThat(rig.grants).hasSize(240).allMatch(grant -> grant.standing().guaranteed());
     assertThat(load(rig).values()).allMatch(tasks -> tasks <= 8);
   }
 

@@ -320,7 +320,7 @@ class PeerRoomTest {
       double asked = running.stream().mapToInt(FakeTenant::slots).sum();
       assertThat(running.stream().mapToDouble(each -> each.slots * each.speed).sum())
           .isBetween(Math.min(asked, SLOTS) - 1e-3, SLOTS + 1e-9);
-      assertThat(running).allMatch(each -> each.speed == 1 || !each.firm());
+      assertThat(running).allMatch(each -> each.speed == 1 || !each.guaranteed());
       assertThat(running).allMatch(each -> each.heldMb <= each.ceilingMb);
       assertThat(running.stream().mapToLong(FakeTenant::ceilingMb).sum())
           .isLessThanOrEqualTo(MEMORY_MB);

@@ -108,7 +108,7 @@ class TaskRunTest {
   void aGracePeriodIsChargedHoweverManyChangesItHas() {
     TaskRun run = start(COMMAND.toBuilder().timeLimitMs(2_000L).graceMs(9_000L).build(), 1);
     loop.runForMs(1_000);
-    run.stop(Outcome.CANCELLED, Long.MAX_VALUE);
+    run.stop(Outcome.Cause.CANCELLED, "", Long.MAX_VALUE);
     changeOften(run, 4_000);
     figures.put("keptFromCpuMs", 2_000L);
     exit(true, 0, 0);
@@ -133,7 +133,7 @@ class TaskRunTest {
   void theGracePeriodLeavesOutTimeKeptFromACpuAndTimeSuspended() {
     TaskRun run = start(COMMAND.toBuilder().graceMs(6_000L).build(), 0.5);
     figures.put("keptFromCpuMs", 50_000L);
-    run.stop(Outcome.CANCELLED, Long.MAX_VALUE);
+    run.stop(Outcome.Cause.CANCELLED, "", Long.MAX_VALUE);
     figures.put("keptFromCpuMs", 53_000L);
     run.setPaused(true);
     loop.runForMs(1_000);
@@ -149,7 +149,7 @@ class TaskRunTest {
   @CsvSource({"8000, 8000", "9223372036854775807, 60000"})
   void aGracePeriodEndsThoughTheTaskNeverGetsACpu(long withinMs, long killedAfterMs) {
     TaskRun run = start(COMMAND.toBuilder().graceMs(6_000L).build(), 0.5);
-    run.stop(Outcome.CANCELLED, withinMs);
+    run.stop(Outcome.Cause.CANCELLED, "", withinMs);
     figures.put("keptFromCpuMs", 1_000_000L);
 
     loop.runForMs(killedAfterMs - 1);
@@ -190,9 +190,9 @@ class TaskRunTest {
     TaskRun run = start(TaskRequest.builder("a").sleepMs(900L).timeLimitMs(1_000L).build(), 0.5);
     loop.runForMs(1_500);
 
-    run.stop(TaskRun.PEER_STOPPED, 0);
+    run.stop(Outcome.Cause.PEER_STOPPED, "", 0);
 
-    assertThat(outcome().reason()).isEqualTo(TaskRun.PEER_STOPPED);
+    assertThat(outcome().cause()).isEqualTo(Outcome.Cause.PEER_STOPPED);
   }
 
   /** Once a millisecond, to a mean speed of a half. */

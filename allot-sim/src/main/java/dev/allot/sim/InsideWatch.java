@@ -8,7 +8,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.PeerId;
-import dev.allot.membership.MembershipFact;
+import dev.allot.membership.message.MembershipFact;
 import dev.allot.routing.RoutingMessage;
 import dev.allot.task.Assignment;
 import dev.allot.task.TaskId;

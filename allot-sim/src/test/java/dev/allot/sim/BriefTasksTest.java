@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.report.Report;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -22,6 +23,7 @@ class BriefTasksTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"a", "b"})
+  @Tag("sweep")
   void slotsStayBusyAfterTheFlood(String secondLane) {
     Report report =
         new Simulation(WorkloadFile.parse(WORKLOAD.replace("SECOND", secondLane))).run(_ -> {});

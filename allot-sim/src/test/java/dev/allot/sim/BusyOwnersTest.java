@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -42,6 +43,7 @@ class BusyOwnersTest {
 
   /** A light lane gets 11 slots if it shares an owner with the heavy one, and otherwise 15. */
   @Test
+  @Tag("sweep")
   void theOthersAreNotHeldToItsPace() {
     List<Report> reports = REPORTS.get();
 

@@ -9,6 +9,7 @@ import dev.allot.workload.report.Report;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Shares of teams that send a task only when they have read a result, so that delay costs them. */
@@ -53,6 +54,7 @@ class ClosedLoopSharesTest {
 
   /** The same tasks in a single lane show how many slots the delay lets the pool fill at all. */
   @Test
+  @Tag("sweep")
   void noLaneIsHeldBackForOneThatWouldGainNothing() {
     List<Report> apart = DELAYED.get();
     List<Report> together =
@@ -65,11 +67,13 @@ class ClosedLoopSharesTest {
   }
 
   @Test
+  @Tag("sweep")
   void aDeepLaneGetsItsHalfOfThePoolThoughClaimsSpendLongInTransit() {
     assertThat(DELAYED.get()).allMatch(report -> served(report, "deep") > 80);
   }
 
   @Test
+  @Tag("sweep")
   void distanceAloneHoldsNobodyBack() {
     Simulation simulation = new Simulation(WorkloadFile.parse(SHORT_TASKS));
     simulation.world().network().setExtraDelayMicros(LONG_DELAY_MICROS);

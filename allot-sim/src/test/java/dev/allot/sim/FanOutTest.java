@@ -13,10 +13,12 @@ import dev.allot.testkit.Observer;
 import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.report.Report;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class FanOutTest {
   @Test
+  @Tag("sweep")
   void busyOwnersPlaceBriefTasksWithFewMessages() {
     String lanes = IntStream.range(0, 8).mapToObj("\"l%d\": 1"::formatted).collect(joining(","));
     String streams =

@@ -8,6 +8,7 @@ import dev.allot.workload.report.FaultWaits;
 import dev.allot.workload.report.Report;
 import dev.allot.workload.report.WaitTable;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class FaultWaitsTest {
@@ -40,6 +41,7 @@ class FaultWaitsTest {
   }
 
   @Test
+  @Tag("sweep")
   void aSilentZoneShowsInTheSecondsAfterIt() {
     FaultWaits waits = run("{\"at_s\": 6, \"do\": \"split\", \"zone\": \"a\", \"for_s\": 9}");
 
@@ -60,6 +62,7 @@ class FaultWaitsTest {
   }
 
   @Test
+  @Tag("sweep")
   void tasksOfAShardThatLostThreeSeatsAreCountedApart() {
     FaultWaits waits =
         run("{\"at_s\": 6, \"do\": \"split\", \"count\": 4, \"aimed\": true, \"for_s\": 30}");

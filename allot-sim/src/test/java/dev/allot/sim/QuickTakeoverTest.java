@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.report.FaultWaits;
 import dev.allot.workload.report.Report;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,6 +54,7 @@ class QuickTakeoverTest {
   }
 
   @Test
+  @Tag("sweep")
   void aPeerThatWasSilentForAMomentSoonWorksAgainAndLaterOwnsAgain() {
     // The clock's fault only marks the same zone, so that its later starts are reported.
     String faults =
@@ -65,6 +67,7 @@ class QuickTakeoverTest {
   }
 
   @Test
+  @Tag("sweep")
   void aLossyMachineGetsNoWorkAfterTenSeconds() {
     FaultWaits waits =
         run(38, 2, "{'at_s': 8, 'do': 'slow_network', 'count': 1, 'loss': 0.25, 'for_s': 30}");

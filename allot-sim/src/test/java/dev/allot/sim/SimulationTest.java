@@ -7,6 +7,7 @@ import dev.allot.workload.format.Workload;
 import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.report.Report;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
@@ -24,6 +25,7 @@ class SimulationTest {
   }
 
   @Test
+  @Tag("sweep")
   void everyFaultOfTheFormatBreaksNoPromise() {
     Report report = Simulation.run(workload("every-fault"));
     assertThat(report.violations()).isEmpty();
@@ -80,6 +82,7 @@ class SimulationTest {
   }
 
   @Test
+  @Tag("sweep")
   void theSeedDecidesTheReportWhetherOrNotMessagesAreEncoded() {
     Workload smoke = workload("smoke");
     Report report = Simulation.run(smoke);

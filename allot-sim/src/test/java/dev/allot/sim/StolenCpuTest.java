@@ -10,6 +10,7 @@ import dev.allot.testkit.World;
 import dev.allot.workload.format.WorkloadFile;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,6 +36,7 @@ class StolenCpuTest {
 
   @ParameterizedTest
   @CsvSource({"1, 50", "1, 80", "2, 30", "2, 80"})
+  @Tag("sweep")
   void aTrickleWaitsForTheStallsButIsNotPaced(int machines, int stallMs) {
     Simulation simulation = new Simulation(WorkloadFile.parse(WORKLOAD));
     simulation.world().watch(new Thief(simulation.world(), machines, 1000L * stallMs));

@@ -1,8 +1,10 @@
 package dev.allot.cli.job;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Throwables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.hash.Hasher;
@@ -34,8 +36,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -68,7 +75,11 @@ public final class JobSender {
   private long total;
   private long withOwnKeys;
   private long largestBytes = 1;
+  private int largestSize = -1;
   private long known;
+
+  /** One request is on its way at a time, so tasks keep their order, and none follows a refusal. */
+  private Future<?> onItsWay = CompletableFuture.completedFuture(null);
 
   /** It keeps the job open until all is sent. A single request needs none. */
   private @Nullable String part;
@@ -92,7 +103,7 @@ public final class JobSender {
   }
 
   private SentJob send(@Nullable String name, PrintWriter err) throws IOException {
-    source.forEach(item -> survey(item, requireNonNullElse(name, UNNAMED)));
+    source.forEach(item -> survey(item, name));
     if (total == 0) {
       throw ApiException.invalid("the job has no tasks");
     }
@@ -118,13 +129,14 @@ public final class JobSender {
     boolean othersAreOpen = choosePart(keys, earlier);
     try (var _ = new ExitGuard(() -> err.println("\nallot: " + standing(job) + howToResume(job)));
         var progress = new ProgressBar(err, "accepted", total)) {
-      sendAll(
-          () -> {
-            flush(job, false);
-            progress.show(stored.get());
-          });
-      if (part != null) {
-        flush(job, true);
+      Runnable onAnswer = () -> progress.show(stored.get());
+      try {
+        sendAll(() -> flush(job, false, onAnswer));
+        if (part != null) {
+          flush(job, true, () -> {});
+        }
+      } finally {
+        awaitAnswer();
       }
     }
     if (othersAreOpen && !closeCompletedParts(job)) {
@@ -277,7 +289,7 @@ public final class JobSender {
     try {
       conflicts = client.conflicts(batchIn(job));
     } catch (ApiException e) {
-      throw new ApiException(e.error().code(), withOrigin(e.error().message()));
+      throw new ApiException(e.error().code(), withOrigin(batch, e.error().message()));
     }
     if (!conflicts.isEmpty()) {
       throw new ApiException(
@@ -290,19 +302,17 @@ public final class JobSender {
     }
   }
 
-  private void survey(JobSource.Item item, String job) {
+  private void survey(JobSource.Item item, @Nullable String name) {
+    String job = requireNonNullElse(name, UNNAMED);
     TaskRequest task = item.task();
     String problem = TaskRules.problem(task.toBuilder().job(job).build());
     if (problem != null) {
       throw ApiException.invalid(item.origin().get() + ": " + problem);
     }
-    try {
-      // A relative --begin differs each time, and must not give the same tasks a new name.
-      byte[] json = JSON.writeValueAsBytes(task.toBuilder().hold(null).beginAtMs(null).build());
-      fingerprint.putLong(item.number()).putBytes(json);
-      largestBytes = Math.max(largestBytes, json.length);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    int size = TaskRules.size(task) + String.valueOf(task.needs()).length();
+    if (task.key() != null || size > largestSize) {
+      largestSize = Math.max(largestSize, size);
+      measure(item);
     }
     if (firstOfKind.size() < batchTasks()) {
       firstOfKind.putIfAbsent(new Kind(task.lane(), task.timeLimitMs(), task.awaitedJobs()), item);
@@ -315,8 +325,25 @@ public final class JobSender {
     total++;
   }
 
+  /**
+   * This takes longer than all the checks, so it is only for the largest tasks, and for those with
+   * keys, which may name the job. Escapes can make another's JSON six times as long, which is still
+   * within a request's limit.
+   */
+  private void measure(JobSource.Item item) {
+    try {
+      // A relative --begin differs each time, and must not give the same tasks a new name.
+      byte[] json =
+          JSON.writeValueAsBytes(item.task().toBuilder().hold(null).beginAtMs(null).build());
+      fingerprint.putLong(item.number()).putBytes(json);
+      largestBytes = Math.max(largestBytes, json.length);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** The part closes only once every task is known to be stored, and to be this sender's. */
-  private void flush(String job, boolean closing) {
+  private void flush(String job, boolean closing, Runnable onAnswer) {
     batch.forEach(item -> unsentByLane.merge(item.task().lane(), -1L, Long::sum));
     List<OpenPart> parts = new ArrayList<>();
     String own = part;
@@ -325,11 +352,39 @@ public final class JobSender {
       parts.addAll(superseded);
       superseded.clear();
     }
+    List<JobSource.Item> items = List.copyOf(batch);
+    Supplier<List<Submission>> request = client.prepare(new TaskBatch(batchIn(job), parts));
+    awaitAnswer();
+    var sending =
+        new FutureTask<>(
+            () -> {
+              submit(request, items, job);
+              onAnswer.run();
+            },
+            true);
+    onItsWay = sending;
+    Thread.ofPlatform().name("sender").daemon().start(sending);
+  }
+
+  private void awaitAnswer() {
+    try {
+      onItsWay.get();
+    } catch (InterruptedException _) {
+      onItsWay.cancel(true);
+      Thread.currentThread().interrupt();
+      throw new ApiException(ApiError.Code.UNAVAILABLE, "interrupted");
+    } catch (ExecutionException e) {
+      Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private void submit(Supplier<List<Submission>> request, List<JobSource.Item> items, String job) {
     List<Submission> outcomes;
     try {
-      outcomes = client.submit(new TaskBatch(batchIn(job), parts));
+      outcomes = request.get();
     } catch (ApiException e) {
-      throw stopped(e.error().code(), withOrigin(e.error().message()), job);
+      throw stopped(e.error().code(), withOrigin(items, e.error().message()), job);
     }
     stored.addAndGet(outcomes.stream().filter(outcome -> outcome.error() == null).count());
     known +=
@@ -339,17 +394,17 @@ public final class JobSender {
     for (int i = 0; i < outcomes.size(); i++) {
       ApiError error = outcomes.get(i).error();
       if (error != null) {
-        throw stopped(error.code(), batch.get(i).origin().get() + ": " + error.message(), job);
+        throw stopped(error.code(), items.get(i).origin().get() + ": " + error.message(), job);
       }
     }
   }
 
-  private String withOrigin(String message) {
+  private static String withOrigin(List<JobSource.Item> items, String message) {
     Matcher index = TASK_INDEX.matcher(message);
     if (!index.find()) {
       return message;
     }
-    return batch.get(Integer.parseInt(index.group(1))).origin().get()
+    return items.get(Integer.parseInt(index.group(1))).origin().get()
         + ": "
         + message.substring(index.end());
   }

@@ -1,6 +1,6 @@
 package dev.allot.cli.local;
 
-import dev.allot.exec.Folders;
+import dev.allot.exec.host.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

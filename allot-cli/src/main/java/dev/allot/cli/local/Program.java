@@ -32,8 +32,12 @@ public final class Program {
     flags.addAll(requireNonNullElse(spec.jvmFlags(), List.of()));
 
     var command = new ArrayList<String>();
-    command.addAll(
-        options.detached() ? List.of("setsid") : List.of("setpriv", "--pdeathsig", "KILL"));
+    if (options.detached()) {
+      command.add("setsid");
+      command.addAll(SystemdScope.WRAPPER);
+    } else {
+      command.addAll(List.of("setpriv", "--pdeathsig", "KILL"));
+    }
     command.addAll(
         javaCommand(
             flags,

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Aligned columns. A heading that starts with {@code >} aligns its column to the right. */
 public final class Table {
+  private static final int GAP = 2;
+
   private final List<Boolean> rightAligned;
   private final int[] widths;
   private final List<List<String>> rows = new ArrayList<>();
@@ -28,7 +30,9 @@ public final class Table {
 
   /** A null cell is left blank. */
   public void add(@Nullable Object... cells) {
-    rows.add(Arrays.stream(cells).map(cell -> Text.printable(Objects.toString(cell, ""))).toList());
+    var row = new String[cells.length];
+    Arrays.setAll(row, column -> Text.printable(Objects.toString(cells[column], "")));
+    rows.add(Arrays.asList(row));
   }
 
   public void addUnlessNull(String name, @Nullable Object value) {
@@ -40,12 +44,14 @@ public final class Table {
   /** Prints the rows that were added since the last time. No column grows narrower. */
   public void print(PrintWriter out) {
     Arrays.setAll(widths, column -> Math.max(widths[column], widthOf(column)));
+    var line = new StringBuilder();
     for (List<String> row : rows) {
-      var line = new StringBuilder();
+      line.setLength(0);
       for (int column = 0; column < widths.length; column++) {
         String cell = row.get(column);
-        String padding = " ".repeat(widths[column] - cell.length());
-        line.append(rightAligned.get(column) ? padding + cell : cell + padding).append("  ");
+        int padding = widths[column] - cell.length();
+        int before = rightAligned.get(column) ? padding : 0;
+        line.repeat(' ', before).append(cell).repeat(' ', padding - before + GAP);
       }
       out.println(line.toString().stripTrailing());
     }

@@ -1,5 +1,6 @@
 package dev.allot.cli.output;
 
+import com.google.common.base.CharMatcher;
 import dev.allot.api.Decimals;
 import dev.allot.api.Outage;
 import dev.allot.api.PoolStatus;
@@ -21,10 +22,16 @@ public final class Text {
 
   private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}\\u202a-\\u202e\\u2066-\\u2069]");
 
+  private static final CharMatcher PLAIN = CharMatcher.inRange(' ', '~');
+
   private Text() {}
 
   /** Spells out control characters, so that a user's text cannot steer another's terminal. */
   public static String printable(String text) {
+    // A listing has millions of cells, and nearly all are plain.
+    if (PLAIN.matchesAllOf(text)) {
+      return text;
+    }
     return CONTROL
         .matcher(text)
         .replaceAll(match -> "\\\\u%04x".formatted((int) match.group().charAt(0)));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,6 +24,7 @@ class SnakemakeProfileTest {
   }
 
   @Test
+  @Tag("sweep")
   void aTryThatCountsAsLostEndsBeforeSnakemakeHearsOfIt() throws Exception {
     Process lost =
         start(

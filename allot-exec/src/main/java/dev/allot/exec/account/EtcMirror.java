@@ -2,11 +2,11 @@ package dev.allot.exec.account;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.allot.exec.Folders;
-import dev.allot.exec.Stamp;
-import dev.allot.exec.cell.CellFiles;
-import dev.allot.exec.isolation.Mounts;
+import dev.allot.exec.host.Folders;
+import dev.allot.exec.host.Stamp;
 import dev.allot.exec.linux.CallList;
+import dev.allot.exec.mount.CellFiles;
+import dev.allot.exec.mount.Mounts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -22,8 +22,8 @@ import java.util.regex.Pattern;
  * lane. The kernel drops a mount when the host replaces the file under it, and the task would have
  * no name until the next. Here the copies lie on files that nobody replaces.
  */
-final class EtcMirror {
-  static final Path ETC = Path.of("/etc");
+public final class EtcMirror {
+  public static final Path ETC = Path.of("/etc");
   private static final Path NAME = ETC.getFileName();
   private static final Pattern READS_RECORDS =
       Pattern.compile("^\\s*passwd:[^#\\n]*\\bsystemd\\b", Pattern.MULTILINE);
@@ -35,7 +35,7 @@ final class EtcMirror {
   private final Map<Path, Path> links = new HashMap<>();
   private Stamp listed;
 
-  EtcMirror(Path parent) throws IOException {
+  public EtcMirror(Path parent) throws IOException {
     folder = Folders.create(parent.resolve(NAME), "rwxr-xr-x");
     Path root = Folders.create(folder.resolve(ROOT), "rwxr-xr-x");
     Folders.create(root.resolve(NAME), "rwxr-xr-x");
@@ -51,7 +51,7 @@ final class EtcMirror {
   }
 
   /** False where the C library falls back on the host's own record of the lane. */
-  static boolean isNeeded() {
+  public static boolean isNeeded() {
     try {
       return !READS_RECORDS
           .matcher(Files.readString(ETC.resolve("nsswitch.conf"), ISO_8859_1))
@@ -62,7 +62,7 @@ final class EtcMirror {
   }
 
   /** Takes in the entries that have come or gone. A file's new content shows by itself. */
-  synchronized void refresh() throws IOException {
+  public synchronized void refresh() throws IOException {
     if (!listed.holds()) {
       listed = relink();
     }
@@ -101,12 +101,12 @@ final class EtcMirror {
   }
 
   /** Adds the call that puts it in a new cell's folder, before the peer's data is hidden there. */
-  void offer(CallList list, CellFiles cell) throws IOException {
+  public void offer(CallList list, CellFiles cell) throws IOException {
     Mounts.bind(list, folder, Files.createDirectory(cell.onHost().resolve(NAME)));
   }
 
   /** Adds the calls that make it the cell's. What the cell hides in the host's stays hidden. */
-  static void adopt(CallList list, CellFiles cell) {
+  public static void adopt(CallList list, CellFiles cell) {
     Path offered = cell.inside().resolve(NAME);
     Mounts.bind(list, ETC, offered.resolve(ROOT).resolve(NAME));
     Mounts.bind(list, offered, ETC);

@@ -1,11 +1,11 @@
 package dev.allot.exec.account;
 
-import dev.allot.exec.Folders;
-import dev.allot.exec.Stamp;
-import dev.allot.exec.cell.CellFiles;
-import dev.allot.exec.isolation.Mounts;
+import dev.allot.exec.host.Folders;
+import dev.allot.exec.host.Stamp;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.UnixAccount;
+import dev.allot.exec.mount.CellFiles;
+import dev.allot.exec.mount.Mounts;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -24,7 +24,7 @@ import java.util.UUID;
 public final class LaneNames {
   private static final Path PASSWD = Path.of("/etc/passwd");
   private static final Path GROUP = Path.of("/etc/group");
-  static final List<Path> LISTS = List.of(PASSWD, GROUP);
+  public static final List<Path> LISTS = List.of(PASSWD, GROUP);
 
   private static final Path RECORDS = Path.of("/run/userdb");
   private static final Path NSCD = Path.of("/var/run/nscd");
@@ -65,7 +65,8 @@ public final class LaneNames {
   }
 
   /** Adds the calls that mount the copies. Returns the lists as they were when copied. */
-  static List<Stamp> tellCell(CallList list, UnixAccount lane, CellFiles files) throws IOException {
+  public static List<Stamp> tellCell(CallList list, UnixAccount lane, CellFiles files)
+      throws IOException {
     List<Stamp> copied = stamps();
     mountCopies(list, lane, files);
     // The C library would ask it first, and it knows only the host's lists.
@@ -80,7 +81,8 @@ public final class LaneNames {
   }
 
   /** Each copy has a name of its own, so it can be mounted in this cell only, and over another. */
-  static void mountCopies(CallList list, UnixAccount lane, CellFiles files) throws IOException {
+  public static void mountCopies(CallList list, UnixAccount lane, CellFiles files)
+      throws IOException {
     String entry = lane.name() + ":x:" + lane.uid() + ":";
     mountCopy(list, PASSWD, entry + lane.gid() + "::" + files.scratchInside() + ":/bin/sh", files);
     mountCopy(list, GROUP, entry, files);

@@ -1,6 +1,6 @@
 package dev.allot.exec.account;
 
-import dev.allot.exec.Stamp;
+import dev.allot.exec.host.Stamp;
 import dev.allot.exec.linux.FileStatus;
 import dev.allot.exec.linux.UnixAccount;
 import java.io.IOException;

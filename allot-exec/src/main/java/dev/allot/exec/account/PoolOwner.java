@@ -2,9 +2,9 @@ package dev.allot.exec.account;
 
 import dev.allot.api.Sender;
 import dev.allot.env.Runner;
-import dev.allot.exec.Stamp;
-import dev.allot.exec.isolation.HiddenPaths;
+import dev.allot.exec.host.Stamp;
 import dev.allot.exec.linux.FileStatus;
+import dev.allot.exec.mount.HiddenPaths;
 import dev.allot.spec.BindMount;
 import dev.allot.spec.ProcessSpec;
 import java.io.IOException;

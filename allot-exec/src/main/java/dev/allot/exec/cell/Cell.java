@@ -1,11 +1,11 @@
 package dev.allot.exec.cell;
 
-import dev.allot.exec.Folders;
-import dev.allot.exec.Janitor;
-import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.host.CannotRun;
+import dev.allot.exec.host.Folders;
+import dev.allot.exec.host.TaskUser;
+import dev.allot.exec.host.Zygote;
 import dev.allot.exec.isolation.Confinement;
 import dev.allot.exec.isolation.Exposure;
-import dev.allot.exec.isolation.FilePlan;
 import dev.allot.exec.isolation.GpuFilter;
 import dev.allot.exec.isolation.Isolation;
 import dev.allot.exec.isolation.Namespaces;
@@ -13,6 +13,7 @@ import dev.allot.exec.limit.CellGroups;
 import dev.allot.exec.limit.Cgroup;
 import dev.allot.exec.limit.Cgroups;
 import dev.allot.exec.limit.CpuPriority;
+import dev.allot.exec.limit.Janitor;
 import dev.allot.exec.limit.KillOrder;
 import dev.allot.exec.limit.WeightScale;
 import dev.allot.exec.linux.CallList;
@@ -20,11 +21,9 @@ import dev.allot.exec.linux.Kernel;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Proxy;
 import dev.allot.exec.linux.Syscall;
+import dev.allot.exec.mount.CellFiles;
+import dev.allot.exec.mount.FilePlan;
 import dev.allot.exec.output.SpillFile;
-import dev.allot.exec.run.CannotRun;
-import dev.allot.exec.run.Command;
-import dev.allot.exec.run.DeadMansSwitch;
-import dev.allot.exec.run.Spawn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,10 +38,6 @@ import org.jspecify.annotations.Nullable;
  * is a {@link Proxy}, which keeps its privileges, forks each task and inherits its orphans.
  */
 public final class Cell {
-  /** What the first process keeps open. The groups of cgroup v1 follow. */
-  public static final int RULES_DESCRIPTOR = CallList.CONNECTION + 1;
-
-  public static final int UNIFIED_DESCRIPTOR = RULES_DESCRIPTOR + 1;
 
   private final Zygote zygote;
   private final Proxy first;

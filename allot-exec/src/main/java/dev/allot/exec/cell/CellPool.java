@@ -2,10 +2,10 @@ package dev.allot.exec.cell;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.isolation.Exposure;
-import dev.allot.exec.isolation.FilePlan;
 import dev.allot.exec.limit.CellGroups;
+import dev.allot.exec.mount.FilePlan;
 import dev.allot.log.Log;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,8 +1,9 @@
 package dev.allot.exec.cell;
 
 import dev.allot.api.TaskSignal;
+import dev.allot.exec.host.Counters;
+import dev.allot.exec.host.ProcessTree;
 import dev.allot.exec.limit.CellGroups;
-import dev.allot.exec.limit.Counters;
 import dev.allot.exec.limit.KillOrder;
 import dev.allot.exec.linux.Kernel;
 import dev.allot.exec.linux.Linux;

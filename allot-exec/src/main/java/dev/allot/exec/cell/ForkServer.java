@@ -2,6 +2,7 @@ package dev.allot.exec.cell;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.allot.exec.host.ProcessTree;
 import dev.allot.exec.limit.CellGroups;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Descriptor;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A task's main process that stays in its cell, frozen, to fork the next task of its kind. It is
  * the user's own program, so the peer takes only an exit code on its word. See
- * journal/warm-interpreters.md, and docs/tasks.md for the protocol.
+ * journal/warm-interpreters.md, and docs/fork-servers.md for the protocol.
  */
 public final class ForkServer {
   /** Tells the program which descriptor its connection is. */

@@ -1,7 +1,7 @@
 package dev.allot.exec.image;
 
 import dev.allot.api.ByteSizes;
-import dev.allot.exec.Folders;
+import dev.allot.exec.host.Folders;
 import dev.allot.log.Log;
 import java.io.IOException;
 import java.nio.file.Files;

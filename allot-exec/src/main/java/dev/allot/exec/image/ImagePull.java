@@ -5,7 +5,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.allot.exec.Folders;
+import dev.allot.exec.host.Folders;
 import dev.allot.exec.limit.DiskUse;
 import dev.allot.exec.linux.Architecture;
 import dev.allot.exec.linux.FreeSpace;

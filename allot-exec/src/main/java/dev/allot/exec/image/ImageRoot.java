@@ -3,14 +3,14 @@ package dev.allot.exec.image;
 import static dev.allot.exec.linux.Linux.AT_FDCWD;
 
 import com.google.common.base.Splitter;
-import dev.allot.exec.account.TaskUser;
-import dev.allot.exec.cell.CellFiles;
-import dev.allot.exec.isolation.Mounts;
+import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Libc;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Syscall;
 import dev.allot.exec.linux.UnixAccount;
+import dev.allot.exec.mount.CellFiles;
+import dev.allot.exec.mount.Mounts;
 import dev.allot.spec.BindMount;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.host.TaskUser;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

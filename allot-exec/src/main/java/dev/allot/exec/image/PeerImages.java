@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiException;
 import dev.allot.env.Runner;
-import dev.allot.exec.Folders;
-import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.config.FileSupply;
+import dev.allot.exec.config.FileWaits;
+import dev.allot.exec.host.Folders;
+import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.linux.UnixAccount;
-import dev.allot.exec.staging.FileSupply;
-import dev.allot.exec.staging.Staging;
 import dev.allot.log.Log;
 import dev.allot.spec.FileSpec;
 import dev.allot.spec.ImageName;
@@ -111,7 +111,7 @@ public final class PeerImages implements AutoCloseable {
         throws IOException, ImageFailure, InterruptedException {
       var peer = UnixAccount.of("peer", TaskUser.PEER_UID);
       try (var fetch = files.fetch(launch, FileSpec.ofSet(image.set()), peer)) {
-        var layers = requireNonNull(Staging.await(fetch, files, () -> false));
+        var layers = requireNonNull(FileWaits.layers(fetch, files, () -> false));
         String layout = image.at(layers.getFirst().folder().toString());
         byte[] config =
             ImageTool.run(List.of("skopeo", "inspect", "--config", layout), ImageTool.briefly());

@@ -1,9 +1,10 @@
 package dev.allot.exec.isolation;
 
-import dev.allot.exec.account.TaskUser;
-import dev.allot.exec.cell.Zygote;
+import dev.allot.exec.host.TaskUser;
+import dev.allot.exec.host.Zygote;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Proxy;
+import dev.allot.exec.mount.FilePlan;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

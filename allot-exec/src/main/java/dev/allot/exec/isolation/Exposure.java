@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.allot.exec.Folders;
-import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.host.Folders;
+import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.FileStatus;
+import dev.allot.exec.mount.FilePlan;
+import dev.allot.exec.mount.HiddenPaths;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

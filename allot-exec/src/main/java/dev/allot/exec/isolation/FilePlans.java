@@ -1,5 +1,8 @@
 package dev.allot.exec.isolation;
 
+import dev.allot.exec.mount.FilePlan;
+import dev.allot.exec.mount.HiddenPaths;
+import dev.allot.exec.mount.HostSurvey;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

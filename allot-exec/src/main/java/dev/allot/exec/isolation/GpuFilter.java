@@ -1,7 +1,7 @@
 package dev.allot.exec.isolation;
 
 import com.google.common.primitives.Longs;
-import dev.allot.exec.cell.Cell;
+import dev.allot.exec.host.CellDescriptors;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Syscall;
 import java.util.ArrayList;
@@ -64,7 +64,7 @@ public final class GpuFilter {
     CallList.Label close = new CallList.Label();
     list.failTo(close);
     int attach =
-        list.integers(Cell.UNIFIED_DESCRIPTOR, CallList.FIRST_FREE, DEVICE_HOOK, ALLOW_MULTI);
+        list.integers(CellDescriptors.UNIFIED, CallList.FIRST_FREE, DEVICE_HOOK, ALLOW_MULTI);
     list.call(Syscall.BPF, PROG_ATTACH, attach, 4 * Integer.BYTES).require("bpf");
     list.mark(close);
     list.call(Syscall.CLOSE, CallList.FIRST_FREE);

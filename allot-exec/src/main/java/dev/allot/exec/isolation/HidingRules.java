@@ -2,10 +2,15 @@ package dev.allot.exec.isolation;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.exec.ExecConfig;
-import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.account.TaskUsers;
+import dev.allot.exec.config.ExecConfig;
+import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.linux.FileStatus;
+import dev.allot.exec.mount.FilePlan;
+import dev.allot.exec.mount.HiddenPaths;
+import dev.allot.exec.mount.HostSurvey;
+import dev.allot.exec.mount.ResolvedPath;
+import dev.allot.exec.mount.Shield;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

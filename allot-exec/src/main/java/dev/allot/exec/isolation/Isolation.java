@@ -1,7 +1,7 @@
 package dev.allot.exec.isolation;
 
-import dev.allot.exec.Janitor;
-import dev.allot.exec.cell.Zygote;
+import dev.allot.exec.host.Zygote;
+import dev.allot.exec.limit.Janitor;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Proxy;
 import java.io.IOException;

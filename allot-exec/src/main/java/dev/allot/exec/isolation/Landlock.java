@@ -2,10 +2,10 @@ package dev.allot.exec.isolation;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.allot.exec.Folders;
-import dev.allot.exec.Stamp;
-import dev.allot.exec.account.TaskUser;
-import dev.allot.exec.cell.Cell;
+import dev.allot.exec.host.CellDescriptors;
+import dev.allot.exec.host.Folders;
+import dev.allot.exec.host.Stamp;
+import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.linux.Architecture;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.FileStatus;
@@ -13,6 +13,8 @@ import dev.allot.exec.linux.Libc;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Proxy;
 import dev.allot.exec.linux.Syscall;
+import dev.allot.exec.mount.FilePlan;
+import dev.allot.exec.mount.HiddenPaths;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -140,7 +142,7 @@ public final class Landlock implements Confinement {
     }
     int handled = list.words(USE_FOLDER | sockets, 0, SIGNALS_AND_ABSTRACT_SOCKETS);
     list.call(Syscall.LANDLOCK_CREATE_RULESET, handled, 3 * Long.BYTES).require("Landlock");
-    list.keepAs(Cell.RULES_DESCRIPTOR);
+    list.keepAs(CellDescriptors.RULES);
     List<Stamp> stamps = new ArrayList<>();
     for (Path parent : aboveFence) {
       if (!within(hidden, parent)) {
@@ -187,7 +189,7 @@ public final class Landlock implements Confinement {
 
   private CallList.Call addRule(CallList list, int rights) {
     int rule = list.words(rights | sockets, CallList.FIRST_FREE);
-    return list.call(Syscall.LANDLOCK_ADD_RULE, Cell.RULES_DESCRIPTOR, PATH_BENEATH, rule);
+    return list.call(Syscall.LANDLOCK_ADD_RULE, CellDescriptors.RULES, PATH_BENEATH, rule);
   }
 
   private static boolean within(Set<Path> paths, Path path) {
@@ -232,7 +234,7 @@ public final class Landlock implements Confinement {
 
   @Override
   public void enter(CallList list) {
-    list.call(Syscall.LANDLOCK_RESTRICT_SELF, Cell.RULES_DESCRIPTOR).require("Landlock");
-    list.call(Syscall.CLOSE, Cell.RULES_DESCRIPTOR);
+    list.call(Syscall.LANDLOCK_RESTRICT_SELF, CellDescriptors.RULES).require("Landlock");
+    list.call(Syscall.CLOSE, CellDescriptors.RULES);
   }
 }

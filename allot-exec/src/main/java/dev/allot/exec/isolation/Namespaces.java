@@ -4,18 +4,21 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
-import dev.allot.exec.Stamp;
-import dev.allot.exec.account.NameKeeper;
-import dev.allot.exec.account.TaskUser;
-import dev.allot.exec.cell.Cell;
-import dev.allot.exec.cell.CellFiles;
-import dev.allot.exec.cell.PidRange;
-import dev.allot.exec.cell.Zygote;
+import dev.allot.exec.host.CellDescriptors;
+import dev.allot.exec.host.Stamp;
+import dev.allot.exec.host.TaskUser;
+import dev.allot.exec.host.Zygote;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Kernel;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Proxy;
 import dev.allot.exec.linux.Syscall;
+import dev.allot.exec.mount.CellFiles;
+import dev.allot.exec.mount.FilePlan;
+import dev.allot.exec.mount.HiddenPaths;
+import dev.allot.exec.mount.Mounts;
+import dev.allot.exec.mount.SharedMemory;
+import dev.allot.exec.mount.Shield;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +38,7 @@ public final class Namespaces implements Confinement {
   private static final int INERT = Mounts.NOSUID_AND_NODEV | Mounts.NOEXEC;
 
   /** The cell has no rules of Landlock to keep there. */
-  private static final int CURSOR_DESCRIPTOR = Cell.RULES_DESCRIPTOR;
+  private static final int CURSOR_DESCRIPTOR = CellDescriptors.RULES;
 
   private final FilePlan plan;
   private final CellFiles files;

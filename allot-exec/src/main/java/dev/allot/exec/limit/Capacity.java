@@ -1,9 +1,9 @@
 package dev.allot.exec.limit;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.allot.exec.isolation.HiddenPaths;
 import dev.allot.exec.linux.Kernel;
 import dev.allot.exec.linux.Linux;
+import dev.allot.exec.mount.HiddenPaths;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

@@ -2,8 +2,8 @@ package dev.allot.exec.limit;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.exec.Janitor;
-import dev.allot.exec.cell.Cell;
+import dev.allot.exec.host.CellDescriptors;
+import dev.allot.exec.host.Counters;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Linux;
@@ -132,8 +132,8 @@ public final class CellGroups {
 
   private int descriptorOf(int index) {
     return distinct.get(index).unified()
-        ? Cell.UNIFIED_DESCRIPTOR
-        : Cell.UNIFIED_DESCRIPTOR + 1 + index;
+        ? CellDescriptors.UNIFIED
+        : CellDescriptors.UNIFIED + 1 + index;
   }
 
   /** Moving a process in version 2 takes milliseconds, so a task must be born there. */
@@ -187,7 +187,7 @@ public final class CellGroups {
   }
 
   /** In version 2, the kernel slows growth beyond this, even while the peer is stopped. */
-  void brakeAt(long bytes) throws IOException {
+  public void brakeAt(long bytes) throws IOException {
     Cgroup memory = groups.memory();
     if (memory != null && hasBrake() && bytes != brakeBytes) {
       memory.write("memory.high", Long.toString(bytes));
@@ -196,7 +196,7 @@ public final class CellGroups {
   }
 
   /** For how long all its processes have waited for memory. 0 if the kernel does not count that. */
-  long memoryWaitMicros() {
+  public long memoryWaitMicros() {
     try {
       String pressure = requireNonNull(groups.memory()).read("memory.pressure").strip();
       return Long.parseLong(pressure.substring(pressure.lastIndexOf('=') + 1));
@@ -205,11 +205,11 @@ public final class CellGroups {
     }
   }
 
-  boolean hasWeight() {
+  public boolean hasWeight() {
     return groups.cpu() != null;
   }
 
-  void setWeight(double wantedShares) throws IOException {
+  public void setWeight(double wantedShares) throws IOException {
     Cgroup cpu = outer.cpu();
     if (cpu == null) {
       return;
@@ -229,7 +229,7 @@ public final class CellGroups {
   /**
    * Linux 5.15 and later treats a core that runs only such groups as free, when it places others.
    */
-  void setIdle(boolean wanted) throws IOException {
+  public void setIdle(boolean wanted) throws IOException {
     Cgroup cpu = groups.cpu();
     if (wanted != idle && cpu != null && !cpu.equals(outer.cpu())) {
       cpu.write(IDLE, wanted ? "1" : "0");
@@ -238,7 +238,7 @@ public final class CellGroups {
   }
 
   /** Whether the groups can tell {@link #cpuMicros} and {@link #threads}. */
-  boolean countsLoad() {
+  public boolean countsLoad() {
     return cpuStatistics != null && processCount != null;
   }
 

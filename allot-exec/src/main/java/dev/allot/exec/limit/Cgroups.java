@@ -3,7 +3,7 @@ package dev.allot.exec.limit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
-import dev.allot.exec.Folders;
+import dev.allot.exec.host.Folders;
 import dev.allot.exec.linux.Kernel;
 import dev.allot.log.Log;
 import java.io.IOException;

@@ -22,7 +22,7 @@ public final class CpuShare {
   private static final double TOLERANCE = 1.05;
 
   /** A task that is awake is looked at this often. */
-  static final long USUAL_SPAN_MS = 100;
+  public static final long USUAL_SPAN_MS = 100;
 
   private final int slots;
   private final double cores;
@@ -47,16 +47,16 @@ public final class CpuShare {
   }
 
   /** A slowed task that lands on a lender's core may get next to nothing, and never save. */
-  boolean comesFirst(double speed) {
+  public boolean comesFirst(double speed) {
     return preferred && (speed == 1 || (ending && lag > 0));
   }
 
-  void toldToEnd() {
+  public void toldToEnd() {
     ending = true;
   }
 
   /** False if it would make no difference how many of these threads are runnable. */
-  boolean dependsOnRunnable(long threads, double speed) {
+  public boolean dependsOnRunnable(long threads, double speed) {
     return speed < 1 || !preferred || threads > mostRunnable();
   }
 
@@ -64,14 +64,14 @@ public final class CpuShare {
     return (preferred ? 2 : 1) * slots;
   }
 
-  double weight(double speed) {
+  public double weight(double speed) {
     return SLOT_WEIGHT
         * slots
         * (comesFirst(speed) ? PREFERENCE : speed * Math.pow(MOST_CORRECTION, lag));
   }
 
   /** For its birth and death, when it holds locks of the kernel that other launches wait for. */
-  double fullWeight() {
+  public double fullWeight() {
     return SLOT_WEIGHT * slots * PREFERENCE;
   }
 
@@ -80,7 +80,7 @@ public final class CpuShare {
    *
    * @param runnable how many of its threads have or want a CPU now
    */
-  void observe(double seconds, double cpuSeconds, int runnable, double speed) {
+  public void observe(double seconds, double cpuSeconds, int runnable, double speed) {
     double excess = excessSeconds + cpuSeconds - TOLERANCE * cores * seconds;
     excessSeconds = Math.clamp(excess, 0, MEMORY_SECONDS * slots);
     preferred = excessSeconds <= NOISE_SECONDS * slots && runnable <= mostRunnable();
@@ -111,17 +111,17 @@ public final class CpuShare {
   }
 
   /** A spell of slowing may be over by the next look. */
-  void hasSpeed(double speed) {
+  public void hasSpeed(double speed) {
     slowedInSpan |= speed < 1;
   }
 
   /** The last figures may be this much older than their span, so the next may cover more. */
-  void allowFor(double seconds) {
+  public void allowFor(double seconds) {
     excessSeconds -= cores * seconds;
   }
 
   /** How much sooner it would have got this far, had its slots been whole. */
-  long keptFromCpuMs() {
+  public long keptFromCpuMs() {
     return Math.round(keptSeconds * 1000);
   }
 }

@@ -1,9 +1,9 @@
 package dev.allot.exec.limit;
 
-import dev.allot.exec.cell.CellFiles;
-import dev.allot.exec.cell.ProcessTree;
+import dev.allot.exec.host.ProcessTree;
 import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.FileStatus;
+import dev.allot.exec.mount.CellFiles;
 import java.io.IOException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;

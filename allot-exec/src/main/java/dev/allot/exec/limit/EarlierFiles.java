@@ -2,8 +2,8 @@ package dev.allot.exec.limit;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.exec.Stamp;
-import dev.allot.exec.isolation.Mounts;
+import dev.allot.exec.host.Stamp;
+import dev.allot.exec.mount.Mounts;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,8 +1,8 @@
 package dev.allot.exec.limit;
 
-import dev.allot.exec.Folders;
-import dev.allot.exec.Janitor;
-import dev.allot.exec.run.CannotRun;
+import dev.allot.exec.host.CannotRun;
+import dev.allot.exec.host.Counters;
+import dev.allot.exec.host.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

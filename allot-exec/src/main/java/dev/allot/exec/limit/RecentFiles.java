@@ -1,8 +1,8 @@
 package dev.allot.exec.limit;
 
-import dev.allot.exec.isolation.HiddenPaths;
-import dev.allot.exec.isolation.Mounts;
 import dev.allot.exec.linux.FileStatus;
+import dev.allot.exec.mount.HiddenPaths;
+import dev.allot.exec.mount.Mounts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package dev.allot.exec.limit;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.exec.Folders;
-import dev.allot.exec.isolation.HiddenPaths;
+import dev.allot.exec.host.Folders;
+import dev.allot.exec.mount.HiddenPaths;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

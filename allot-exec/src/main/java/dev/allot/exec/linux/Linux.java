@@ -8,7 +8,6 @@ public final class Linux {
   public static final int O_RDWR = 2;
   public static final int O_CREAT = 0x40;
   public static final int O_NOCTTY = 0x100;
-  public static final int O_TRUNC = 0x200;
   public static final int O_NONBLOCK = 0x800;
   public static final int O_CLOEXEC = 0x80000;
   public static final int O_PATH = 0x200000;

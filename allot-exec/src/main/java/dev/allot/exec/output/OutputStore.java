@@ -11,7 +11,7 @@ import dev.allot.api.OutputQuery;
 import dev.allot.api.Tail;
 import dev.allot.env.Runner;
 import dev.allot.env.TaskName;
-import dev.allot.exec.staging.FileSupply;
+import dev.allot.exec.config.FileSupply;
 import dev.allot.log.Log;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -6,12 +6,15 @@ import static java.util.Objects.requireNonNullElse;
 import dev.allot.api.ApiException;
 import dev.allot.api.TaskSignal;
 import dev.allot.env.Runner;
-import dev.allot.exec.Launcher;
 import dev.allot.exec.account.AccountRefused;
-import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.cell.CellPool;
+import dev.allot.exec.cell.Command;
 import dev.allot.exec.cell.ForkServer;
+import dev.allot.exec.cell.Spawn;
+import dev.allot.exec.config.FileSupply;
+import dev.allot.exec.host.CannotRun;
+import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.image.ImageFailure;
 import dev.allot.exec.image.ImageLease;
 import dev.allot.exec.image.PeerImages;
@@ -23,10 +26,8 @@ import dev.allot.exec.limit.Cgroup;
 import dev.allot.exec.limit.CpuShare;
 import dev.allot.exec.limit.DiskUse;
 import dev.allot.exec.limit.Leftovers;
-import dev.allot.exec.limit.LimitWatch;
 import dev.allot.exec.limit.ScratchWatch;
 import dev.allot.exec.output.RunOutput;
-import dev.allot.exec.staging.FileSupply;
 import dev.allot.exec.staging.Staging;
 import dev.allot.spec.ProcessSpec;
 import java.io.IOException;
@@ -44,7 +45,7 @@ public final class CommandRun implements Runner.Run {
   private final Executor loop;
   private final @Nullable FileSupply files;
   private final @Nullable PeerImages images;
-  private final Wishes wishes = new Wishes();
+  private final DesiredState desired = new DesiredState();
   private final RunTimes times = new RunTimes();
   private volatile @Nullable Supervision supervision;
   private volatile @Nullable Staging staging;
@@ -72,47 +73,47 @@ public final class CommandRun implements Runner.Run {
   /** Until this, {@link #execute} stops short of all that a user could see. */
   public void go(double speed) {
     times.ask();
-    wishes.go(speed);
+    desired.go(speed);
   }
 
   @Override
   public void kill() {
-    wishes.kill();
+    desired.kill();
   }
 
   @Override
   public void terminate() {
-    wishes.setTerminate(true);
+    desired.setTerminate(true);
   }
 
   @Override
   public void signal(TaskSignal signal) {
-    wishes.signal(signal);
+    desired.signal(signal);
   }
 
   @Override
   public void freeze() {
-    wishes.setFreeze(true);
+    desired.setFreeze(true);
   }
 
   @Override
   public void thaw() {
-    wishes.setFreeze(false);
+    desired.setFreeze(false);
   }
 
   @Override
   public void setSpeed(double speed) {
-    wishes.setSpeed(speed);
+    desired.setSpeed(speed);
   }
 
   @Override
   public void setMemoryCeilingMb(long ceilingMb) {
-    wishes.setCeiling(ceilingMb < launch.memoryMb() ? ceilingMb << 20 : LimitWatch.NO_CEILING);
+    desired.setCeiling(ceilingMb < launch.memoryMb() ? ceilingMb << 20 : LimitWatch.NO_CEILING);
   }
 
   @Override
   public void measure(Runnable onMeasured) {
-    wishes.measure(() -> loop.execute(onMeasured));
+    desired.measure(() -> loop.execute(onMeasured));
   }
 
   @Override
@@ -186,7 +187,7 @@ public final class CommandRun implements Runner.Run {
   public Runner.Exit execute(Launcher launcher) throws IOException {
     try {
       long waitingSince = System.nanoTime();
-      boolean wanted = wishes.awaitStart();
+      boolean wanted = desired.awaitStart();
       times.postpone(System.nanoTime() - waitingSince);
       if (!wanted || !fetchImage(launcher) || !fetchFiles(launcher)) {
         return new Runner.Exit(Spawn.KILLED, "", "", null, 0, 0, null, true, true, 0, 0, 0);
@@ -235,7 +236,7 @@ public final class CommandRun implements Runner.Run {
       throw new IOException("it cannot run images");
     }
     // A task that is only prepared may yet go elsewhere, and is not worth a pull.
-    wishes.awaitGo(() -> {});
+    desired.awaitGo(() -> {});
     if (stopWanted()) {
       return false;
     }
@@ -272,7 +273,7 @@ public final class CommandRun implements Runner.Run {
   }
 
   private boolean stopWanted() {
-    return wishes.killWanted() || wishes.terminateWanted();
+    return desired.killWanted() || desired.terminateWanted();
   }
 
   /** Null unless it has files that were not stored. */
@@ -283,7 +284,7 @@ public final class CommandRun implements Runner.Run {
     }
     times.beginStoring();
     String failure = staged.collectFrom(cell);
-    stoppedWhileStoring = failure != null && stopWanted() && wishes.breach() == null;
+    stoppedWhileStoring = failure != null && stopWanted() && desired.breach() == null;
     return failure == null ? null : new CannotRun(failure);
   }
 
@@ -313,11 +314,11 @@ public final class CommandRun implements Runner.Run {
         staged.placeIn(cell);
       }
       Spawn spawn =
-          cell.prepare(command, tenant.user(), launcher.cellMaker().priority(), wishes.held());
+          cell.prepare(command, tenant.user(), launcher.cellMaker().priority(), desired.held());
       CpuShare share = new CpuShare(scratch.slots(), launcher.cellMaker().coresPerSlot());
-      var limits = new LimitWatch(cell, wishes, processLimit, launcher.cellMaker().marginBytes());
+      var limits = new LimitWatch(cell, desired, processLimit, launcher.cellMaker().marginBytes());
       Supervision begun =
-          new Supervision(cell, spawn, wishes, times, share, limits, new LeftoverGrace(launch));
+          new Supervision(cell, spawn, desired, times, share, limits, new LeftoverGrace(launch));
       supervision = begun;
       begun.run(launch.process().stdinBytes(), output);
       // It may stop this task for its scratch space, so it comes first.
@@ -401,7 +402,7 @@ public final class CommandRun implements Runner.Run {
             : output.stderr().tail() + output.stdout().tail();
     return said.contains(NO_SPACE)
         && watch.othersFilledIt(scratch, user.account().uid(), diskFull)
-        && !wishes.killWanted();
+        && !desired.killWanted();
   }
 
   /** The limit that the run went over, whatever its main process made of that. */
@@ -409,7 +410,7 @@ public final class CommandRun implements Runner.Run {
     if (groups.reachedOwnMemoryLimit()) {
       return outOfMemory();
     }
-    return groups.reachedOwnProcessLimit() ? overProcesses(processLimit) : wishes.breach();
+    return groups.reachedOwnProcessLimit() ? overProcesses(processLimit) : desired.breach();
   }
 
   /** What all tasks together ran out of, if that struck this one. */
@@ -458,7 +459,7 @@ public final class CommandRun implements Runner.Run {
       boolean diskFull,
       Supervision seen,
       @Nullable CannotRun unstored) {
-    boolean told = wishes.killWanted() || seen.terminated();
+    boolean told = desired.killWanted() || seen.terminated();
     CannotRun refusal = spawn.refusal();
     int code = seen.code();
     String reason = null;
@@ -473,7 +474,7 @@ public final class CommandRun implements Runner.Run {
       reason = unstored.getMessage();
     } else if (!told && seen.overdueLeftovers() != null) {
       reason = seen.overdueLeftovers();
-    } else if (!wishes.killWanted() && (!spawn.mainEnded() || seen.cutShort())) {
+    } else if (!desired.killWanted() && (!spawn.mainEnded() || seen.cutShort())) {
       reason = "its cell's first process was killed";
     } else if (!told && diskFull) {
       // Nothing tells whether it would have failed anyway, so it must not run again unasked.
@@ -557,13 +558,13 @@ public final class CommandRun implements Runner.Run {
 
     @Override
     public void exceeded(String reason) {
-      wishes.fail(reason);
+      desired.fail(reason);
     }
 
     @Override
     public void crowdedOut() {
       crowdedOut = true;
-      wishes.kill();
+      desired.kill();
     }
   }
 }

@@ -2,7 +2,7 @@ package dev.allot.exec.run;
 
 import dev.allot.api.Times;
 import dev.allot.env.Runner;
-import dev.allot.exec.cell.ProcessTree;
+import dev.allot.exec.host.ProcessTree;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

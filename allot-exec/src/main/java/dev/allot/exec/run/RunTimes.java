@@ -1,5 +1,6 @@
 package dev.allot.exec.run;
 
+import dev.allot.exec.cell.Spawn;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

@@ -4,10 +4,10 @@ import dev.allot.api.TaskSignal;
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.cell.CellProcesses;
 import dev.allot.exec.cell.ForkServer;
-import dev.allot.exec.cell.ProcessTree;
+import dev.allot.exec.cell.LaunchGate;
+import dev.allot.exec.cell.Spawn;
+import dev.allot.exec.host.ProcessTree;
 import dev.allot.exec.limit.CpuShare;
-import dev.allot.exec.limit.CpuWatch;
-import dev.allot.exec.limit.LimitWatch;
 import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.output.OutputPipe;
@@ -36,7 +36,7 @@ final class Supervision {
 
   private final Cell cell;
   private final Spawn spawn;
-  private final Wishes wishes;
+  private final DesiredState desired;
   private final RunTimes times;
   private final CpuWatch cpu;
   private final LimitWatch limits;
@@ -59,7 +59,7 @@ final class Supervision {
   Supervision(
       Cell cell,
       Spawn spawn,
-      Wishes wishes,
+      DesiredState desired,
       RunTimes times,
       CpuShare share,
       LimitWatch limits,
@@ -67,7 +67,7 @@ final class Supervision {
     this.grace = grace;
     this.cell = cell;
     this.spawn = spawn;
-    this.wishes = wishes;
+    this.desired = desired;
     this.times = times;
     cpu = new CpuWatch(cell, spawn, share);
     this.limits = limits;
@@ -124,27 +124,27 @@ final class Supervision {
 
   /** Returns when the cell is empty, or must be destroyed to be sure of it. */
   void run(byte[] input, RunOutput output) throws IOException, InterruptedException {
-    try (OutputPipe stdout = new OutputPipe(output.stdout(), cell.spillOf(1), wishes::wake);
-        OutputPipe stderr = new OutputPipe(output.stderr(), cell.spillOf(2), wishes::wake);
+    try (OutputPipe stdout = new OutputPipe(output.stdout(), cell.spillOf(1), desired::wake);
+        OutputPipe stderr = new OutputPipe(output.stderr(), cell.spillOf(2), desired::wake);
         Descriptor stdin =
             input.length == 0 ? Descriptor.open(NO_INPUT) : Descriptor.sealed("stdin", input);
         Descriptor alarm = Descriptor.event()) {
       cpu.prepare();
       spawn.start(cell.first(), stdin, stdout.tasksEnd(), stderr.tasksEnd());
       begin();
-      wishes.setAlarm(alarm);
+      desired.setAlarm(alarm);
       try {
         follow(stdout, stderr, alarm);
         if (stdout.hasSpill() || stderr.hasSpill()) {
           passOnSpills(List.of(stdout, stderr), alarm);
         }
       } finally {
-        wishes.setAlarm(null);
+        desired.setAlarm(null);
         limits.end();
       }
       if (spawn.mainEnded()) {
         long lifeNanos = terminated || !grace.waived() ? spawn.wholeLifeNanos() : spawn.lifeNanos();
-        cpu.end(times.end(lifeNanos), wishes.speed());
+        cpu.end(times.end(lifeNanos), desired.speed());
       }
       if (spawn.served()) {
         if (everThawed) {
@@ -167,7 +167,7 @@ final class Supervision {
     times.begin();
     LaunchGate gate = spawn.gate();
     if (gate != null) {
-      wishes.awaitGo(
+      desired.awaitGo(
           () -> {
             gate.open(cell.first());
             times.begin();
@@ -183,7 +183,7 @@ final class Supervision {
       // After SIGTERM, the worker says how long the processes have to save their work.
       boolean leftOver = spawn.mainEnded() && !terminated;
       long graceNanos = leftOver && !grace.isOver() ? followGrace(stoodStill) : Long.MAX_VALUE;
-      boolean ending = (leftOver && grace.isOver()) || wishes.killWanted();
+      boolean ending = (leftOver && grace.isOver()) || desired.killWanted();
       boolean leftFrozen = frozen;
       long waitNanos = ending ? kill() : steer();
       stoodStill = frozen || stdout.heldBack() || stderr.heldBack();
@@ -246,7 +246,7 @@ final class Supervision {
       for (OutputPipe pipe : pipes) {
         copied |= pipe.canCopySpill() && (pipe.copy() > 0 || !pipe.hasSpill());
       }
-      if (!copied && wishes.killWanted()) {
+      if (!copied && desired.killWanted()) {
         return;
       }
       if (!copied && Descriptor.poll(KILL_PERIOD_NANOS, alarm) != 0) {
@@ -304,11 +304,11 @@ final class Supervision {
   private long steer() throws IOException {
     CellProcesses processes = cell.processes();
     if (spawn.launch() != null) {
-      for (TaskSignal signal : wishes.takeSignals()) {
+      for (TaskSignal signal : desired.takeSignals()) {
         processes.signal(signal, spawn.livingMainPid(), cell.server() != null);
       }
     }
-    if (wishes.terminateWanted()) {
+    if (desired.terminateWanted()) {
       long lookedAtNanos = System.nanoTime();
       if (!standsStill()) {
         // Looking at many processes must not take the CPU that they need in order to stop.
@@ -320,15 +320,15 @@ final class Supervision {
       }
       terminated = true;
       cpu.toldToEnd();
-      wishes.setTerminate(false);
+      desired.setTerminate(false);
     }
-    boolean asked = askers.addAll(wishes.takeAskers());
-    long waitNanos = Math.min(cpu.follow(wishes.speed(), asked), limits.follow(asked));
+    boolean asked = askers.addAll(desired.takeAskers());
+    long waitNanos = Math.min(cpu.follow(desired.speed(), asked), limits.follow(asked));
     if (limits.takeTripped()) {
       frozenInAbsence = !frozen;
       frozen = true;
     }
-    boolean freezeWanted = wishes.freezeWanted() || limits.atCeiling();
+    boolean freezeWanted = desired.freezeWanted() || limits.atCeiling();
     if (freezeWanted && !whollyFrozen) {
       frozen = true;
       whollyFrozen = processes.freeze() && !spawn.mayYetThaw();

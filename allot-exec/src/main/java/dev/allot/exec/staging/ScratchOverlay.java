@@ -1,7 +1,8 @@
 package dev.allot.exec.staging;
 
-import dev.allot.exec.Folders;
 import dev.allot.exec.cell.Cell;
+import dev.allot.exec.config.FileSupply;
+import dev.allot.exec.host.Folders;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Libc;

@@ -3,12 +3,13 @@ package dev.allot.exec.staging;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Throwables;
 import dev.allot.api.ApiException;
 import dev.allot.env.Runner;
-import dev.allot.exec.Folders;
-import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.cell.Cell;
+import dev.allot.exec.config.FileSupply;
+import dev.allot.exec.config.FileWaits;
+import dev.allot.exec.host.Folders;
+import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.linux.UnixAccount;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,16 +17,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt's files, from before it has a cell until what it collects is stored. */
 public final class Staging implements AutoCloseable {
-  private static final long LOOK_MS = 20;
 
   /** Up to these, a copy is quicker than a mount. */
   private static final int FEW_ENTRIES = 4;
@@ -36,7 +32,10 @@ public final class Staging implements AutoCloseable {
   private final Runner.Launch launch;
   private final UnixAccount owner;
   private final BooleanSupplier stopWanted;
-  private final FileSupply.Fetch fetch;
+
+  /** Null for a task that can start without the store. */
+  private final FileSupply.@Nullable Fetch fetch;
+
   private List<FileSupply.Layer> layers = List.of();
   private @Nullable ScratchOverlay overlay;
   private volatile boolean awaitsStore;
@@ -48,7 +47,10 @@ public final class Staging implements AutoCloseable {
     this.launch = launch;
     this.owner = owner;
     this.stopWanted = stopWanted;
-    fetch = supply.fetch(launch, requireNonNull(launch.process().files()), owner);
+    fetch =
+        launch.process().needsFileStore()
+            ? supply.fetch(launch, requireNonNull(launch.process().files()), owner)
+            : null;
   }
 
   /**
@@ -58,28 +60,12 @@ public final class Staging implements AutoCloseable {
    *     a slot
    */
   public boolean awaitInputs() throws IOException, InterruptedException {
-    if (!launch.process().needsFileStore()) {
+    if (fetch == null) {
       return !stopWanted.getAsBoolean();
     }
-    List<FileSupply.Layer> ready = await(fetch, supply, stopWanted);
+    List<FileSupply.Layer> ready = FileWaits.layers(fetch, supply, stopWanted);
     layers = ready == null ? List.of() : ready;
     return ready != null;
-  }
-
-  /** As {@link #awaitInputs}, with null for false. */
-  public static @Nullable List<FileSupply.Layer> await(
-      FileSupply.Fetch fetch, FileSupply supply, BooleanSupplier stopWanted)
-      throws IOException, InterruptedException {
-    while (!stopWanted.getAsBoolean()) {
-      List<FileSupply.Layer> ready = look(fetch.layers());
-      if (ready != null) {
-        return ready;
-      }
-      if (!supply.reachable()) {
-        throw new FileSupply.Away("");
-      }
-    }
-    return null;
   }
 
   public void placeIn(Cell cell) throws IOException {
@@ -130,7 +116,7 @@ public final class Staging implements AutoCloseable {
         supply.collect(launch, overlay == null ? cell.files().scratchOnHost() : overlay.merged());
     try {
       while (!stopWanted.getAsBoolean()) {
-        Optional<String> set = look(storing);
+        Optional<String> set = FileWaits.look(storing);
         if (set != null) {
           collected = set.orElse(null);
           return null;
@@ -144,20 +130,6 @@ public final class Staging implements AutoCloseable {
       return "its files could not be stored: " + e.getMessage();
     } finally {
       storing.cancel(true);
-    }
-  }
-
-  /** Null if it is not done yet. */
-  private static <T> @Nullable T look(Future<T> work) throws IOException, InterruptedException {
-    try {
-      return work.get(LOOK_MS, TimeUnit.MILLISECONDS);
-    } catch (TimeoutException _) {
-      return null;
-    } catch (ExecutionException e) {
-      Throwable cause = requireNonNull(e.getCause());
-      Throwables.throwIfInstanceOf(cause, IOException.class);
-      Throwables.throwIfUnchecked(cause);
-      throw new IOException(e);
     }
   }
 
@@ -184,6 +156,8 @@ public final class Staging implements AutoCloseable {
 
   @Override
   public void close() {
-    fetch.close();
+    if (fetch != null) {
+      fetch.close();
+    }
   }
 }

@@ -6,9 +6,10 @@ import static dev.allot.exec.TestRunner.shell;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.allot.exec.Folders;
 import dev.allot.exec.RunnerCase;
 import dev.allot.exec.TestRunner;
+import dev.allot.exec.host.Folders;
+import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.isolation.Isolation;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -7,16 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.allot.env.Runner;
-import dev.allot.exec.Folders;
 import dev.allot.exec.RunnerCase;
 import dev.allot.exec.TestRunner;
-import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.host.Folders;
+import dev.allot.exec.host.TaskUser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What a running task can read of the files that come after it. */
@@ -29,6 +30,7 @@ class ExposureTest extends RunnerCase {
   }
 
   @Test
+  @Tag("sweep")
   void underLandlockALaterPoolIsRefusedUntilTheTasksThatCouldReadItHaveEnded() throws IOException {
     assumeTrue(Isolation.LANDLOCK.problem() == null);
 

@@ -4,12 +4,12 @@ import static dev.allot.exec.TestRunner.onHost;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.allot.exec.ExecConfig;
-import dev.allot.exec.Folders;
-import dev.allot.exec.TaskLimits;
 import dev.allot.exec.TestRunner;
-import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.account.TaskUsers;
+import dev.allot.exec.config.ExecConfig;
+import dev.allot.exec.config.TaskLimits;
+import dev.allot.exec.host.Folders;
+import dev.allot.exec.host.TaskUser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

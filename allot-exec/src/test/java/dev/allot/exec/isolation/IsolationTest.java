@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.allot.env.Runner;
-import dev.allot.exec.Folders;
 import dev.allot.exec.RunnerCase;
 import dev.allot.exec.TestRunner;
-import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.host.Folders;
+import dev.allot.exec.host.TaskUser;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;

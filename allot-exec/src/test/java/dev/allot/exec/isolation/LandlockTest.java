@@ -4,10 +4,10 @@ import dev.allot.exec.LifetimeTest;
 import dev.allot.exec.SurroundingsTest;
 import dev.allot.exec.TestRunner;
 import dev.allot.exec.account.TaskUsersTest;
+import dev.allot.exec.cell.CommandTest;
 import dev.allot.exec.limit.CeilingTest;
 import dev.allot.exec.limit.LimitsTest;
 import dev.allot.exec.limit.PriorityTest;
-import dev.allot.exec.run.CommandTest;
 import org.junit.jupiter.api.Nested;
 
 /** A host without namespaces, and most often without cgroups, keeps the same promises. */

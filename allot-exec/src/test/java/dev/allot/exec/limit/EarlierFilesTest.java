@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.Iterables;
-import dev.allot.exec.Folders;
-import dev.allot.exec.Stamp;
 import dev.allot.exec.TestRunner;
-import dev.allot.exec.account.TaskUser;
+import dev.allot.exec.host.Folders;
+import dev.allot.exec.host.Stamp;
+import dev.allot.exec.host.TaskUser;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

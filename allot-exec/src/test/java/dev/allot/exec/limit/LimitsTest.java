@@ -11,11 +11,11 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
-import dev.allot.exec.Folders;
 import dev.allot.exec.RunnerCase;
-import dev.allot.exec.TaskLimits;
 import dev.allot.exec.TestRunner;
 import dev.allot.exec.account.TaskUsers;
+import dev.allot.exec.config.TaskLimits;
+import dev.allot.exec.host.Folders;
 import dev.allot.exec.isolation.Isolation;
 import dev.allot.exec.linux.Architecture;
 import java.io.IOException;
@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 public class LimitsTest extends RunnerCase {
@@ -52,6 +53,7 @@ public class LimitsTest extends RunnerCase {
   }
 
   @Test
+  @Tag("sweep")
   void aScriptDoesNotGoOnAfterAStepThatWasKilledForMemory() throws IOException {
     assumeCgroup("memory");
     Path shared = Folders.create(folder.resolve("shared"), "rwxrwxrwx");
@@ -107,6 +109,7 @@ public class LimitsTest extends RunnerCase {
   }
 
   @Test
+  @Tag("sweep")
   void theSmallestLimitsAreNoFaultOfThePeer() throws IOException {
     assumeCgroup("memory");
     for (int memoryMb : new int[] {1, 2, 4, 1}) {
@@ -231,6 +234,7 @@ public class LimitsTest extends RunnerCase {
   }
 
   @Test
+  @Tag("sweep")
   void aLaneLeavesNoMoreInMemoryThanItsTasksLimit() throws IOException {
     assumeCgroup("memory");
     Path memory = Folders.create(folder.resolve("memory"), "rwxr-xr-x");

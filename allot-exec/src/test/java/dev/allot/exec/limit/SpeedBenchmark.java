@@ -4,10 +4,10 @@ import static dev.allot.exec.TestRunner.shell;
 
 import com.google.common.base.Splitter;
 import dev.allot.env.Runner;
-import dev.allot.exec.Folders;
-import dev.allot.exec.TaskLimits;
 import dev.allot.exec.TestRunner;
 import dev.allot.exec.account.TaskUsers;
+import dev.allot.exec.config.TaskLimits;
+import dev.allot.exec.host.Folders;
 import dev.allot.exec.isolation.Isolation;
 import java.io.IOException;
 import java.nio.file.Files;

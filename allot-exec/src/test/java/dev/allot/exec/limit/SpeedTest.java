@@ -9,9 +9,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.allot.env.Runner;
 import dev.allot.exec.RunnerCase;
-import dev.allot.exec.TaskLimits;
 import dev.allot.exec.TestRunner;
 import dev.allot.exec.account.TaskUsers;
+import dev.allot.exec.config.TaskLimits;
 import dev.allot.exec.linux.Architecture;
 import java.io.IOException;
 import java.nio.file.Files;

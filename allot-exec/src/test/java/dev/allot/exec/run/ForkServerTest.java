@@ -5,13 +5,13 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
-import dev.allot.exec.Folders;
 import dev.allot.exec.OnQuietHost;
 import dev.allot.exec.RunnerCase;
-import dev.allot.exec.TaskLimits;
 import dev.allot.exec.TestRunner;
-import dev.allot.exec.account.TaskUser;
 import dev.allot.exec.account.TaskUsers;
+import dev.allot.exec.config.TaskLimits;
+import dev.allot.exec.host.Folders;
+import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.limit.Cgroup;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -13,6 +13,7 @@ import dev.allot.exec.isolation.Isolation;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A task has ended when its processes have. */
@@ -68,6 +69,7 @@ class TaskEndTest {
     }
 
     @Test
+    @Tag("sweep")
     void whatOutlastsTheGraceIsKilledAndNamedAndFailsTheTask() {
       for (int code : List.of(0, 3)) {
         Runner.Exit exit =
@@ -109,6 +111,7 @@ class TaskEndTest {
     }
 
     @Test
+    @Tag("sweep")
     void aSuspensionUsesUpNoGrace() throws InterruptedException {
       TestRunner.Started task = startAndOutliveMain("exec sleep " + seconds, 1_000);
       task.run().freeze();

@@ -1,18 +1,22 @@
 package dev.allot.membership.consensus;
 
 import dev.allot.env.PeerId;
-import dev.allot.membership.Expiring;
-import dev.allot.membership.MembershipMessage;
-import dev.allot.membership.MembershipMessage.NewerView;
-import dev.allot.membership.MembershipMessage.Outbid;
-import dev.allot.membership.MembershipMessage.Present;
-import dev.allot.membership.MembershipMessage.Promised;
-import dev.allot.membership.MembershipMessage.Proposal;
-import dev.allot.membership.MembershipMessage.RollCall;
-import dev.allot.membership.MembershipMessage.Voted;
-import dev.allot.membership.Petition.Application;
-import dev.allot.membership.Self;
 import dev.allot.membership.join.Joiner;
+import dev.allot.membership.local.Expiring;
+import dev.allot.membership.local.Self;
+import dev.allot.membership.local.VoterDisk;
+import dev.allot.membership.message.Ballot;
+import dev.allot.membership.message.MembershipMessage;
+import dev.allot.membership.message.MembershipMessage.NewerView;
+import dev.allot.membership.message.MembershipMessage.Outbid;
+import dev.allot.membership.message.MembershipMessage.Present;
+import dev.allot.membership.message.MembershipMessage.Promised;
+import dev.allot.membership.message.MembershipMessage.Proposal;
+import dev.allot.membership.message.MembershipMessage.RollCall;
+import dev.allot.membership.message.MembershipMessage.Voted;
+import dev.allot.membership.message.Petition.Application;
+import dev.allot.membership.message.Vote;
+import dev.allot.membership.rules.Quorums;
 import dev.allot.membership.spread.ViewFeed;
 import org.jspecify.annotations.Nullable;
 

@@ -5,16 +5,19 @@ import dev.allot.api.AuditAction;
 import dev.allot.api.Reply;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
-import dev.allot.membership.MembershipFact.RecoveryForced;
-import dev.allot.membership.MembershipMessage.Present;
-import dev.allot.membership.MembershipMessage.RollCall;
-import dev.allot.membership.MembershipMessage.WholeView;
-import dev.allot.membership.Petition.Application;
-import dev.allot.membership.Self;
+import dev.allot.membership.local.Self;
+import dev.allot.membership.message.MembershipFact.RecoveryForced;
+import dev.allot.membership.message.MembershipMessage.Present;
+import dev.allot.membership.message.MembershipMessage.RollCall;
+import dev.allot.membership.message.MembershipMessage.WholeView;
+import dev.allot.membership.message.Petition.Application;
+import dev.allot.membership.message.Vote;
+import dev.allot.membership.rules.Quorums;
+import dev.allot.membership.rules.ViewDraft;
 import dev.allot.view.AgreedView;
 import dev.allot.view.AuditRecord;
 import dev.allot.view.AuditStamp;
-import dev.allot.view.CharterAmendment;
+import dev.allot.view.ConfigAmendment;
 import dev.allot.view.Decree;
 import dev.allot.view.Member;
 import dev.allot.view.Member.State;
@@ -181,10 +184,10 @@ public final class ForcedRecovery {
     }
     // Drawn at random, in case an earlier forced view was itself lost.
     long epoch = base.epoch() + self.random().nextLong(EPOCH_LEAP, 2 * EPOCH_LEAP);
-    draft.amend(new CharterAmendment.Leap(self.random().nextInt(SERIAL_LEAP, 2 * SERIAL_LEAP)));
-    draft.amend(new CharterAmendment.Recovered(epoch));
+    draft.amend(new ConfigAmendment.Leap(self.random().nextInt(SERIAL_LEAP, 2 * SERIAL_LEAP)));
+    draft.amend(new ConfigAmendment.Recovered(epoch));
     draft.amend(
-        new CharterAmendment.AuditNoted(
+        new ConfigAmendment.AuditNoted(
             AuditRecord.ofPool(stamp, AuditAction.POOL_RECOVER, "", "from epoch " + base.epoch())));
     return heard < 2 ? null : draft.finish(self.random().nextLong(), epoch, List.of());
   }

@@ -1,13 +1,14 @@
 package dev.allot.membership.consensus;
 
 import dev.allot.env.PeerId;
-import dev.allot.membership.Alarm;
-import dev.allot.membership.Expiring;
-import dev.allot.membership.MembershipMessage.Latest;
-import dev.allot.membership.MembershipMessage.Present;
-import dev.allot.membership.MembershipMessage.RollCall;
-import dev.allot.membership.Petition.Inquiry;
-import dev.allot.membership.Self;
+import dev.allot.membership.local.Alarm;
+import dev.allot.membership.local.Expiring;
+import dev.allot.membership.local.Self;
+import dev.allot.membership.message.MembershipMessage.Latest;
+import dev.allot.membership.message.MembershipMessage.Present;
+import dev.allot.membership.message.MembershipMessage.RollCall;
+import dev.allot.membership.message.Petition.Inquiry;
+import dev.allot.membership.rules.Quorums;
 import dev.allot.view.Member;
 import java.util.HashSet;
 import java.util.List;

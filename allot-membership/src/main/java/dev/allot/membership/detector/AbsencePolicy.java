@@ -1,11 +1,11 @@
 package dev.allot.membership.detector;
 
 import dev.allot.env.PeerId;
-import dev.allot.membership.Expiring;
-import dev.allot.membership.Petition.Attendance;
-import dev.allot.membership.Self;
-import dev.allot.membership.consensus.Quorums;
-import dev.allot.membership.consensus.ViewDraft;
+import dev.allot.membership.local.Expiring;
+import dev.allot.membership.local.Self;
+import dev.allot.membership.message.Petition.Attendance;
+import dev.allot.membership.rules.Quorums;
+import dev.allot.membership.rules.ViewDraft;
 import dev.allot.view.Member;
 import java.util.HashMap;
 import java.util.HashSet;

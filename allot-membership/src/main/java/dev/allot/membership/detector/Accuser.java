@@ -1,10 +1,10 @@
 package dev.allot.membership.detector;
 
-import dev.allot.membership.Petition;
-import dev.allot.membership.Petition.Accusation;
-import dev.allot.membership.Petition.Evidence;
-import dev.allot.membership.Petition.Presence;
-import dev.allot.membership.Self;
+import dev.allot.membership.local.Self;
+import dev.allot.membership.message.Petition;
+import dev.allot.membership.message.Petition.Accusation;
+import dev.allot.membership.message.Petition.Evidence;
+import dev.allot.membership.message.Petition.Presence;
 import dev.allot.view.Member.State;
 import java.util.function.Consumer;
 

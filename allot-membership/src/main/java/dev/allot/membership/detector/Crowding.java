@@ -1,8 +1,8 @@
 package dev.allot.membership.detector;
 
 import dev.allot.env.PeerId;
-import dev.allot.membership.Expiring;
-import dev.allot.membership.Self;
+import dev.allot.membership.local.Expiring;
+import dev.allot.membership.local.Self;
 
 /**
  * How short of CPU the pool is, as a proposer sees it: by how many applicants and suspects have

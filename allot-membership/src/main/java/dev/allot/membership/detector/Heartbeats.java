@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
-import dev.allot.membership.Expiring;
-import dev.allot.membership.MembershipMessage.Beat;
-import dev.allot.membership.Petition;
-import dev.allot.membership.Petition.Evidence;
-import dev.allot.membership.Self;
+import dev.allot.membership.local.Expiring;
+import dev.allot.membership.local.Self;
+import dev.allot.membership.message.MembershipMessage.Beat;
+import dev.allot.membership.message.Petition;
+import dev.allot.membership.message.Petition.Evidence;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Decree;
 import dev.allot.view.Member;

@@ -1,8 +1,8 @@
 package dev.allot.membership.detector;
 
 import dev.allot.env.PacketLoss;
-import dev.allot.membership.Petition;
-import dev.allot.membership.Self;
+import dev.allot.membership.local.Self;
+import dev.allot.membership.message.Petition;
 import dev.allot.view.Member;
 import dev.allot.view.Member.Probation;
 import dev.allot.view.ProbationChange;

@@ -3,8 +3,8 @@ package dev.allot.membership.detector;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.PeerId;
-import dev.allot.membership.MembershipMessage;
-import dev.allot.membership.Self;
+import dev.allot.membership.local.Self;
+import dev.allot.membership.message.MembershipMessage;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Member;
 import java.util.Comparator;

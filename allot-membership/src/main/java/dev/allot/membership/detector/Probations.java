@@ -3,9 +3,9 @@ package dev.allot.membership.detector;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.PeerId;
-import dev.allot.membership.Alarm;
-import dev.allot.membership.Petition;
-import dev.allot.membership.Self;
+import dev.allot.membership.local.Alarm;
+import dev.allot.membership.local.Self;
+import dev.allot.membership.message.Petition;
 import dev.allot.view.Member;
 import dev.allot.view.ProbationChange;
 import java.util.ArrayList;

@@ -3,10 +3,10 @@ package dev.allot.membership.detector;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.env.PeerId;
-import dev.allot.membership.Expiring;
-import dev.allot.membership.Petition.Plea;
-import dev.allot.membership.Self;
-import dev.allot.membership.consensus.ViewDraft;
+import dev.allot.membership.local.Expiring;
+import dev.allot.membership.local.Self;
+import dev.allot.membership.message.Petition.Plea;
+import dev.allot.membership.rules.ViewDraft;
 import dev.allot.view.Member;
 import dev.allot.view.Member.State;
 import java.time.Duration;

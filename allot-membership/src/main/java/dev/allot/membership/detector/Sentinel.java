@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.allot.env.PeerId;
-import dev.allot.membership.Alarm;
-import dev.allot.membership.Expiring;
-import dev.allot.membership.MembershipMessage;
-import dev.allot.membership.Petition;
-import dev.allot.membership.Self;
+import dev.allot.membership.local.Alarm;
+import dev.allot.membership.local.Expiring;
+import dev.allot.membership.local.Self;
+import dev.allot.membership.message.MembershipMessage;
+import dev.allot.membership.message.Petition;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.Zones;
@@ -24,7 +24,7 @@ import java.util.function.Consumer;
 /**
  * Takes a silent owner's shards away long before it can be suspected. Five voters, spread over the
  * zones, are sentinels. On a doubt, each polls the owner, and then everyone with a seat or a vote,
- * so that one view passes over all the silent. The {@link Jury} weighs what they find.
+ * so that one view passes over all the silent. The {@link SentinelQuorum} weighs what they find.
  *
  * <p>No promise rests on this, and whatever it leaves alone is suspected as usual.
  */
@@ -38,7 +38,7 @@ public final class Sentinel {
 
   private final Self self;
   private final LocalHealth health;
-  private final Jury jury;
+  private final SentinelQuorum jury;
   private final Polls polls;
   private final Probations probations;
   private final Alarm step;
@@ -56,7 +56,7 @@ public final class Sentinel {
       Self self, LocalHealth health, Consumer<Petition> propose, Consumer<Petition> submit) {
     this.self = self;
     this.health = health;
-    jury = new Jury(self, propose);
+    jury = new SentinelQuorum(self, propose);
     polls = new Polls(self, health);
     probations = new Probations(self, polls, submit);
     told = new Expiring<>(self, MAX_VERDICTS);

@@ -3,11 +3,11 @@ package dev.allot.membership.detector;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.PeerId;
-import dev.allot.membership.Expiring;
-import dev.allot.membership.Petition.Accusation;
-import dev.allot.membership.Petition.Evidence;
-import dev.allot.membership.Self;
-import dev.allot.membership.consensus.ViewDraft;
+import dev.allot.membership.local.Expiring;
+import dev.allot.membership.local.Self;
+import dev.allot.membership.message.Petition.Accusation;
+import dev.allot.membership.message.Petition.Evidence;
+import dev.allot.membership.rules.ViewDraft;
 import dev.allot.view.Member;
 import dev.allot.view.Member.State;
 import dev.allot.view.ReplicaSet;

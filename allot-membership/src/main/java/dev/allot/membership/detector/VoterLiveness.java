@@ -1,8 +1,8 @@
 package dev.allot.membership.detector;
 
 import dev.allot.env.PeerId;
-import dev.allot.membership.Self;
-import dev.allot.membership.consensus.Quorums;
+import dev.allot.membership.local.Self;
+import dev.allot.membership.rules.Quorums;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.allot.membership.detector;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.membership.MembershipMessage.Beat;
+import dev.allot.membership.message.MembershipMessage.Beat;
 import dev.allot.view.Member;
 import org.jspecify.annotations.Nullable;
 

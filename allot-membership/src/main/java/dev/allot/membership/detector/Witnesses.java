@@ -1,7 +1,7 @@
 package dev.allot.membership.detector;
 
 import dev.allot.env.PeerId;
-import dev.allot.membership.Self;
+import dev.allot.membership.local.Self;
 import dev.allot.view.Member;
 import dev.allot.view.Roster;
 import java.util.List;

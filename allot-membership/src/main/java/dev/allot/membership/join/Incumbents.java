@@ -2,9 +2,9 @@ package dev.allot.membership.join;
 
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
-import dev.allot.membership.MembershipMessage.Present;
-import dev.allot.membership.MembershipMessage.RollCall;
-import dev.allot.membership.Self;
+import dev.allot.membership.local.Self;
+import dev.allot.membership.message.MembershipMessage.Present;
+import dev.allot.membership.message.MembershipMessage.RollCall;
 import dev.allot.view.Member;
 import java.util.LinkedHashMap;
 import java.util.List;

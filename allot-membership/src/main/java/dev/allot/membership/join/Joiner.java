@@ -4,21 +4,21 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
-import dev.allot.membership.Alarm;
-import dev.allot.membership.Expiring;
-import dev.allot.membership.MembershipMessage.Beat;
-import dev.allot.membership.MembershipMessage.Beckon;
-import dev.allot.membership.MembershipMessage.Invitation;
-import dev.allot.membership.MembershipMessage.Knock;
-import dev.allot.membership.MembershipMessage.Present;
-import dev.allot.membership.MembershipMessage.Referral;
-import dev.allot.membership.MembershipMessage.Sighting;
-import dev.allot.membership.Petition.Application;
-import dev.allot.membership.Self;
-import dev.allot.membership.consensus.Quorums;
 import dev.allot.membership.detector.Heartbeats;
 import dev.allot.membership.detector.LocalHealth;
 import dev.allot.membership.detector.Sluggishness;
+import dev.allot.membership.local.Alarm;
+import dev.allot.membership.local.Expiring;
+import dev.allot.membership.local.Self;
+import dev.allot.membership.message.MembershipMessage.Beat;
+import dev.allot.membership.message.MembershipMessage.Beckon;
+import dev.allot.membership.message.MembershipMessage.Invitation;
+import dev.allot.membership.message.MembershipMessage.Knock;
+import dev.allot.membership.message.MembershipMessage.Present;
+import dev.allot.membership.message.MembershipMessage.Referral;
+import dev.allot.membership.message.MembershipMessage.Sighting;
+import dev.allot.membership.message.Petition.Application;
+import dev.allot.membership.rules.Quorums;
 import dev.allot.view.Member;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -270,7 +270,7 @@ public final class Joiner {
   }
 
   /**
-   * Notes where a voter's disk is now, which may not be where the view has it. Hearsay keeps its
+   * Notes where a voter's disk is now, which may not be where the view has it. A rumour keeps its
    * age, or an address that a disk has left would go round for ever and hide the new one.
    */
   void sighted(Sighting sighting) {

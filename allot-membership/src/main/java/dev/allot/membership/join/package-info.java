@@ -1,2 +1,2 @@
-/** Founds a pool, and gets new incarnations admitted to it. */
+/** Gets new incarnations admitted to the pool. */
 package dev.allot.membership.join;

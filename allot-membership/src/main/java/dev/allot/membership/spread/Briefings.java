@@ -4,15 +4,15 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.env.PeerId;
-import dev.allot.membership.MembershipMessage.Briefing;
-import dev.allot.membership.MembershipMessage.CharterStep;
-import dev.allot.membership.Self;
+import dev.allot.membership.local.Self;
+import dev.allot.membership.message.MembershipMessage.Briefing;
+import dev.allot.membership.message.MembershipMessage.ConfigStep;
 import dev.allot.view.AgreedView;
-import dev.allot.view.Charter;
-import dev.allot.view.CharterAmendment;
+import dev.allot.view.ConfigAmendment;
 import dev.allot.view.Decree;
 import dev.allot.view.Excerpt;
 import dev.allot.view.Member;
+import dev.allot.view.PoolConfig;
 import dev.allot.view.ReplicaSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,10 +28,10 @@ import org.jspecify.annotations.Nullable;
  * can bring any worker up to date with only what it lacks.
  */
 public final class Briefings {
-  private static final int MAX_CHARTER_STEPS = 64;
+  private static final int MAX_CONFIG_STEPS = 64;
 
   private final Self self;
-  private final Deque<CharterStep> charterSteps = new ArrayDeque<>();
+  private final Deque<ConfigStep> configSteps = new ArrayDeque<>();
   private final Map<PeerId, Long> workerEpochs = new HashMap<>();
 
   /** Null while the pool has no workers. */
@@ -58,7 +58,7 @@ public final class Briefings {
       baseEpoch = view.epoch();
       commonEpoch = baseEpoch;
       ownerEpochs = new long[view.shards().count()];
-      charterSteps.clear();
+      configSteps.clear();
       workerEpochs.clear();
     } else {
       // Step by step, as a worker may hold a view in between whose change the next one undid.
@@ -84,11 +84,11 @@ public final class Briefings {
       }
     }
     if (!step.amendments().isEmpty()) {
-      charterSteps.add(new CharterStep(step.epoch(), step.amendments()));
+      configSteps.add(new ConfigStep(step.epoch(), step.amendments()));
       commonEpoch = step.epoch();
     }
-    if (charterSteps.size() > MAX_CHARTER_STEPS) {
-      baseEpoch = charterSteps.remove().epoch();
+    if (configSteps.size() > MAX_CONFIG_STEPS) {
+      baseEpoch = configSteps.remove().epoch();
     }
     step.members().forEach(member -> workerEpochs.put(member.id(), step.epoch()));
     step.removed().forEach(workerEpochs::remove);
@@ -118,8 +118,8 @@ public final class Briefings {
             .filter(shard -> all || ownerEpochs[shard] > epoch)
             .mapToObj(shard -> new Decree.ShardChange(shard, now.owners().get(shard)))
             .toList(),
-        all ? self.view().charter() : null,
-        charterSteps.stream().filter(step -> !all && step.epoch() > epoch).toList(),
+        all ? self.view().poolConfig() : null,
+        configSteps.stream().filter(step -> !all && step.epoch() > epoch).toList(),
         self.address());
   }
 
@@ -127,25 +127,28 @@ public final class Briefings {
   static AgreedView viewOf(Briefing news) {
     List<ReplicaSet> owners = news.owners().stream().map(Decree.ShardChange::set).toList();
     return viewOf(
-        news, new Excerpt(requireNonNull(news.keepers()), owners), requireNonNull(news.charter()));
+        news,
+        new Excerpt(requireNonNull(news.keepers()), owners),
+        requireNonNull(news.poolConfig()));
   }
 
   /** The view that any other makes of the one that the worker holds. */
   static AgreedView viewOf(Briefing news, AgreedView held) {
     List<ReplicaSet> owners = new ArrayList<>(held.shards().sets());
     news.owners().forEach(change -> owners.set(change.shard(), change.set()));
-    Charter charter = held.charter();
-    for (CharterStep step : news.charterSteps()) {
-      for (CharterAmendment amendment : step.amendments()) {
-        charter = step.epoch() > held.epoch() ? charter.amend(amendment, held.slots()) : charter;
+    PoolConfig poolConfig = held.poolConfig();
+    for (ConfigStep step : news.configSteps()) {
+      for (ConfigAmendment amendment : step.amendments()) {
+        poolConfig =
+            step.epoch() > held.epoch() ? poolConfig.amend(amendment, held.slots()) : poolConfig;
       }
     }
     Excerpt.Keepers keepers = requireNonNullElse(news.keepers(), Excerpt.of(held).keepers());
-    return viewOf(news, new Excerpt(keepers, List.copyOf(owners)), charter);
+    return viewOf(news, new Excerpt(keepers, List.copyOf(owners)), poolConfig);
   }
 
-  private static AgreedView viewOf(Briefing news, Excerpt excerpt, Charter charter) {
+  private static AgreedView viewOf(Briefing news, Excerpt excerpt, PoolConfig poolConfig) {
     return AgreedView.ofWorker(
-        news.pool(), news.viewId(), news.epoch(), excerpt, charter, news.worker());
+        news.pool(), news.viewId(), news.epoch(), excerpt, poolConfig, news.worker());
   }
 }

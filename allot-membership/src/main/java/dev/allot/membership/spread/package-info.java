@@ -1,2 +1,2 @@
-/** Brings decided views to every peer, and installs them. */
+/** Brings decided views to every peer. */
 package dev.allot.membership.spread;

@@ -186,8 +186,8 @@ public final class ReplicaPlacement {
     if (seated.size() == width) {
       improve(draft, ready);
     } else if (seated.size() > width) {
-      List<Node> followers = seated.subList(1, seated.size());
-      followers.remove(Collections.max(followers, (one, other) -> compare(one, other, seated)));
+      List<Node> secondaries = seated.subList(1, seated.size());
+      secondaries.remove(Collections.max(secondaries, (one, other) -> compare(one, other, seated)));
       seat(draft, seated);
     } else {
       Node best = requireNonNull(best(fit, draft.shard(), seated));

@@ -11,9 +11,11 @@ import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
 import dev.allot.api.Sender;
 import dev.allot.gateway.PoolApi;
+import dev.allot.node.api.Revisions.Revision;
 import dev.allot.node.http.Access;
 import dev.allot.node.http.ApiRequest;
 import dev.allot.node.http.ApiResponse;
+import dev.allot.node.http.PoolCalls;
 import dev.allot.node.http.Route;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
@@ -31,7 +33,9 @@ final class JobRoutes {
         Route.get("/v1/jobs", Access.TEAM, JobRoutes::jobs)
             .withQuery("lane", "job", "paged", "after"),
         Route.post("/v1/jobs/cancel", Access.TEAM, JobRoutes::cancel),
-        Route.post("/v1/jobs/change", Access.TEAM, JobRoutes::change),
+        Route.post("/v1/jobs/change", Access.TEAM, JobRoutes::change)
+            .withQuery(Revisions.PARAMETER),
+        Route.get("/v1/jobs/revision", Access.TEAM, JobRoutes::revision).withQuery("lane", "job"),
         Route.post("/v1/jobs/close", Access.TEAM, JobRoutes::close),
         Route.post("/v1/jobs/rerun", Access.TEAM, JobRoutes::rerun),
         Route.get("/v1/jobs/{id}", Access.TEAM, JobRoutes::job));
@@ -42,8 +46,8 @@ final class JobRoutes {
     String job = request.query("job");
     String after = request.query("after");
     return job == null
-        ? list(request, (api, reply) -> api.jobPage(lane, after, reply))
-        : list(request, (api, reply) -> api.jobs(lane, job, asOnlyPage(reply)));
+        ? list(request.pool(), (api, reply) -> api.jobPage(lane, after, reply))
+        : list(request.pool(), (api, reply) -> api.jobs(lane, job, asOnlyPage(reply)));
   }
 
   private static CompletableFuture<ApiResponse> job(ApiRequest request) {
@@ -58,21 +62,34 @@ final class JobRoutes {
     JobName name = request.json(JobName.class);
     String lane = ApiRequest.required(name.lane(), "lane");
     String job = ApiRequest.required(name.job(), "job");
-    return list(request, (api, reply) -> api.cancelJob(lane, job, asOnlyPage(reply)));
+    return list(
+        Revisions.whileCallerWaits(request),
+        (api, reply) -> api.cancelJob(lane, job, asOnlyPage(reply)));
   }
 
   private static CompletableFuture<ApiResponse> change(ApiRequest request) {
     JobChange change = request.json(JobChange.class);
     ApiRequest.required(change.lane(), "lane");
     ApiRequest.required(change.job(), "job");
-    return list(request, (api, reply) -> api.changeJob(change, asOnlyPage(reply)));
+    Long revision = Revisions.numberIn(request);
+    return list(
+        Revisions.whileCallerWaits(request),
+        (api, reply) -> api.changeJob(change, revision, asOnlyPage(reply)));
+  }
+
+  private static CompletableFuture<ApiResponse> revision(ApiRequest request) {
+    String lane = ApiRequest.required(request.query("lane"), "lane");
+    String job = ApiRequest.required(request.query("job"), "job");
+    return request
+        .pool()
+        .<Revision>json((api, reply) -> api.jobRevision(lane, job, reply.mapping(Revision::new)));
   }
 
   private static CompletableFuture<ApiResponse> close(ApiRequest request) {
     JobClose close = request.json(JobClose.class);
     ApiRequest.required(close.lane(), "lane");
     ApiRequest.required(close.job(), "job");
-    return list(request, (api, reply) -> api.closeJob(close, asOnlyPage(reply)));
+    return list(request.pool(), (api, reply) -> api.closeJob(close, asOnlyPage(reply)));
   }
 
   private static CompletableFuture<ApiResponse> rerun(ApiRequest request) {
@@ -89,11 +106,8 @@ final class JobRoutes {
   }
 
   private static CompletableFuture<ApiResponse> list(
-      ApiRequest request, BiConsumer<PoolApi, Reply<JobPage>> call) {
+      PoolCalls pool, BiConsumer<PoolApi, Reply<JobPage>> call) {
     int ok = HttpResponseStatus.OK.code();
-    return request
-        .pool()
-        .call(call)
-        .thenApply(page -> ApiResponse.json(ok, page, page.jobs().size()));
+    return pool.call(call).thenApply(page -> ApiResponse.json(ok, page, page.jobs().size()));
   }
 }

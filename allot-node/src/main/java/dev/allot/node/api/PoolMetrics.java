@@ -9,9 +9,9 @@ import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.gateway.pool.PeerReadings;
 import dev.allot.lane.Lane;
-import dev.allot.rpc.Hearsay;
+import dev.allot.rpc.GossipSummary;
 import dev.allot.shard.ShardReadings;
-import dev.allot.shard.usage.WaitCounts;
+import dev.allot.shard.model.WaitCounts;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -203,10 +203,10 @@ final class PoolMetrics {
     counter("allot_lane_evictions", "Preemptible runs evicted.", lanes, l -> l.evictions());
   }
 
-  private void addUse(Hearsay heard) {
+  private void addUse(GossipSummary heard) {
     Map<Labels, Long> running = new LinkedHashMap<>();
     Map<Labels, Double> borrowed = new LinkedHashMap<>();
-    for (Hearsay.LaneUse lane : heard.lanes()) {
+    for (GossipSummary.LaneUse lane : heard.lanes()) {
       Labels labels = labelsOf(lane.firstShard()).add("lane", lane.lane());
       running.put(labels, lane.running());
       if (lane.borrowed() != null) {

@@ -13,6 +13,7 @@ import dev.allot.api.Upgrade;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.gateway.PoolApi;
+import dev.allot.node.api.Revisions.Revision;
 import dev.allot.node.http.Access;
 import dev.allot.node.http.ApiRequest;
 import dev.allot.node.http.ApiResponse;
@@ -41,8 +42,6 @@ final class PoolRoutes {
   private record Lost(String disk) {}
 
   private record Changed(List<Peers.Peer> peers) {}
-
-  private record Revision(long revision) {}
 
   private record Notice(String message) {}
 

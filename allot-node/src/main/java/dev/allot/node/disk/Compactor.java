@@ -71,7 +71,7 @@ final class Compactor {
     return switch (room) {
       case AMPLE -> restMs;
       case LOW -> restMs / TIMES_SOONER_IF_TIGHT;
-      // Sooner than the least, the footprints of what was deleted would still be there.
+      // Sooner than the least, the undo records of what was deleted would still be there.
       default -> Math.max(restMs / TIMES_SOONER_IF_FULL, LEAST_REST_MS / TIMES_SOONER_IF_TIGHT);
     };
   }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.DiskException;
 import dev.allot.log.Log;
-import dev.allot.membership.consensus.FolderState;
+import dev.allot.membership.local.FolderState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -53,6 +53,7 @@ final class RepeatedReads {
     Question question =
         questions.computeIfAbsent(Tokens.hash(tokenHash + uri), _ -> new Question());
     question.waiting.add(asker);
+    question.asks++;
     question.goOn();
   }
 
@@ -63,6 +64,8 @@ final class RepeatedReads {
   /** One URL, as one token asks for it. */
   private final class Question {
     private List<Asker> waiting = new ArrayList<>();
+    private long asks;
+    private int callsInProgress;
     private long restedAtNanos = nowNanos();
     private @Nullable Future<?> alarm;
 
@@ -86,6 +89,8 @@ final class RepeatedReads {
       List<Asker> askers = waiting;
       waiting = new ArrayList<>();
       long beganNanos = nowNanos();
+      long asksBefore = asks;
+      boolean beganAlone = ++callsInProgress == 1 && askers.size() == 1;
       // It pays the most in advance, or a crowd could start many calls before the first one ends.
       restedAtNanos = beganNanos + Math.max(0, restedAtNanos - beganNanos) + LONGEST_REST_NANOS;
       askers
@@ -93,7 +98,10 @@ final class RepeatedReads {
           .call(
               () -> askers.stream().allMatch(Asker::hungUp),
               response -> {
-                long restNanos = REST_PER_WORK * (nowNanos() - beganNanos);
+                callsInProgress--;
+                // One client that awaits each answer costs no more than one that turns pages.
+                boolean alone = beganAlone && asks == asksBefore;
+                long restNanos = alone ? 0 : REST_PER_WORK * (nowNanos() - beganNanos);
                 restedAtNanos -= Math.max(0, LONGEST_REST_NANOS - restNanos);
                 share(response.encodedOnce(), askers);
                 goOn();

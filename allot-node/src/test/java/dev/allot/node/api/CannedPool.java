@@ -43,11 +43,11 @@ import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.pool.PeerReadings;
 import dev.allot.lane.FileLane;
 import dev.allot.lane.LaneTree;
-import dev.allot.rpc.Hearsay;
+import dev.allot.rpc.GossipSummary;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.ShardReadings;
 import dev.allot.shard.audit.AuditFilter;
-import dev.allot.shard.usage.WaitCounts;
+import dev.allot.shard.model.WaitCounts;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -322,7 +322,13 @@ final class CannedPool implements PoolApi {
   }
 
   @Override
-  public void changeJob(JobChange change, Reply<List<Job>> reply) {
+  public void jobRevision(String lane, String job, Reply<Long> reply) {
+    reply.ok(7L);
+  }
+
+  @Override
+  public void changeJob(JobChange change, Long revision, Reply<List<Job>> reply) {
+    asked.add("revision " + revision);
     cancelJob(change.lane(), change.job(), reply);
   }
 
@@ -437,7 +443,7 @@ final class CannedPool implements PoolApi {
                 PEERS.peers().stream().map(peer -> new PeerReadings.Gone(peer, false)).toList()),
             List.of(shard),
             0,
-            new Hearsay(4L, List.of(new Hearsay.LaneUse("a/b", 0, 4, 1.5)), TROUBLES)));
+            new GossipSummary(4L, List.of(new GossipSummary.LaneUse("a/b", 0, 4, 1.5)), TROUBLES)));
   }
 
   @Override

@@ -14,7 +14,7 @@ import dev.allot.env.Release;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.node.TestLoop;
 import dev.allot.node.http.Tokens;
-import dev.allot.view.Charter;
+import dev.allot.view.PoolConfig;
 import dev.allot.view.Revision;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -86,8 +86,8 @@ class EndedTokenTest {
 
   @Test
   void aPendingChangeLapsesWithItsTokenItsRevisionOrItsCaller() throws Exception {
-    Charter charter =
-        Charter.founding(
+    PoolConfig poolConfig =
+        PoolConfig.founding(
             new Lanes(Map.of("a", Lanes.Node.of(1))),
             Tokens.hash(ADMIN),
             1,
@@ -95,7 +95,7 @@ class EndedTokenTest {
             Release.FIRST_LEVEL,
             new SplittableRandom(1));
     List<Precondition> conditions = new ArrayList<>();
-    Consumer<Charter> check = each -> conditions.forEach(condition -> condition.check(each));
+    Consumer<PoolConfig> check = each -> conditions.forEach(condition -> condition.check(each));
     try (Socket socket = server.connect()) {
       String request =
           "DELETE /v1/tokens/ci?revision=0 HTTP/1.1|Host: peer|Authorization: Bearer "
@@ -105,14 +105,14 @@ class EndedTokenTest {
       assertThat(socket.getInputStream().read()).isEqualTo('H');
       server.pool.conditions.drainTo(conditions);
 
-      check.accept(charter);
-      assertThatThrownBy(() -> check.accept(charter.revise(1, Revision.ofAdminToken("new"))))
+      check.accept(poolConfig);
+      assertThatThrownBy(() -> check.accept(poolConfig.revise(1, Revision.ofAdminToken("new"))))
           .hasMessageContaining("was replaced");
-      assertThatThrownBy(() -> check.accept(charter.revise(1, Revision.ofTokens(List.of()))))
+      assertThatThrownBy(() -> check.accept(poolConfig.revise(1, Revision.ofTokens(List.of()))))
           .hasMessageContaining("the pool is at 1, not 0");
     }
     Throwable lapse;
-    while ((lapse = catchThrowable(() -> check.accept(charter))) == null) {
+    while ((lapse = catchThrowable(() -> check.accept(poolConfig))) == null) {
       Thread.sleep(10);
     }
     assertThat(lapse).hasMessageContaining("hung up");

@@ -135,6 +135,7 @@ class OpenApiTest {
               .replace("{digest}", FileSets.digest(FILES.getBytes(UTF_8)))
               .replaceAll("\\{\\w+}", "1");
       path += path.startsWith("/v1/files") ? "?lane=a" : "";
+      path += path.equals("/v1/jobs/revision") ? "?lane=a&job=j" : "";
       String body = BODIES.getOrDefault(operation.get("operationId").asText(), "");
       if (operation.has("requestBody")
           && !operation.at("/requestBody/content").has("application/octet-stream")) {

@@ -31,6 +31,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -147,7 +148,7 @@ class RocksStoreTest {
     assertThat(keys("", 100, 10_000)).containsExactlyElementsOf(expected.keySet());
   }
 
-  /** As a shard writes while its tasks run: over its journal, with footprints that it trims. */
+  /** As a shard writes while its tasks run: over its journal, with undo records that it trims. */
   @Test
   void theReserveOutlastsAnyAmountOfWritesThatOutdateEachOther() throws Exception {
     fill();
@@ -416,6 +417,7 @@ class RocksStoreTest {
 
   /** Sizes repeat, so old records lie just where the next would, and some writes fit no lap. */
   @Test
+  @Tag("sweep")
   void everySyncedWriteOutlastsAKillInAnyLap() throws Exception {
     var random = new SplittableRandom(4);
     var expected = new TreeMap<String, String>();

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class IdleConnectionTest {
@@ -52,6 +53,7 @@ class IdleConnectionTest {
   }
 
   @Test
+  @Tag("sweep")
   void aSlowDownloadIsFinishedAndOnlyThenCountsAsIdle() throws Exception {
     long read = 0;
     for (int part; (part = client.getInputStream().readNBytes(MIB).length) > 0; read += part) {
@@ -61,6 +63,7 @@ class IdleConnectionTest {
   }
 
   @Test
+  @Tag("sweep")
   void aClientThatStopsReadingIsCutOff() throws Exception {
     assertThat(client.getInputStream().read()).isPositive();
     Thread.sleep(IDLE.multipliedBy(2));

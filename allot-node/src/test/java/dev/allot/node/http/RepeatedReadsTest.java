@@ -103,6 +103,16 @@ class RepeatedReadsTest {
   }
 
   @Test
+  void oneClientThatAsksAgainAndAgainIsNoCrowd() {
+    for (int time = 0; time < 500; time++) {
+      ask("ann", "/tasks/1");
+      passMs(CALL_MS);
+    }
+
+    assertThat(clients).allMatch(client -> client.waitedMs == CALL_MS);
+  }
+
+  @Test
   void copiesOfALongAnswerAreSpacedOut() {
     items = 1_000;
     for (int client = 0; client < 200; client++) {

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -279,6 +280,7 @@ class TlsNetworkTest {
   }
 
   @Test
+  @Tag("sweep")
   void aProbeFailsWhereOnlyAKernelOrAnotherPoolAnswers() throws Exception {
     TestPeer a = start(LinkLimits.DEFAULT);
     TestPeer foreign = start(Certificates.newAuthority(), freeAddress(), LinkLimits.DEFAULT);
@@ -373,6 +375,7 @@ class TlsNetworkTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   @Timeout(60)
+  @Tag("sweep")
   void retiringAKeyLosesNoMessageBetweenPeersThatHaveTheNewOne(boolean firstDialWins)
       throws Exception {
     Identity next = Certificates.newAuthority();

@@ -10,10 +10,10 @@ import dev.allot.replication.Change;
 import dev.allot.replication.ShardFact;
 import dev.allot.replication.ShardLog;
 import dev.allot.replication.ShardMessage;
-import dev.allot.replication.Term;
 import dev.allot.replication.storage.GroupCommit;
 import dev.allot.replication.storage.Replica;
 import dev.allot.replication.storage.StoreKeys;
+import dev.allot.replication.term.Term;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.ShardAmendment;
 import dev.allot.view.ShardOverview;
@@ -28,14 +28,11 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The owner's side of a term, and of those that follow while only its followers change. Each begins
- * with an empty batch, and opens when that is on three disks, which commits all before it. Batches
- * go to the replicas and to this disk at the same time, and none waits for the one before.
+ * The owner's side of a term, and of those that follow while only its secondaries change. Each
+ * begins with an empty batch, and opens when that is on three disks, which commits all before it.
+ * Batches go to the replicas and to this disk at the same time, and none waits for the one before.
  */
 public final class OwnedLog implements ShardLog {
-  /** New work is refused past this much that is not yet committed. */
-  public static final long WINDOW_BYTES = 16 << 20;
-
   /** A copy that misses a batch is sent its rows as they are by then, which may be larger. */
   public static final long MAX_BATCH_BYTES = Network.MAX_MESSAGE_BYTES / 4;
 
@@ -116,7 +113,7 @@ public final class OwnedLog implements ShardLog {
             term.shard(), term.number(), local.position(), term.set().forced()));
     local.append(term.number(), everywhere, List.of());
     pending.add(new Pending(firstIndex, 0, 0, this::open));
-    followers().forEach(this::prompt);
+    secondaries().forEach(this::prompt);
     syncOwnDisk();
     viewChanged();
   }
@@ -260,8 +257,8 @@ public final class OwnedLog implements ShardLog {
     }
     ShardMessage.Append append =
         new ShardMessage.Append(term.shard(), term.number(), local.last() + 1, everywhere, stored);
-    for (ReplicaProgress follower : followers()) {
-      term.send(follower.peer, append, bytes);
+    for (ReplicaProgress secondary : secondaries()) {
+      term.send(secondary.peer, append, bytes);
     }
     local.append(term.number(), everywhere, stored);
     if (term.set().whole()) {
@@ -281,49 +278,49 @@ public final class OwnedLog implements ShardLog {
   }
 
   public void handle(PeerId from, ShardMessage.Synced synced) {
-    ReplicaProgress follower = progressOf(from);
-    if (follower != null) {
-      if (follower.synced < firstIndex && synced.index() >= firstIndex && synced.round() < round) {
-        askToConfirm(follower); // It took no rounds before it had been patched.
+    ReplicaProgress secondary = progressOf(from);
+    if (secondary != null) {
+      if (secondary.synced < firstIndex && synced.index() >= firstIndex && synced.round() < round) {
+        askToConfirm(secondary); // It took no rounds before it had been patched.
       }
-      follower.advance(synced.index(), synced.round(), synced.whole(), local.last());
+      secondary.advance(synced.index(), synced.round(), synced.whole(), local.last());
       commit();
     }
   }
 
-  public void orderPatch(PeerId follower) {
+  public void orderPatch(PeerId secondary) {
     term.send(
-        follower,
+        secondary,
         new ShardMessage.CatchUp(term.shard(), term.number(), term.self(), local.state()));
   }
 
   /** A replica that is still fetching its patch is not stalled. */
   public void askedForPatch(PeerId from, long index) {
-    ReplicaProgress follower = progressOf(from);
-    if (follower != null && index > follower.patchedTo) {
-      follower.patchedTo = index;
-      follower.stalledTicks = 0;
-      follower.lateTicks = 0;
+    ReplicaProgress secondary = progressOf(from);
+    if (secondary != null && index > secondary.patchedTo) {
+      secondary.patchedTo = index;
+      secondary.stalledTicks = 0;
+      secondary.lateTicks = 0;
     }
   }
 
   public void refused(PeerId peer) {
-    ReplicaProgress follower = progressOf(peer);
-    if (follower != null) {
-      follower.refused = true;
+    ReplicaProgress secondary = progressOf(peer);
+    if (secondary != null) {
+      secondary.refused = true;
     }
   }
 
   public void viewChanged() {
-    followers().forEach(follower -> follower.absent = !term.present(follower.peer));
+    secondaries().forEach(secondary -> secondary.absent = !term.present(secondary.peer));
     tightest = new ShardOverview(term.view()).tightest(term.set());
   }
 
   public void tick() {
     ReplicaWatch.tick(term, replicas, local.last(), round);
-    for (ReplicaProgress follower : followers()) {
-      if (follower.stalledTicks > 1 || follower.refused || !follower.whole) {
-        prompt(follower);
+    for (ReplicaProgress secondary : secondaries()) {
+      if (secondary.stalledTicks > 1 || secondary.refused || !secondary.whole) {
+        prompt(secondary);
       }
     }
     commit();
@@ -343,17 +340,17 @@ public final class OwnedLog implements ShardLog {
     }
   }
 
-  private void prompt(ReplicaProgress follower) {
-    if (follower.synced < firstIndex) {
-      orderPatch(follower.peer);
+  private void prompt(ReplicaProgress secondary) {
+    if (secondary.synced < firstIndex) {
+      orderPatch(secondary.peer);
     } else {
-      askToConfirm(follower);
+      askToConfirm(secondary);
     }
   }
 
-  private void askToConfirm(ReplicaProgress follower) {
+  private void askToConfirm(ReplicaProgress secondary) {
     term.send(
-        follower.peer, new ShardMessage.Confirm(term.shard(), term.number(), round, local.last()));
+        secondary.peer, new ShardMessage.Confirm(term.shard(), term.number(), round, local.last()));
   }
 
   /** One round serves all the empty batches that came before it left. */
@@ -363,7 +360,7 @@ public final class OwnedLog implements ShardLog {
     scheduleRoundIfFree();
   }
 
-  /** With one round at a time, a burst of reads costs the followers a few messages. */
+  /** With one round at a time, a burst of reads costs the secondaries a few messages. */
   private void scheduleRoundIfFree() {
     if (roundWanted && reachedBy(ReplicaSet.COPIES, replica -> replica.round) >= round) {
       scheduleRound();
@@ -381,7 +378,7 @@ public final class OwnedLog implements ShardLog {
     confirmScheduled = false;
     roundWanted = false;
     own().round = ++round;
-    followers().forEach(this::askToConfirm);
+    secondaries().forEach(this::askToConfirm);
   }
 
   private void syncOwnDisk() {
@@ -445,14 +442,14 @@ public final class OwnedLog implements ShardLog {
     return replicas.getFirst();
   }
 
-  private List<ReplicaProgress> followers() {
+  private List<ReplicaProgress> secondaries() {
     return replicas.subList(1, replicas.size());
   }
 
   private @Nullable ReplicaProgress progressOf(PeerId peer) {
-    for (ReplicaProgress follower : followers()) {
-      if (follower.peer.equals(peer)) {
-        return follower;
+    for (ReplicaProgress secondary : secondaries()) {
+      if (secondary.peer.equals(peer)) {
+        return secondary;
       }
     }
     return null;

@@ -1,7 +1,7 @@
 package dev.allot.replication.log;
 
 import dev.allot.env.PeerId;
-import dev.allot.replication.Term;
+import dev.allot.replication.term.Term;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.ShardAmendment;
 import java.util.List;
@@ -77,7 +77,7 @@ public final class ReplicaWatch {
     if (late.size() <= seats / 2) {
       late.forEach(culprit -> sideline(term, culprit));
     } else if (!late.contains(term.self())) {
-      // What all the followers have in common is their link to this peer.
+      // What all the secondaries have in common is their link to this peer.
       sideline(term, term.self());
     }
   }

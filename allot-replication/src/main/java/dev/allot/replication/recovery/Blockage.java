@@ -1,6 +1,6 @@
 package dev.allot.replication.recovery;
 
-import dev.allot.replication.storage.Position;
+import dev.allot.replication.state.Position;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.Seat;
 import java.util.List;

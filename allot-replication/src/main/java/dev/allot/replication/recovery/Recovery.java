@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.PeerId;
 import dev.allot.replication.ShardMessage;
-import dev.allot.replication.Term;
 import dev.allot.replication.log.ReplicaWatch;
 import dev.allot.replication.repair.RepairRunner;
-import dev.allot.replication.storage.Position;
+import dev.allot.replication.state.Position;
+import dev.allot.replication.state.ReplicaState;
 import dev.allot.replication.storage.Replica;
-import dev.allot.replication.storage.ReplicaState;
+import dev.allot.replication.term.Term;
 import dev.allot.view.Member;
 import dev.allot.view.Seat;
 import dev.allot.view.ShardAmendment;

@@ -2,9 +2,9 @@ package dev.allot.replication.recovery;
 
 import com.google.common.collect.Iterables;
 import dev.allot.env.PeerId;
-import dev.allot.replication.storage.Lapses;
-import dev.allot.replication.storage.Position;
-import dev.allot.replication.storage.ReplicaState;
+import dev.allot.replication.state.Lapses;
+import dev.allot.replication.state.Position;
+import dev.allot.replication.state.ReplicaState;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.Seat;

@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.env.PeerId;
 import dev.allot.env.Room;
 import dev.allot.replication.ShardFact;
+import dev.allot.replication.ShardLog;
 import dev.allot.replication.ShardMessage;
-import dev.allot.replication.Term;
-import dev.allot.replication.log.OwnedLog;
-import dev.allot.replication.storage.Position;
+import dev.allot.replication.state.Position;
+import dev.allot.replication.state.ReplicaState;
 import dev.allot.replication.storage.Replica;
-import dev.allot.replication.storage.ReplicaState;
+import dev.allot.replication.term.HistoryPacer;
+import dev.allot.replication.term.PatchLine;
+import dev.allot.replication.term.Term;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An owner writes on meanwhile, so the goal moves with each page. A row that changes after one
  * page has been read is in a later one.
  */
-final class Repair {
+final class Repair implements HistoryPacer.Copy, PatchLine.Waiter {
   private static final int TICKS_BETWEEN_PROBES = 4;
 
   /** A source that is no suspect may be slow, but may also have moved on and never answer. */
@@ -39,7 +41,7 @@ final class Repair {
    * The limit is beyond what an owner has in flight: only a copy that is out of date anyway passes
    * it.
    */
-  private static final long ATOMIC_BYTES = 3 * OwnedLog.WINDOW_BYTES;
+  private static final long ATOMIC_BYTES = 3 * ShardLog.WINDOW_BYTES;
 
   private final Term term;
   private final Replica replica;
@@ -105,16 +107,18 @@ final class Repair {
     return target.position();
   }
 
-  /** Whether an owner cannot open its log until this history has arrived. */
-  boolean urgent() {
+  @Override
+  public boolean urgent() {
     return term.set().owner().equals(term.self());
   }
 
-  boolean over() {
+  @Override
+  public boolean over() {
     return cancelled || !term.live();
   }
 
-  boolean needsHistory() {
+  @Override
+  public boolean needsHistory() {
     return !over() && !replica.whole();
   }
 
@@ -152,7 +156,8 @@ final class Repair {
     }
   }
 
-  void doubtSource() {
+  @Override
+  public void doubtSource() {
     term.site().membership().need(source);
   }
 
@@ -209,7 +214,8 @@ final class Repair {
     heldBytes = 0;
   }
 
-  void fetchHistory() {
+  @Override
+  public void fetchHistory() {
     if (!urgent() && !term.site().diskHealth().room().atLeast(Room.LOW)) {
       return; // It would use up the room that is kept for cancels.
     }

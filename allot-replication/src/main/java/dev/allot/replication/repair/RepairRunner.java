@@ -2,10 +2,10 @@ package dev.allot.replication.repair;
 
 import dev.allot.env.PeerId;
 import dev.allot.replication.ShardMessage;
-import dev.allot.replication.Term;
-import dev.allot.replication.storage.Position;
+import dev.allot.replication.state.Position;
+import dev.allot.replication.state.ReplicaState;
 import dev.allot.replication.storage.Replica;
-import dev.allot.replication.storage.ReplicaState;
+import dev.allot.replication.term.Term;
 import org.jspecify.annotations.Nullable;
 
 /** Runs at most one {@link Repair} of a copy at a time. */

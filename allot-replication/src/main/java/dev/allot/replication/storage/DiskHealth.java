@@ -6,6 +6,7 @@ import dev.allot.env.Context;
 import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
 import dev.allot.env.Room;
+import dev.allot.replication.state.Lapses;
 import dev.allot.view.Member;
 import dev.allot.view.ShardOverview;
 import java.util.ArrayList;

@@ -4,6 +4,7 @@ import dev.allot.env.Context;
 import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
 import dev.allot.env.Store;
+import dev.allot.replication.state.RowBytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

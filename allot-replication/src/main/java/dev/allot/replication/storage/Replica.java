@@ -7,6 +7,10 @@ import dev.allot.env.Mutation;
 import dev.allot.env.Store;
 import dev.allot.replication.Change;
 import dev.allot.replication.ShardMessage;
+import dev.allot.replication.state.Lineage;
+import dev.allot.replication.state.Position;
+import dev.allot.replication.state.ReplicaState;
+import dev.allot.replication.state.UndoRecord;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,7 +108,7 @@ public final class Replica {
   public UndoRecord undoRecord(long index) {
     byte[] bytes = disk.get(keys.undoRecord(index));
     if (bytes == null) {
-      throw new DiskException("the store has lost the footprint of batch " + index, true, null);
+      throw new DiskException("the store has lost the undo record of batch " + index, true, null);
     }
     return decode(bytes, UndoRecord.class);
   }

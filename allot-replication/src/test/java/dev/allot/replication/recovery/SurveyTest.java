@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
-import dev.allot.replication.storage.Lapses;
-import dev.allot.replication.storage.Lineage;
-import dev.allot.replication.storage.Position;
-import dev.allot.replication.storage.ReplicaState;
+import dev.allot.replication.state.Lapses;
+import dev.allot.replication.state.Lineage;
+import dev.allot.replication.state.Position;
+import dev.allot.replication.state.ReplicaState;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.Seat;

@@ -185,7 +185,7 @@ public final class BudgetedPart {
         && mayStartWithin(offer.free() ? now.slots() : now.callSlots())) {
       Backlog.Line line = lines.getFirst();
       Standing standing = standing(now, line.shape());
-      Bid bid = Bid.unasked(lane, line.shape(), standing.firm(), standing.usualMs());
+      Bid bid = Bid.unasked(lane, line.shape(), standing.guaranteed(), standing.usualMs());
       if (!covered(line)
           || (line.near() && mayStartWithin(now.callSlots()))
           || !left.holds(line.shape(), worker)
@@ -215,7 +215,7 @@ public final class BudgetedPart {
           covered(line)
               ? calls.find(
                   line,
-                  maySlow(line, now),
+                  maySlowOthers(line, now),
                   worker -> !shuns(line, worker) && !awaitsNews(line, worker),
                   loop.nowMs())
               : null;
@@ -229,7 +229,7 @@ public final class BudgetedPart {
     }
   }
 
-  private boolean maySlow(Backlog.Line line, PartOrder.Budget now) {
+  private boolean maySlowOthers(Backlog.Line line, PartOrder.Budget now) {
     // It is short for lack of CPU, and to slow others would only take more of that.
     if (congested() && !(pool.anyOverDue() && meter.claimedSlots() < now.callSlots())) {
       return false;
@@ -436,14 +436,14 @@ public final class BudgetedPart {
     }
     LaneSettings settings = pool.settings(lane);
     double sure = sure(lines.isEmpty() ? Shape.PLAIN : lines.getFirst().shape());
-    boolean plain = settings.maySlow() && lines.stream().noneMatch(line -> fit(line).scarce());
+    boolean plain = settings.slowable() && lines.stream().noneMatch(line -> fit(line).scarce());
     double share =
         plain && pool.complete() && loop.nowMs() - wokeAtMs >= Budgets.WAKING_MS
             ? Math.max(sure, pool.entitlement(lane))
             : sure;
     long slots = Budgets.spare(Math.max(share, Math.min(1, pool.entitlement(lane))), settings);
     long demand = meter.claimedSlots() + backlog.waitingTasks();
-    boolean firm = !settings.maySlow() || demand <= sure;
+    boolean guaranteed = !settings.slowable() || demand <= sure;
     boolean modest = meter.claimedSlots() <= slots;
     float weight =
         modest
@@ -452,7 +452,7 @@ public final class BudgetedPart {
     // A backlog that runs on its other shards has not just woken, and can wait for its decider.
     long calls = pool.backlogged(lane) && pool.running(lane) >= pool.due(lane) / 2 ? 0 : slots;
     return new PartOrder.Budget(
-        slots, calls, Float.POSITIVE_INFINITY, new Standing(weight, firm, modest), modest);
+        slots, calls, Float.POSITIVE_INFINITY, new Standing(weight, guaranteed, modest), modest);
   }
 
   private double sure(Shape shape) {

@@ -75,8 +75,12 @@ final class RingCalls {
     ownPlacesFull = false;
   }
 
-  /** A free slot if one is known, or else a place beside other tasks if it {@code maySlow} them. */
-  @Nullable Target find(Backlog.Line line, boolean maySlow, Predicate<Member> wanted, long nowMs) {
+  /**
+   * A free slot if one is known, or else a place beside other tasks if it {@code maySlowOthers}
+   * them.
+   */
+  @Nullable Target find(
+      Backlog.Line line, boolean maySlowOthers, Predicate<Member> wanted, long nowMs) {
     Ring ring = pool.ring();
     Shape shape = line.shape();
     int first = ring.after(line.point());
@@ -94,7 +98,7 @@ final class RingCalls {
             + (line.near() ? 1.0 / Math.max(1, pool.settings(lane).shards().size()) : 0);
     Predicate<Member> even = open.and(peer -> meter.slotsAt(peer.id()) < part * peer.slots());
     calledUntilMs = nowMs + REFUSED_MS;
-    boolean nearFirst = line.near() && maySlow && pool.full();
+    boolean nearFirst = line.near() && maySlowOthers && pool.full();
     Member peer = null;
     if (!nearFirst) {
       // A labelled peer is kept for those who need it.
@@ -118,14 +122,14 @@ final class RingCalls {
       pool.vacancies().take(peer, 1);
       lastPlace = ring.placeOf(peer.id());
       sent++;
-      return new Target(peer, pool.full() && maySlow ? Urgency.CALLS : Urgency.PAYS);
+      return new Target(peer, pool.full() && maySlowOthers ? Urgency.CALLS : Urgency.PAYS);
     }
-    if (maySlow && !line.near() && !ownPlacesFull) {
+    if (maySlowOthers && !line.near() && !ownPlacesFull) {
       peer = walk(first, shape, each -> hasOwnPlace(each) && even.test(each));
       ownPlacesFull = peer == null;
     }
-    peer = maySlow && peer == null ? walk(first, shape, even) : peer;
-    peer = maySlow && peer == null ? walk(first, shape, open) : peer;
+    peer = maySlowOthers && peer == null ? walk(first, shape, even) : peer;
+    peer = maySlowOthers && peer == null ? walk(first, shape, open) : peer;
     sent += peer == null ? 0 : 1;
     return peer == null ? null : new Target(peer, Urgency.CALLS);
   }

@@ -85,7 +85,7 @@ public final class Budgets {
         || (part.report.congested() && paceDiffers(now.pacedSlots(), told.pacedSlots()))
         || Math.abs(now.slots() - told.slots()) > 1 + NOTICEABLE * told.slots()
         || (now.slots() == 0 && told.slots() > 0)
-        || now.standing().firm() != told.standing().firm()
+        || now.standing().guaranteed() != told.standing().guaranteed()
         || now.standing().modest() != told.standing().modest()
         || ((part.report.slowed() > 0 || now.standing().weight() < 1)
             && Math.abs(now.standing().weight() - told.standing().weight())

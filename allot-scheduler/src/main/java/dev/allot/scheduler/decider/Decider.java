@@ -39,6 +39,9 @@ final class Decider {
   /** A shard keeps the slots that its tasks free, until another has waited this long. */
   private static final long TURN_MS = 2_000;
 
+  /** Shards with more tasks than this take equal turns. */
+  private static final int SHORT_QUEUE = 8;
+
   private static final long BUDGET_RENEWED_MS = 1_000;
   private static final long RESERVATION_RENEWED_MS = 400;
   private static final long KEPT_MS = 1_000;
@@ -146,16 +149,19 @@ final class Decider {
   @Nullable Bid bidFor(Offer offer, Member worker, Predicate<Bid> fits) {
     Bid first = null;
     for (Bid bid : order.bids()) {
-      if (!avoids(queueOf(bid), offer.worker())) {
+      if (!avoids(queueOf(bid), offer.worker())
+          && !order.wouldStaySlowed(bid, offer.guaranteedSlots(), offer.terms().occupancy())) {
         boolean better = first == null || (bid.owed() && !first.owed());
         first =
-            better && fits.test(bid) && (offer.free() || maySlow(bid, worker, offer)) ? bid : first;
+            better && fits.test(bid) && (offer.free() || maySlowOthers(bid, worker, offer))
+                ? bid
+                : first;
       }
     }
     return first;
   }
 
-  private boolean maySlow(Bid bid, Member worker, Offer offer) {
+  private boolean maySlowOthers(Bid bid, Member worker, Offer offer) {
     ShapeQueue queue = queueOf(bid);
     Occupancy occupancy = offer.terms().occupancy();
     // Only by asking prices would it find the lane that nothing slows.
@@ -258,7 +264,7 @@ final class Decider {
   /** Whether the offer has all that such a task needs and that cannot be squeezed. */
   static boolean holds(Offer offer, Bid bid, Member worker) {
     return offer.holds(bid.shape(), worker)
-        && (bid.firm() ? bid.shape().slotsOn(worker) : 1) <= offer.firmSlots();
+        && (bid.guaranteed() ? bid.shape().slotsOn(worker) : 1) <= offer.guaranteedSlots();
   }
 
   LaneReport report() {
@@ -269,7 +275,7 @@ final class Decider {
       // Other lanes are not due the devices that stand by.
       long kept = queue.width() * Math.max(0, queue.search.reserved.size() - queue.tasks);
       standbySlots += kept;
-      boolean even = !queue.fit.scarce() && queue.fit.usable().even() && !queue.shape.pinned();
+      boolean even = !queue.fit.scarce() && queue.fit.usable().even() && !queue.shape.neverSlowed();
       if (!even && special.size() < FairOrder.SHAPES_TOLD) {
         special.add(new ShapeDemand(queue.shape, order.demandOf(queue) + kept, queue.claimed));
       }
@@ -393,7 +399,7 @@ final class Decider {
     PartOrder.Grant grant =
         new PartOrder.Grant(queue.shape, worker.id(), slots, offer, urgency, standing);
     send(part, new PartOrder(part.shard, lane, peer.nextSerial(), null, 0, 0, grant));
-    part.servedAtMs = nowMs;
+    part.waitsSinceMs = nowMs;
     for (ShapeQueue other : tally.queues) {
       other.first |=
           other.tasks > 0
@@ -418,12 +424,19 @@ final class Decider {
   private PartState nextPart(ShapeQueue queue, PeerId worker, int freedOn) {
     return tally.parts.values().stream()
         .filter(part -> part.takesGrants(queue) && !part.avoids(worker, loop.nowMs()))
-        .min(
+        .max(
             Comparator.<PartState>comparingInt(
                     part -> requireNonNull(part.of(queue.shape)).priority())
-                .reversed()
-                .thenComparingLong(part -> part.servedAtMs - (part.shard == freedOn ? TURN_MS : 0)))
+                .thenComparingLong(part -> waitedMs(part, queue, freedOn)))
         .orElseThrow();
+  }
+
+  /**
+   * Wide tasks get few turns, and the longer of two short queues has the older task at its head.
+   */
+  private long waitedMs(PartState part, ShapeQueue queue, int freedOn) {
+    long turnMs = loop.nowMs() - part.waitsSinceMs + (part.shard == freedOn ? TURN_MS : 0);
+    return queue.wide() ? turnMs * Math.min(SHORT_QUEUE, part.tasks(queue.shape)) : turnMs;
   }
 
   private void renewBudget(PartState part) {

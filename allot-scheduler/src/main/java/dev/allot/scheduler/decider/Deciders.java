@@ -234,7 +234,7 @@ public final class Deciders {
   }
 
   private static boolean goesBefore(Bid own, Bid first) {
-    boolean plain = own.owed() && !own.firm() && !first.blocked() && !first.modest();
+    boolean plain = own.owed() && !own.guaranteed() && !first.blocked() && !first.modest();
     return own.lane() == first.lane()
         || plain
         || own.deadlineMs() <= first.deadlineMs() + MARGIN_MS;
@@ -270,7 +270,9 @@ public final class Deciders {
             && terms.freedBy() < 0
             && terms.occupancy().reserved() == null
             && bids.first(whole, 0, random) == null;
-    return leftOver ? also.and(bid -> !bid.firm() && Decider.holds(offer, bid, worker)) : whole;
+    return leftOver
+        ? also.and(bid -> !bid.guaranteed() && Decider.holds(offer, bid, worker))
+        : whole;
   }
 
   /** A wide task's room is offered again in a moment, by when its lane may have sent the next. */

@@ -80,7 +80,7 @@ final class EvictionPlan {
     Map<Integer, Float> lost = new HashMap<>();
     for (Clearance.Candidate run : step.runs) {
       idle += run.victim().serving();
-      if (run.frees().firmSlots() == 0) {
+      if (run.frees().guaranteedSlots() == 0) {
         lost.merge(run.victim().lane(), run.victim().serving(), Float::sum);
       }
     }

@@ -27,6 +27,9 @@ final class Evictor {
 
   private static final long LAST_RESORT_MS = 60_000;
 
+  /** So many times the slot-time that the tasks would go without. */
+  private static final double MOST_LOST_FOR_A_WAIT = 4;
+
   /** A peer is busy as it stops its runs, and its price may miss a few rounds. */
   private static final long SILENCE_MS = 2_000;
 
@@ -149,7 +152,9 @@ final class Evictor {
       EvictionPlan.Step step = cheapest(plans, prices, pressing ? Need.PRESSING : Need.ORDINARY);
       step = step == null && pressing ? cheapest(plans, prices, utmost) : step;
       // A lane that has most of its due destroys no more work than it has gone without.
-      if (step == null || (!pressing && step.workMs() > missedMs)) {
+      if (step == null
+          || (!pressing && step.workMs() > missedMs)
+          || (utmost != Need.LAST_RESORT && waitingIsCheaper(queue, wanted - found, step))) {
         break;
       }
       long before = step.plan().tasks();
@@ -159,6 +164,18 @@ final class Evictor {
       step.victims().forEach(victim -> victims.evicted(victim, loop.nowMs()));
     }
     return found;
+  }
+
+  /**
+   * A lane that keeps peers will soon have one free. One dear eviction would spend the budget of
+   * many cheap ones, on peers that it has only just given back.
+   */
+  private static boolean waitingIsCheaper(ShapeQueue queue, long tasks, EvictionPlan.Step step) {
+    if (queue.claimed == 0 || queue.usualMs == 0 || queue.standby.tasks(queue.fit.peers()) == 0) {
+      return false;
+    }
+    double nextEndMs = (double) queue.usualMs * queue.width() / queue.claimed;
+    return step.workMs() > MOST_LOST_FOR_A_WAIT * tasks * queue.width() * nextEndMs;
   }
 
   private EvictionPlan.@Nullable Step cheapest(List<EvictionPlan> plans, Prices prices, Need need) {

@@ -5,6 +5,7 @@ import dev.allot.scheduler.LaneSettings;
 import dev.allot.scheduler.Scarcity;
 import dev.allot.task.Bid;
 import dev.allot.task.Obstacle;
+import dev.allot.task.Occupancy;
 import dev.allot.task.Standing;
 import dev.allot.view.Member;
 import java.util.ArrayList;
@@ -40,6 +41,11 @@ final class FairOrder {
 
   /** A lane that has lately been short by less gathers no room to round its due up. */
   private static final double WORTH_GATHERING = 0.04;
+
+  /** A lane's demand may soon drain if it is under so many times its due, and its sure share. */
+  private static final double LITTLE_BACKLOG = 1.5;
+
+  private static final double NEARLY_SURE = 3;
 
   /** Tasks of which none has ended are taken to be this long. */
   private static final double UNKNOWN_LENGTH_MS = 200_000;
@@ -163,7 +169,7 @@ final class FairOrder {
     for (ShapeQueue queue : tally.queues) {
       if (settings.capped()
           && queue.grantable
-          && withinPinnedLimit(queue)
+          && withinNeverSlowedLimit(queue)
           && !barred(queue)
           && !caps().stoppedBelow(lane, queue.width())) {
         turnInCapsMs = Math.min(turnInCapsMs, deadlineInCapsMs(queue));
@@ -230,7 +236,7 @@ final class FairOrder {
       }
       if (queue.tasks > 0
           && !asker.mayPass(queue)
-          && withinPinnedLimit(queue)
+          && withinNeverSlowedLimit(queue)
           && !barred(queue)
           && owed(queue)) {
         if (!own && deadlineInCapsMs(queue) >= deadlineMs) {
@@ -349,6 +355,25 @@ final class FairOrder {
     return mayStart(queue) && (maySlowAny(queue) || curbsOverserved(queue));
   }
 
+  /**
+   * A lane with little backlog will soon be within its sure share, and tasks do not move. So while
+   * it gets its due elsewhere, it keeps off peers whose slots go to tasks that cannot be slowed.
+   */
+  boolean wouldStaySlowed(Bid bid, double unguaranteedSlots, Occupancy occupancy) {
+    Occupancy.Reserved reserved = occupancy.reserved();
+    boolean taken =
+        2 * unguaranteedSlots <= bid.width() + NEARLY
+            || (reserved != null
+                && !reserved.bid().shape().slowable()
+                && reserved.spareSlots() < reserved.bid().width());
+    return taken
+        && bid.width() > 1
+        && !bid.guaranteed()
+        && !bid.brief()
+        && demand < Math.min(LITTLE_BACKLOG * account.due, NEARLY_SURE * account.sure)
+        && account.latelyShort < WORTH_GATHERING;
+  }
+
   /** If not, it starts only in free slots, and beside overserved lanes. */
   boolean maySlowAny(ShapeQueue queue) {
     return owed(queue) && (modest(queue) || !queue.fluid() || (shortOfOthers() && !awaitsOffers()));
@@ -401,7 +426,7 @@ final class FairOrder {
 
   boolean mayStart(ShapeQueue queue) {
     return queue.grantable
-        && withinPinnedLimit(queue)
+        && withinNeverSlowedLimit(queue)
         && !barred(queue)
         && (!settings.capped() || caps().room(lane) >= queue.width())
         && roomInCaps(queue) >= queue.width();
@@ -431,24 +456,24 @@ final class FairOrder {
 
   /** What its caps, and its limit on tasks that are never slowed, leave for such tasks. */
   long roomInLimits(ShapeQueue queue) {
-    return Math.min(roomInCaps(queue), pinnedRoom(queue, tally.pinnedClaimed));
+    return Math.min(roomInCaps(queue), neverSlowedRoom(queue, tally.neverSlowedClaimed));
   }
 
-  private boolean withinPinnedLimit(ShapeQueue queue) {
-    return pinnedRoom(queue, tally.pinnedClaimed) >= queue.width();
+  private boolean withinNeverSlowedLimit(ShapeQueue queue) {
+    return neverSlowedRoom(queue, tally.neverSlowedClaimed) >= queue.width();
   }
 
   /** A task that is wider than the whole sure share runs alone. */
-  private long pinnedRoom(ShapeQueue queue, long claimed) {
-    if (!queue.shape.pinned()) {
+  private long neverSlowedRoom(ShapeQueue queue, long claimed) {
+    if (!queue.shape.neverSlowed()) {
       return Long.MAX_VALUE;
     }
     long taken = claimed;
     for (ShapeQueue other : tally.queues) {
-      boolean before = other.first && other.shape.pinned() && other.outweighs(queue);
+      boolean before = other.first && other.shape.neverSlowed() && other.outweighs(queue);
       taken += before && owed(other) && !queue.mayPass(other) ? other.width() : 0;
     }
-    return taken == 0 ? Long.MAX_VALUE : pool.sureShares().pinnedSlots(lane) - taken;
+    return taken == 0 ? Long.MAX_VALUE : pool.sureShares().neverSlowedSlots(lane) - taken;
   }
 
   /** Whether it goes on gathering room on a peer, while brief tasks fill its limits. */
@@ -456,21 +481,21 @@ final class FairOrder {
     if (!queue.search.reserves() || !queue.grantable || mayStart(queue)) {
       return false;
     }
-    long pinned = tally.briefSlots(other -> other != queue && other.shape.pinned());
+    long neverSlowed = tally.briefSlots(other -> other != queue && other.shape.neverSlowed());
     return owed(queue)
         && !barred(queue)
-        && pinnedRoom(queue, tally.pinnedClaimed - pinned) >= queue.width()
+        && neverSlowedRoom(queue, tally.neverSlowedClaimed - neverSlowed) >= queue.width()
         && (!settings.capped() || caps().room(lane) + caps().backfilled(queue) >= queue.width());
   }
 
   /** Limits are rounded down to whole tasks. */
   long demandOf(ShapeQueue queue) {
-    if (!queue.shape.pinned() && settings.cap() % queue.width() == 0) {
+    if (!queue.shape.neverSlowed() && settings.cap() % queue.width() == 0) {
       return queue.demand();
     }
     long most =
-        queue.shape.pinned()
-            ? Math.min(settings.cap(), pool.sureShares().pinnedSlots(lane))
+        queue.shape.neverSlowed()
+            ? Math.min(settings.cap(), pool.sureShares().neverSlowedSlots(lane))
             : settings.cap();
     return Math.min(queue.demand(), Math.max(1, most / queue.width()) * queue.width());
   }
@@ -532,7 +557,7 @@ final class FairOrder {
   Standing standing(double more) {
     return new Standing(
         account.weight(more),
-        !settings.maySlow() || demand <= account.sure,
+        !settings.slowable() || demand <= account.sure,
         account.modest,
         account.paysFloor(more),
         0);
@@ -548,7 +573,9 @@ final class FairOrder {
       }
       lacking = Math.min(lacking, (long) ((partOfDue() - queue.held) / queue.width()));
     }
-    if (roundsUp(queue) && tally.claimed > 0 && account.latelyShort < WORTH_GATHERING) {
+    if (roundsUp(queue)
+        && tally.claimed > 0
+        && account.latelyShortWithout(pool.wastedMs(lane)) < WORTH_GATHERING) {
       return 0;
     }
     long allowed = lendsLimits(queue) ? 1 : roomInCaps(queue) / queue.width();
@@ -563,7 +590,7 @@ final class FairOrder {
   }
 
   @Nullable Obstacle obstacleTo(ShapeQueue queue) {
-    if (queue.tasks == 0 || !owed(queue) || !withinPinnedLimit(queue) || barred(queue)) {
+    if (queue.tasks == 0 || !owed(queue) || !withinNeverSlowedLimit(queue) || barred(queue)) {
       return null;
     }
     if (!queue.grantable) {

@@ -202,6 +202,11 @@ final class LaneAccount {
     return Math.max(0, latelyShort);
   }
 
+  /** As {@link #latelyShort}, if so much of its service was thrown away by evictions. */
+  double latelyShortWithout(double wastedMs) {
+    return latelyShort + wastedMs / (LATELY_MS * Math.max(1, due));
+  }
+
   boolean overserved() {
     return behindMs() < -BOUND_MS / (latelyShort < -OVERSERVED ? 4 : 2);
   }

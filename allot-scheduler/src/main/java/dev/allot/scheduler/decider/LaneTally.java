@@ -33,7 +33,7 @@ final class LaneTally {
   /** Those that count against caps. */
   long claimed;
 
-  long pinnedClaimed;
+  long neverSlowedClaimed;
 
   private long runs;
 
@@ -68,6 +68,7 @@ final class LaneTally {
       queue.first &= queue.tasks > 0;
       queue.tasks = 0;
       queue.claimed = 0;
+      queue.overtaken = 0;
       queue.held = 0;
     }
     served = 0;
@@ -80,6 +81,7 @@ final class LaneTally {
           (shape, slots) -> {
             ShapeQueue queue = queueOf(shape, ring, nowMs);
             queue.claimed += slots;
+            queue.overtaken += part.overtakenSlots(shape);
             queue.held += (double) slots;
             served += (double) slots;
           });
@@ -89,7 +91,7 @@ final class LaneTally {
     }
     held = 0;
     claimed = 0;
-    pinnedClaimed = 0;
+    neverSlowedClaimed = 0;
     for (ShapeQueue queue : queues) {
       queue.fit = ring.fit(queue.shape);
       queue.slowable = settings.slowable(queue.shape);
@@ -101,7 +103,7 @@ final class LaneTally {
       }
       held += queue.held;
       claimed += queue.claimed;
-      pinnedClaimed += queue.shape.pinned() ? queue.claimed : 0;
+      neverSlowedClaimed += queue.shape.neverSlowed() ? queue.claimed : 0;
     }
     queues.sort(ShapeQueue.TURNS);
   }

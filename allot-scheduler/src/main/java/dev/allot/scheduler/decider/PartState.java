@@ -24,8 +24,8 @@ final class PartState {
   PartReport report;
   long heardAtMs;
 
-  /** When it was last granted a start. */
-  long servedAtMs;
+  /** Since it was last granted a start, or last had no task waiting. */
+  long waitsSinceMs;
 
   PartOrder.@Nullable Budget budget;
   long budgetAtMs;
@@ -57,7 +57,7 @@ final class PartState {
     this.owner = owner;
     this.report = report;
     heardAtMs = nowMs;
-    servedAtMs = nowMs;
+    waitsSinceMs = nowMs;
     readReport();
   }
 
@@ -71,6 +71,7 @@ final class PartState {
       forget(_ -> true);
     }
     doubted = false;
+    waitsSinceMs = report.waitingTasks() == 0 ? nowMs : waitsSinceMs;
     owner = from;
     report = next;
     heardAtMs = nowMs;
@@ -125,15 +126,25 @@ final class PartState {
     granted.forEach((shape, sum) -> action.accept(shape, sum.slots));
   }
 
+  /** The part of those for which it has no task left, as it started them within its budget. */
+  long overtakenSlots(Shape shape) {
+    Granted sum = granted.getOrDefault(shape, Granted.NONE);
+    long overtaken = sum.tasks - toldTasks(shape);
+    return overtaken > 0 ? sum.slots * overtaken / sum.tasks : 0;
+  }
+
   PartReport.@Nullable OfShape of(Shape shape) {
     return byShape.get(shape);
   }
 
   /** Those that could start, and have not been granted. */
   long tasks(Shape shape) {
+    return Math.max(0, toldTasks(shape) - granted.getOrDefault(shape, Granted.NONE).tasks);
+  }
+
+  private long toldTasks(Shape shape) {
     PartReport.OfShape told = of(shape);
-    long tasks = told == null ? 0 : told.tasks();
-    return Math.max(0, tasks - granted.getOrDefault(shape, Granted.NONE).tasks);
+    return told == null ? 0 : told.tasks();
   }
 
   /**

@@ -102,7 +102,7 @@ public final class PoolPicture implements LaneReadings {
     for (LaneReport report : heard) {
       if (report.lane() < lanes.length) {
         lanes[report.lane()] = report;
-        demand[report.lane()] = (double) (report.demand() - pinnedBeyondLimit(report));
+        demand[report.lane()] = (double) (report.demand() - neverSlowedBeyondLimit(report));
         if (!report.special().isEmpty()) {
           special.put(report.lane(), report.special());
         }
@@ -141,11 +141,11 @@ public final class PoolPicture implements LaneReadings {
   }
 
   /** Each shape keeps to the limit on tasks that are never slowed, but they all share it. */
-  private long pinnedBeyondLimit(LaneReport report) {
+  private long neverSlowedBeyondLimit(LaneReport report) {
     long all = 0;
-    long limit = sureShares().pinnedSlots(report.lane());
+    long limit = sureShares().neverSlowedSlots(report.lane());
     for (ShapeDemand part : report.special()) {
-      if (part.shape().pinned()) {
+      if (part.shape().neverSlowed()) {
         all += part.slots();
         limit = Math.max(limit, part.slots());
       }
@@ -199,7 +199,7 @@ public final class PoolPicture implements LaneReadings {
 
   private boolean stretches(int lane) {
     return backlogged(lane)
-        && settings(lane).maySlow()
+        && settings(lane).slowable()
         && of(lane).special().stream().allMatch(part -> part.shape().slowable())
         && due(lane) < (double) settings(lane).cap() * (1 - Scarcity.PRECISION);
   }
@@ -270,9 +270,9 @@ public final class PoolPicture implements LaneReadings {
   }
 
   /** The slots of the lane's tasks that ask never to be slowed. */
-  public long pinnedSlots(int lane) {
+  public long neverSlowedSlots(int lane) {
     return of(lane).special().stream()
-        .filter(part -> part.shape().pinned())
+        .filter(part -> part.shape().neverSlowed())
         .mapToLong(ShapeDemand::held)
         .sum();
   }

@@ -52,6 +52,7 @@ final class Prices {
 
   private final PoolPicture pool;
   private final ShapeQueue queue;
+  private final FairOrder order;
   private final LaneAccount account;
   private final Bid bid;
   private final boolean maySlowAny;
@@ -60,6 +61,7 @@ final class Prices {
   Prices(PoolPicture pool, ShapeQueue queue, FairOrder order, Bid bid) {
     this.pool = pool;
     this.queue = queue;
+    this.order = order;
     account = order.account;
     maySlowAny = order.maySlowAny(queue);
     this.bid = bid;
@@ -94,19 +96,21 @@ final class Prices {
 
   /** A wide task may have to fill a peer wherever it goes. */
   private boolean hasChoice() {
-    return bid.firm() && !queue.wide();
+    return bid.guaranteed() && !queue.wide();
   }
 
   private boolean stops(RoomSearch.Quote quote) {
     return !free(quote) && stops(quote.peer(), quote.price().occupancy());
   }
 
+  private static double unguaranteedSlots(Occupancy occupancy) {
+    return occupancy.idleSlots()
+        + occupancy.slowable().stream().mapToDouble(Occupancy.Tenancy::givenSlots).sum();
+  }
+
   private boolean stops(Member peer, Occupancy occupancy) {
-    double unfirm =
-        occupancy.idleSlots()
-            + occupancy.slowable().stream().mapToDouble(Occupancy.Tenancy::givenSlots).sum();
-    return bid.firm()
-        && unfirm < queue.shape.slotsOn(peer) + 0.5
+    return bid.guaranteed()
+        && unguaranteedSlots(occupancy) < queue.shape.slotsOn(peer) + 0.5
         && !occupancy.slowable().isEmpty();
   }
 
@@ -129,7 +133,7 @@ final class Prices {
     // A lane that is far behind takes what it can get, and gains speed as other tasks end.
     int most = account.behindMs() > LaneAccount.BOUND_MS / 2 ? 1 : width;
     double need =
-        bid.firm() || (bid.modest() && most == width)
+        bid.guaranteed() || (bid.modest() && most == width)
             ? width
             : Math.clamp(Math.min(account.target(), account.due) - account.used(), least, most);
     double level =
@@ -146,7 +150,7 @@ final class Prices {
       if (tenants.lane() == bid.lane()) {
         if (queue.first && tenants.widest() < width) {
           supply += given;
-        } else if (!bid.firm() && slowed >= need) {
+        } else if (!bid.guaranteed() && slowed >= need) {
           // Where its own tasks are slowed, a lane gains by their speed and not by more of them.
           return -1;
         }
@@ -168,7 +172,7 @@ final class Prices {
       boolean modest = !pool.backlogged(tenants.lane());
       // Its own count may not have this peer's latest speeds yet.
       double fill = Math.max(other.fill(), given / due - other.behindMs() / LaneAccount.REPAID_MS);
-      double yields = modest && !bid.firm() ? 0 : (fill - level) * due;
+      double yields = modest && !bid.guaranteed() ? 0 : (fill - level) * due;
       // A lane that is worse off has the first right to the idle slots, too.
       supply += Math.clamp(yields, -slowed, stops && strands(other, slowed, width) ? 0 : given);
     }
@@ -216,7 +220,7 @@ final class Prices {
    */
   List<PeerId> toReserve(List<RoomSearch.Quote> quotes, long count) {
     return quotes.stream()
-        .filter(quote -> quote.price().obstacle() != null || bid.firm() || reserves(quote))
+        .filter(quote -> quote.price().obstacle() != null || bid.guaranteed() || reserves(quote))
         .filter(quote -> quote.price().clearsInMs() >= 0 && mayOverrule(quote))
         .filter(quote -> !pool.keptFrom(bid, pool.ring().placeOf(quote.peer().id()), 0))
         .sorted(Comparator.comparingDouble(this::waitMs))
@@ -241,6 +245,7 @@ final class Prices {
     boolean admitted = occupancy.admits(bid, quote.peer());
     boolean lastResort = queue.search.exhausted(queue.fit);
     if (quote.price().obstacle() != null
+        || order.wouldStaySlowed(bid, unguaranteedSlots(occupancy), occupancy)
         || pool.keptFrom(bid, pool.ring().placeOf(quote.peer().id()), 0)
         || (!admitted && !(lastResort && mayOverrule(quote)))) {
       return Double.NEGATIVE_INFINITY;
@@ -257,7 +262,7 @@ final class Prices {
 
   /** What it costs that other tasks may need this peer, and this one does not. */
   private double costOfScarcity(RoomSearch.Quote quote) {
-    if (!free(quote) && queue.fluid() && !bid.firm()) {
+    if (!free(quote) && queue.fluid() && !bid.guaranteed()) {
       return needed(quote.peer()) ? NEEDED_IF_SLOWING : 0;
     }
     double cost = pool.ring().wastedOn(queue.shape, quote.peer()) ? NEEDED / 2 : 0;

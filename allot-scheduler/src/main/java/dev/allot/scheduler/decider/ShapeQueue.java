@@ -33,6 +33,9 @@ final class ShapeQueue {
   /** The slots that count against caps. */
   long claimed;
 
+  /** Those of them that count twice, as a shard's own start and as a grant on its way there. */
+  long overtaken;
+
   double held;
   int priority;
   long point;
@@ -98,6 +101,6 @@ final class ShapeQueue {
 
   long demand() {
     // One more than there are shows that scarce slots run short.
-    return claimed + Math.min(tasks * width(), fit.slots() + (fit.scarce() ? 1 : 0));
+    return claimed - overtaken + Math.min(tasks * width(), fit.slots() + (fit.scarce() ? 1 : 0));
   }
 }

@@ -12,8 +12,10 @@ final class Standby {
   /** On average, at most this part of the peers that the tasks fit stands by. */
   private static final double MOST_SPARE = 1.0 / 1_000;
 
-  /** A lane that runs a task half the time may idle this part, rather than keep no peer at all. */
-  private static final double MOST_SPARE_FOR_ONE = 1.0 / 16;
+  /**
+   * With fewer peers than its mean, a lane's queue must grow. So it may idle this part to round up.
+   */
+  private static final double MOST_ROUNDING = 1.0 / 16;
 
   private static final double REMEMBERED_MS = 600_000;
 
@@ -75,8 +77,8 @@ final class Standby {
   long tasks(int peers) {
     // A batch that came all at once foretells no more.
     boolean sends = silentMs < Math.min(GIVEN_UP_MS, sendingMs);
-    double spare = Math.min(Math.sqrt(load) + 0.5, MOST_SPARE * peers);
-    long least = load >= Math.max(0.5, 1 - MOST_SPARE_FOR_ONE * peers) ? 1 : 0;
-    return worthKeeping && sends ? Math.max(least, (long) (load + spare)) : 0;
+    double rounding = Math.min(0.5, MOST_ROUNDING * peers);
+    double spare = Math.clamp(MOST_SPARE * peers, rounding, Math.sqrt(load) + 0.5);
+    return worthKeeping && sends ? (long) (load + spare) : 0;
   }
 }

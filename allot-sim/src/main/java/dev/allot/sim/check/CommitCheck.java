@@ -13,8 +13,8 @@ import dev.allot.env.PeerId;
 import dev.allot.ledger.Account;
 import dev.allot.ledger.Counter;
 import dev.allot.shard.ShardFacts;
-import dev.allot.shard.ShardRecord;
-import dev.allot.shard.claim.Claim;
+import dev.allot.shard.model.Claim;
+import dev.allot.shard.model.ShardRecord;
 import dev.allot.task.TaskId;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
@@ -55,7 +55,7 @@ public final class CommitCheck implements Observer {
           .opened(
               opened.term(),
               opened.state(),
-              lane -> !views.latest().charter().lanes().get(lane).open());
+              lane -> !views.latest().poolConfig().lanes().get(lane).open());
       check(new Term(opened.shard(), opened.term()), opened.state());
     } else if (fact instanceof ShardFacts.Committed batch) {
       Term term = new Term(batch.shard(), batch.term());
@@ -122,7 +122,7 @@ public final class CommitCheck implements Observer {
     for (Counter counter : ShardModel.slotTimeCounters(changes)) {
       long given =
           counter.from().equals(Account.MINT)
-              ? views.latest().charter().mint().mintedMs().get(term.shard())
+              ? views.latest().poolConfig().mint().mintedMs().get(term.shard())
               : model(counter.from().shard()).total(counter.from(), counter.to());
       CONSERVATION.require(counter.total() <= given, "%s, but only %d was given", counter, given);
     }

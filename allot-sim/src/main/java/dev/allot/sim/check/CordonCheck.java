@@ -4,8 +4,8 @@ import static dev.allot.sim.check.Promise.PLACEMENT;
 
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
-import dev.allot.membership.MembershipFact;
-import dev.allot.membership.consensus.Quorums;
+import dev.allot.membership.message.MembershipFact;
+import dev.allot.membership.rules.Quorums;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import dev.allot.view.AgreedView;
@@ -25,7 +25,7 @@ public final class CordonCheck implements Observer {
       cordoned.remove(peer);
       if (self != null) {
         boolean due =
-            view.charter().cordons(self) || self.plannedStop().hasTurn() || mustHalt(view);
+            view.poolConfig().cordons(self) || self.plannedStop().hasTurn() || mustHalt(view);
         PLACEMENT.require(self.cordoned() == due, "%s has lost track of %s", view, self);
         if (self.cordoned()) {
           cordoned.add(peer);

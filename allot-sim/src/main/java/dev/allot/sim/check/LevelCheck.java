@@ -7,7 +7,7 @@ import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.PeerId;
 import dev.allot.env.Release;
-import dev.allot.membership.MembershipFact;
+import dev.allot.membership.message.MembershipFact;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import dev.allot.view.AgreedView;

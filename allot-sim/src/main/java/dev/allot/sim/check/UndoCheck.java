@@ -10,7 +10,7 @@ import dev.allot.replication.Change;
 import dev.allot.replication.ReplicationMessage;
 import dev.allot.replication.ShardFact;
 import dev.allot.replication.ShardMessage;
-import dev.allot.replication.storage.Position;
+import dev.allot.replication.state.Position;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import java.nio.ByteBuffer;

@@ -7,8 +7,8 @@ import com.google.common.collect.SetMultimap;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
-import dev.allot.membership.MembershipFact;
-import dev.allot.membership.consensus.Quorums;
+import dev.allot.membership.message.MembershipFact;
+import dev.allot.membership.rules.Quorums;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import dev.allot.view.AgreedView;
@@ -86,7 +86,7 @@ public final class ViewCheck implements Observer {
       AgreedView whole = requireNonNull(views.get(view.epoch()));
       Promise.AGREEMENT.require(
           Excerpt.of(whole).equals(Excerpt.of(view))
-              && whole.charter().equals(view.charter())
+              && whole.poolConfig().equals(view.poolConfig())
               && view.members().stream()
                   .allMatch(member -> member.equals(whole.member(member.id()))),
           "%s has a wrong excerpt of epoch %d",
@@ -101,12 +101,12 @@ public final class ViewCheck implements Observer {
       noteMembers(view);
       requireSeats(view);
       requireWorkersHoldNothing(view);
-      noteLanes(view.charter().lanes());
+      noteLanes(view.poolConfig().lanes());
     } else {
       Promise.AGREEMENT.require(
           known.members().equals(view.members())
               && known.shards().equals(view.shards())
-              && known.charter().equals(view.charter()),
+              && known.poolConfig().equals(view.poolConfig()),
           "%s derived a different view from the decree of epoch %d",
           machine,
           view.epoch());
@@ -214,7 +214,7 @@ public final class ViewCheck implements Observer {
 
   private Stream<Boolean> takesTasksSince(String path, long epoch) {
     return views.tailMap(epoch).values().stream()
-        .map(view -> view.charter().lanes().leaf(path))
+        .map(view -> view.poolConfig().lanes().leaf(path))
         .map(lane -> lane != null && lane.open());
   }
 

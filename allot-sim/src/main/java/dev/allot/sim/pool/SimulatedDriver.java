@@ -70,7 +70,7 @@ public final class SimulatedDriver implements Driver, Machines {
     List<Address> addresses = new ArrayList<>(List.of(view.voters().getFirst().address()));
     for (int place = 0; place < Lane.DEFAULT_SHARDS; place++) {
       for (String lane : lanes) {
-        List<Integer> shards = requireNonNull(view.charter().lanes().leaf(lane)).firstShards();
+        List<Integer> shards = requireNonNull(view.poolConfig().lanes().leaf(lane)).firstShards();
         addresses.add(
             view.shards().set(shards.get(place % shards.size())).seats().getFirst().address());
       }

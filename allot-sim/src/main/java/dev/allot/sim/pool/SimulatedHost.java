@@ -11,7 +11,7 @@ import dev.allot.env.NodeId;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.Release;
 import dev.allot.gateway.PoolApi;
-import dev.allot.membership.consensus.FolderState;
+import dev.allot.membership.local.FolderState;
 import dev.allot.peer.Peer;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.World;

@@ -41,7 +41,7 @@ final class LaneTraits {
     stream.devices().forEach((kind, count) -> traits.add(kind + "=" + count));
     if (!stream.maySuspend()) {
       traits.add("no-suspend");
-    } else if (!workload.maySlow(stream) && !stream.holdsDevices()) {
+    } else if (!workload.slowable(stream) && !stream.holdsDevices()) {
       traits.add("never-slowed");
     }
     return String.join(" ", traits);

@@ -65,7 +65,7 @@ final class Admin {
 
   /** An earlier edit may still be decided late, so this is called until the work is done. */
   void resumeEveryLane() {
-    if (views.latest().charter().lanes().all().stream()
+    if (views.latest().poolConfig().lanes().all().stream()
         .anyMatch(lane -> lane.open() && lane.paused())) {
       new TreeMap<>(plan.nodes()).forEach((path, node) -> change(path, node.weight(), false));
       apply();
@@ -79,7 +79,7 @@ final class Admin {
 
   /** Cordons a host, or lets one in again. */
   void toggleCordon() {
-    List<Member> cordons = views.latest().charter().cordons();
+    List<Member> cordons = views.latest().poolConfig().cordons();
     if (!cordons.isEmpty() && dice.chance(0.5)) {
       cordon(dice.oneOf(cordons).host(), false);
     } else {
@@ -89,7 +89,7 @@ final class Admin {
 
   /** As {@link #resumeEveryLane}, it is called until the work is done. */
   void liftEveryCordon() {
-    views.latest().charter().cordons().forEach(peer -> cordon(peer.host(), false));
+    views.latest().poolConfig().cordons().forEach(peer -> cordon(peer.host(), false));
   }
 
   /** A host may not have joined yet, or have been forgotten once its cordon was lifted. */

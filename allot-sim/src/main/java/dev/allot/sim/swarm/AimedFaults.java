@@ -27,7 +27,7 @@ record AimedFaults(
   private static final String WIDE = "wide";
 
   /**
-   * A shard's owner and two followers drain while they are cut off, and are wiped if they say so.
+   * A shard's owner and two secondaries drain while they are cut off, and are wiped if they say so.
    */
   String drainBehindASplit() {
     List<SimulatedHost> rack = targets.replicas().subList(0, ReplicaSet.COPIES);

@@ -77,7 +77,7 @@ final class Holds {
   private void insist(JobChange change, Runnable then) {
     dice.oneOf(pool.hosts())
         .<List<Job>>call(
-            (api, reply) -> api.changeJob(change, reply),
+            (api, reply) -> api.changeJob(change, null, reply),
             Reply.of(
                 _ -> then.run(),
                 error -> {

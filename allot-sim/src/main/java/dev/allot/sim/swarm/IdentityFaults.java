@@ -1,7 +1,7 @@
 package dev.allot.sim.swarm;
 
 import dev.allot.env.NodeId;
-import dev.allot.membership.consensus.FolderState;
+import dev.allot.membership.local.FolderState;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.testkit.Fabric;

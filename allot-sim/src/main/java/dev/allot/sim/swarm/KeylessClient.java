@@ -7,7 +7,7 @@ import dev.allot.env.PeerId;
 import dev.allot.gateway.submit.MadeUpKeys;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
-import dev.allot.membership.MembershipFact;
+import dev.allot.membership.message.MembershipFact;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.TaskStory;
 import dev.allot.sim.pool.SimulatedHost;
@@ -51,7 +51,7 @@ final class KeylessClient implements Observer {
   @Override
   public void fact(Machine machine, PeerId peer, Record fact) {
     if (fact instanceof MembershipFact.ViewInstalled installed) {
-      sendToSpreadLanes(installed.view().charter().lanes(), pool.host(machine.index()));
+      sendToSpreadLanes(installed.view().poolConfig().lanes(), pool.host(machine.index()));
     } else if (fact instanceof MadeUpKeys.KeyMadeUp(TaskRequest task)) {
       TaskStory story = check.open(task, lanes.timeLimitMs(task.lane()));
       byKey.put(story.key(), story);

@@ -196,9 +196,9 @@ public final class Trial {
     }
     pool.form(scenario.lanes().toTree(), scenario.shards());
     PROGRESS.require(pool.await(operator::poolIsWhole, RECOVERY_MS), "a new pool is not whole");
-    FeedFollower feed = new FeedFollower(pool, null, tasks::fed);
+    FeedSubscriber feed = new FeedSubscriber(pool, null, tasks::fed);
     feed.read();
-    FeedFollower jobFeed = new FeedFollower(pool, TaskCheck.FOLLOWED_JOB, tasks::fedByJob);
+    FeedSubscriber jobFeed = new FeedSubscriber(pool, TaskCheck.FOLLOWED_JOB, tasks::fedByJob);
     jobFeed.read();
     ListingReader listings = new ListingReader(pool, tasks);
     listings.begin();
@@ -286,7 +286,7 @@ public final class Trial {
     admin.setRetention(retention.retentionMs);
     PROGRESS.require(
         pool.await(
-            () -> views.latest().charter().retentionMs() == retention.retentionMs, SETTLE_MS),
+            () -> views.latest().poolConfig().retentionMs() == retention.retentionMs, SETTLE_MS),
         "the retention does not change");
     world.runForMs(dice.logBetween(100, 5000));
     log.accept("fault: " + retention.outage());
@@ -388,6 +388,8 @@ public final class Trial {
     // A cancelled task keeps its deposit until its worker says that it has stopped.
     AuditCheck.checkAtRest(audit(AuditCheck::workersHoldNothing), tasks.outcomes());
     operator.charges().ifPresent(charges -> ListingCheck.checkCharges(charges, tasks.outcomes()));
+    // The auditor passes over a peer that restarts, so that must not go on for ever.
+    PROGRESS.require(pool.await(stops::settle, RECOVERY_MS), "restarts go on in the healed pool");
   }
 
   /** The last part also covers the tasks that their senders have given up, as their lanes went. */

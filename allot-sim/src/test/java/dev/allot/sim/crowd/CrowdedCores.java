@@ -3,7 +3,7 @@ package dev.allot.sim.crowd;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.PeerId;
-import dev.allot.membership.MembershipFact;
+import dev.allot.membership.message.MembershipFact;
 import dev.allot.replication.ShardFact;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;

@@ -8,6 +8,7 @@ import dev.allot.routing.RoutingMessage;
 import dev.allot.task.WorkerMessage;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class PeakTest implements Observer {
@@ -24,6 +25,7 @@ class PeakTest implements Observer {
    * Each hop of a push is counted. If credit that all lanes have counts, there are eight a slot.
    */
   @Test
+  @Tag("sweep")
   void aCrashDoesNotSetEveryLanePushingAtFullPeers() {
     Peak peak = new Peak(1, 400);
     peak.world.watch(this);

@@ -7,6 +7,7 @@ import dev.allot.sim.patch.Patch;
 import dev.allot.sim.patch.PatchedPeer;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -20,12 +21,14 @@ class FrozenHoldingsTest {
   /** The owner of shard 0 is the one that proposes rounds. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
+  @Tag("sweep")
   void theMintReplacesWhatALostShardHolds(int shard) {
     assertThat(ShardLoss.run(shard)).isEmpty();
   }
 
   @ParameterizedTest
   @EnumSource
+  @Tag("sweep")
   void theStoryNotices(WrongMint mistake, @TempDir Path folder) throws IOException {
     try (PatchedPeer peer = new PatchedPeer(mistake.patch, folder)) {
       assertThat(peer.call(ShardLoss.class, "run", int.class, 0)).contains(mistake.shortfall);

@@ -14,7 +14,7 @@ import dev.allot.api.StopRequest;
 import dev.allot.api.Stops;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
-import dev.allot.membership.MembershipFact;
+import dev.allot.membership.message.MembershipFact;
 import dev.allot.peer.Peer;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.sim.pool.SimulatedPool;

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.api.StopRequest;
 import dev.allot.workload.format.WorkloadFile;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class RollTest {
   /** The target's tasks, but twenty times shorter, so its four hours are twelve minutes. */
   @Test
+  @Tag("sweep")
   void aFullPoolRollsInTimeAndStaysBusy() {
     String workload =
         """

@@ -8,6 +8,7 @@ import dev.allot.sim.Simulation;
 import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.report.LaneShare;
 import dev.allot.workload.report.Report;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -34,6 +35,7 @@ class CountedDevicesTest {
 
   @ParameterizedTest
   @EnumSource(names = {"LARGE_POOL", "LARGE_MACHINES"})
+  @Tag("sweep")
   void theLargeFamiliesDrawTheSameValidFileEachTime(Family family) {
     for (long seed = 1; seed <= 200; seed++) {
       LaneTree.validate(WorkloadFile.parse(family.json(seed)).initialLanes());

@@ -7,6 +7,7 @@ import dev.allot.sim.Simulation;
 import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.report.Report;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Small pools on which every peer has more tasks than slots. */
@@ -33,6 +34,7 @@ class CrowdedPeersTest {
   }
 
   @Test
+  @Tag("sweep")
   void labelsThatNobodyNeedsLeaveNoPeerLessCrowded() {
     String lanes = IntStream.range(0, 30).mapToObj("\"t%d\": 1"::formatted).collect(joining(","));
     String stream =

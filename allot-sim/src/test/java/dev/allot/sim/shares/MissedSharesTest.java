@@ -7,6 +7,7 @@ import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.report.Report;
 import java.nio.file.Path;
 import java.util.function.LongFunction;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -27,10 +28,11 @@ class MissedSharesTest {
   @Test
   @ExpectedToFail("K56: a task that grows on a peer with too little memory waits for others to end")
   void aTaskThatGrowsIsPausedForAtMostAMinute() {
-    assertNever(LONG_PAUSE, ShareTrial::report, 40304, 40423, 298);
+    assertNever(LONG_PAUSE, ShareTrial::report, 40304, 40423, 298, 80083, 80467, 80112);
   }
 
   @Test
+  @Tag("sweep")
   void aTaskThatGrowsToAPeersMemoryIsPausedForAtMostAMinute() {
     assertNever(LONG_PAUSE, ShareTrial::report, 327, 218);
   }
@@ -48,6 +50,7 @@ class MissedSharesTest {
   }
 
   @Test
+  @Tag("sweep")
   void lanesThatComeAndGoGetTheirSharesThoughGossipIsLate() {
     String workload =
         """
@@ -64,6 +67,7 @@ class MissedSharesTest {
   }
 
   @Test
+  @Tag("sweep")
   void lanesThatAreDueAFiftiethOfASlotGetIt() {
     Path file = Path.of("../workloads/real-pools/many-light-lanes.json");
     assertThat(Simulation.run(WorkloadFile.read(file)).violations()).isEmpty();

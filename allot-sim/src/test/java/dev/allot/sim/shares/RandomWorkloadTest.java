@@ -6,10 +6,12 @@ import dev.allot.lane.LaneTree;
 import dev.allot.sim.swarm.Swarm;
 import dev.allot.workload.format.WorkloadFile;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class RandomWorkloadTest {
   @Test
+  @Tag("sweep")
   void everySeedDrawsTheSameValidFileEachTime() {
     for (long seed = 1; seed <= 1000; seed++) {
       String json = RandomWorkload.json(seed);
@@ -19,6 +21,7 @@ class RandomWorkloadTest {
   }
 
   @Test
+  @Tag("sweep")
   void theFirstSeedsKeepEveryPromise() {
     var trials = new ConcurrentLinkedQueue<ShareTrial>();
     Swarm.forEachSeed(1, 2, 2, seed -> trials.add(ShareTrial.run(seed)));
@@ -27,11 +30,13 @@ class RandomWorkloadTest {
   }
 
   @Test
+  @Tag("sweep")
   void aSeedThatOnceStrandedTasksBehindThoseWithGpusKeepsEveryPromise() {
     assertThat(ShareTrial.run(10)).matches(ShareTrial::passed);
   }
 
   @Test
+  @Tag("sweep")
   void tasksThatAskNotToBeSlowedKeepToTheSureShareOfALaneThatNeverIs() {
     assertThat(ShareTrial.run(68)).matches(ShareTrial::passed);
   }

@@ -236,7 +236,7 @@ class AddressStoriesTest {
 
     assertThat(stage.view().members()).hasSize(12).allMatch(Member::takesTasks);
     stage.<List<Peers.Peer>>call((api, reply) -> api.cordon(next.name(), false, reply));
-    assertThat(stage.view().charter().cordons()).isEmpty();
+    assertThat(stage.view().poolConfig().cordons()).isEmpty();
   }
 
   /** The harder case, as a host's name then tells no more than its address. */

@@ -29,6 +29,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +41,7 @@ class AfterEachStoriesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Tag("sweep")
   void eachItemFollowsItsOwnThroughFaults(boolean split) {
     array(3_000, i -> i % 100 == 7 ? failing("first") : sleep("first", i == 0 ? 300_000 : 1_000));
     List<String> ids = array(3_010, _ -> second(500));
@@ -127,12 +129,13 @@ class AfterEachStoriesTest {
   }
 
   @Test
+  @Tag("sweep")
   void parkedQueuesOnBothSidesHearOfTheirItems() {
     array(6_000, i -> sleep("first", 1).priority(i).hold(true));
     array(6_000, i -> second(1).priority(i));
     stage.world.runForMs(5_000);
     stage.<List<Job>>call(
-        (api, reply) -> api.changeJob(new JobChange("a", "first", false, null), reply));
+        (api, reply) -> api.changeJob(new JobChange("a", "first", false, null), null, reply));
     stage.world.runForMs(20_000);
 
     assertThat(job(stage, "second").succeeded()).isEqualTo(6_000);

@@ -25,8 +25,8 @@ import dev.allot.lane.Lane;
 import dev.allot.peer.Peer;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Request;
-import dev.allot.shard.job.JobRef;
-import dev.allot.shard.job.Letter;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.model.Letter;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.task.TaskId;
 import dev.allot.testkit.Machine;
@@ -247,7 +247,7 @@ class AfterStoriesTest {
     one.<Task>call((api, reply) -> api.cancel(first, reply));
     String second = one.submit(1, link("a", "compile").build()).getFirst();
     one.world.runForMs(1_000);
-    Lane lane = requireNonNull(one.view().charter().lanes().leaf("a"));
+    Lane lane = requireNonNull(one.view().poolConfig().lanes().leaf("a"));
     JobRef job = JobRef.named(lane, "compile").withId(one.jobs("compile").getFirst().id());
     Letter old = new Letter.Unfollow(job, requireNonNull(TaskId.parse(first)).ref().queue(), 1);
     var call =
@@ -387,7 +387,7 @@ class AfterStoriesTest {
   void anExpiredKeyThatHasMovedToAnotherShardMakesUpForNoMissingTask() {
     Stage wide =
         new Stage(4, Map.of("a", new Lanes.Node(1, null, null, 1, null)), Stage.peers(3, 4));
-    Lane before = requireNonNull(wide.view().charter().lanes().leaf("a"));
+    Lane before = requireNonNull(wide.view().poolConfig().lanes().leaf("a"));
     Lane after = before.spreadTo(4, 4);
     String moved =
         IntStream.range(0, 100)

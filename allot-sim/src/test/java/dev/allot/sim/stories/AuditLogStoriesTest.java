@@ -42,6 +42,14 @@ class AuditLogStoriesTest {
   private final Stage stage = new Stage(8, Map.of("a", lane(1), "b", lane(1)), peers(6, 4));
 
   @Test
+  void aNewFileQuotaIsEntered() {
+    stage.forceLanes(Map.of("a", lane(1).withFileQuota("5G"), "b", lane(1)));
+
+    assertThat(read(null, AuditQuery.ALL))
+        .containsExactly("(admin) lane.change a file_quota unset to 5G");
+  }
+
+  @Test
   void eachCallIsEnteredOnceWithItsCaller() {
     stage.addToken(new Token("ann", "a", null));
     stage.forceLanes(Map.of("a", lane(2.5), "c", lane(1)));
@@ -49,9 +57,9 @@ class AuditLogStoriesTest {
     stage.<Task>as("ann", (api, reply) -> api.cancel(ids.getFirst(), reply));
     stage.<Task>as("ann", (api, reply) -> api.cancel(ids.getFirst(), reply));
     stage.<List<Job>>as(
-        "ann", (api, reply) -> api.changeJob(new JobChange("a", "train", true, 3), reply));
+        "ann", (api, reply) -> api.changeJob(new JobChange("a", "train", true, 3), null, reply));
     stage.<List<Job>>call(
-        (api, reply) -> api.changeJob(new JobChange("a", "train", false, null), reply));
+        (api, reply) -> api.changeJob(new JobChange("a", "train", false, null), null, reply));
     stage.<List<Job>>as("ann", (api, reply) -> api.cancelJob("a", "train", reply));
     stage.<List<Job>>as("ann", (api, reply) -> api.cancelJob("a", "mistyped", reply));
     stage.rerun("a", "train");
@@ -102,7 +110,7 @@ class AuditLogStoriesTest {
   }
 
   @Test
-  void theCharterHandsItsRecordsToAShardThroughCrashesOfItsOwner() {
+  void theConfigHandsItsRecordsToAShardThroughCrashesOfItsOwner() {
     List<String> expected = new ArrayList<>();
     for (int i = 0; i < 120; i++) {
       Token token = new Token("t" + i, "a", null);
@@ -118,7 +126,7 @@ class AuditLogStoriesTest {
     }
     stage.world.runForMs(5_000);
 
-    assertThat(stage.view().charter().audit()).hasSizeLessThan(32);
+    assertThat(stage.view().poolConfig().audit()).hasSizeLessThan(32);
     assertThat(read(null, AuditQuery.ALL)).isEqualTo(expected);
   }
 

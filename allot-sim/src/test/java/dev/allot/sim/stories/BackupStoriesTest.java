@@ -40,6 +40,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -124,6 +125,7 @@ class BackupStoriesTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  @Tag("sweep")
   void destroyedShardsAreRefilledAndSpendNothingTwice(int seed) {
     var random = new SplittableRandom(seed);
     Stage stage = original(seed, 12);
@@ -462,7 +464,7 @@ class BackupStoriesTest {
 
     assertThat(stage.states(ids.stream().filter(task -> task.startsWith("0-")).toList()))
         .containsOnly(Task.State.WAITING);
-    assertThat(stage.view().charter().awaitsBackup(0)).isFalse();
+    assertThat(stage.view().poolConfig().awaitsBackup(0)).isFalse();
   }
 
   private static List<Integer> destroy(Stage stage, int shard) {

@@ -29,7 +29,7 @@ class BrokenLinkStoriesTest {
     String brief = stage.submit(1, sleep("a", 5_000, 0, 1, "far")).getFirst();
     String endless = stage.submit(1, sleep("a", 3_600_000, 0, 1, "far")).getFirst();
     stage.world.runForMs(2_000);
-    int shard = requireNonNull(stage.view().charter().lanes().open("a")).shards().getFirst();
+    int shard = requireNonNull(stage.view().poolConfig().lanes().open("a")).shards().getFirst();
     Machine owner = ownerOf(stage, stage.view().shards().set(shard));
     assertThat(keepAShardTogether(stage, worker, owner)).isFalse();
 

@@ -24,7 +24,7 @@ import dev.allot.lane.LaneTree;
 import dev.allot.routing.RoutingMessage;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
-import dev.allot.shard.job.JobRef;
+import dev.allot.shard.model.JobRef;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
@@ -191,7 +191,7 @@ class BrokenRequestStoriesTest {
     stage.send(List.of(), new OpenPart("a", "frames", "p", null, null));
     String id = follow("a");
     TaskRequest task = inJob("a", "frames");
-    Lane lane = requireNonNull(stage.view().charter().lanes().leaf("a"));
+    Lane lane = requireNonNull(stage.view().poolConfig().lanes().leaf("a"));
     String elsewhere =
         IntStream.range(1, 100)
             .mapToObj(i -> "auto-" + i)
@@ -207,7 +207,7 @@ class BrokenRequestStoriesTest {
     stage.world.runForMs(10_000);
     assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
     stage.<List<Job>>call(
-        (api, reply) -> api.changeJob(new JobChange("a", "frames", false, null), reply));
+        (api, reply) -> api.changeJob(new JobChange("a", "frames", false, null), null, reply));
     assertSucceeds(id);
   }
 
@@ -309,7 +309,7 @@ class BrokenRequestStoriesTest {
   }
 
   private int homeIn(String lane) {
-    LaneTree lanes = stage.view().charter().lanes();
+    LaneTree lanes = stage.view().poolConfig().lanes();
     return JobRef.named(requireNonNull(lanes.leaf(lane)), "frames").homeIn(lanes);
   }
 

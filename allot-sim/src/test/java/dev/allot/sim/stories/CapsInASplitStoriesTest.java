@@ -25,7 +25,7 @@ class CapsInASplitStoriesTest {
   private static final int SHARDS = 4;
 
   private final Stage stage = new Stage(SHARDS, capped(6), peers(20, 4));
-  private final Lane lane = requireNonNull(stage.view().charter().lanes().leaf("a"));
+  private final Lane lane = requireNonNull(stage.view().poolConfig().lanes().leaf("a"));
   private final int minting = lane.id() % SHARDS;
 
   @Test
@@ -52,7 +52,7 @@ class CapsInASplitStoriesTest {
     Lanes.Node group = new Lanes.Node(1, 6, null, null, Map.of("x", Stage.lane(1)));
     stage.<Lanes>call(
         inReach, (api, reply) -> api.setLanes(new Lanes(Map.of("a", group)), false, reply));
-    Lane child = requireNonNull(stage.view().charter().lanes().leaf("a/x"));
+    Lane child = requireNonNull(stage.view().poolConfig().lanes().leaf("a/x"));
     submit(inReach, tasksOn(child, minting, 20, 600_000));
     stage.world.runForMs(10_000);
     assertThat(stage.runs(run -> run.request().lane().equals("a/x"))).isEmpty();

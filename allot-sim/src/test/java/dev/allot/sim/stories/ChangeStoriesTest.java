@@ -59,7 +59,7 @@ class ChangeStoriesTest {
 
   @Test
   void ofTwoPendingReplacementsByOneAdminTokenOnlyOneApplies() {
-    String old = stage.view().charter().adminTokenHash();
+    String old = stage.view().poolConfig().adminTokenHash();
     List<String> made = new ArrayList<>();
     List<ApiError> errors = new ArrayList<>();
     for (int host = 0; host < 2; host++) {
@@ -75,7 +75,7 @@ class ChangeStoriesTest {
     }
     stage.world.runForMs(10_000);
 
-    assertThat(made).containsExactly(stage.view().charter().adminTokenHash());
+    assertThat(made).containsExactly(stage.view().poolConfig().adminTokenHash());
     assertThat(errors).map(ApiError::code).containsExactly(UNAUTHORIZED);
   }
 
@@ -92,7 +92,8 @@ class ChangeStoriesTest {
         .<List<Token>>call(
             (api, reply) -> api.revokeToken("ci", reply),
             Reply.of(
-                _ -> knownToAll.add(lagging.peer().view().charter().tokens().isEmpty()), _ -> {}));
+                _ -> knownToAll.add(lagging.peer().view().poolConfig().tokens().isEmpty()),
+                _ -> {}));
     stage.world.runForMs(700);
     lagging.machine().resume();
     stage.world.runForMs(2_000);

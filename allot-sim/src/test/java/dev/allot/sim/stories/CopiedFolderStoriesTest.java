@@ -10,7 +10,7 @@ import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
 import dev.allot.api.Task;
 import dev.allot.env.PeerId;
-import dev.allot.membership.consensus.FolderState;
+import dev.allot.membership.local.FolderState;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Fabric;
 import dev.allot.testkit.Machine;
@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -49,6 +50,7 @@ class CopiedFolderStoriesTest {
 
   @ParameterizedTest
   @MethodSource("meetings")
+  @Tag("sweep")
   void copiesPutOutNoPeerThatRunsAndIsInTouch(Meeting meeting, int seed, boolean refounded) {
     form(seed, meeting == Meeting.ONE_HAS_A_DRAINED_PEERS_ADDRESS ? 6 : 5);
     List<PeerId> ids = live.stream().limit(5).map(CopiedFolderStoriesTest::id).toList();

@@ -12,6 +12,7 @@ import dev.allot.sim.pool.SimulatedHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,6 +26,7 @@ class CrashingBuildStoriesTest {
 
   @ParameterizedTest
   @CsvSource({"6, 14, 100", "6, 14, 5000", "6, 14, 250000", "1, 6, 5000", "1, 6, 250000"})
+  @Tag("sweep")
   void theRollHaltsAndNamesThemUntilTheyAreMended(int from, int to, long restartMs) {
     List<SimulatedHost> hosts = stage.pool.hosts().subList(from, to);
     roll(hosts, restartMs);

@@ -31,7 +31,7 @@ class CursorStoriesTest {
   @Test
   void anOwnerThatIsCutOffDoesNotSayCaughtUp() {
     int shard =
-        requireNonNull(stage.view().charter().lanes().leaf("team/main")).shards().getFirst();
+        requireNonNull(stage.view().poolConfig().lanes().leaf("team/main")).shards().getFirst();
     Machine owner =
         requireNonNull(
             stage.world.machineAt(stage.view().shards().set(shard).seats().getFirst().address()));
@@ -57,8 +57,8 @@ class CursorStoriesTest {
     follow();
     apply(Map.of("new", WIDE));
     int shard =
-        requireNonNull(stage.view().charter().lanes().leaf("team/main")).shards().getFirst();
-    var lane = requireNonNull(stage.view().charter().lanes().leaf("team/new"));
+        requireNonNull(stage.view().poolConfig().lanes().leaf("team/main")).shards().getFirst();
+    var lane = requireNonNull(stage.view().poolConfig().lanes().leaf("team/new"));
     String key =
         List.of("a", "b", "c", "d", "e", "f").stream()
             .filter(each -> lane.shardOf(each) != shard)
@@ -80,7 +80,7 @@ class CursorStoriesTest {
       stage.world.runForMs(2_000);
       assertThat(follow()).isEmpty();
     }
-    assertThat(stage.view().charter().lanes().leavesWithin("team")).hasSize(1);
+    assertThat(stage.view().poolConfig().lanes().leavesWithin("team")).hasSize(1);
 
     apply(Map.of("new", WIDE));
     List<String> ids = stage.submit(20, sleep("team/new", 10));

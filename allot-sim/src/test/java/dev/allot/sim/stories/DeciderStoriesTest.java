@@ -12,6 +12,7 @@ import dev.allot.sim.patch.PatchedPeer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -29,6 +30,7 @@ public class DeciderStoriesTest {
 
   @ParameterizedTest
   @EnumSource
+  @Tag("sweep")
   void itFailsWithoutItsRule(Story story, @TempDir Path folder) throws IOException {
     try (PatchedPeer peer = new PatchedPeer(story.removal, folder)) {
       assertThat(peer.call(DeciderStoriesTest.class, "run", String.class, story.name()))

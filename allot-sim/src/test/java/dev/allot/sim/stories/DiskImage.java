@@ -9,7 +9,7 @@ import dev.allot.env.Environment;
 import dev.allot.env.Mutation;
 import dev.allot.env.Network;
 import dev.allot.env.Store;
-import dev.allot.shard.ShardRecord;
+import dev.allot.shard.model.ShardRecord;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.World;
 import java.time.Duration;

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -85,6 +86,7 @@ class DiskStoriesTest {
   }
 
   @Test
+  @Tag("sweep")
   void runningTasksOfAnyLengthFinishOnFullDisksWithoutAPause() {
     Stage stage = stage(3);
     List<String> ids = stage.submit(12, sleep("a", 3_600_000));
@@ -126,6 +128,7 @@ class DiskStoriesTest {
   }
 
   @Test
+  @Tag("sweep")
   void aPeerWhoseDiskHangsGivesUpItsTasksAndStaysOutUntilTheDiskAnswers() {
     Stage stage = new Stage(1, Map.of("a", lane(1)), peers(70, 0), peers(1, 1));
     SimulatedHost hung = stage.pool.host(70);
@@ -193,6 +196,7 @@ class DiskStoriesTest {
 
   @ParameterizedTest
   @EnumSource(names = {"LOW", "SHORT", "SCARCE", "RESERVE"})
+  @Tag("sweep")
   void aLargeJobsCancelIsAnsweredAtOnceOnATightDiskAndOutlastsItsOwners(Room room) {
     Stage stage = stage(3);
     stage.world.machines().forEach(machine -> machine.disk().setMarginBytes(64 << 20));
@@ -239,6 +243,7 @@ class DiskStoriesTest {
   }
 
   @Test
+  @Tag("sweep")
   void cancelsAndExpiryOnAllShardsTogetherTakeLittleOfASmallDisksMarginInASecond() {
     Map<String, Lanes.Node> wide = Map.of("a", new Lanes.Node(1, null, null, 64, null));
     Stage stage = new Stage(64, wide, peers(3, 0));
@@ -342,7 +347,7 @@ class DiskStoriesTest {
   @Test
   void anOldDiskBringsNothingOfADeadLaneToTheLaneThatHasItsId() {
     Stage stage = new Stage(1, Map.of("a", lane(1), "old", lane(1)), peers(3, 4));
-    int id = requireNonNull(stage.view().charter().lanes().leaf("old")).id();
+    int id = requireNonNull(stage.view().poolConfig().lanes().leaf("old")).id();
     TaskRequest secret = Stage.inJob("old", "j").withKey("same");
     List<String> ids = new ArrayList<>(stage.submit(List.of(secret)));
     ids.addAll(stage.submit(2, sleep("old", 600_000)));
@@ -355,10 +360,10 @@ class DiskStoriesTest {
 
     ids.forEach(task -> stage.<Task>call((api, reply) -> api.cancel(task, reply)));
     setLanes(stage, "10s", Map.of("a", lane(1)));
-    assertThat(stage.world.runUntil(() -> !stage.view().charter().lanes().has(id), 120_000))
+    assertThat(stage.world.runUntil(() -> !stage.view().poolConfig().lanes().has(id), 120_000))
         .isTrue();
     setLanes(stage, "7d", Map.of("a", lane(1), "new", lane(1)));
-    assertThat(requireNonNull(stage.view().charter().lanes().leaf("new")).id()).isEqualTo(id);
+    assertThat(requireNonNull(stage.view().poolConfig().lanes().leaf("new")).id()).isEqualTo(id);
     stage.world.runForMs(5_000);
     stage.world.machines().forEach(Machine::crash);
     old.forEach((machine, snapshot) -> machine.disk().tearLog(snapshot));

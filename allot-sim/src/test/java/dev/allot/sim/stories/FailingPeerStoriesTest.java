@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,6 +52,7 @@ class FailingPeerStoriesTest {
 
   @ParameterizedTest
   @ValueSource(doubles = {0.05, 0.25})
+  @Tag("sweep")
   void nobodyIsBlamedForATrickleThatFailsAtRandom(double rate) {
     Random random = new Random(1);
     for (int second = 0; second < 1_200; second++) {

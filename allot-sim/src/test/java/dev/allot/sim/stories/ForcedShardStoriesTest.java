@@ -170,7 +170,7 @@ class ForcedShardStoriesTest {
     stage.world.machines().forEach(Machine::powerOff);
     stage.pool.hosts().forEach(stage.pool::start);
     stage.world.runForMs(30_000);
-    Lane lane = requireNonNull(stage.view().charter().lanes().leaf("capped"));
+    Lane lane = requireNonNull(stage.view().poolConfig().lanes().leaf("capped"));
     List<Machine> away = machinesOf((lane.capMint().shard() + 1) % 4);
     away.forEach(Machine::crash);
     stage.world.runForMs(10_000);
@@ -195,7 +195,7 @@ class ForcedShardStoriesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCapCountsTheTasksOfAShardThatIsYetToBeForced(boolean ownerRestarts) {
-    Lane lane = requireNonNull(stage.view().charter().lanes().leaf("capped"));
+    Lane lane = requireNonNull(stage.view().poolConfig().lanes().leaf("capped"));
     int mint = lane.capMint().shard();
     int busy = (mint + 1) % 4;
     List<Machine> torn =
@@ -239,7 +239,7 @@ class ForcedShardStoriesTest {
 
   @Test
   void aJobsLimitCountsTheTasksOfAShardThatIsYetToBeForced() {
-    Lane lane = requireNonNull(stage.view().charter().lanes().leaf("a"));
+    Lane lane = requireNonNull(stage.view().poolConfig().lanes().leaf("a"));
     int issuer = lane.shards().getFirst();
     int busy = (issuer + 1) % 4;
     TaskRequest task = TaskRequest.builder("a").job("j").maxRunning(8).sleepMs(600_000L).build();

@@ -14,7 +14,7 @@ import dev.allot.api.Token;
 import dev.allot.env.PeerId;
 import dev.allot.env.Release;
 import dev.allot.gateway.PoolApi;
-import dev.allot.membership.MembershipFact;
+import dev.allot.membership.message.MembershipFact;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import dev.allot.workload.format.Workload;

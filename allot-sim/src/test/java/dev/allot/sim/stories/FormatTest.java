@@ -46,7 +46,13 @@ class FormatTest {
 
     assertThat(sample.fields())
         .isNotEmpty()
-        .allSatisfy((path, value) -> assertThat(fields.all().get(path)).as(path).isEqualTo(value));
+        .allSatisfy(
+            (path, value) -> assertThat(fields.all().get(renamed(path))).as(path).isEqualTo(value));
+  }
+
+  /** A sample names each component as its release did. Only their places are stored. */
+  private static String renamed(String path) {
+    return path.replace(".charter.", ".poolConfig.").replace(".pinned", ".neverSlowed");
   }
 
   @Test
@@ -139,6 +145,6 @@ class FormatTest {
         .extractingByKey("held")
         .extracting(Lanes.Node::weight)
         .isEqualTo(4.0);
-    assertThat(stage.view().charter().token(FormatSample.TOKEN_HASH)).isNotNull();
+    assertThat(stage.view().poolConfig().token(FormatSample.TOKEN_HASH)).isNotNull();
   }
 }

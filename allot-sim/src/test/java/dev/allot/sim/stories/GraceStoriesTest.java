@@ -87,7 +87,7 @@ class GraceStoriesTest {
     stage.world.runForMs(afterMs);
     Task cancelled = cancel(id);
 
-    assertThat(resultOf(cancelled).reason()).isEqualTo(Outcome.CANCELLED);
+    assertThat(resultOf(cancelled).reason()).isEqualTo(Outcome.Cause.CANCELLED.reason);
     assertThat(resultOf(cancelled).chargedMs()).isGreaterThan(afterMs);
   }
 

@@ -66,7 +66,7 @@ class HoldStoriesTest {
   @ValueSource(ints = {4, 8})
   void aRequestThatAHoldOvertakesIsHeldEvenOnShardsThatItsLaneGainsLater(int shards) {
     List<SimulatedHost> owners =
-        requireNonNull(stage.view().charter().lanes().leaf("a")).shards().stream()
+        requireNonNull(stage.view().poolConfig().lanes().leaf("a")).shards().stream()
             .map(shard -> stage.replicas(shard).getFirst())
             .toList();
     SimulatedHost gateway =
@@ -105,7 +105,7 @@ class HoldStoriesTest {
     stage.world.runForMs(5_000);
 
     // The pause leaves some in doubt, but others must have reached the last shards.
-    List<Integer> all = requireNonNull(stage.view().charter().lanes().leaf("a")).shards();
+    List<Integer> all = requireNonNull(stage.view().poolConfig().lanes().leaf("a")).shards();
     assertThat(answers)
         .anyMatch(
             answer ->
@@ -140,7 +140,8 @@ class HoldStoriesTest {
             host ->
                 stage.<List<Job>>call(
                     host,
-                    (api, reply) -> api.changeJob(new JobChange("a", "j", false, null), reply)));
+                    (api, reply) ->
+                        api.changeJob(new JobChange("a", "j", false, null), null, reply)));
     change("j", true, null);
 
     assertThat(copies).isNotEmpty();
@@ -243,7 +244,8 @@ class HoldStoriesTest {
     Stage.assertFails(
         () ->
             stage.<List<Job>>as(
-                "team", (api, reply) -> api.changeJob(new JobChange("a", "j", false, null), reply)),
+                "team",
+                (api, reply) -> api.changeJob(new JobChange("a", "j", false, null), null, reply)),
         ApiError.Code.FORBIDDEN);
     Stage.assertFails(() -> change("other", true, null), ApiError.Code.NOT_FOUND);
     Stage.assertFails(() -> change("j", null, null), ApiError.Code.INVALID);
@@ -255,6 +257,6 @@ class HoldStoriesTest {
 
   private void change(String job, @Nullable Boolean held, @Nullable Integer priority) {
     stage.<List<Job>>call(
-        (api, reply) -> api.changeJob(new JobChange("a", job, held, priority), reply));
+        (api, reply) -> api.changeJob(new JobChange("a", job, held, priority), null, reply));
   }
 }

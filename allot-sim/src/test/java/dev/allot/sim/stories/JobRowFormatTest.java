@@ -72,7 +72,7 @@ class JobRowFormatTest {
 
   @Test
   void soDoTheRowsOfParkedQueues() throws Exception {
-    assertThat(read("queue.Parking$Entry", List.of(1, 2))).contains("priority=1, queue=2");
+    assertThat(read("state.Parking$Entry", List.of(1, 2))).contains("priority=1, queue=2");
     assertThat(
             read(
                 "queue.ParkedCounts$Row",
@@ -86,7 +86,7 @@ class JobRowFormatTest {
     assertThat(read("job.BeginTimes$Entry", List.of(1, 2))).contains("atMs=1, queue=2");
     assertThat(read("job.ItemWatches$Watchers", List.of(List.of(List.of(4, 5, 6, List.of(JOB))))))
         .contains("shard=4, queue=5, index=6, reruns=[" + REF);
-    assertThat(read("queue.ItemFront$Row", List.of(List.of(1), List.of(2), true)))
+    assertThat(read("model.ItemFront$Row", List.of(List.of(1), List.of(2), true)))
         .contains("awaiting=[1], ready=[2], asked=true");
     assertThat(read("record.Successors$Successor", List.of(JOB, "EACH", true)))
         .contains(REF, "kind=EACH, cancelled=true");

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class JobStoriesTest {
@@ -131,6 +132,7 @@ class JobStoriesTest {
   }
 
   @Test
+  @Tag("sweep")
   void aPageCountsEachJobOnAllShardsAndInAllLanes() {
     Stage wide = new Stage(2, Map.of("a", lane(1), "b", lane(1)), peers(3, 64));
     for (int from = 0; from < 8_000; from += 125) {

@@ -18,7 +18,7 @@ import dev.allot.env.PeerId;
 import dev.allot.gateway.PoolApi;
 import dev.allot.lane.Lane;
 import dev.allot.shard.ShardFacts;
-import dev.allot.shard.ShardRecord;
+import dev.allot.shard.model.ShardRecord;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import java.util.Collection;
@@ -85,13 +85,13 @@ class LaneStoriesTest {
 
   @Test
   void aLaneWithChildrenKeepsItsIdentityAfterItsResultsHaveExpired() {
-    Lane before = stage.view().charter().lanes().open("a");
+    Lane before = stage.view().poolConfig().lanes().open("a");
     Lanes split = new Lanes(Map.of("a", Lanes.Node.group(1, Map.of("x", lane(1)))), "10s");
     stage.<Lanes>call((api, reply) -> api.setLanes(split, reply));
     stage.world.runForMs(90_000);
     apply(Map.of("a", lane(1)));
 
-    assertThat(stage.view().charter().lanes().open("a")).isEqualTo(before);
+    assertThat(stage.view().poolConfig().lanes().open("a")).isEqualTo(before);
   }
 
   @Test
@@ -189,7 +189,7 @@ class LaneStoriesTest {
     stage.<Lanes>call((api, reply) -> api.setLanes(brief, reply));
 
     assertThat(apply(Map.of("a", lane(2))).retention()).isEqualTo("1h30m");
-    assertThat(stage.view().charter().retentionMs()).isEqualTo(5_400_000);
+    assertThat(stage.view().poolConfig().retentionMs()).isEqualTo(5_400_000);
   }
 
   @Test
@@ -212,14 +212,14 @@ class LaneStoriesTest {
       }
       stage.world.runForMs(90_000);
 
-      assertThat(stage.view().charter().lanes().all()).map(Lane::path).containsExactly("", "b");
+      assertThat(stage.view().poolConfig().lanes().all()).map(Lane::path).containsExactly("", "b");
       LedgerReport audit = stage.call(PoolApi::ledger);
       assertThat(audit.spentMs()).isEqualTo(round * 20_000L);
       assertThat(audit.spentMs() + audit.heldMs()).isEqualTo(audit.mintedMs());
       assertThat(audit.lanes()).containsOnlyKeys("b", "(removed)");
       assertThat(audit.lanes().get("(removed)")).isEqualTo(new LedgerReport.Lane(audit.spentMs()));
     }
-    assertThat(stage.view().charter().lanes().size()).isLessThanOrEqualTo(5);
+    assertThat(stage.view().poolConfig().lanes().size()).isLessThanOrEqualTo(5);
     assertThat(snapshotsAfterARestart())
         .hasSize(8)
         .allSatisfy(snapshot -> assertThat(snapshot.laneParts()).isEmpty())
@@ -235,7 +235,9 @@ class LaneStoriesTest {
     apply(Map.of("c", lane(1)));
     stage.world.runForMs(300_000);
 
-    assertThat(stage.view().charter().lanes().all()).map(Lane::path).containsExactly("", "a", "c");
+    assertThat(stage.view().poolConfig().lanes().all())
+        .map(Lane::path)
+        .containsExactly("", "a", "c");
     assertThat(send(NEW)).map(Submission::id).containsExactly(id);
   }
 
@@ -246,12 +248,12 @@ class LaneStoriesTest {
     stage.pool.hosts().forEach(stage.pool::start);
     stage.world.runForMs(30_000);
     apply(Map.of("payroll", lane(1)));
-    long forgotten = stage.view().charter().lanes().open("payroll").identity();
+    long forgotten = stage.view().poolConfig().lanes().open("payroll").identity();
 
     Stage restored = new Stage(peers(3, 4), backup);
     restored.forceLanes(Map.of("interns", lane(1)));
 
-    assertThat(restored.view().charter().lanes().open("interns").identity())
+    assertThat(restored.view().poolConfig().lanes().open("interns").identity())
         .isNotEqualTo(forgotten);
   }
 

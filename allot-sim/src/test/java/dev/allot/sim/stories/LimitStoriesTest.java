@@ -13,6 +13,7 @@ import dev.allot.view.ShardTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Limits that the docs state as numbers. */
@@ -20,6 +21,7 @@ class LimitStoriesTest {
   private static final Map<String, Lanes.Node> LANES = Map.of("a", Stage.lane(1));
 
   @Test
+  @Tag("sweep")
   void inALargePool256PeersHoldReplicasAnd63VoteAlsoAfterCrashes() {
     Stage stage = new Stage(ShardTable.USUAL_COUNT, LANES, peers(280, 1));
     assertDutiesAreBounded(stage, 280);
@@ -48,6 +50,7 @@ class LimitStoriesTest {
   }
 
   @Test
+  @Tag("sweep")
   void aPeerThatKeepsFailingToLaunchATaskCountsOnceForUpTo200Attempts() {
     Stage stage = new Stage(1, LANES, peers(3, 0), peers(1, 1));
     stage.pool.host(3).machine().setLaunchesFail(true);

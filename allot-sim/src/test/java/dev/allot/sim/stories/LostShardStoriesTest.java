@@ -12,7 +12,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
-import dev.allot.shard.job.JobRef;
+import dev.allot.shard.model.JobRef;
 import dev.allot.testkit.Machine;
 import java.util.Collections;
 import java.util.List;
@@ -42,7 +42,7 @@ class LostShardStoriesTest {
   @Test
   void itsKeysAreRefusedAtOnceAndTakenAfterTheHealing() {
     int lost = cutOffOneShard();
-    Lane lane = requireNonNull(stage.view().charter().lanes().leaf("a"));
+    Lane lane = requireNonNull(stage.view().poolConfig().lanes().leaf("a"));
     List<TaskRequest> tasks =
         IntStream.range(0, 40).mapToObj(i -> TaskRequest.sleep("a", "key" + i, 10)).toList();
 
@@ -233,7 +233,7 @@ class LostShardStoriesTest {
 
   /** That of a job whose record this shard has. */
   private String nameAt(int shard, String stem) {
-    LaneTree lanes = stage.view().charter().lanes();
+    LaneTree lanes = stage.view().poolConfig().lanes();
     return IntStream.range(0, 1_000)
         .mapToObj(i -> stem + i)
         .filter(name -> JobRef.named(requireNonNull(lanes.leaf("a")), name).homeIn(lanes) == shard)
@@ -242,7 +242,7 @@ class LostShardStoriesTest {
   }
 
   private String keyOn(int shard) {
-    Lane lane = requireNonNull(stage.view().charter().lanes().leaf("a"));
+    Lane lane = requireNonNull(stage.view().poolConfig().lanes().leaf("a"));
     return IntStream.range(0, 1_000)
         .mapToObj(i -> "key" + i)
         .filter(key -> lane.shardOf(key) == shard)

@@ -85,11 +85,11 @@ class LostViewStoriesTest {
     stage.world.runForMs(10_000);
     stage.<String>call((api, reply) -> api.forceRecovery(null, true, reply));
     assertThat(stage.world.runUntil(stage.pool.host(0)::ready, 1_000)).isTrue();
-    assertThat(stage.view().charter().lanes().leaf("secret")).isNull();
+    assertThat(stage.view().poolConfig().lanes().leaf("secret")).isNull();
   }
 
   private Lane leaf(String path) {
-    return requireNonNull(stage.view().charter().lanes().leaf(path));
+    return requireNonNull(stage.view().poolConfig().lanes().leaf(path));
   }
 
   private List<Task> results(String lane) {

@@ -6,6 +6,7 @@ import dev.allot.sim.patch.Patch;
 import dev.allot.sim.patch.PatchedPeer;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -23,6 +24,7 @@ class MeansTest {
 
   @ParameterizedTest
   @EnumSource
+  @Tag("sweep")
   void itFailsWithoutTheMeans(Removal removal, @TempDir Path folder) throws IOException {
     try (PatchedPeer peer = new PatchedPeer(removal.patch, folder)) {
       assertThat(peer.call(Means.class, "run", String.class, removal.means.name()))

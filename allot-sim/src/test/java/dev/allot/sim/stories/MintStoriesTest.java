@@ -27,7 +27,7 @@ class MintStoriesTest {
   @Test
   void aPeerThatHasJustBecomeAnOwnerDoesNotTakeTheOtherShardsForLost() {
     Stage stage = new Stage(4, Map.of("a", Stage.lane(1)), Stage.peers(16, 4));
-    Mint before = stage.view().charter().mint();
+    Mint before = stage.view().poolConfig().mint();
     List<PeerId> formerOwners = owners(stage);
     Seat victim =
         stage.view().shards().sets().stream()
@@ -40,20 +40,20 @@ class MintStoriesTest {
     stage.world.runForMs(10_000);
 
     assertThat(owners(stage)).anyMatch(owner -> !formerOwners.contains(owner));
-    assertThat(stage.view().charter().mint()).isEqualTo(before);
+    assertThat(stage.view().poolConfig().mint()).isEqualTo(before);
   }
 
   @Test
   void reportsThatAreLateBringNoRound() {
     Stage stage = new Stage(16, Map.of("a", Stage.lane(1)), Stage.peers(16, 4));
-    Mint before = stage.view().charter().mint();
+    Mint before = stage.view().poolConfig().mint();
 
     stage.world.network().lose(envelope -> envelope.body() instanceof DispatchMessage);
     stage.world.runForMs(15_000);
     stage.world.network().heal();
     stage.world.runForMs(5_000);
 
-    assertThat(stage.view().charter().mint()).isEqualTo(before);
+    assertThat(stage.view().poolConfig().mint()).isEqualTo(before);
   }
 
   @Test

@@ -366,7 +366,7 @@ class MissingTasksStoriesTest {
   @Test
   void aPeerThatDiesInTheMiddleOfARequestLeavesItsJobShort() {
     stage.submit(40, OTHER);
-    Lane lane = requireNonNull(stage.view().charter().lanes().leaf("a"));
+    Lane lane = requireNonNull(stage.view().poolConfig().lanes().leaf("a"));
     var gateway = stage.pool.host(0);
     int away =
         lane.shards().stream()

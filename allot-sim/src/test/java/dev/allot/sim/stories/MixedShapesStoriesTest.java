@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Shares where tasks differ in width, or in the peers that they need. */
@@ -36,6 +37,7 @@ class MixedShapesStoriesTest {
   }
 
   @Test
+  @Tag("sweep")
   void aLaneIsDueOnlyTheSlotsThatItsWideTasksCanFill() {
     assertFair(
         """
@@ -50,6 +52,7 @@ class MixedShapesStoriesTest {
   }
 
   @Test
+  @Tag("sweep")
   void aLanesPlainTasksDoNotWaitForItsBacklogOfScarceOnes() {
     String workload =
         """
@@ -142,6 +145,7 @@ class MixedShapesStoriesTest {
   }
 
   @Test
+  @Tag("sweep")
   void aPeerThatIsDueToWideTasksIsNotLentBetweenTwoOfThem() {
     assertFair(
         """

@@ -164,6 +164,6 @@ class MixedWaitsStoriesTest {
 
   private void hold(String job, boolean held) {
     stage.<List<Job>>call(
-        (api, reply) -> api.changeJob(new JobChange("a", job, held, null), reply));
+        (api, reply) -> api.changeJob(new JobChange("a", job, held, null), null, reply));
   }
 }

@@ -29,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +40,7 @@ class OverloadStoriesTest {
       Map.of("a", lane(3), "b", lane(1), "quiet", lane(1));
 
   @Test
+  @Tag("sweep")
   void atTenTimesItsCapacityAPoolKeepsItsRateAndAnswersInTime() {
     double best = 0;
     for (int offered = 10_000; offered <= 11_000; offered += 1_000) {
@@ -83,6 +85,7 @@ class OverloadStoriesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Tag("sweep")
   void slowSyncsNeitherLimitABusyLaneNorMakeCallsBeSentTwice(boolean inJob) {
     Stage stage = new Stage(4, LANES, peers(3, 0));
     SentTasks sent = new SentTasks();

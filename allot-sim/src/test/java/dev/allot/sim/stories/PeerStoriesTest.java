@@ -22,6 +22,7 @@ import dev.allot.view.AgreedView;
 import dev.allot.view.ShardTable;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -134,6 +135,7 @@ class PeerStoriesTest {
   }
 
   @Test
+  @Tag("sweep")
   void aDeadPeerStaysListedHoweverManyLeaveAfterIt() {
     last.machine().powerOff();
     stage.world.runForMs(20_000);

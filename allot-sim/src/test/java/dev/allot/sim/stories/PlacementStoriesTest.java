@@ -14,6 +14,7 @@ import dev.allot.testkit.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Tasks that only some peers can run, and peers that can run none. */
@@ -35,6 +36,7 @@ class PlacementStoriesTest {
   }
 
   @Test
+  @Tag("sweep")
   void aLaneOfWholeMachineTasksGetsItsShareAmongSmallOnes() {
     Stage stage = new Stage(SHARDS, LANES, peers(6, 8));
     stage.submit(5_000, sleep("a", 1_100));
@@ -62,6 +64,7 @@ class PlacementStoriesTest {
   }
 
   @Test
+  @Tag("sweep")
   void tasksWaitingForABusyLabelWinTheirLaneNoMoreThanItsShare() {
     Stage stage = new Stage(SHARDS, LANES, peers(5, 8), peers(1, 2, "gpu"));
     stage.submit(10_000, sleep("a", 600_000, 0, 1, "gpu"));

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,6 +35,7 @@ class PreemptibleStoriesTest {
 
   @ParameterizedTest
   @CsvSource({"stubborn, 2", "stubborn, 1800", "sleep, 30", "obliging, 30"})
+  @Tag("sweep")
   void wholeMachinesAreFreeWithinTheGracePeriod(String program, long afterS) {
     Stage stage = stage(lane(1));
     List<String> batch = stage.submit(32, gpu("batch", program, 2_000).preemptible(true).build());
@@ -206,6 +208,7 @@ class PreemptibleStoriesTest {
   /** A length of 0 stands for the range from 50 ms to 10 minutes. */
   @ParameterizedTest
   @ValueSource(ints = {0, 120, 590})
+  @Tag("sweep")
   void aLaneThatFilledThePoolWithSleepingCommandsGetsOnlyItsShare(int seconds) {
     Stage stage = stage(lane(1).withPreemptible(true), peers(3, 24));
     Random random = new Random(1);

@@ -17,18 +17,18 @@ import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.submit.MadeUpKeys;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
-import dev.allot.membership.MembershipMessage;
-import dev.allot.membership.Petition;
+import dev.allot.membership.message.MembershipMessage;
+import dev.allot.membership.message.Petition;
 import dev.allot.peer.Peer;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Request;
 import dev.allot.shard.ShardFacts;
-import dev.allot.shard.queue.NewTask;
+import dev.allot.shard.model.NewTask;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.spec.TaskSpec;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
-import dev.allot.view.CharterAmendment;
+import dev.allot.view.ConfigAmendment;
 import dev.allot.view.Revision;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -128,7 +128,7 @@ class QuarantineStoriesTest {
     var noRoot = Revision.ofLanes(new LaneTree.Change(List.of(), List.of(0, 1)));
     var harmful =
         new Petition.Amend(
-            new CharterAmendment.Revised(stage.view().charter().revision(), 1, noRoot));
+            new ConfigAmendment.Revised(stage.view().poolConfig().revision(), 1, noRoot));
     for (SimulatedHost host : stage.pool.hosts()) {
       Peer peer = requireNonNull(host.peer());
       var petitions =
@@ -211,7 +211,7 @@ class QuarantineStoriesTest {
   }
 
   private List<TaskRequest> tasks(int shard, String prefix) {
-    Lane lane = requireNonNull(stage.view().charter().lanes().leaf("a"));
+    Lane lane = requireNonNull(stage.view().poolConfig().lanes().leaf("a"));
     return IntStream.range(0, 120)
         .mapToObj(i -> prefix + i)
         .filter(key -> lane.shardOf(key) == shard)

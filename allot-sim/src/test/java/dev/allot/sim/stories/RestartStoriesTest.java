@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,6 +37,7 @@ class RestartStoriesTest {
 
   @ParameterizedTest
   @CsvSource({"4, 0, 0, 10", "5, 0, 12, 25", "9, 3, 0, 100", "24, 3, 0, 100", "20, 0, 0, 100"})
+  @Tag("sweep")
   void aRollKillsAndRefusesNothing(int stable, int zones, int workers, int percent) {
     Stage stage = poolOf(stable, zones, workers);
     List<Peer> before = processes(stage);

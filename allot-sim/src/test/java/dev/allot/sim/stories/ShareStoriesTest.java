@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Weights, caps and priorities, judged by the workers' own record. */
@@ -24,6 +25,7 @@ class ShareStoriesTest {
   private static final int SHARDS = 8;
 
   @Test
+  @Tag("sweep")
   void aLaneWithOnePartIn3600IsServedAndGetsNoMore() {
     Stage stage = new Stage(SHARDS, Map.of("big", lane(3600), "small", lane(1)), peers(5, 72));
     stage.submit(10_000, sleep("big", 9_000));

@@ -139,7 +139,7 @@ class SiblingStoriesTest {
   void noLaneTakesItsTasksWhileAnothersRecordIsOutOfReach() {
     Lanes.Node narrow = new Lanes.Node(1, null, null, 1, null);
     Stage wide = new Stage(4, Map.of("a", narrow, "far", narrow), peers(20, 1));
-    int away = wide.view().charter().lanes().leavesWithin("far").getFirst().shards().getFirst();
+    int away = wide.view().poolConfig().lanes().leavesWithin("far").getFirst().shards().getFirst();
     List<SimulatedHost> cutOff = wide.replicas(away);
     SimulatedHost gateway = wide.plainWorkers().getFirst();
     wide.world.network().split(cutOff.stream().map(SimulatedHost::machine).toList());

@@ -22,11 +22,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Lanes that get more shards while they are in use. */
 class SpreadStoriesTest {
   @Test
+  @Tag("sweep")
   void aBusyLaneSpreadsByItselfAndADeepOneDoesNot() {
     Stage stage = new Stage(16, Map.of("busy", lane(1), "deep", lane(1)), peers(6, 50));
     stage.submit(5_000, Stage.sleep("deep", 60_000));
@@ -137,7 +139,7 @@ class SpreadStoriesTest {
 
   /** Spreads lane "a" to 2 shards. The owner of its first one hears of that a second late. */
   private static SimulatedHost spreadUnknownToTheFormerOwner(Stage stage) {
-    int former = requireNonNull(stage.view().charter().lanes().open("a")).shards().getFirst();
+    int former = requireNonNull(stage.view().poolConfig().lanes().open("a")).shards().getFirst();
     Machine owner =
         requireNonNull(
             stage.world.machineAt(stage.view().shards().set(former).seats().getFirst().address()));
@@ -167,7 +169,7 @@ class SpreadStoriesTest {
   }
 
   private static int width(Stage stage, String lane) {
-    return requireNonNull(stage.view().charter().lanes().open(lane)).shards().size();
+    return requireNonNull(stage.view().poolConfig().lanes().open(lane)).shards().size();
   }
 
   private static Lanes.Node onShards(int shards) {

@@ -3,8 +3,8 @@ package dev.allot.sim.stories;
 import com.google.common.collect.Sets;
 import dev.allot.codec.Codec;
 import dev.allot.lane.LaneTree;
-import dev.allot.shard.result.FlatResult;
-import dev.allot.shard.result.ResultBlock;
+import dev.allot.shard.model.FlatResult;
+import dev.allot.shard.model.ResultBlock;
 import dev.allot.view.AgreedView;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
@@ -27,36 +27,36 @@ final class StoredFields {
   /** By file name, by a row's key in hex, or by what follows the shard's number in it. */
   private static final Map<String, String> TYPES =
       Map.ofEntries(
-          Map.entry("membership", "membership.consensus.FolderState"),
+          Map.entry("membership", "membership.local.FolderState"),
           Map.entry("view", "view.AgreedView"),
           Map.entry("42", "shard.usage.ChargeTally$Mark"),
           Map.entry("43", "shard.usage.LaneCharges"),
           Map.entry("47", "shard.upgrade.OldRows$Twins"),
-          Map.entry("4a", "shard.ShardRecord"),
-          Map.entry("4b", "shard.store.KeyRow"),
+          Map.entry("4a", "shard.model.ShardRecord"),
+          Map.entry("4b", "shard.model.KeyRow"),
           Map.entry("4c", "shard.usage.LostRuns$Row"),
           Map.entry("4f", "shard.usage.UsageSample"),
-          Map.entry("50", "shard.job.PermitReport"),
-          Map.entry("51", "shard.store.QueueRow"),
-          Map.entry("52", "shard.result.ResultBlock"),
-          Map.entry("54", "shard.store.TaskRow"),
+          Map.entry("50", "shard.model.JobPermitReport"),
+          Map.entry("51", "shard.model.QueueRow"),
+          Map.entry("52", "shard.model.ResultBlock"),
+          Map.entry("54", "shard.model.TaskRow"),
           Map.entry("55", "shard.usage.UsageSample"),
           Map.entry("75", "shard.usage.StepWaits"),
           Map.entry("58", "shard.upgrade.OldRows$Listed"),
           Map.entry("41", "shard.record.RecordRow"),
           Map.entry("46", "shard.record.Followers$Follower"),
           Map.entry("48", "shard.record.RecordStore$GapRow"),
-          Map.entry("49", "shard.job.JobRef"),
+          Map.entry("49", "shard.model.JobRef"),
           Map.entry("4d", "shard.job.JobMail$Bundle"),
           Map.entry("4e", "shard.record.RecordStore$Counter"),
           Map.entry("53", "shard.ShardJobs$Mark"),
           Map.entry("57", "shard.record.WaitGraph$Edge"),
           Map.entry("62", "shard.job.BeginTimes$Entry"),
-          Map.entry("68", "shard.job.JobControl"),
+          Map.entry("68", "shard.model.JobControl"),
           Map.entry("63", "shard.queue.ParkedCounts$Row"),
-          Map.entry("6a", "shard.queue.Parking$Entry"),
-          Map.entry("6c", "shard.queue.Parking$Entry"),
-          Map.entry("71", "shard.store.QueueRow"),
+          Map.entry("6a", "shard.state.Parking$Entry"),
+          Map.entry("6c", "shard.state.Parking$Entry"),
+          Map.entry("71", "shard.model.QueueRow"),
           Map.entry("73", "shard.record.Successors$Successor"),
           Map.entry("77", "shard.job.ItemWatches$Watchers"),
           Map.entry("76", "shard.record.RestoreChecks$Mark"),
@@ -65,7 +65,7 @@ final class StoredFields {
           Map.entry("7a", "view.AuditRecord"),
           Map.entry("ffff50", "replication.storage.PoolMark$Origin"),
           Map.entry("ff00", "replication.storage.Replica$Header"),
-          Map.entry("ff01", "replication.storage.UndoRecord"));
+          Map.entry("ff01", "replication.state.UndoRecord"));
 
   /** What the released samples call the components that have been renamed since. */
   private static final Map<String, String> RELEASED_NAMES = Map.of("laneParts", "holders");

@@ -168,7 +168,7 @@ class SumsStoriesTest {
     stage.<Lanes>call(
         (api, reply) -> api.setLanes(new Lanes(Map.of("t", lane(1)), "10s"), true, reply));
     stage.world.runForMs(200_000);
-    assertThat(stage.view().charter().lanes().leaf("t/x")).isNull();
+    assertThat(stage.view().poolConfig().lanes().leaf("t/x")).isNull();
     assertThat(chargesOf(stage, "t").rows()).map(Charges.Row::tasks).containsExactly(3L);
 
     stage.forceLanes(Map.of("other", lane(1)));

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,6 +28,7 @@ class UnevenLendersStoriesTest implements Observer {
 
   @ParameterizedTest
   @ValueSource(ints = {20, 25})
+  @Tag("sweep")
   void borrowersKeepTheirFloor(int meanGapMs) {
     Stage stage =
         new Stage(

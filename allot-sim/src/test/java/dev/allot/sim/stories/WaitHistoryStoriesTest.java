@@ -80,7 +80,7 @@ class WaitHistoryStoriesTest {
   }
 
   private int shardOf(String lane) {
-    return stage.view().charter().lanes().leavesWithin(lane).getFirst().shards().getFirst();
+    return stage.view().poolConfig().lanes().leavesWithin(lane).getFirst().shards().getFirst();
   }
 
   private Waits waits(@Nullable String lane, long sinceMs) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,6 +47,7 @@ class WaitingCommandsStoriesTest {
 
   @ParameterizedTest
   @CsvSource({"0.05, 8, 120", "1, 8, 600", "20, 8, 1200", "20, 1, 600"})
+  @Tag("sweep")
   void aLightLaneOfCommandsThatWaitGetsOnlyItsShare(double seconds, int slots, int windowS) {
     Stage stage = new Stage(4, Map.of("heavy", lane(9), "light", lane(1)), peers(5, 8));
     submit(stage, 14 * windowS + 1_000, "heavy", 1, () -> random.nextDouble(1, 7));
@@ -60,6 +62,7 @@ class WaitingCommandsStoriesTest {
   }
 
   @Test
+  @Tag("sweep")
   void aLightLaneOfWideAndLongCommandsThatWaitGetsOnlyItsShare() {
     aLightLaneOfCommandsThatWaitGetsOnlyItsShare(60, 8, 2400);
   }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.allot.sim.Simulation;
 import dev.allot.workload.format.WorkloadFile;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Shares where tasks take their slots whole, so that a wrong start cannot be undone. */
@@ -68,6 +69,7 @@ class WholeTaskStoriesTest {
   }
 
   @Test
+  @Tag("sweep")
   void aLaneThatFallsWithinItsSureShareDoesNotSlowOneThatStayedThere() {
     String workload =
         """

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -56,6 +57,7 @@ class WideTaskStoriesTest {
 
   @ParameterizedTest
   @EnumSource
+  @Tag("sweep")
   void thoseOfAnotherJobGetTheirTurnsAndLeaveNothingIdleAfterwards(Need need) {
     Stage stage = backlogged(need);
     double before = stage.slotsUsed(5_000, "a");

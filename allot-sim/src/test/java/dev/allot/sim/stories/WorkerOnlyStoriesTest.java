@@ -110,7 +110,7 @@ class WorkerOnlyStoriesTest {
     SimulatedHost last = workersOf(stage).getLast();
     workersOf(stage).forEach(stage.pool::retire);
     stage.world.runForMs(30_000);
-    assertThat(stage.view().charter().cordons()).hasSize(32);
+    assertThat(stage.view().poolConfig().cordons()).hasSize(32);
 
     stage.pool.start(last);
     stage.world.runForMs(1000);

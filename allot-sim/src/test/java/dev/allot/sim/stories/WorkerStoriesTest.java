@@ -14,6 +14,7 @@ import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Machine;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,6 +88,7 @@ class WorkerStoriesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 7, 13, 22, 31})
+  @Tag("sweep")
   void aCrashLosesAtMostOneTaskThatRunsAtMostOnceForEachSlot(int afterMs) {
     Stage stage = new Stage(2, LANES, peers(10, 4));
     List<String> ids = stage.submit(3_000, sleep("a", 10).toBuilder().atMostOnce(true).build());

@@ -15,7 +15,7 @@ enum PlantedBug {
       "reachedBy(2, replica -> replica.synced)",
       Promise.DURABILITY),
   SKIP_A_SYNC(
-      "replication/log/Follower",
+      "replication/log/Secondary",
       "term.afterSync(",
       "((java.util.function.Consumer<Runnable>) Runnable::run).accept(",
       Promise.DURABILITY),
@@ -99,8 +99,8 @@ enum PlantedBug {
   TAKE_ANY_ITEM_FOR_A_SUCCESS(
       "shard/job/ItemWaits", "ended.ending() == ItemEnding.SUCCEEDED", "true", Promise.JOB_ORDER),
   FORGET_PERMITS_AT_A_TAKEOVER(
-      "shard/job/PermitIssuer",
-      "record(Codec.PLAIN.decode(row.value(), PermitReport.class));",
+      "shard/job/JobPermitIssuer",
+      "record(Codec.PLAIN.decode(row.value(), JobPermitReport.class));",
       "",
       Promise.JOB_LIMIT),
   FORGET_CHARGES_AT_A_TAKEOVER(
@@ -109,19 +109,16 @@ enum PlantedBug {
       "state.nextBlock",
       Promise.CONSERVATION),
   LIST_NO_CLAIMED_TASK(
-      "shard/result/TaskListing",
-      "BY_PLACE.compare(task, first) >= 0",
-      "false",
-      Promise.DURABILITY),
+      "shard/TaskListing", "BY_PLACE.compare(task, first) >= 0", "false", Promise.DURABILITY),
   KEEP_NO_VOTE_FOR_A_STOPPED_PEER(
-      "membership/consensus/ViewDraft",
+      "membership/rules/ViewDraft",
       "stopped.stream().limit(kept)",
       "stopped.stream().limit(0)",
       Promise.PROGRESS),
   TAKE_ANY_REMOVAL_FOR_A_DRAIN(
       "peer/Peer",
       "if (present.membership.drained()) {",
-      "if (draining && lull == null) {",
+      "if (draining && idleWatch == null) {",
       Promise.PROGRESS),
   LET_AN_ADDRESS_STAND_FOR_A_DISK(
       Promise.DURABILITY,
@@ -149,7 +146,7 @@ enum PlantedBug {
       "0; state.ageMs += loop.nowMs() - tickedAtMs;",
       Promise.DURABILITY),
   DECIDE_ON_HALF_THE_VOTES(
-      "membership/consensus/Quorums",
+      "membership/rules/Quorums",
       "survivors >= majority(voters.size())",
       "survivors >= voters.size() / 2",
       Promise.AGREEMENT);

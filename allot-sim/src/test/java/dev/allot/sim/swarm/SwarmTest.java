@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,6 +26,7 @@ class SwarmTest {
           745104L, 782824L, 1182704L, 1223823L, 1224539L, 1230778L, 1234999L);
 
   @Test
+  @Tag("sweep")
   void everyPromiseHoldsOnTheFirstSeeds() {
     Swarm.Summary summary = Swarm.run(1, (long) SEEDS_PER_CORE * CORES, CORES, (_, _) -> {});
     assertThat(summary.failures()).isEmpty();

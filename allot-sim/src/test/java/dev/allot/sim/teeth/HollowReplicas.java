@@ -3,7 +3,7 @@ package dev.allot.sim.teeth;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.PeerId;
-import dev.allot.membership.MembershipFact;
+import dev.allot.membership.message.MembershipFact;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import dev.allot.testkit.World;

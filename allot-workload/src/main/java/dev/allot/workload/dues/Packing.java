@@ -42,7 +42,7 @@ final class Packing {
   /** Only wide tasks that cannot be slowed need whole places. */
   List<Bottleneck> ofSlots() {
     return onPeers(
-        kind -> layout.needs(kind).maySlow() || layout.width(kind) == 1 ? 0 : layout.width(kind),
+        kind -> layout.needs(kind).slowable() || layout.width(kind) == 1 ? 0 : layout.width(kind),
         Group::slots);
   }
 

@@ -22,7 +22,7 @@ public record TaskKind(
 
   /** What decides where a task can start. A limit of 0 stands for the default. */
   public record Needs(
-      int slots, List<String> labels, Map<String, Integer> devices, int limitMb, boolean maySlow) {
+      int slots, List<String> labels, Map<String, Integer> devices, int limitMb, boolean slowable) {
     public boolean fit(Group peer) {
       return peer.slots() >= slots
           && peer.labels().containsAll(labels)
@@ -74,7 +74,7 @@ public record TaskKind(
             stream.needs(),
             stream.devices(),
             limitMb,
-            workload.maySlow(stream)),
+            workload.slowable(stream)),
         requireNonNullElse(stream.growsFromMb(), stream.memoryMbOrDefault()),
         stream.memoryMbOrDefault(),
         !stream.maySuspend(),

@@ -184,7 +184,7 @@ public record Workload(
   }
 
   /** False if the stream's tasks, or their lane, ask never to be slowed, or they hold devices. */
-  public boolean maySlow(TaskStream stream) {
+  public boolean slowable(TaskStream stream) {
     return stream.maySuspend()
         && !stream.holdsDevices()
         && neverSuspended.stream().noneMatch(path -> LanePaths.within(stream.lane(), path));

@@ -92,7 +92,7 @@ final class Excuses {
     for (Occupant run : pool.started) {
       // A lane whose tasks are never slowed borrows by its operator's choice.
       run.lentToDebtor =
-          run.profile.needs().maySlow()
+          run.profile.needs().slowable()
               && isFree(run.kind)
               && run.heldAtStart >= debts.creditLimit(pool, run.lane);
     }
@@ -244,7 +244,7 @@ final class Excuses {
   private double rounding(PoolSnapshot pool, int lane) {
     double part = 0;
     for (int kind : layout.kindsOf(lane)) {
-      if (!needs(kind).maySlow() && lead[lane] > 0) {
+      if (!needs(kind).slowable() && lead[lane] > 0) {
         part = Math.max(part, pool.shortfall(lane) % layout.width(kind));
       }
     }

@@ -114,7 +114,7 @@ final class Headroom {
   }
 
   private boolean borrows(Occupant run) {
-    return run.profile.needs().maySlow() && pool.excess(run.lane) > 0;
+    return run.profile.needs().slowable() && pool.excess(run.lane) > 0;
   }
 
   /** Lenders count for their memory limits, and borrowers for what they hold. */
@@ -131,7 +131,7 @@ final class Headroom {
     double tasks = Math.floor(Math.max(0, freeMb) / needs.limitMbOn(peer));
     tasks = Math.min(tasks, site.devicesFor(needs, undone));
     // A narrow task that may be slowed can use a part of a slot.
-    boolean inParts = width == 1 && needs.maySlow();
+    boolean inParts = width == 1 && needs.slowable();
     return Math.min(
         width * tasks, inParts ? slots : width * Math.floor(slots / width + PoolSnapshot.TRACE));
   }

@@ -71,7 +71,7 @@ final class TaskChecks {
         || tasks.resultAt(task) < Workload.micros(history.workload().runS())) {
       findings.add(Promise.ONE_RESULT, "a sleeping task was dropped or failed", evidence);
     }
-    if (!history.workload().maySlow(streamOf(task))
+    if (!history.workload().slowable(streamOf(task))
         && attempts.stream()
             .anyMatch(run -> history.undisturbed() ? run.heldBack() : run.slowed())) {
       findings.add(Promise.CAPACITY, "a task was slowed or suspended against its wish", evidence);

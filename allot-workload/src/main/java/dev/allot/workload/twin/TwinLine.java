@@ -47,7 +47,7 @@ final class TwinLine {
     this.kind = kind;
     this.width = width;
     needs = kind.needs();
-    rigid = !needs.maySlow();
+    rigid = !needs.slowable();
   }
 
   boolean waits() {

@@ -45,15 +45,17 @@ final class TwinPeer {
     return admits(line, runs);
   }
 
-  /** Whether what cannot be squeezed fits beside those runs: memory, devices and firm slots. */
+  /**
+   * Whether what cannot be squeezed fits beside those runs: memory, devices and guaranteed slots.
+   */
   boolean admits(TwinLine line, List<TwinRun> beside) {
     double freeMb = (double) group.memoryMbOrDefault() - line.needs.limitMbOn(group);
-    int firmSlots = line.rigid || line.lane.withinSureShare() ? widthOf(line) : 1;
+    int guaranteedSlots = line.rigid || line.lane.withinSureShare() ? widthOf(line) : 1;
     for (TwinRun run : beside) {
       freeMb -= run.memoryMb();
-      firmSlots += run.firm() ? run.slots : 0;
+      guaranteedSlots += run.guaranteed() ? run.slots : 0;
     }
-    return freeMb >= -TRACE && firmSlots <= group.slots() && hasDevices(line, beside);
+    return freeMb >= -TRACE && guaranteedSlots <= group.slots() && hasDevices(line, beside);
   }
 
   boolean hasDevices(TwinLine line, List<TwinRun> beside) {
@@ -99,7 +101,7 @@ final class TwinPeer {
         }
         gain -= 2 * run.slots;
       }
-      if (!run.firm()) {
+      if (!run.guaranteed()) {
         slowable.merge(run.lane, run.given(), Double::sum);
       }
     }
@@ -166,6 +168,6 @@ final class TwinPeer {
     TwinLane lane = run.lane;
     return Math.clamp(lane.due / lane.held, 1e-3, 1)
         * StrictMath.exp(LAG_GAIN * Math.clamp(lane.lagS / TwinLane.MOST_LAG_S, -1, 1))
-        * (run.firm() ? 1e12 : lane.modest() ? 1e3 : 1);
+        * (run.guaranteed() ? 1e12 : lane.modest() ? 1e3 : 1);
   }
 }

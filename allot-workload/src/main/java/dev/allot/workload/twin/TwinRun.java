@@ -46,7 +46,7 @@ final class TwinRun {
   }
 
   /** It may not be slowed. */
-  boolean firm() {
+  boolean guaranteed() {
     return line.rigid || lane.withinSureShare();
   }
 

@@ -1,0 +1,267 @@
+package dev.allot.dispatch;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.Explanation;
+import dev.allot.api.Task;
+import dev.allot.env.Context;
+import dev.allot.env.PeerId;
+import dev.allot.replication.ShardLog;
+import dev.allot.routing.Router;
+import dev.allot.scheduler.LaneReadings;
+import dev.allot.shard.Shard;
+import dev.allot.shard.queue.LanePart;
+import dev.allot.shard.store.Pace;
+import dev.allot.task.OwnerMessage;
+import dev.allot.task.TaskRef;
+import dev.allot.view.Amendment;
+import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Drives this peer's shards: each turn it runs the scheduler, and then appends their batches. */
+public final class Dispatcher {
+  private static final long TICK_MS = 250;
+  private static final int TICKS_PER_CHORES = 4;
+  private static final int MAX_TROUBLES = 16;
+
+  private final Context context;
+  private final Router router;
+  private final Map<Integer, OwnedShard> shards = new TreeMap<>();
+  private final LoadTable loadTable;
+  private final Scheduling scheduler;
+  private final Transfers transfers;
+  private final Treasury treasury;
+  private final Limits limits;
+  private final Gossip gossip;
+  private final Homed homed;
+  private final Pace pace;
+  private final Consumer<Amendment> propose;
+  private boolean roundPending;
+  private boolean ticking;
+  private long ticks;
+
+  public Dispatcher(Context context, Router router, Consumer<Amendment> propose) {
+    this.context = context;
+    this.router = router;
+    this.propose = propose;
+    loadTable = new LoadTable(context, router);
+    transfers = new Transfers(router, this::shard);
+    treasury = new Treasury(context.loop(), router, loadTable, transfers, propose);
+    gossip = new Gossip(context, router, loadTable);
+    homed = new Homed(context.loop());
+    limits = new Limits(router, loadTable);
+    Scheduling.Parts parts =
+        new Scheduling.Parts(
+            context, router, shards, loadTable, transfers, limits, this::scheduleRound);
+    scheduler = new Scheduling(parts);
+    pace = new Pace(context.loop(), context.store());
+  }
+
+  public void open(int id, ShardLog log) {
+    Shard shard = new Shard(id, log, context, router, pace, this::scheduleRound);
+    OwnedShard owned = new OwnedShard(shard, limits);
+    shards.put(id, owned);
+    followView(router.view());
+    transfers.resume(shard);
+    scheduleRound();
+  }
+
+  public void close(int id) {
+    OwnedShard owned = shards.remove(id);
+    if (owned != null) {
+      owned.shard.close();
+      scheduler.closed(id);
+    }
+  }
+
+  public @Nullable Shard shard(int id) {
+    OwnedShard owned = shards.get(id);
+    return owned == null ? null : owned.shard;
+  }
+
+  public LaneReadings load() {
+    return scheduler.readings();
+  }
+
+  /** Whether some owner has lately reported that it serves the shard. */
+  public boolean serving(int shard) {
+    return loadTable.shard(shard) != null;
+  }
+
+  public List<SilentShard> silentShards() {
+    return loadTable.silentShards();
+  }
+
+  public List<Trouble> troubles() {
+    return loadTable.troubles();
+  }
+
+  /** Null if there is no such task. */
+  public @Nullable Explanation explain(Shard shard, TaskRef ref) {
+    Task task = shard.tasks().find(ref);
+    if (task == null) {
+      return null;
+    }
+    OwnedShard owned = requireNonNull(shards.get(shard.id()));
+    return new Explainer(owned, scheduler, limits, router.view(), troubles()).explain(task, ref);
+  }
+
+  public void viewChanged(View view) {
+    limits.follow(view.poolConfig().lanes());
+    loadTable.viewChanged();
+    shards.values().forEach(owned -> owned.shard.viewChanged(view));
+    // An owner whose shard cannot open is still a home, and must pass on the offers that it gets.
+    if (!shards.isEmpty() || router.owners().contains(context.self())) {
+      followView(view);
+      scheduleRound();
+    }
+  }
+
+  public void receive(PeerId from, OwnerMessage message) {
+    switch (message) {
+      case OwnerMessage.Report report -> {
+        Shard shard = shard(report.shard());
+        if (shard != null) {
+          shard.receive(from, report);
+        }
+        if (report.offer() != null) {
+          scheduler.offered(List.of(report.offer()), report.shard());
+        }
+      }
+      case OwnerMessage.Noticed noticed -> {
+        Shard shard = shard(noticed.shard());
+        if (shard == null || !shard.receive(from, noticed)) {
+          return;
+        }
+      }
+      case OwnerMessage.NeverSent word -> {
+        Shard shard = shard(word.shard());
+        if (shard != null) {
+          shard.receive(word);
+        }
+      }
+      case OwnerMessage.Spare spare -> {
+        homed.hear(from, spare);
+        scheduler.offered(spare.offers(), -1);
+      }
+
+      case OwnerMessage.Price price -> scheduler.priced(from, price);
+    }
+    scheduleRound();
+  }
+
+  public void receive(PeerId from, DispatchMessage message) {
+    switch (message) {
+      case DispatchMessage.LoadReport report -> loadTable.post(from, report, 0);
+      case DispatchMessage.AskForReports _ -> gossip.answer(from);
+      case DispatchMessage.Reports relayed -> {
+        gossip.receive(relayed);
+        hear();
+      }
+      case DispatchMessage.AskForFunds request -> {
+        OwnedShard donor = shards.get(request.donor());
+        if (donor != null) {
+          donor.shard.guarded(() -> treasury.give(donor.shard, scheduler.need(donor), request));
+        }
+      }
+      case DispatchMessage.Transfer transfer -> transfers.receive(from, transfer);
+      case DispatchMessage.TransferMerged merged -> transfers.receive(merged);
+      case DispatchMessage.Letters letters -> scheduler.receive(from, letters);
+      case DispatchMessage.AskForPermits ask -> scheduler.receive(ask);
+    }
+  }
+
+  private void followView(View view) {
+    scheduler.follow(view);
+    if (!ticking) {
+      ticking = true;
+      context.loop().afterMs(0, this::tick);
+    }
+  }
+
+  /** All owners digest the same gossip. If that fails they go on by what they heard before. */
+  private void hear() {
+    try {
+      scheduler.hear();
+    } catch (RuntimeException e) {
+      context.trace().bug("the latest load reports are left out", e);
+    }
+    scheduleRound();
+  }
+
+  private void scheduleRound() {
+    if (!roundPending) {
+      roundPending = true;
+      context.loop().atEndOfTurn(this::round);
+    }
+  }
+
+  /** A task and its claim go in the same write whenever it can start at once. */
+  private void round() {
+    scheduler.round();
+    shards.values().forEach(owned -> owned.shard.flushIfDue());
+    roundPending = false;
+    scheduler.send();
+  }
+
+  private void tick() {
+    if (shards.isEmpty() && !router.owners().contains(context.self())) {
+      ticking = false;
+      loadTable.stopListening();
+      return;
+    }
+    boolean chores = ++ticks % TICKS_PER_CHORES == 0;
+    loadTable.forgetStale();
+    List<ShardLoad> loads = new ArrayList<>();
+    for (OwnedShard owned : shards.values()) {
+      owned.shard.tick();
+      owned.shard.guarded(
+          () -> {
+            limits.noteEra(owned);
+            ShardLoad load = scheduler.tick(owned, chores);
+            if (owned.shard.writable()) {
+              loads.add(load);
+            }
+          });
+    }
+    DispatchMessage.LoadReport report =
+        new DispatchMessage.LoadReport(
+            ticks, loads, homed.vacancies(), ownTroubles(), scheduler.tickLanes());
+    if (!gossip.publish(report, scheduler.readings().idle())) {
+      hear();
+    }
+    treasury.ration();
+    loads.forEach(treasury::askIfLow);
+    if (chores) {
+      transfers.resend();
+      treasury.mintIfLow(shards::containsKey);
+      shards.values().forEach(owned -> owned.shard.auditRows().archived().ifPresent(propose));
+    }
+    scheduleRound();
+    context.loop().afterMs(TICK_MS, this::tick);
+  }
+
+  private List<Trouble> ownTroubles() {
+    List<Trouble> troubles = homed.troubles();
+    for (OwnedShard owned : shards.values()) {
+      for (LanePart lanePart : owned.shard.laneParts()) {
+        for (LanePart.Failing failing : lanePart.failing(context.loop().nowMs())) {
+          String lane = router.view().poolConfig().lanes().get(lanePart.lane()).path();
+          troubles.add(
+              new Trouble(
+                  failing.worker(),
+                  "fails tasks of lane "
+                      + lane
+                      + " that succeed on other peers, so it is given few of them. Look at"
+                      + " those tasks' output, and at the machine's mounts and programs"));
+        }
+      }
+    }
+    return troubles.stream().distinct().limit(MAX_TROUBLES).toList();
+  }
+}

@@ -1,0 +1,143 @@
+package dev.allot.rpc;
+
+import dev.allot.env.PeerId;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.shard.Shard;
+import dev.allot.shard.model.NewTask;
+import dev.allot.shard.store.CommitWindow;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One lane's submissions at this peer's {@link Intake}. */
+final class IntakeLine {
+  // A lane is quiet while it keeps to its part of the rate, but for a burst, and has little
+  // unsynced.
+  private static final int QUIET_BURST = 1_000;
+  private static final int QUIET_UNCOMMITTED = 500;
+
+  final int lane;
+
+  /** Its part of the intake, among the lanes that use it. */
+  double share = 1;
+
+  /** When it may next be served, in the virtual time of start-time fair queueing. */
+  double startTag;
+
+  long heldCost;
+  long uncommittedCost;
+
+  /** The heap of its calls, held or uncommitted. */
+  long bytes;
+
+  /** By shard, so that one whose disks are slow holds up no other. */
+  private final Map<Shard, Deque<Call>> held = new LinkedHashMap<>();
+
+  private double burstLeft = QUIET_BURST;
+
+  record CallId(PeerId from, long id) {}
+
+  record Call(
+      CallId id,
+      Shard shard,
+      List<NewTask> tasks,
+      int cost,
+      long expiresAtMs,
+      Consumer<Response> reply) {}
+
+  IntakeLine(int lane) {
+    this.lane = lane;
+  }
+
+  /** Divides the intake down the weight tree, among the lanes that have a line. */
+  static void share(Collection<IntakeLine> lines, LaneTree tree) {
+    Set<Integer> counted = new HashSet<>();
+    Map<Integer, Double> weightUnder = new HashMap<>();
+    for (IntakeLine line : lines) {
+      for (Lane lane = tree.get(line.lane);
+          lane.id() != Lane.ROOT && counted.add(lane.id());
+          lane = tree.get(lane.parent())) {
+        weightUnder.merge(lane.parent(), lane.weight(), Double::sum);
+      }
+    }
+    for (IntakeLine line : lines) {
+      line.share = 1;
+      for (Lane lane = tree.get(line.lane);
+          lane.id() != Lane.ROOT;
+          lane = tree.get(lane.parent())) {
+        line.share *= lane.weight() / weightUnder.getOrDefault(lane.parent(), lane.weight());
+      }
+    }
+  }
+
+  boolean quiet() {
+    return heldCost == 0 && burstLeft > 0 && uncommittedCost < QUIET_UNCOMMITTED;
+  }
+
+  /** Whether most of the shards that it has calls for have none of its tasks waiting. */
+  boolean starved() {
+    return 2 * held.keySet().stream().filter(shard -> shard.tasks().waitingIn(lane) == 0).count()
+        > held.size();
+  }
+
+  /** Whether a new line would be the same. */
+  boolean idle() {
+    return bytes == 0 && burstLeft >= QUIET_BURST;
+  }
+
+  void earn(double wholeRateCost) {
+    burstLeft = Math.min(QUIET_BURST, burstLeft + share * wholeRateCost);
+  }
+
+  void admitted(Call call) {
+    uncommittedCost += call.cost();
+    burstLeft = Math.max(burstLeft - call.cost(), -call.cost());
+  }
+
+  void hold(Call call) {
+    held.computeIfAbsent(call.shard(), _ -> new ArrayDeque<>()).add(call);
+    heldCost += call.cost();
+  }
+
+  /** The oldest call whose shard's window passes the test. */
+  @Nullable Call next(Predicate<CommitWindow> room) {
+    Call oldest = null;
+    for (Deque<Call> calls : held.values()) {
+      Call first = calls.getFirst();
+      if (room.test(first.shard().tasks().window())
+          && (oldest == null || first.expiresAtMs() < oldest.expiresAtMs())) {
+        oldest = first;
+      }
+    }
+    return oldest;
+  }
+
+  /** It must be the first for its shard. */
+  void remove(Call call) {
+    held.computeIfPresent(
+        call.shard(),
+        (_, calls) -> {
+          heldCost -= calls.removeFirst().cost();
+          return calls.isEmpty() ? null : calls;
+        });
+  }
+
+  /** Takes out each shard's first calls, for as long as they pass the test. */
+  List<Call> removeWhile(Predicate<Call> test) {
+    List<Call> removed = new ArrayList<>(0);
+    held.values().forEach(calls -> calls.stream().takeWhile(test).forEach(removed::add));
+    removed.forEach(this::remove);
+    return removed;
+  }
+}

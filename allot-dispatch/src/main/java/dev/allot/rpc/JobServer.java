@@ -1,0 +1,165 @@
+package dev.allot.rpc;
+
+import dev.allot.api.AuditAction;
+import dev.allot.api.JobChange;
+import dev.allot.lane.LaneTree;
+import dev.allot.shard.Shard;
+import dev.allot.shard.ShardJobs;
+import dev.allot.shard.model.JobControl;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.record.Opening;
+import dev.allot.shard.record.Settlement;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the calls about jobs' records. */
+final class JobServer {
+  private JobServer() {}
+
+  /** Why the shard cannot serve the call yet, or null. */
+  static @Nullable String obstacle(Shard shard, CallMessage.Call call) {
+    ShardJobs jobs = shard.jobs();
+    IntStream lanes =
+        switch (call.request()) {
+          case Request.OpenJobs open -> open.jobs().stream().mapToInt(job -> job.name().lane());
+          case Request.CloseJob close -> IntStream.of(close.name().lane());
+          case Request.CancelJob cancel -> IntStream.of(cancel.lane());
+          case Request.FindJobs find -> find.names().stream().mapToInt(JobRef::lane);
+          case Request.ReadSuccessors read -> read.names().stream().mapToInt(JobRef::lane);
+          case Request.ReadWaits read -> read.names().stream().mapToInt(JobRef::lane);
+          case Request.CountJobs count -> count.lanes().stream().mapToInt(Integer::intValue);
+          default -> IntStream.empty();
+        };
+    boolean byId = call.request() instanceof Request.FindJobs find && !find.ids().isEmpty();
+    if (!lanes.allMatch(jobs::hasRecordsOf) || (byId && jobs.restoreChecks.anyAwaited())) {
+      return "shard " + shard.id() + " is still reading the jobs of a backup or an earlier release";
+    }
+    // It could be a late copy of one that an earlier owner has seen settled.
+    if (call.request() instanceof Request.OpenJobs && call.epoch() < shard.openedInEpoch()) {
+      return "shard " + shard.id() + " has just moved";
+    }
+    return call.request() instanceof Request.Deliver mail && !jobs.canTake(mail.letters())
+        ? "shard " + shard.id() + " cannot take letters now"
+        : null;
+  }
+
+  static void open(ShardJobs jobs, Request.OpenJobs open, Consumer<Response> reply) {
+    List<Opening.Answer> answers =
+        open.jobs().stream().map(job -> open(jobs, open.request(), job)).toList();
+    Response response = new Response.JobsOpened(answers);
+    if (open.local()
+        && answers.stream()
+            .allMatch(
+                job -> job.tallies().isEmpty() && !job.mayCloseCycle() && job.refusal() == null)) {
+      reply.accept(response);
+    } else {
+      jobs.afterCommit(() -> reply.accept(response));
+    }
+  }
+
+  private static Opening.Answer open(ShardJobs jobs, long request, Opening job) {
+    Opening.Rerun rerun = job.rerun();
+    Opening.Answer answer = jobs.home.registry.open(request, job);
+    // A large rerun comes in many requests, between which its part stays open.
+    if (rerun != null
+        && answer.partsBefore().isEmpty()
+        && answer.refusal() == null
+        && !job.tasks().isEmpty()) {
+      jobs.auditRows.add(
+          rerun.stamp(),
+          AuditAction.JOB_RERUN,
+          rerun.origin().lane(),
+          rerun.origin().job(),
+          "as " + job.name().job());
+    }
+    return answer;
+  }
+
+  static void settle(ShardJobs jobs, Request.SettleJobs settle, Consumer<Response> reply) {
+    boolean routine = true;
+    for (Settlement job : settle.jobs()) {
+      routine &= jobs.home.registry.settle(settle.request(), job);
+    }
+    if (routine) {
+      reply.accept(new Response.Noted());
+    } else {
+      jobs.afterCommit(() -> reply.accept(new Response.Noted()));
+    }
+  }
+
+  static Response close(ShardJobs jobs, Request.CloseJob close) {
+    if (close.part() == null && jobs.home.records.rowNamed(close.name()) != null) {
+      jobs.auditRows.add(
+          close.stamp(),
+          AuditAction.JOB_CLOSE,
+          close.name().lane(),
+          close.name().job(),
+          close.abandon() ? "as failed" : "");
+    }
+    jobs.home.registry.close(close.name(), close.part(), close.abandon());
+    return new Response.Noted();
+  }
+
+  static Response setControl(ShardJobs jobs, LaneTree lanes, Request.SetControl set) {
+    JobRef job = set.job();
+    JobControl control = jobs.home.setControl(job, set.expected(), set.next());
+    JobChange asked = set.asked();
+    if (set.next().equals(control) && asked.held() != null) {
+      jobs.auditRows.add(
+          set.stamp(),
+          asked.held() ? AuditAction.JOB_HOLD : AuditAction.JOB_RELEASE,
+          job.lane(),
+          job.job(),
+          "");
+    }
+    if (set.next().equals(control) && asked.priority() != null) {
+      jobs.auditRows.add(
+          set.stamp().plus(1),
+          AuditAction.JOB_PRIORITY,
+          job.lane(),
+          job.job(),
+          "to " + asked.priority());
+    }
+    return new Response.Controlled(control, jobs.home.shardsOf(job), lanes.version());
+  }
+
+  static Response applyControl(ShardJobs jobs, Request.ApplyControl apply) {
+    return new Response.Controlled(
+        jobs.controls.apply(apply.job(), apply.control()), List.of(), apply.laneVersion());
+  }
+
+  static Response find(ShardJobs jobs, Request.FindJobs find) {
+    return new Response.Records(
+        Stream.concat(
+                find.names().stream().map(jobs.home.records::rowNamed),
+                find.ids().stream().map(jobs.home.records::rowWithId))
+            .filter(Objects::nonNull)
+            .toList());
+  }
+
+  static Response readWaits(ShardJobs jobs, Request.ReadWaits read) {
+    return new Response.WaitsRead(read.names().stream().map(jobs.home.waits::awaitedBy).toList());
+  }
+
+  static Response readSuccessors(ShardJobs jobs, Request.ReadSuccessors read) {
+    return new Response.SuccessorsRead(
+        read.names().stream().map(jobs.home.successors::read).filter(Objects::nonNull).toList());
+  }
+
+  static Response deliver(ShardJobs jobs, Request.Deliver mail) {
+    mail.letters().forEach(letter -> jobs.receive(mail.from(), letter));
+    return new Response.Noted();
+  }
+
+  static Response export(ShardJobs jobs, LaneTree lanes, Request.ExportJobs export) {
+    return new Response.Exported(
+        export.job() != null
+            ? jobs.oldRows.named(export.lanes(), export.job())
+            : jobs.oldRows.page(
+                lanes.get(export.lanes().getFirst()), export.from(), export.home()));
+  }
+}

@@ -1,0 +1,226 @@
+package dev.allot.exec.cell;
+
+import com.google.common.base.Splitter;
+import dev.allot.api.Output;
+import dev.allot.env.Runner;
+import dev.allot.exec.linux.CallList;
+import dev.allot.exec.linux.Linux;
+import dev.allot.exec.linux.Syscall;
+import dev.allot.spec.ProcessSpec;
+import dev.allot.task.KeptOutput;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** The calls that send a task's streams to its files. See journal/output-of-earlier-attempts.md. */
+final class OutputFiles {
+  private static final int SEEK_END = 2;
+  private static final int O_EXCL = 0x80;
+  private static final int O_APPEND = 0x400;
+  private static final int RENAME_NOREPLACE = 1;
+  private static final int WRITING = Linux.O_WRONLY | Linux.O_NOCTTY | Linux.O_CLOEXEC;
+
+  /** How many attempts in a row may have failed to begin. A list has no loop that counts. */
+  private static final int MOST_STALLED = 10;
+
+  private static final int STATX_TYPE_AND_MODE = 3;
+  private static final int STATX_BYTES = 256;
+  private static final int MODE_OFFSET = 28;
+
+  /**
+   * A proxy compares only whole words. The one that ends with the mode is negative for a regular
+   * file or a socket, and a socket cannot be opened.
+   */
+  private static final int TYPE_WORD_OFFSET = MODE_OFFSET + Short.BYTES - Long.BYTES;
+
+  private final Runner.Launch launch;
+  private final ProcessSpec process;
+  private final CallList list;
+  private final BiConsumer<CallList.Call, String> needed;
+
+  /**
+   * @param needed takes a call whose failure is the task's, and what its account then cannot do
+   */
+  OutputFiles(Runner.Launch launch, CallList list, BiConsumer<CallList.Call, String> needed) {
+    this.launch = launch;
+    process = launch.process();
+    this.list = list;
+    this.needed = needed;
+  }
+
+  /** The process must be in its working folder, which has this name. */
+  void addCalls(String folder) {
+    String stdout = process.stdout();
+    String stderr = process.stderr();
+    boolean oneName =
+        stdout != null && stderr != null && partsOf(folder, stdout).equals(partsOf(folder, stderr));
+    if (!process.appends()) {
+      if (stdout != null) {
+        takeOver(folder, stdout, Output.Stream.STDOUT);
+      }
+      if (stderr != null && !oneName) {
+        takeOver(folder, stderr, Output.Stream.STDERR);
+      }
+    }
+    if (stdout != null) {
+      redirect(1, folder, stdout, Output.Stream.STDOUT);
+    }
+    if (oneName) {
+      list.call(Syscall.DUP3, 1, 2);
+    } else if (stderr != null) {
+      redirect(2, folder, stderr, Output.Stream.STDERR);
+      if (stdout != null && !process.appends()) {
+        shareIfOneFile();
+      }
+    }
+  }
+
+  /**
+   * Gives a kept file to each earlier attempt that lacks one. The first of them was the last to
+   * write. The others get an empty one, which stops them if they have only stalled.
+   */
+  private void takeOver(String folder, String file, Output.Stream stream) {
+    failIfOvertaken(folder, file, stream);
+    int first = Math.max(1, launch.attempt() - MOST_STALLED);
+    List<CallList.Label> after = new ArrayList<>();
+    for (int attempt = launch.attempt() - 1; attempt >= first; attempt--) {
+      after.addFirst(new CallList.Label());
+      ifExists(list.text(keptFile(file, attempt, stream)), after.getFirst());
+    }
+    for (int attempt = first; attempt < launch.attempt(); attempt++) {
+      keep(folder, file, keptFile(file, attempt, stream), after.get(attempt - first));
+    }
+  }
+
+  /** This attempt has a kept file only once a later one has begun. */
+  private void failIfOvertaken(String folder, String file, Output.Stream stream) {
+    String keptFile = keptFile(file, launch.attempt(), stream);
+    int kept = list.text(keptFile);
+    CallList.Label latest = new CallList.Label();
+    list.call(Syscall.FACCESSAT, Linux.AT_FDCWD, kept).ifLess(latest);
+    // Only a call that fails can give a reason.
+    need(
+        list.open(kept, WRITING | Linux.O_CREAT | O_EXCL),
+        "take %s from a later attempt, which has made %s"
+            .formatted(Command.absolute(folder, file), Command.absolute(folder, keptFile)));
+    list.mark(latest);
+  }
+
+  /**
+   * Moves the file if it can, since the earlier attempt may still be writing, on a peer that was
+   * cut off. A link, or a file that the account may write but not move, is copied.
+   */
+  private void keep(String folder, String file, String keptFile, CallList.Label done) {
+    int path = list.text(file);
+    int kept = list.text(keptFile);
+    int status = list.words(new long[STATX_BYTES / Long.BYTES]);
+    CallList.Label exists = new CallList.Label();
+    CallList.Label moved = new CallList.Label();
+    CallList.Label copy = new CallList.Label();
+    CallList.Label filled = new CallList.Label();
+    ifExists(path, exists);
+    list.open(path, WRITING | Linux.O_CREAT);
+    list.mark(exists);
+    list.call(Syscall.STATX, Linux.AT_FDCWD, path, 0, STATX_TYPE_AND_MODE, status)
+        .comparedWith(status + TYPE_WORD_OFFSET)
+        .ifLess(done)
+        .ifEqual(done);
+    // What the task could not write is not its own to move.
+    CallList.Call earlier = list.open(path, WRITING).ifLess(done);
+    list.call(Syscall.READLINKAT, Linux.AT_FDCWD, path, list.words(0), 1).ifGreater(copy);
+    list.call(Syscall.RENAMEAT2, Linux.AT_FDCWD, path, Linux.AT_FDCWD, kept, RENAME_NOREPLACE)
+        .ifEqual(moved);
+    // Either a later attempt came first, or the file system lacks that flag, as NFS does.
+    ifExists(kept, done);
+    list.call(Syscall.RENAMEAT2, Linux.AT_FDCWD, path, Linux.AT_FDCWD, kept).ifLess(copy);
+    list.mark(moved);
+    giveMode(list.open(path, WRITING | Linux.O_CREAT).ifLess(done), status).then(done);
+
+    list.mark(copy);
+    int anew = WRITING | Linux.O_CREAT | O_EXCL;
+    list.call(Syscall.LSEEK, 0, 0, SEEK_END).argumentFrom(0, earlier.result()).ifGreater(filled);
+    list.open(kept, anew).then(done);
+    list.mark(filled);
+    String purpose =
+        "keep an earlier attempt's %s as %s, which --append would make needless"
+            .formatted(file, Command.absolute(folder, keptFile));
+    CallList.Call from = need(list.open(path, Linux.O_RDONLY | Linux.O_CLOEXEC), purpose);
+    CallList.Call to = need(list.open(kept, anew), purpose);
+    giveMode(to, status);
+    CallList.Label more = new CallList.Label();
+    list.mark(more);
+    need(list.call(Syscall.SENDFILE, 0, 0, 0, 1 << 30), purpose)
+        .argumentFrom(0, to.result())
+        .argumentFrom(1, from.result())
+        .ifGreater(more);
+    need(list.call(Syscall.CLOSE).argumentFrom(0, to.result()), purpose);
+    list.call(Syscall.FTRUNCATE).argumentFrom(0, earlier.result());
+    list.mark(done);
+  }
+
+  private String keptFile(String file, int attempt, Output.Stream stream) {
+    return KeptOutput.pathOf(file, launch.taskId(), launch.acceptedAtMs(), attempt, stream);
+  }
+
+  private void ifExists(int path, CallList.Label next) {
+    list.call(Syscall.FACCESSAT, Linux.AT_FDCWD, path).ifEqual(next);
+  }
+
+  private CallList.Call giveMode(CallList.Call open, int status) {
+    return list.call(Syscall.FCHMOD)
+        .argumentFrom(0, open.result())
+        .argumentFrom(1, status + MODE_OFFSET);
+  }
+
+  /**
+   * Empties the file only after a second look for a later attempt. One that comes after that look
+   * moves this very file, so no stall can make this attempt empty the other's.
+   */
+  private void redirect(int descriptor, String folder, String file, Output.Stream stream) {
+    String purpose = "write " + Command.absolute(folder, file);
+    int flags = WRITING | Linux.O_CREAT | (process.appends() ? O_APPEND : 0);
+    CallList.Call open = need(list.open(list.text(file), flags), purpose);
+    list.call(Syscall.DUP3, 0, descriptor).argumentFrom(0, open.result()).require("dup3");
+    if (!process.appends()) {
+      failIfOvertaken(folder, file, stream);
+      CallList.Label done = new CallList.Label();
+      // A device or a pipe cannot be emptied, and need not be.
+      list.call(Syscall.FTRUNCATE, descriptor, 0)
+          .comparedWith(list.words(-Linux.EINVAL))
+          .ifEqual(done);
+      need(list.call(Syscall.FTRUNCATE, descriptor, 0), purpose);
+      list.mark(done);
+    }
+  }
+
+  /**
+   * Two names may lead to one file, in which each stream would overwrite the other. A proxy cannot
+   * compare inodes, but it can see whether the second file grows with the first.
+   */
+  private void shareIfOneFile() {
+    CallList.Label differ = new CallList.Label();
+    CallList.Label done = new CallList.Label();
+    list.call(Syscall.FTRUNCATE, 1, 1).ifLess(done);
+    list.call(Syscall.LSEEK, 2, 0, SEEK_END)
+        .comparedWith(list.words(1))
+        .ifLess(differ)
+        .ifGreater(differ);
+    list.call(Syscall.DUP3, 1, 2);
+    list.mark(differ);
+    list.call(Syscall.FTRUNCATE, 1, 0);
+    list.mark(done);
+  }
+
+  private CallList.Call need(CallList.Call call, String purpose) {
+    needed.accept(call, purpose);
+    return call;
+  }
+
+  private static List<String> partsOf(String folder, String file) {
+    return Splitter.on('/')
+        .omitEmptyStrings()
+        .splitToStream(Command.absolute(folder, file))
+        .filter(part -> !part.equals("."))
+        .toList();
+  }
+}

@@ -1,0 +1,134 @@
+package dev.allot.exec.host;
+
+import static dev.allot.exec.linux.Linux.SIGSET_BYTES;
+import static dev.allot.exec.linux.Linux.SIG_SETMASK;
+
+import dev.allot.exec.linux.Architecture;
+import dev.allot.exec.linux.CallList;
+import dev.allot.exec.linux.Kernel;
+import dev.allot.exec.linux.Libc;
+import dev.allot.exec.linux.Linux;
+import dev.allot.exec.linux.Proxy;
+import dev.allot.exec.linux.Syscall;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The process that cells are forked from. It ends with the peer, however that comes, and the kernel
+ * then kills the cells. Its parent inherits whatever is left, and becomes the {@code Janitor}.
+ */
+public final class Zygote implements AutoCloseable {
+  private static final int SIGNALS = 64;
+  private static final long SIG_IGN = 1;
+
+  private final Proxy proxy;
+  private final long janitorPid;
+  private volatile boolean closed;
+  private boolean stopping;
+
+  private Zygote(Proxy proxy, long janitorPid) {
+    this.proxy = proxy;
+    this.janitorPid = janitorPid;
+  }
+
+  /** With no words for a janitor, nothing cleans up. */
+  public static Zygote start(List<String> janitor) throws IOException {
+    Architecture.requireSupported();
+    Proxy first = Proxy.start("allot-launcher");
+    try {
+      CallList list = new CallList();
+      leavePeer(list, first.pid());
+      CallList.Label parent = new CallList.Label();
+      CallList.Call fork =
+          list.call(Syscall.CLONE, Linux.SIGCHLD).require("fork").ifGreater(parent);
+      list.call(Syscall.PRCTL, Linux.PR_SET_NAME, list.text("allot-zygote"));
+      CallList.Call pid = list.call(Syscall.GETPID);
+      list.end().then(CallList.Label.IDLE);
+      list.mark(parent);
+      becomeJanitor(list, fork, janitor);
+      return new Zygote(first.succeededBy(first.run(list).of(pid)), first.pid());
+    } catch (IOException e) {
+      Kernel.signal(first.pid(), Linux.SIGKILL);
+      new Zygote(first, first.pid()).close();
+      throw e;
+    }
+  }
+
+  /** Drops the peer's descriptors, terminal, folder and ways with signals. */
+  private static void leavePeer(CallList list, long pid) throws IOException {
+    for (Path open : Folders.list(Path.of("/proc/" + pid + "/fd"))) {
+      int descriptor = Integer.parseInt(open.getFileName().toString());
+      if (descriptor != CallList.CONNECTION) {
+        list.call(Syscall.CLOSE, descriptor);
+      }
+    }
+    list.call(Syscall.SETSID).require("setsid");
+    list.call(Syscall.CHDIR, list.text("/")).require("chdir");
+    list.call(Syscall.RT_SIGPROCMASK, SIG_SETMASK, list.words(-1), 0, SIGSET_BYTES);
+    for (int signal = 1; signal <= SIGNALS; signal++) {
+      // Ignoring the ends of children leaves no zombies.
+      int action = list.words(signal == Linux.SIGCHLD ? SIG_IGN : 0, 0, 0, 0);
+      list.call(Syscall.RT_SIGACTION, signal, action, 0, SIGSET_BYTES);
+    }
+    list.call(Syscall.PRCTL, Linux.PR_SET_CHILD_SUBREAPER, 1).require("subreaper");
+    list.call(Syscall.PRCTL, Linux.PR_SET_NAME, list.text("allot-janitor"));
+  }
+
+  private static void becomeJanitor(CallList list, CallList.Call fork, List<String> janitor) {
+    list.call(Syscall.CLOSE, CallList.CONNECTION);
+    list.call(Syscall.WAIT4).argumentFrom(0, fork.result());
+    if (!janitor.isEmpty()) {
+      for (int stream = 0; stream < 3; stream++) {
+        list.open(list.text("/dev/null"), Linux.O_RDWR);
+      }
+      list.call(Syscall.RT_SIGPROCMASK, SIG_SETMASK, list.words(0), 0, SIGSET_BYTES);
+      int variables = list.texts(List.of("LC_ALL=C.UTF-8"));
+      list.call(Syscall.EXECVE, list.text(janitor.getFirst()), list.texts(janitor), variables);
+    }
+    list.call(Syscall.EXIT_GROUP, 0);
+  }
+
+  public synchronized Proxy fork(int cloneFlags) throws IOException {
+    if (stopping) {
+      throw new IOException("it is stopping");
+    }
+    return proxy.fork(cloneFlags);
+  }
+
+  public synchronized void stopForking() {
+    stopping = true;
+  }
+
+  /** Changes the zygote, and so the cells to come. */
+  public synchronized void run(CallList list) throws IOException {
+    var _ = proxy.run(list);
+  }
+
+  public synchronized boolean hasEnded() {
+    return proxy.hasEnded();
+  }
+
+  /** The processes whose cell's first process was killed before them. */
+  public List<Long> strays() {
+    return closed ? List.of() : ProcessTree.descendants(janitorPid, proxy.pid());
+  }
+
+  /** Every process of every cell. */
+  public List<Long> offspring() {
+    return ProcessTree.descendants(janitorPid).stream().filter(pid -> pid != proxy.pid()).toList();
+  }
+
+  /** For a peer that has cleaned up by itself. */
+  public void dismissJanitor() {
+    Kernel.signal(janitorPid, Linux.SIGKILL);
+  }
+
+  /** Call it once. It waits for the janitor. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    proxy.close();
+    Libc.syscall(Syscall.WAIT4, janitorPid);
+  }
+}

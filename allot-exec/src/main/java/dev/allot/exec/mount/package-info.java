@@ -1,0 +1,2 @@
+/** Which files a cell sees, and the mounts that bring that about. */
+package dev.allot.exec.mount;

@@ -1,0 +1,160 @@
+package dev.allot.exec.run;
+
+import dev.allot.api.TaskSignal;
+import dev.allot.exec.linux.Descriptor;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What other threads want of a run. They only note it and wake the run's thread, which brings the
+ * processes to that state, so none of them waits for a system call that can be slow.
+ */
+public final class DesiredState {
+  private final List<Runnable> askers = new ArrayList<>();
+  private final Set<TaskSignal> signals = new LinkedHashSet<>();
+  private double speed = 1;
+  private boolean held = true;
+  private @Nullable Runnable atGo;
+  private long ceilingBytes = LimitWatch.NO_CEILING;
+  private boolean kill;
+  private boolean terminate;
+  private boolean freeze;
+  private @Nullable String breach;
+  private @Nullable Descriptor alarm;
+
+  /** Lets a run begin. If it is ready, that takes no other thread. */
+  synchronized void go(double firstSpeed) {
+    speed = firstSpeed;
+    held = false;
+    if (atGo != null && !kill) {
+      atGo.run();
+    }
+    notifyAll();
+  }
+
+  synchronized boolean held() {
+    return held;
+  }
+
+  /** Returns once the action has run at {@link #go}, or once the run is to be killed. */
+  synchronized void awaitGo(Runnable action) throws InterruptedException {
+    if (!held && !kill) {
+      action.run();
+    }
+    atGo = action;
+    try {
+      while (held && !kill) {
+        wait();
+      }
+    } finally {
+      atGo = null;
+    }
+  }
+
+  public synchronized void kill() {
+    kill = true;
+    wake();
+  }
+
+  /** Kills the run for going over a limit. The first reason stands. */
+  public synchronized void fail(String reason) {
+    if (breach == null) {
+      breach = reason;
+    }
+    kill();
+  }
+
+  synchronized void setTerminate(boolean wanted) {
+    terminate = wanted;
+    wake();
+  }
+
+  synchronized void signal(TaskSignal signal) {
+    signals.add(signal);
+    wake();
+  }
+
+  synchronized List<TaskSignal> takeSignals() {
+    List<TaskSignal> taken = List.copyOf(signals);
+    signals.clear();
+    return taken;
+  }
+
+  synchronized void setFreeze(boolean wanted) {
+    freeze = wanted;
+    wake();
+  }
+
+  /** Only the loss of full speed is urgent, as another task is about to need the CPU. */
+  synchronized void setSpeed(double wanted) {
+    if (speed == 1 && wanted < 1) {
+      wake();
+    }
+    speed = wanted;
+  }
+
+  synchronized void setCeiling(long bytes) {
+    if (bytes != ceilingBytes) {
+      ceilingBytes = bytes;
+      wake();
+    }
+  }
+
+  synchronized void measure(Runnable asker) {
+    askers.add(asker);
+    wake();
+  }
+
+  synchronized void wake() {
+    notifyAll();
+    if (alarm != null) {
+      alarm.raise();
+    }
+  }
+
+  /** Sets what the run's thread waits on. It must be taken away before it is closed. */
+  synchronized void setAlarm(@Nullable Descriptor event) {
+    alarm = event;
+  }
+
+  /** Waits while the run is frozen. Returns false if it is not to begin at all. */
+  synchronized boolean awaitStart() throws InterruptedException {
+    while (freeze && !kill) {
+      wait();
+    }
+    return !kill;
+  }
+
+  synchronized List<Runnable> takeAskers() {
+    List<Runnable> taken = List.copyOf(askers);
+    askers.clear();
+    return taken;
+  }
+
+  synchronized double speed() {
+    return speed;
+  }
+
+  public synchronized long ceilingBytes() {
+    return ceilingBytes;
+  }
+
+  synchronized boolean killWanted() {
+    return kill;
+  }
+
+  synchronized boolean terminateWanted() {
+    return terminate;
+  }
+
+  synchronized boolean freezeWanted() {
+    return freeze;
+  }
+
+  synchronized @Nullable String breach() {
+    return breach;
+  }
+}

@@ -1,0 +1,16 @@
+package dev.allot.exec.run;
+
+import dev.allot.exec.account.TaskUsers;
+import dev.allot.exec.cell.CellMaker;
+import dev.allot.exec.cell.CellPool;
+import dev.allot.exec.limit.ScratchWatch;
+
+/** All that a peer needs to run commands. It is made at once, and replaced as a whole. */
+public record Launcher(TaskUsers users, CellMaker cellMaker, CellPool cells, ScratchWatch scratch)
+    implements AutoCloseable {
+  @Override
+  public void close() {
+    cells.close();
+    cellMaker.close();
+  }
+}

@@ -1,0 +1,169 @@
+package dev.allot.exec.cell;
+
+import static dev.allot.exec.TestRunner.assertEnded;
+import static dev.allot.exec.TestRunner.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.allot.api.TaskRequest;
+import dev.allot.env.Runner;
+import dev.allot.exec.RunnerCase;
+import dev.allot.exec.TestRunner;
+import dev.allot.exec.host.Folders;
+import dev.allot.exec.host.TaskUser;
+import dev.allot.spec.TaskSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** No attempt destroys what an earlier one wrote to the task's files. */
+class OutputFilesTest extends RunnerCase {
+  private Path shared;
+  private TaskRequest.Builder task;
+
+  @BeforeEach
+  void makeTask() throws IOException {
+    shared = Folders.create(folder.resolve("shared"), "rwxrwxrwx");
+    String script = "echo out$ALLOT_ATTEMPT; echo err$ALLOT_ATTEMPT >&2";
+    task = TestRunner.shell("a", script).toBuilder().cwd(shared.toString()).stdout("out");
+  }
+
+  @Test
+  void eachAttemptHasTheFileToItselfAndKeepsTheLastOnesBesideIt() throws IOException {
+    Folders.replace(shared.resolve("out"), "of another task", "rw-rw-rw-");
+    task.stderr(shared + "/err");
+    for (int attempt = 1; attempt <= 3; attempt++) {
+      assertEnded(run(attempt), 0, "");
+    }
+
+    assertThat(shared.resolve("out")).hasContent("out3");
+    assertThat(Files.getPosixFilePermissions(shared.resolve("out")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-rw-rw-"));
+    assertThat(kept(1, "stdout")).hasContent("out1");
+    assertThat(kept(2, "stdout")).hasContent("out2");
+    assertThat(kept(1, "stderr")).hasContent("err1");
+    assertThat(shared.toFile().list()).hasSize(6);
+  }
+
+  @Test
+  void anEarlierAttemptThatStillRunsCannotWriteIntoTheNewFile() throws InterruptedException {
+    String script =
+        "touch begun; [ $ALLOT_ATTEMPT = 2 ] || until [ -e go ]; do sleep 0.01; done; echo $ALLOT_ATTEMPT; touch go";
+    task.command(TestRunner.shell("a", script).command());
+    TestRunner.Started stale = start(1);
+    await(() -> Files.exists(shared.resolve("begun")));
+
+    assertEnded(run(2), 0, "");
+    assertEnded(stale.exit().join(), 0, "");
+    assertThat(shared.resolve("out")).hasContent("2");
+    assertThat(kept(1, "stdout")).hasContent("1");
+  }
+
+  @Test
+  void aLinkStaysALinkAndWhatIsNoFileIsLeftAlone() throws IOException {
+    Files.createSymbolicLink(shared.resolve("out"), Path.of("real"));
+    Files.createSymbolicLink(shared.resolve("null"), Path.of("/dev/null"));
+    task.stderr("null");
+    assertEnded(run(1), 0, "");
+    assertEnded(run(2), 0, "");
+
+    assertThat(shared.resolve("out")).isSymbolicLink().hasContent("out2");
+    assertThat(kept(1, "stdout")).hasContent("out1");
+    assertThat(kept(1, "stderr")).doesNotExist();
+  }
+
+  @Test
+  void anAttemptThatCannotKeepItFailsAndSaysWhy() throws IOException {
+    assumeTrue(TaskUser.PEER_IS_ROOT);
+    Folders.replace(shared.resolve("out"), "", "rw-rw-rw-");
+    Folders.create(shared, "rwxr-xr-x");
+    assertThat(run(2).code()).as("with nothing to keep").isZero();
+
+    Runner.Exit exit = run(3);
+    assertThat(exit.code()).isEqualTo(126);
+    assertThat(exit.reason()).contains("earlier attempt", "--append");
+    assertThat(shared.resolve("out")).hasContent("out2");
+  }
+
+  @Test
+  void withAppendAllAttemptsShareTheFile() throws IOException {
+    Files.createSymbolicLink(shared.resolve("link"), Path.of("out"));
+    Folders.replace(shared.resolve("out"), "before\n", "rw-rw-rw-");
+    task.append(true).stderr("link");
+    assertEnded(run(1), 0, "");
+    assertEnded(run(2), 0, "");
+
+    assertThat(shared.resolve("out")).hasContent("before\nout1\nerr1\nout2\nerr2\n");
+    assertThat(shared.toFile().list()).hasSize(2);
+  }
+
+  @Test
+  void anAttemptThatBeginsAfterALaterOneLeavesItsFilesAlone() {
+    task.stderr("err");
+    assertEnded(run(3), 0, "");
+
+    for (int stale : List.of(2, 1)) {
+      Runner.Exit exit = run(stale);
+      assertThat(shared.resolve("out")).hasContent("out3");
+      assertThat(shared.resolve("err")).hasContent("err3");
+      assertThat(exit.code()).isEqualTo(126);
+      assertThat(exit.reason()).contains("later attempt");
+    }
+  }
+
+  @Test
+  void alsoIfTheFileIsALink() throws IOException {
+    Files.createSymbolicLink(shared.resolve("out"), Path.of("real"));
+    assertThat(run(2).code()).isZero();
+
+    assertThat(run(1).code()).isEqualTo(126);
+    assertThat(shared.resolve("real")).hasContent("out2");
+  }
+
+  @Test
+  void outputKeepsItsNumberThoughTheNextAttemptNeverBegan() {
+    for (int attempt : List.of(1, 2, 5)) {
+      assertThat(run(attempt).code()).isZero();
+    }
+
+    assertThat(kept(1, "stdout")).hasContent("out1");
+    assertThat(kept(2, "stdout")).hasContent("out2");
+    assertThat(kept(4, "stdout")).isEmptyFile();
+    assertThat(shared.resolve("out")).hasContent("out5");
+  }
+
+  @Test
+  void aTaskOfAnotherPoolWithTheSameIdIsAnotherTask() {
+    for (long acceptedAtMs : List.of(5L, 0L)) {
+      for (int attempt : List.of(1, 2)) {
+        assertThat(start(acceptedAtMs, attempt).exit().join().code()).isZero();
+      }
+    }
+
+    assertThat(shared.toFile().list()).hasSize(3);
+    assertThat(kept(1, "stdout")).hasContent("out1");
+  }
+
+  private Path kept(int attempt, String stream) {
+    return shared.resolve(".allot-7-1.0.attempt-" + attempt + "." + stream);
+  }
+
+  private Runner.Exit run(int attempt) {
+    return start(attempt).exit().join();
+  }
+
+  private TestRunner.Started start(int attempt) {
+    return start(0, attempt);
+  }
+
+  private TestRunner.Started start(long acceptedAtMs, int attempt) {
+    TaskSpec spec = TaskSpec.of(task.build());
+    return peer.start(
+        Runner.Launch.of("7-1", acceptedAtMs, attempt, spec, 1, Map.of(), 1, null, 256));
+  }
+}

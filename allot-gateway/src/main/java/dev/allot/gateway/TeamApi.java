@@ -1,0 +1,525 @@
+package dev.allot.gateway;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Maps;
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.AuditPage;
+import dev.allot.api.Charges;
+import dev.allot.api.Demand;
+import dev.allot.api.Explanation;
+import dev.allot.api.Job;
+import dev.allot.api.JobChange;
+import dev.allot.api.JobClose;
+import dev.allot.api.JobPage;
+import dev.allot.api.JobRerun;
+import dev.allot.api.Lanes;
+import dev.allot.api.LedgerReport;
+import dev.allot.api.OpenPart;
+import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
+import dev.allot.api.Peers;
+import dev.allot.api.PoolStatus;
+import dev.allot.api.Reply;
+import dev.allot.api.RerunProgress;
+import dev.allot.api.ResultPage;
+import dev.allot.api.Sender;
+import dev.allot.api.StopRequest;
+import dev.allot.api.Stops;
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskBatch;
+import dev.allot.api.TaskPage;
+import dev.allot.api.TaskQuery;
+import dev.allot.api.TaskRequest;
+import dev.allot.api.TaskSignal;
+import dev.allot.api.Token;
+import dev.allot.api.Upgrade;
+import dev.allot.api.Usage;
+import dev.allot.api.Waits;
+import dev.allot.gateway.lane.Precondition;
+import dev.allot.gateway.pool.PeerReadings;
+import dev.allot.lane.FileLane;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.shard.audit.AuditFilter;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What any token but the admin's allows: its own lanes and their tasks, and a look at the pool as a
+ * whole.
+ */
+public final class TeamApi implements PoolApi {
+  private final PoolApi pool;
+  private final String subtree;
+  private final boolean readOnly;
+  private final Sender sender;
+
+  /** The empty subtree is the whole pool. */
+  public TeamApi(PoolApi pool, String subtree, boolean readOnly, Sender sender) {
+    this.pool = pool;
+    this.subtree = subtree;
+    this.readOnly = readOnly;
+    this.sender = sender;
+  }
+
+  public boolean readOnly() {
+    return readOnly;
+  }
+
+  @Override
+  public void submit(TaskBatch batch, @Nullable Sender caller, Reply<List<Submission>> reply) {
+    List<OpenPart> parts = batch.partsOrDefault();
+    if (mayChange(reply)
+        && allAllowed(batch.tasks(), reply)
+        && IntStream.range(0, parts.size())
+            .allMatch(i -> allowed(parts.get(i).lane(), "parts[" + i + "].lane", reply))) {
+      pool.submit(batch, sender, reply);
+    }
+  }
+
+  @Override
+  public void conflicts(
+      List<TaskRequest> tasks, @Nullable Sender caller, Reply<List<Integer>> reply) {
+    // Its answer would confirm a guess at a sealed value.
+    if (mayChange(reply) && allAllowed(tasks, reply)) {
+      pool.conflicts(tasks, sender, reply);
+    }
+  }
+
+  private boolean allAllowed(List<TaskRequest> tasks, Reply<?> reply) {
+    for (int i = 0; i < tasks.size(); i++) {
+      if (!allowed(tasks.get(i).lane(), "tasks[" + i + "].lane", reply)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void task(String id, long waitMs, Reply<Task> reply) {
+    ifOwn(
+        id,
+        reply,
+        task -> {
+          if (waitMs == 0 || task.result() != null) {
+            reply.ok(task);
+          } else {
+            pool.task(id, waitMs, reply);
+          }
+        });
+  }
+
+  @Override
+  public void laneOf(Task task, Reply<String> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void cancel(String id, Reply<Task> reply) {
+    if (mayChange(reply)) {
+      ifOwn(id, reply, _ -> pool.cancel(id, reply));
+    }
+  }
+
+  @Override
+  public void signal(String id, TaskSignal signal, Reply<Task> reply) {
+    if (mayChange(reply)) {
+      ifOwn(id, reply, _ -> pool.signal(id, signal, reply));
+    }
+  }
+
+  @Override
+  public void requeue(String id, int attempt, Reply<Task> reply) {
+    if (mayChange(reply)) {
+      ifOwn(id, reply, _ -> pool.requeue(id, attempt, reply));
+    }
+  }
+
+  @Override
+  public void fileLane(String lane, boolean write, Reply<FileLane> reply) {
+    if ((!write || mayChange(reply)) && allowed(lane, "lane", reply)) {
+      pool.fileLane(lane, write, reply);
+    }
+  }
+
+  @Override
+  public void why(String id, Reply<Explanation> reply) {
+    ifOwn(id, reply, _ -> pool.why(id, reply));
+  }
+
+  @Override
+  public void output(String id, OutputQuery query, Reply<Output> reply) {
+    ifOwn(id, reply, _ -> pool.output(id, readOnly ? query.asOnlooker() : query, reply));
+  }
+
+  @Override
+  public void results(
+      @Nullable String lane,
+      @Nullable String job,
+      @Nullable String after,
+      long waitMs,
+      Reply<ResultPage> reply) {
+    if (allowed(lane, "lane", reply)) {
+      pool.results(requireNonNullElse(lane, subtree), job, after, waitMs, reply);
+    }
+  }
+
+  @Override
+  public void tasks(TaskQuery query, @Nullable String after, int limit, Reply<TaskPage> reply) {
+    if (allowed(query.lane(), "lane", reply)) {
+      pool.tasks(query.inLane(requireNonNullElse(query.lane(), subtree)), after, limit, reply);
+    }
+  }
+
+  @Override
+  public void date(Reply<Long> reply) {
+    pool.date(reply);
+  }
+
+  @Override
+  public void charges(
+      @Nullable String lane, Charges.By by, long sinceMs, long untilMs, Reply<Charges> reply) {
+    if (allowed(lane, "lane", reply)) {
+      pool.charges(requireNonNullElse(lane, subtree), by, sinceMs, untilMs, reply);
+    }
+  }
+
+  @Override
+  public void jobs(@Nullable String lane, String job, Reply<List<Job>> reply) {
+    if (allowed(lane, "lane", reply)) {
+      pool.jobs(requireNonNullElse(lane, subtree), job, reply);
+    }
+  }
+
+  @Override
+  public void jobPage(@Nullable String lane, @Nullable String after, Reply<JobPage> reply) {
+    if (allowed(lane, "lane", reply)) {
+      pool.jobPage(requireNonNullElse(lane, subtree), after, reply);
+    }
+  }
+
+  @Override
+  public void cancelJob(String lane, String job, Reply<List<Job>> reply) {
+    if (mayChange(reply) && allowed(lane, "lane", reply)) {
+      pool.cancelJob(lane, job, reply);
+    }
+  }
+
+  @Override
+  public void job(long id, Reply<Job> reply) {
+    Consumer<Job> ifOwn =
+        job -> {
+          if (Lane.within(job.lane(), subtree)) {
+            reply.ok(job);
+          } else {
+            forbid(
+                reply, "id: this token is for lane " + subtree + ", and the job is another team's");
+          }
+        };
+    pool.job(id, Reply.of(ifOwn, reply::fail));
+  }
+
+  @Override
+  public void jobRevision(String lane, String job, Reply<Long> reply) {
+    if (allowed(lane, "lane", reply)) {
+      pool.jobRevision(lane, job, reply);
+    }
+  }
+
+  @Override
+  public void changeJob(JobChange change, @Nullable Long revision, Reply<List<Job>> reply) {
+    if (mayChange(reply) && allowed(change.lane(), "lane", reply)) {
+      pool.changeJob(change, revision, reply);
+    }
+  }
+
+  @Override
+  public void closeJob(JobClose close, Reply<List<Job>> reply) {
+    if (mayChange(reply) && allowed(close.lane(), "lane", reply)) {
+      pool.closeJob(close, reply);
+    }
+  }
+
+  @Override
+  public void rerunJob(JobRerun rerun, @Nullable Sender caller, Reply<RerunProgress> reply) {
+    if (mayChange(reply) && allowed(rerun.lane(), "lane", reply)) {
+      pool.rerunJob(rerun, sender, reply);
+    }
+  }
+
+  @Override
+  public void usage(long sinceMs, int steps, Reply<Usage> reply) {
+    pool.usage(sinceMs, steps, reply.mapping(this::ownUsage));
+  }
+
+  @Override
+  public void audit(AuditFilter filter, @Nullable String after, Reply<AuditPage> reply) {
+    if (allowed(filter.query().lane(), "lane", reply)) {
+      pool.audit(filter.forTeam(subtree), after, reply);
+    }
+  }
+
+  @Override
+  public BackupApi backups() {
+    throw new ApiException(
+        ApiError.Code.FORBIDDEN, "Authorization: this call needs the admin token");
+  }
+
+  @Override
+  public void waitsSince(@Nullable String lane, long sinceMs, Reply<Waits> reply) {
+    if (allowed(lane, "lane", reply)) {
+      pool.waitsSince(requireNonNullElse(lane, subtree), sinceMs, reply);
+    }
+  }
+
+  @Override
+  public void waits(Reply<Waits> reply) {
+    pool.waits(reply.mapping(this::ownWaits));
+  }
+
+  @Override
+  public void demand(Reply<Demand> reply) {
+    ifWholePool(reply, () -> pool.demand(reply));
+  }
+
+  @Override
+  public void readings(Reply<PeerReadings> reply) {
+    ifWholePool(reply, () -> pool.readings(reply));
+  }
+
+  private void ifWholePool(Reply<?> reply, Runnable call) {
+    if (subtree.isEmpty()) {
+      call.run();
+    } else {
+      forbid(
+          reply,
+          "Authorization: this call needs a token for the whole pool, which may be read-only");
+    }
+  }
+
+  @Override
+  public void cordon(String peer, boolean on, Reply<List<Peers.Peer>> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void forget(String disk, Reply<Boolean> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void ledger(Reply<LedgerReport> reply) {
+    pool.ledger(reply.mapping(this::ownLedger));
+  }
+
+  @Override
+  public void status(Reply<PoolStatus> reply) {
+    pool.status(reply.mapping(this::ownStatus));
+  }
+
+  @Override
+  public void lanes(Reply<Lanes> reply) {
+    pool.lanes(reply.mapping(this::ownLanes));
+  }
+
+  @Override
+  public void previewLanes(Lanes lanes, boolean force, Reply<Lanes> reply) {
+    if (subtree.isEmpty()) {
+      pool.previewLanes(lanes, force, reply);
+      return;
+    }
+    // A refusal would tell of other teams' lanes and tokens, so only the team's part is tried.
+    LaneTree.validate(lanes);
+    Lanes own = new Lanes(ownNodes(lanes.lanes(), ""), lanes.retention());
+    if (own.lanes().isEmpty()) {
+      reply.ok(ownLanes(own));
+    } else {
+      pool.previewLanes(own, true, reply.mapping(this::ownLanes));
+    }
+  }
+
+  @Override
+  public void upgrade(Reply<Upgrade> reply) {
+    pool.upgrade(reply);
+  }
+
+  @Override
+  public void finishUpgrade(Reply<Upgrade> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void stops(Reply<Stops> reply) {
+    pool.stops(reply);
+  }
+
+  @Override
+  public void planStops(StopRequest.Action action, StopRequest request, Reply<Stops> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void peers(Reply<Peers> reply) {
+    pool.peers(reply);
+  }
+
+  @Override
+  public void found(Lanes lanes, String adminTokenHash, int shards, Reply<Peers> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void setLanes(Lanes lanes, boolean force, Reply<Lanes> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void revision(Reply<Long> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public PoolApi onlyIf(Precondition condition) {
+    return new TeamApi(pool.onlyIf(condition), subtree, readOnly, sender);
+  }
+
+  @Override
+  public void tokens(Reply<List<Token>> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void addToken(Token wanted, String hash, Reply<Token> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void revokeToken(String name, Reply<List<Token>> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void replaceAdminToken(String hash, Reply<Boolean> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void forTeam(String tokenHash, Reply<PoolApi> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void forceRecovery(@Nullable Integer shard, boolean confirmed, Reply<String> reply) {
+    adminOnly(reply);
+  }
+
+  /** The subtree, under the groups that lead to it. */
+  private Lanes ownLanes(Lanes all) {
+    return subtree.isEmpty() ? all : new Lanes(ownNodes(all.lanes(), ""), all.retention(), true);
+  }
+
+  private Map<String, Lanes.Node> ownNodes(Map<String, Lanes.Node> nodes, String prefix) {
+    Map<String, Lanes.Node> own = new TreeMap<>();
+    nodes.forEach(
+        (name, node) -> {
+          String path = prefix + name;
+          if (path.equals(subtree)) {
+            own.put(name, node);
+          } else if (subtree.startsWith(path + "/")) {
+            own.put(name, node.withChildren(ownNodes(node.children(), path + "/")));
+          }
+        });
+    return own;
+  }
+
+  private Usage ownUsage(Usage all) {
+    return new Usage(
+        all.fromMs(), all.stepMs(), own(all.lanes(), Usage.Lane::lane), all.unreachableShards());
+  }
+
+  private Waits ownWaits(Waits all) {
+    return new Waits(own(all.lanes(), Waits.Lane::lane), all.unreachableShards(), all.history());
+  }
+
+  private LedgerReport ownLedger(LedgerReport all) {
+    Map<String, LedgerReport.Lane> own =
+        new TreeMap<>(Maps.filterKeys(all.lanes(), lane -> Lane.within(lane, subtree)));
+    return new LedgerReport(
+        all.mintedMs(),
+        all.spentMs(),
+        all.heldMs(),
+        own,
+        all.holders(),
+        all.unreachableShards(),
+        all.frozenMs());
+  }
+
+  private PoolStatus ownStatus(PoolStatus all) {
+    return all.showing(
+        own(all.lanes(), PoolStatus.Lane::lane),
+        all.troubles().stream().map(this::ownTrouble).distinct().toList());
+  }
+
+  /** The details may tell of another team's work. */
+  private PoolStatus.Trouble ownTrouble(PoolStatus.Trouble trouble) {
+    return subtree.isEmpty()
+        ? trouble
+        : new PoolStatus.Trouble(
+            trouble.peer(),
+            trouble.host(),
+            "is avoided for some work; a token for the whole pool shows why");
+  }
+
+  private <T> List<T> own(List<T> entries, Function<T, String> laneOf) {
+    return entries.stream().filter(entry -> Lane.within(laneOf.apply(entry), subtree)).toList();
+  }
+
+  private void ifOwn(String id, Reply<?> reply, Consumer<Task> action) {
+    pool.task(id, 0, Reply.of(task -> ifOwn(task, reply, action), reply::fail));
+  }
+
+  private void ifOwn(Task task, Reply<?> reply, Consumer<Task> action) {
+    Consumer<String> onLane =
+        lane -> {
+          if (Lane.within(lane, subtree)) {
+            action.accept(task);
+          } else {
+            forbid(
+                reply,
+                "id: this token is for lane " + subtree + ", and the task is another team's");
+          }
+        };
+    pool.laneOf(task, Reply.of(onLane, reply::fail));
+  }
+
+  private boolean allowed(@Nullable String lane, String field, Reply<?> reply) {
+    boolean allowed = lane == null || Lane.within(lane, subtree);
+    if (!allowed) {
+      forbid(reply, field + ": this token is for lane " + subtree + ", not '" + lane + "'");
+    }
+    return allowed;
+  }
+
+  private boolean mayChange(Reply<?> reply) {
+    if (readOnly) {
+      forbid(reply, "Authorization: this token is read-only");
+    }
+    return !readOnly;
+  }
+
+  private static void adminOnly(Reply<?> reply) {
+    forbid(reply, "Authorization: this call needs the admin token");
+  }
+
+  private static void forbid(Reply<?> reply, String message) {
+    reply.fail(new ApiError(ApiError.Code.FORBIDDEN, message));
+  }
+}

@@ -1,0 +1,54 @@
+package dev.allot.gateway.backup;
+
+import dev.allot.api.ApiException;
+import dev.allot.env.Release;
+import dev.allot.gateway.lane.ConfigDiff;
+import dev.allot.membership.consensus.Founding;
+import dev.allot.shard.backup.BackupCodec;
+import dev.allot.view.AuditStamp;
+import dev.allot.view.PoolConfig;
+import dev.allot.view.Revision;
+import dev.allot.view.ShardRestore;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The state in a {@link BackupHead}. Its id is the backup's. */
+public record SavedConfig(long id, long pool, long epoch, PoolConfig poolConfig) {
+  /** Rows bear terms and eras, which are epochs, and the original may have gone on long since. */
+  private static final long EPOCH_LEAP = 1_000_000;
+
+  public static SavedConfig decode(byte[] state) {
+    return BackupCodec.decode(state, SavedConfig.class, "state");
+  }
+
+  public String name() {
+    return HexFormat.of().toHexDigits(id);
+  }
+
+  public Founding founding(Release release, AuditStamp stamp, RandomGenerator random) {
+    if (poolConfig.level() > release.highestLevel()) {
+      throw ApiException.invalid(
+          "state: the backup is at level %d, and this peer runs %s"
+              .formatted(poolConfig.level(), release));
+    }
+    PoolConfig first = poolConfig.forNewPool(release.lowestLevel());
+    Revision awaiting = awaitedBy(first, IntStream.range(0, first.shardCount()).boxed().toList());
+    return new Founding.OnBackup(
+        first.revise(id, ConfigDiff.recorded(first, awaiting, stamp)),
+        epoch + random.nextLong(EPOCH_LEAP, 2 * EPOCH_LEAP));
+  }
+
+  /** What has these shards of a pool wait for this backup. */
+  Revision awaitedBy(PoolConfig present, List<Integer> shards) {
+    List<ShardRestore> all =
+        Stream.concat(
+                present.restores().stream().filter(each -> !shards.contains(each.shard())),
+                shards.stream().distinct().map(shard -> new ShardRestore(shard, id, 0)))
+            .toList();
+    return Revision.ofRestore(new ShardRestore.Step(all, Map.of(), 0));
+  }
+}

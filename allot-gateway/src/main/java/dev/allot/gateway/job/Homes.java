@@ -1,0 +1,141 @@
+package dev.allot.gateway.job;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Reply;
+import dev.allot.env.Countdown;
+import dev.allot.lane.LaneTree;
+import dev.allot.rpc.Request;
+import dev.allot.rpc.Response;
+import dev.allot.rpc.RpcClient;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.record.JobRecord;
+import dev.allot.shard.record.RecordStore;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** Makes calls about many jobs, each to its home. */
+public final class Homes {
+  /** A shard handles all of a call in one turn of its loop. */
+  private static final int JOBS_PER_CALL = 250;
+
+  private final RpcClient rpc;
+
+  public Homes(RpcClient rpc) {
+    this.rpc = rpc;
+  }
+
+  /**
+   * One kind of call.
+   *
+   * @param onAnswer takes some of the items, with their answer
+   * @param onFailure takes those that get none
+   */
+  public record Errand<T, R extends Response>(
+      Function<List<T>, Request> request,
+      Class<R> type,
+      BiConsumer<List<T>, R> onAnswer,
+      BiConsumer<List<T>, RpcClient.Failure> onFailure) {}
+
+  /** Each home gets one call at a time, and no more once one has failed. */
+  public <T, R extends Response> void call(
+      LaneTree lanes,
+      Collection<T> items,
+      Function<T, JobRef> jobOf,
+      Errand<T, R> errand,
+      Runnable then) {
+    callEach(byHome(items, item -> jobOf.apply(item).homeIn(lanes)), errand, then);
+  }
+
+  private static <T> Map<Integer, List<T>> byHome(
+      Collection<T> items, Function<T, Integer> homeOf) {
+    return items.stream().collect(groupingBy(homeOf, TreeMap::new, toList()));
+  }
+
+  /** Asks about those jobs whose lanes live, and fails unless every home answers. */
+  public <R extends Response> void read(
+      LaneTree lanes,
+      Collection<JobRef> names,
+      Function<List<JobRef>, Request> request,
+      Class<R> type,
+      Reply<Map<List<JobRef>, R>> reply) {
+    List<JobRef> living = names.stream().filter(name -> name.livesIn(lanes)).toList();
+    read(byHome(living, name -> name.homeIn(lanes)), request, type, reply);
+  }
+
+  private <T, R extends Response> void read(
+      Map<Integer, List<T>> byHome,
+      Function<List<T>, Request> request,
+      Class<R> type,
+      Reply<Map<List<T>, R>> reply) {
+    Map<List<T>, R> answers = new LinkedHashMap<>();
+    List<ApiError> errors = new ArrayList<>();
+    callEach(
+        byHome,
+        new Errand<>(request, type, answers::put, (_, failure) -> errors.add(failure.toError())),
+        () -> errors.stream().findFirst().ifPresentOrElse(reply::fail, () -> reply.ok(answers)));
+  }
+
+  private <T, R extends Response> void callEach(
+      Map<Integer, List<T>> byHome, Errand<T, R> errand, Runnable then) {
+    Countdown ends = new Countdown(byHome.size(), then);
+    byHome.forEach((home, some) -> callInTurn(home, some, errand, ends));
+  }
+
+  private <T, R extends Response> void callInTurn(
+      int home, List<T> left, Errand<T, R> errand, Countdown ends) {
+    List<T> some = List.copyOf(left.subList(0, Math.min(left.size(), JOBS_PER_CALL)));
+    rpc.call(
+        home,
+        errand.request().apply(some),
+        0,
+        errand.type(),
+        answer -> {
+          errand.onAnswer().accept(some, answer);
+          if (some.size() == left.size()) {
+            ends.done();
+          } else {
+            callInTurn(home, left.subList(some.size(), left.size()), errand, ends);
+          }
+        },
+        failure -> {
+          errand.onFailure().accept(left, failure);
+          ends.done();
+        });
+  }
+
+  /** Answers with the records that have these ids, under their names. */
+  public void findIds(int shardCount, Collection<Long> ids, Reply<Map<JobRef, JobRecord>> reply) {
+    read(
+        byHome(ids, id -> RecordStore.homeOf(id, shardCount)),
+        some -> new Request.FindJobs(0, List.of(), some),
+        Response.Records.class,
+        reply.mapping(Homes::recordsIn));
+  }
+
+  /** Answers with the records that have these names, under those names. */
+  public void find(LaneTree lanes, Collection<JobRef> names, Reply<Map<JobRef, JobRecord>> reply) {
+    read(
+        lanes,
+        names,
+        some -> new Request.FindJobs(lanes.version(), some, List.of()),
+        Response.Records.class,
+        reply.mapping(Homes::recordsIn));
+  }
+
+  private static Map<JobRef, JobRecord> recordsIn(Map<?, Response.Records> answers) {
+    Map<JobRef, JobRecord> found = new LinkedHashMap<>();
+    for (Response.Records answer : answers.values()) {
+      answer.rows().forEach(row -> found.put(row.ref().name(), new JobRecord(row)));
+    }
+    return found;
+  }
+}

@@ -1,0 +1,257 @@
+package dev.allot.gateway.job;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.Explanation;
+import dev.allot.api.Job;
+import dev.allot.api.JobClose;
+import dev.allot.api.JobPage;
+import dev.allot.api.Outage;
+import dev.allot.api.Reply;
+import dev.allot.env.Loop;
+import dev.allot.gateway.call.FairGate;
+import dev.allot.gateway.call.FreshViews;
+import dev.allot.gateway.call.Gather;
+import dev.allot.gateway.lane.AuditStamps;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.routing.Router;
+import dev.allot.rpc.Request;
+import dev.allot.rpc.Response;
+import dev.allot.rpc.RpcClient;
+import dev.allot.shard.model.JobRange;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.record.JobCounts;
+import dev.allot.shard.record.JobRecord;
+import dev.allot.shard.record.RecordRow;
+import dev.allot.task.TaskRules;
+import dev.allot.view.AuditStamp;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads, closes and cancels jobs. */
+public final class JobCalls {
+  private static final long CANCEL_HOLD_MS = 20_000;
+  private static final long RECOUNT_PATIENCE_MS = 3_000;
+  private static final long LOOK_AGAIN_MS = 20;
+  private static final int BYTES_PER_JOB = 300;
+
+  private final Loop loop;
+  private final Router router;
+  private final RpcClient rpc;
+  private final FreshViews fresh;
+  public final Homes homes;
+  public final AuditStamps stamps;
+  private final FairGate gate = new FairGate(256 << 20);
+
+  public JobCalls(Loop loop, Router router, RpcClient rpc, FreshViews fresh, AuditStamps stamps) {
+    this.stamps = stamps;
+    this.loop = loop;
+    this.router = router;
+    this.rpc = rpc;
+    this.fresh = fresh;
+    homes = new Homes(rpc);
+  }
+
+  /** The jobs of one name, in a lane and those under it. */
+  public void count(String lane, String job, Reply<List<Job>> reply) {
+    TaskRules.checkName("job", job);
+    fresh.withLatestLeaves(
+        lane, reply, leaves -> count(lane, leaves, job, "", reply.mapping(JobPage::jobs)));
+  }
+
+  /** A page's cursor is the first name that it leaves out. */
+  public void page(String lane, @Nullable String after, Reply<JobPage> reply) {
+    TaskRules.checkName("after", after);
+    String from = requireNonNullElse(after, "");
+    fresh.withLatestLeaves(lane, reply, leaves -> count(lane, leaves, null, from, reply));
+  }
+
+  public void withId(long id, Reply<Job> reply) {
+    ApiError absent =
+        new ApiError(ApiError.Code.NOT_FOUND, "id: there is no job " + id + ", or it has expired");
+    Reply<List<Job>> counted =
+        Reply.of(
+            jobs ->
+                jobs.stream()
+                    .filter(job -> job.id() == id)
+                    .findAny()
+                    .ifPresentOrElse(reply::ok, () -> reply.fail(absent)),
+            reply::fail);
+    Consumer<Map<JobRef, JobRecord>> onFound =
+        found ->
+            found.keySet().stream()
+                .findAny()
+                .ifPresentOrElse(
+                    job -> fresh.then(reply, _ -> countOne(job, counted)),
+                    () -> reply.fail(absent));
+    homes.findIds(router.view().shards().count(), List.of(id), Reply.of(onFound, reply::fail));
+  }
+
+  /** The caller must have seen the latest view, in which the lane may have spread. */
+  public void countOne(JobRef job, Reply<List<Job>> reply) {
+    if (job.livesIn(lanes())) {
+      Lane leaf = lanes().get(job.lane());
+      count(leaf.path(), List.of(leaf), job.job(), "", reply.mapping(JobPage::jobs));
+    } else {
+      reply.ok(List.of());
+    }
+  }
+
+  public LaneTree lanes() {
+    return router.view().poolConfig().lanes();
+  }
+
+  private void count(
+      String scope, List<Lane> leaves, @Nullable String job, String from, Reply<JobPage> reply) {
+    List<Gather.Question> questions = new ArrayList<>();
+    Gather.byShard(leaves)
+        .forEach(
+            (shard, ids) ->
+                questions.add(new Gather.Question(shard, new Request.CountJobs(ids, job, from))));
+    long jobs = job == null ? (long) questions.size() * JobCounts.MAX_JOBS_LISTED : leaves.size();
+    JobSums sums = new JobSums(lanes(), new JobRange(from, null));
+    gate.pass(
+        scope,
+        jobs * BYTES_PER_JOB,
+        release ->
+            new Gather<>(rpc, Response.Jobs.class, answer -> sums.add(answer.counted()))
+                .staggered(
+                    loop,
+                    questions,
+                    unreachable -> {
+                      answer(sums, unreachable, reply);
+                      release.run();
+                    }));
+  }
+
+  /** The answer is whole, or an error. */
+  private void answer(JobSums sums, List<Integer> unreachable, Reply<JobPage> reply) {
+    if (!unreachable.isEmpty()) {
+      reply.fail(new ApiError(ApiError.Code.UNAVAILABLE, Outage.ofShards(unreachable)));
+      return;
+    }
+    homes.find(
+        lanes(),
+        sums.unrecorded(),
+        reply.mapping(
+            records -> {
+              sums.addRecords(records);
+              return sums.page();
+            }));
+  }
+
+  /** The name of a job in its own lane. The caller must have seen the latest view. */
+  public JobRef nameOf(String lane, String job) {
+    TaskRules.checkName("job", job);
+    Lane leaf = lanes().leaf(lane);
+    if (leaf == null) {
+      throw ApiException.invalid(
+          lanes().leavesWithin(lane).isEmpty()
+              ? "lane: there is no lane '" + lane + "'"
+              : "lane: '" + lane + "' is a group; name the job's own lane");
+    }
+    return JobRef.named(leaf, job);
+  }
+
+  /** The caller must have seen the latest view. */
+  public void close(JobClose close, AuditStamp stamp, Reply<List<Job>> reply) {
+    TaskRules.checkName("part", close.part());
+    JobRef name = nameOf(close.lane(), close.job());
+    rpc.call(
+        name.homeIn(lanes()),
+        new Request.CloseJob(
+            lanes().version(), name, close.part(), Boolean.TRUE.equals(close.abandon()), stamp),
+        0,
+        Response.Noted.class,
+        _ -> awaitRecount(name, loop.nowMs() + RECOUNT_PATIENCE_MS, reply),
+        failure -> reply.fail(failure.toError()));
+  }
+
+  /** So that a closed job reads as whole, unless a shard is away. */
+  private void awaitRecount(JobRef name, long untilMs, Reply<List<Job>> reply) {
+    Consumer<Map<JobRef, JobRecord>> onFound =
+        found -> {
+          if (loop.nowMs() < untilMs && found.values().stream().anyMatch(JobRecord::recounting)) {
+            loop.afterMs(LOOK_AGAIN_MS, () -> awaitRecount(name, untilMs, reply));
+          } else {
+            countOne(name, reply);
+          }
+        };
+    homes.find(lanes(), List.of(name), Reply.of(onFound, reply::fail));
+  }
+
+  /** The caller must have seen the latest view. */
+  public void cancel(
+      String lane, String job, Recheck recheck, AuditStamp stamp, Reply<List<Job>> reply) {
+    cancel(nameOf(lane, job), recheck, stamp, reply);
+  }
+
+  private void cancel(JobRef name, Recheck recheck, AuditStamp stamp, Reply<List<Job>> reply) {
+    Request request = new Request.CancelJob(name.lane(), name.job(), stamp);
+    List<JobRef> reruns = new ArrayList<>();
+    JobSums sums = new JobSums(lanes(), JobRange.ALL);
+    Consumer<Response.Jobs> onAnswer =
+        answer -> {
+          sums.add(answer.counted());
+          // The rerun may no longer stand for the job, as the cancel itself can add failures.
+          answer.counted().records().stream()
+              .map(RecordRow::mend)
+              .filter(mend -> mend != null && !mend.state().ended())
+              .forEach(mend -> reruns.add(requireNonNull(mend).rerun()));
+        };
+    new Gather<>(rpc, Response.Jobs.class, onAnswer)
+        .atOnce(
+            lanes().get(name.lane()).shards().stream()
+                .map(shard -> new Gather.Question(shard, request))
+                .toList(),
+            CANCEL_HOLD_MS,
+            away -> {
+              if (reruns.isEmpty() || !away.isEmpty()) {
+                answer(sums, away, reply.mapping(JobPage::jobs));
+              } else if (recheck.passes(reply::fail)) {
+                cancel(
+                    reruns.getFirst(),
+                    recheck,
+                    stamp.plus(1),
+                    Reply.of(_ -> countOne(name, reply), reply::fail));
+              }
+            });
+  }
+
+  /** Adds what holds up these jobs, which a task waits for, to its explanation. */
+  public void explain(Explanation why, List<JobRef> awaited, Reply<Explanation> reply) {
+    Consumer<String> answer =
+        more -> reply.ok(new Explanation(why.cause(), (why.message() + " " + more).strip()));
+    homes.find(
+        lanes(),
+        awaited,
+        Reply.of(
+            records ->
+                answer.accept(
+                    awaited.stream()
+                        .map(job -> records.get(job.name()))
+                        .filter(record -> record != null && !record.whole())
+                        .map(record -> lackOf(requireNonNull(record)))
+                        .findFirst()
+                        .orElse("")),
+            error -> answer.accept("That cannot be checked now: " + error.message() + ".")));
+  }
+
+  private static String lackOf(JobRecord job) {
+    long tasks = job.total().tasks();
+    String lack =
+        job.missing() > 0
+            ? "The pool has %d of the %d tasks of job %s."
+                .formatted(tasks, tasks + job.missing(), job.ref.job())
+            : "Job %s is still being sent.".formatted(job.ref.job());
+    return lack
+        + " If its sender has stopped, send the job again under that name, or close or cancel it.";
+  }
+}

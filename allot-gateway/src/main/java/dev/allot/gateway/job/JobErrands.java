@@ -1,0 +1,172 @@
+package dev.allot.gateway.job;
+
+import dev.allot.env.Countdown;
+import dev.allot.gateway.call.Gather;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.routing.Router;
+import dev.allot.rpc.Request;
+import dev.allot.rpc.Response;
+import dev.allot.rpc.RpcClient;
+import dev.allot.shard.Shard;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.model.JobTally;
+import dev.allot.shard.record.RecordRow;
+import dev.allot.shard.record.RestoreChecks;
+import dev.allot.shard.upgrade.LaneImport;
+import dev.allot.shard.upgrade.OldRows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the calls to other shards that a shard needs for its jobs, for as long as it is open. */
+public final class JobErrands {
+  private static final long ASK_AGAIN_MS = 250;
+
+  private final Router router;
+  private final RpcClient rpc;
+
+  public JobErrands(Router router, RpcClient rpc) {
+    this.router = router;
+    this.rpc = rpc;
+  }
+
+  /** Call it in the turn in which this peer opens the shard. */
+  public void serve(Shard shard) {
+    shard
+        .jobs()
+        .mail
+        .sendBy(
+            (to, letters, onAnswer) ->
+                call(
+                    shard,
+                    to,
+                    new Request.Deliver(lanes().version(), shard.id(), letters),
+                    Response.Noted.class,
+                    answer -> onAnswer.accept(answer != null)));
+    shard
+        .limits()
+        .reportBy(
+            (home, report, onAnswer) ->
+                call(
+                    shard,
+                    home,
+                    new Request.ReportPermits(report),
+                    Response.JobPermits.class,
+                    permits -> onAnswer.accept(permits == null ? null : permits.more())));
+    shard
+        .issuer()
+        .remindWith(
+            other ->
+                rpc.call(
+                    other,
+                    new Request.RemindOfPermits(shard.id()),
+                    0,
+                    Response.Reminded.class,
+                    _ -> {},
+                    _ -> shard.scope().afterMicros(0, () -> shard.issuer().passOver(other))));
+    shard.jobs().restoreChecks.askBy(sourceOfChecks(shard));
+    for (int lane : shard.jobs().lanesToImport()) {
+      shard.scope().afterMicros(0, () -> shard.guarded(() -> startImport(shard, lane)));
+    }
+  }
+
+  private LaneTree lanes() {
+    return router.view().poolConfig().lanes();
+  }
+
+  /** The answer is null if there is none, and is dropped if the shard has closed. */
+  private <R extends Response> void call(
+      Shard from, int to, Request request, Class<R> type, Consumer<@Nullable R> onAnswer) {
+    Consumer<Runnable> inTerm = action -> from.scope().guard(() -> from.guarded(action)).run();
+    rpc.call(
+        to,
+        request,
+        0,
+        type,
+        answer -> inTerm.accept(() -> onAnswer.accept(answer)),
+        _ -> inTerm.accept(() -> onAnswer.accept(null)));
+  }
+
+  private RestoreChecks.Source sourceOfChecks(Shard home) {
+    return new RestoreChecks.Source() {
+      @Override
+      public void tallies(int shard, List<JobRef> jobs, Consumer<List<JobTally>> then) {
+        insist(
+            home,
+            shard,
+            new Request.ReadTallies(jobs),
+            Response.Tallied.class,
+            answer -> then.accept(answer.tallies()));
+      }
+
+      @Override
+      public void records(int shard, List<JobRef> names, Consumer<List<RecordRow>> then) {
+        insist(
+            home,
+            shard,
+            new Request.ReadUnchecked(names),
+            Response.Records.class,
+            answer -> then.accept(answer.rows()));
+      }
+    };
+  }
+
+  private void startImport(Shard shard, int id) {
+    LaneImport.Source source =
+        new LaneImport.Source() {
+          @Override
+          public void page(Lane lane, String from, Consumer<List<OldRows.Shares>> then) {
+            export(shard, List.of(lane), null, from, then);
+          }
+
+          @Override
+          public void named(List<Lane> lanes, String job, Consumer<List<OldRows.Shares>> then) {
+            export(shard, lanes, job, "", then);
+          }
+        };
+    new LaneImport(
+            shard.jobs().home, lanes(), lanes().get(id), source, () -> shard.jobs().imported(id))
+        .start();
+  }
+
+  private void export(
+      Shard home,
+      List<Lane> leaves,
+      @Nullable String job,
+      String from,
+      Consumer<List<OldRows.Shares>> then) {
+    List<OldRows.Shares> pages = new ArrayList<>();
+    Map<Integer, List<Integer>> byShard = Gather.byShard(leaves);
+    Countdown answers = new Countdown(byShard.size(), () -> then.accept(pages));
+    byShard.forEach(
+        (shard, ids) ->
+            insist(
+                home,
+                shard,
+                new Request.ExportJobs(lanes().version(), ids, job, from, home.id()),
+                Response.Exported.class,
+                page -> {
+                  pages.add(page.shares());
+                  answers.done();
+                }));
+  }
+
+  private <R extends Response> void insist(
+      Shard home, int shard, Request request, Class<R> type, Consumer<R> then) {
+    call(
+        home,
+        shard,
+        request,
+        type,
+        answer -> {
+          if (answer != null) {
+            then.accept(answer);
+          } else {
+            home.scope().afterMs(ASK_AGAIN_MS, () -> insist(home, shard, request, type, then));
+          }
+        });
+  }
+}

@@ -1,0 +1,2 @@
+/** The calls that read and change jobs. */
+package dev.allot.gateway.job;

@@ -1,0 +1,128 @@
+package dev.allot.gateway.pool;
+
+import dev.allot.api.Demand;
+import dev.allot.api.Reply;
+import dev.allot.env.Loop;
+import dev.allot.gateway.call.Gather;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.routing.Router;
+import dev.allot.rpc.Request;
+import dev.allot.rpc.Response;
+import dev.allot.rpc.RpcClient;
+import dev.allot.shard.usage.LaneDemand;
+import dev.allot.task.Shape;
+import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Sums what could start on each shard, and leaves out what a pause or a limit would hold back. */
+public final class DemandReader {
+  private record LimitedJob(int lane, @Nullable String job) {}
+
+  private final Loop loop;
+  private final Router router;
+  private final RpcClient rpc;
+
+  public DemandReader(Loop loop, Router router, RpcClient rpc) {
+    this.loop = loop;
+    this.router = router;
+    this.rpc = rpc;
+  }
+
+  /** The view must have every member. */
+  public void read(View whole, Reply<Demand> reply) {
+    List<LaneDemand> parts = new ArrayList<>();
+    new Gather<>(rpc, Response.Demanded.class, answer -> parts.addAll(answer.lanes()))
+        .inTurn(
+            loop,
+            Gather.everyShard(router.view(), new Request.ReadDemand()),
+            unreachable -> reply.ok(new Demand(sum(parts, whole), unreachable)));
+  }
+
+  private static List<Demand.OfShape> sum(List<LaneDemand> parts, View view) {
+    LaneTree lanes = view.poolConfig().lanes();
+    parts.removeIf(part -> part.lane() >= lanes.size());
+    // Lanes under one cap take its room in the same order each time, so the answer does not flap.
+    parts.sort(Comparator.comparingInt(LaneDemand::lane));
+    Map<Integer, Long> usedOfCap = new HashMap<>();
+    Map<LimitedJob, Long> usedOfJob = new HashMap<>();
+    for (LaneDemand part : parts) {
+      part.runningByJob()
+          .forEach(
+              (job, tasks) ->
+                  usedOfJob.merge(new LimitedJob(part.lane(), job), (long) tasks, Long::sum));
+      lanes
+          .capsOn(part.lane())
+          .forEach(cap -> usedOfCap.merge(cap.id(), part.heldSlots(), Long::sum));
+    }
+    parts.removeIf(part -> lanes.pauseOn(part.lane()) != null);
+
+    Map<Shape, OptionalInt> widths = new HashMap<>();
+    Function<Shape, OptionalInt> widthOf =
+        shape -> widths.computeIfAbsent(shape, _ -> leastWidth(shape, view));
+    Map<Shape, Long> counts =
+        new TreeMap<>(Comparator.comparingInt(Shape::slots).thenComparing(Shape::toString));
+    for (LaneDemand part : parts) {
+      List<Lane> caps = lanes.capsOn(part.lane());
+      for (LaneDemand.Ready line : part.ready()) {
+        var job = new LimitedJob(part.lane(), line.job());
+        long places =
+            line.job() == null ? line.tasks() : line.maxRunning() - usedOfJob.getOrDefault(job, 0L);
+        int width = widthOf.apply(line.shape()).orElse(line.shape().slots());
+        long tasks =
+            caps.stream()
+                .mapToLong(cap -> (cap.cap() - usedOfCap.getOrDefault(cap.id(), 0L)) / width)
+                .reduce(Math.min(line.tasks(), places), Math::min);
+        if (tasks > 0) {
+          usedOfJob.merge(job, tasks, Long::sum);
+          caps.forEach(cap -> usedOfCap.merge(cap.id(), tasks * width, Long::sum));
+          counts.merge(normalized(line.shape()), tasks, Long::sum);
+        }
+      }
+    }
+    List<Demand.OfShape> shapes = new ArrayList<>();
+    counts.forEach(
+        (shape, tasks) ->
+            shapes.add(
+                new Demand.OfShape(
+                    shape.slots(),
+                    shape.memoryMb(),
+                    shape.labels(),
+                    shape.devices(),
+                    shape.account(),
+                    shape.exclusive(),
+                    tasks,
+                    widthOf.apply(shape).isPresent())));
+    return shapes;
+  }
+
+  /** Empty if no peer could take it. */
+  private static OptionalInt leastWidth(Shape shape, View view) {
+    return view.members().stream()
+        .filter(peer -> peer.takesTasks() && shape.fits(peer))
+        .mapToInt(shape::slotsOn)
+        .min();
+  }
+
+  /** Tasks that need the same machine count together, however they spelled that. */
+  private static Shape normalized(Shape shape) {
+    return new Shape(
+        shape.slots(),
+        shape.labels().stream().sorted().distinct().toList(),
+        shape.memoryMb(),
+        false,
+        new TreeMap<>(shape.devices()),
+        shape.account(),
+        shape.exclusive(),
+        false,
+        false);
+  }
+}

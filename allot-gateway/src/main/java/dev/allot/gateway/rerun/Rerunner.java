@@ -1,0 +1,404 @@
+package dev.allot.gateway.rerun;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Sets;
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.FirstSender;
+import dev.allot.api.Job;
+import dev.allot.api.JobRerun;
+import dev.allot.api.OpenPart;
+import dev.allot.api.Outage;
+import dev.allot.api.Reply;
+import dev.allot.api.RerunProgress;
+import dev.allot.api.Sender;
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskBatch;
+import dev.allot.api.TaskPage;
+import dev.allot.api.TaskQuery;
+import dev.allot.api.TaskRequest;
+import dev.allot.codec.Codec;
+import dev.allot.env.Loop;
+import dev.allot.gateway.job.JobCalls;
+import dev.allot.gateway.lane.Precondition;
+import dev.allot.gateway.submit.KeyConflicts;
+import dev.allot.gateway.submit.Submitter;
+import dev.allot.gateway.task.TaskLister;
+import dev.allot.lane.Lane;
+import dev.allot.shard.model.JobControl;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.record.JobRecord;
+import dev.allot.shard.record.Opening;
+import dev.allot.task.Reruns;
+import dev.allot.task.TaskRules;
+import java.io.UncheckedIOException;
+import java.util.Base64;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends an ended job's tasks again, as a new job. One call does a few seconds of that and gives a
+ * cursor. The new tasks' keys follow from the old ones' ids, so any step is safe to repeat.
+ */
+public final class Rerunner {
+  static final long WORK_MS = 5_000;
+  private static final Set<Task.State> UNSUCCESSFUL =
+      Set.of(Task.State.FAILED, Task.State.CANCELLED, Task.State.LOST);
+
+  private final Loop loop;
+
+  private final JobCalls jobs;
+  private final TaskLister lister;
+  private final Submitter submitter;
+  private final KeyConflicts conflicts;
+
+  /**
+   * The tasks are counted before any is sent, so that none is if some have expired.
+   *
+   * @param listing the cursor of the tasks' listing
+   * @param seen how many this pass has found
+   * @param wanted how many it must find
+   * @param chosen how many of those that the first pass has found are to be sent
+   */
+  record Cursor(boolean sending, @Nullable String listing, long seen, long wanted, long chosen) {}
+
+  public Rerunner(
+      Loop loop, JobCalls jobs, TaskLister lister, Submitter submitter, KeyConflicts conflicts) {
+
+    this.conflicts = conflicts;
+    this.loop = loop;
+    this.jobs = jobs;
+    this.lister = lister;
+    this.submitter = submitter;
+  }
+
+  /** The caller must have seen the latest view. */
+  public void rerun(
+      JobRerun request,
+      @Nullable Sender caller,
+      Precondition condition,
+      Reply<RerunProgress> reply) {
+    rerun(request, _ -> true, false, caller, condition, reply);
+  }
+
+  /**
+   * Of the tasks in the request's states, it takes only those that pass {@code choice}. With {@code
+   * keepsHolds}, those that were held are sent held.
+   */
+  void rerun(
+      JobRerun request,
+      Predicate<Task> choice,
+      boolean keepsHolds,
+      @Nullable Sender caller,
+      Precondition condition,
+      Reply<RerunProgress> reply) {
+    Set<Task.State> states = requireNonNullElse(request.states(), Set.of(Task.State.FAILED));
+    if (states.isEmpty() || !states.stream().allMatch(s -> s != null && UNSUCCESSFUL.contains(s))) {
+      throw ApiException.invalid("states: takes failed, cancelled and lost");
+    }
+    if (request.job().equals(request.as())) {
+      throw ApiException.invalid("as: must differ from the job's own name");
+    }
+    String problem =
+        TaskRules.problem(withNewLimits(TaskRequest.sleep("any", null, 0), request).build());
+    if (problem != null) {
+      throw ApiException.invalid(problem);
+    }
+    JobRef origin = jobs.nameOf(request.lane(), request.job());
+    TaskRules.checkName("as", requireNonNullElse(request.as(), Reruns.nameAfter(request.job())));
+    Cursor cursor = request.cursor() == null ? null : parse(request.cursor(), Cursor.class);
+    Call call = new Call(request, states, choice, caller, condition, reply);
+    JobRef rerun = jobs.nameOf(request.lane(), call.name);
+    jobs.countOne(
+        origin,
+        Reply.of(
+            counted ->
+                jobs.homes.find(
+                    jobs.lanes(),
+                    List.of(origin, rerun),
+                    Reply.of(
+                        found -> {
+                          call.sentBefore = found.containsKey(rerun);
+                          JobRecord record = found.get(origin);
+                          call.holds = keepsHolds && record != null ? record.control() : null;
+                          call.begin(counted, record, cursor);
+                        },
+                        reply::fail)),
+            reply::fail));
+  }
+
+  private static TaskRequest.Builder withNewLimits(TaskRequest task, JobRerun request) {
+    return task.toBuilder()
+        .memoryMb(request.memoryMb() != null ? request.memoryMb() : task.memoryMb())
+        .slots(request.slots() != null ? request.slots() : task.slots())
+        .timeLimitMs(request.timeLimitMs() != null ? request.timeLimitMs() : task.timeLimitMs());
+  }
+
+  static String textOf(Record cursor) {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(Codec.PLAIN.encode(cursor));
+  }
+
+  static <T> T parse(String text, Class<T> type) {
+    try {
+      T cursor = Codec.PLAIN.decode(Base64.getUrlDecoder().decode(text), type);
+      checkArgument(cursor != null);
+      return cursor;
+    } catch (IllegalArgumentException | UncheckedIOException e) {
+      throw ApiException.invalid("cursor: not a cursor of a rerun");
+    }
+  }
+
+  private final class Call {
+    private final JobRerun request;
+    private final Set<Task.State> states;
+    private final Predicate<Task> choice;
+    private final String name;
+    private final @Nullable Sender caller;
+    private final Precondition condition;
+    private final Reply<RerunProgress> reply;
+    private final long untilMs = loop.nowMs() + WORK_MS;
+    private final Set<Task.State> present = EnumSet.noneOf(Task.State.class);
+    private Opening.@Nullable Rerun link;
+    private long unsuccessful;
+    private boolean sentBefore;
+    private @Nullable JobControl holds;
+
+    Call(
+        JobRerun request,
+        Set<Task.State> states,
+        Predicate<Task> choice,
+        @Nullable Sender caller,
+        Precondition condition,
+        Reply<RerunProgress> reply) {
+      this.request = request;
+      this.states = states;
+      this.choice = choice;
+      this.caller = caller;
+      this.condition = condition;
+      this.reply = reply;
+      name = requireNonNullElse(request.as(), Reruns.nameAfter(request.job()));
+    }
+
+    /** A rerun stands for its job, so it must not miss a failure that is still to come. */
+    void begin(List<Job> counted, @Nullable JobRecord record, @Nullable Cursor cursor) {
+      if (counted.isEmpty()) {
+        reply.fail(
+            new ApiError(
+                ApiError.Code.NOT_FOUND,
+                "job: there is no job '%s' in lane %s".formatted(request.job(), request.lane())));
+        return;
+      }
+      Job job = counted.getFirst();
+      long wanted =
+          states.stream().mapToLong(job::count).sum()
+              - (states.contains(Task.State.CANCELLED) ? job.skipped() : 0);
+      states.stream().filter(state -> job.count(state) > 0).forEach(present::add);
+      if (job.unfinished() > 0) {
+        conflict("the job has not ended; wait for it, or cancel it");
+      } else if (record == null || record.total().damaged()) {
+        conflict(
+            "the job lost tasks or its record in a recovery; submit the work under a new name");
+      } else if (!record.whole()) {
+        conflict("the job is not whole; send it again under its name first, or close it");
+      } else if (Boolean.TRUE.equals(request.followers()) && wanted < job.unsuccessful()) {
+        conflict(
+            "its followers would be cancelled again, as this leaves out tasks that did not succeed; take the states failed, cancelled and lost");
+      } else if (wanted == 0) {
+        reply.ok(new RerunProgress(name, 0, null));
+      } else {
+        boolean own = name.equals(Reruns.nameAfter(request.job()));
+        unsuccessful = job.unsuccessful();
+        link = new Opening.Rerun(record.ref, own, 0, jobs.stamps.next(condition));
+        // If the job has changed since the last call, the listing must begin again.
+        read(
+            cursor != null && cursor.wanted() == wanted
+                ? cursor
+                : new Cursor(false, null, 0, wanted, 0));
+      }
+    }
+
+    private void conflict(String why) {
+      reply.fail(new ApiError(ApiError.Code.CONFLICT, "job: " + why));
+    }
+
+    private void read(Cursor at) {
+      TaskQuery query = TaskQuery.ALL.inLane(request.lane()).ofJob(request.job()).inStates(states);
+      try {
+        lister.list(
+            query,
+            at.listing(),
+            TaskQuery.MAX_LIMIT,
+            Reply.of(page -> compare(at, page), reply::fail));
+      } catch (ApiException e) {
+        reply.fail(e.error());
+      }
+    }
+
+    /** A task in conflict would count as missing, and so spoil the rerun that was sent before. */
+    private void compare(Cursor at, TaskPage page) {
+      if (page.unreachableShards() != null) {
+        reply.fail(
+            new ApiError(ApiError.Code.UNAVAILABLE, Outage.ofShards(page.unreachableShards())));
+        return;
+      }
+      // A lane that was once a group also lists its former children's tasks.
+      String sentTo = jobs.lanes().get(requireNonNull(link).origin().lane()).sentTo();
+      List<Task> tasks =
+          page.tasks().stream()
+              .filter(task -> task.lane().equals(sentTo) && !task.wasSkipped())
+              .toList();
+      List<Task> taken = tasks.stream().filter(choice).toList();
+      Runnable take = () -> take(at, page, tasks.size(), taken);
+      if (at.sending() || !sentBefore) {
+        take.run();
+        return;
+      }
+      conflicts.find(
+          taken.stream().map(this::again).toList(),
+          caller,
+          Reply.of(
+              places -> {
+                if (places.isEmpty()) {
+                  take.run();
+                } else {
+                  conflict(
+                      "'%s' was sent with other limits or waits; rerun that job to change them"
+                          .formatted(name));
+                }
+              },
+              reply::fail));
+    }
+
+    private void take(Cursor at, TaskPage page, int found, List<Task> taken) {
+      long seen = at.seen() + found;
+      boolean last = page.next() == null;
+      long chosen = at.chosen() + (at.sending() ? 0 : taken.size());
+      if (last && seen < at.wanted()) {
+        conflict(
+            "%d of the %d tasks to run again have expired; submit the work under a new name"
+                .formatted(at.wanted() - seen, at.wanted()));
+      } else if (last && chosen == 0) {
+        reply.ok(new RerunProgress(name, 0, null));
+      } else if (at.sending() || (last && at.listing() == null)) {
+        send(taken, new Cursor(true, page.next(), seen, at.wanted(), chosen));
+      } else {
+        goOn(
+            last
+                ? new Cursor(true, null, 0, at.wanted(), chosen)
+                : new Cursor(false, page.next(), seen, at.wanted(), chosen));
+      }
+    }
+
+    private void send(List<Task> tasks, Cursor next) {
+      boolean last = next.listing() == null;
+      // Its end also closes an interrupted rerun of fewer states, and never one of more.
+      List<OpenPart> parts =
+          (last ? Sets.powerSet(present) : Set.of(present))
+              .stream()
+                  .filter(some -> !some.isEmpty())
+                  .map(some -> Reruns.stemOf(some) + next.wanted())
+                  .map(
+                      part ->
+                          new OpenPart(
+                              request.lane(),
+                              name,
+                              part,
+                              Math.clamp(
+                                  next.wanted() - next.seen(), 0, Math.max(0, next.chosen())),
+                              last))
+                  .toList();
+      Opening.Rerun to = requireNonNull(link);
+      long mends = to.own() && next.chosen() == unsuccessful ? unsuccessful : 0;
+      Consumer<List<Submission>> onAnswers =
+          answers -> {
+            ApiError error =
+                answers.stream()
+                    .map(Submission::error)
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(null);
+            if (error != null) {
+              reply.fail(error);
+            } else if (last) {
+              reply.ok(new RerunProgress(name, next.chosen(), null));
+            } else {
+              goOn(next);
+            }
+          };
+      try {
+        submitter.submit(
+            new TaskBatch(tasks.stream().map(this::again).toList(), parts),
+            caller,
+            new Opening.Rerun(to.origin(), to.own(), mends, to.stamp()),
+            condition,
+            Reply.of(onAnswers, reply::fail));
+      } catch (ApiException e) {
+        reply.fail(e.error());
+      }
+    }
+
+    private void goOn(Cursor next) {
+      if (loop.nowMs() < untilMs) {
+        read(next);
+      } else {
+        reply.ok(new RerunProgress(name, next.wanted(), textOf(next)));
+      }
+    }
+
+    /** A wait for a job follows a rerun that mends it, while a rerun alone may be partial. */
+    private boolean namesOnlyRerunsOf(List<String> before) {
+      List<String> firsts = before.stream().map(Reruns::firstOf).toList();
+      List<String> given = request.after();
+      return given == null
+          || (!given.isEmpty()
+              && given.stream()
+                  .allMatch(
+                      job ->
+                          job != null
+                              && !before.contains(job)
+                              && !job.equals(Reruns.firstOf(job))
+                              && firsts.contains(Reruns.firstOf(job))));
+    }
+
+    private boolean staysHeld(FirstSender sender) {
+      return holds != null
+          && holds.holdsSentIn(sender.hold() == null ? null : Long.valueOf(sender.hold()));
+    }
+
+    private TaskRequest again(Task task) {
+      TaskRequest first = requireNonNull(task.request());
+      // Results of data format 3 have only the token's name, and older ones nothing.
+      FirstSender sender =
+          requireNonNullElse(
+              first.firstSender(),
+              new FirstSender(
+                  requireNonNullElse(task.submitter(), ""),
+                  null,
+                  Lane.isFormer(request.lane()) ? null : FirstSender.PRESENT_LANE));
+      // A task that has started is past its wait, for jobs that may have expired since.
+      boolean keepsWaits =
+          task.attempts() == 0
+              && namesOnlyRerunsOf(requireNonNullElse(first.after(), List.<String>of()));
+      return withNewLimits(first, request)
+          .job(name)
+          .key(Reruns.keyOf(name, task.id()))
+          .after(keepsWaits ? first.after() : request.after())
+          .afterAny(keepsWaits ? first.afterAny() : null)
+          .afterFailure(keepsWaits ? first.afterFailure() : null)
+          .afterEach(keepsWaits ? first.afterEach() : null)
+          .hold(staysHeld(sender) ? true : null)
+          .position(task.item())
+          .firstSender(sender)
+          .build();
+    }
+  }
+}

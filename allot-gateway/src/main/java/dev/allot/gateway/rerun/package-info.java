@@ -1,0 +1,2 @@
+/** Runs a job's tasks again, with the jobs that waited for it. */
+package dev.allot.gateway.rerun;

@@ -1,0 +1,235 @@
+package dev.allot.gateway.submit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
+import dev.allot.api.ApiError;
+import dev.allot.api.Job;
+import dev.allot.api.Reply;
+import dev.allot.gateway.job.Homes;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.record.JobRecord;
+import dev.allot.spec.WaitKind;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the jobs that one request's tasks name in {@code after}. A name means the job in the task's
+ * own lane, with its siblings. If there is none, it means the jobs of that name in all lanes that
+ * the sender's token can see, or else the job that has that id. Every {@link JobRef} here is a
+ * name, with no id.
+ */
+final class AfterResolver {
+  private static final int MOST_LOOKUPS = 1_000_000;
+  private static final Pattern ID = Pattern.compile("(?:id:)?([1-9]\\d{0,15})");
+
+  private final Homes homes;
+  private final LaneTree lanes;
+  private final String visible;
+  private final int shardCount;
+
+  /** The request's own jobs, with the siblings that it gives them. */
+  private final Map<JobRef, List<JobRef>> sent;
+
+  private final Set<JobRef> asked = new HashSet<>();
+  private final Map<JobRef, JobRecord> records = new HashMap<>();
+  private final Map<Long, JobRef> byId = new HashMap<>();
+  private final Map<JobRef, List<JobRef>> meanings = new HashMap<>();
+
+  AfterResolver(
+      Homes homes, LaneTree lanes, int shardCount, String visible, Map<JobRef, List<JobRef>> sent) {
+    this.homes = homes;
+    this.lanes = lanes;
+    this.visible = visible;
+    this.shardCount = shardCount;
+    this.sent = sent;
+  }
+
+  /** Fails only if the pool cannot tell now, or there is too much to look up. */
+  void resolve(Set<JobRef> names, Runnable then, Consumer<ApiError> onError) {
+    learnAll(
+        names,
+        () ->
+            names.stream()
+                .flatMap(name -> meaningOf(name).stream())
+                .filter(records::containsKey)
+                .flatMap(job -> recordOf(job).newSiblings().stream())
+                .filter(
+                    sibling ->
+                        asked.contains(sibling) && sibling.livesIn(lanes) && !exists(sibling))
+                .findFirst()
+                .ifPresentOrElse(sibling -> onError.accept(unopened(sibling)), then),
+        onError);
+  }
+
+  private ApiError unopened(JobRef sibling) {
+    return new ApiError(
+        ApiError.Code.UNAVAILABLE,
+        "after: %s has yet to be opened; if its sender has stopped, send that job again or close it"
+            .formatted(sibling.describe(lanes)));
+  }
+
+  private void learnAll(Set<JobRef> names, Runnable then, Consumer<ApiError> onError) {
+    learn(
+        names,
+        () -> {
+          List<String> foreign =
+              names.stream().filter(name -> !exists(name)).map(JobRef::job).distinct().toList();
+          List<Lane> leaves = foreign.isEmpty() ? List.of() : lanes.leavesWithin(visible);
+          if ((long) foreign.size() * leaves.size() > MOST_LOOKUPS) {
+            onError.accept(
+                new ApiError(
+                    ApiError.Code.INVALID,
+                    "tasks: after names %d jobs that are not in their tasks' lanes; send at most %d"
+                        .formatted(foreign.size(), MOST_LOOKUPS / leaves.size())));
+            return;
+          }
+          learn(
+              foreign.stream().flatMap(job -> inAll(leaves, job)).toList(),
+              () -> learnIds(names, then, onError),
+              onError);
+        },
+        onError);
+  }
+
+  private void learnIds(Set<JobRef> names, Runnable then, Consumer<ApiError> onError) {
+    List<Long> ids =
+        names.stream()
+            .filter(name -> idOf(name) != null && named(name).isEmpty())
+            .map(AfterResolver::idOf)
+            .distinct()
+            .toList();
+    homes.findIds(
+        shardCount,
+        ids,
+        Reply.of(
+            found -> {
+              found.forEach(
+                  (name, record) -> {
+                    if (record.ref.livesIn(lanes)
+                        && Lane.within(lanes.get(record.ref.lane()).path(), visible)) {
+                      byId.put(record.id, name);
+                      records.put(name, record);
+                    }
+                  });
+              List<JobRef> reruns =
+                  byId.values().stream().flatMap(job -> Stream.ofNullable(rerunOf(job))).toList();
+              learn(reruns, then, onError);
+            },
+            onError));
+  }
+
+  private static @Nullable Long idOf(JobRef name) {
+    Matcher id = ID.matcher(name.job());
+    return id.matches() ? Long.valueOf(id.group(1)) : null;
+  }
+
+  private static Stream<JobRef> inAll(List<Lane> leaves, String job) {
+    return leaves.stream().map(lane -> JobRef.named(lane, job));
+  }
+
+  /** Reads these jobs, their siblings and their reruns. */
+  private void learn(Collection<JobRef> names, Runnable then, Consumer<ApiError> onError) {
+    List<JobRef> unknown = names.stream().filter(asked::add).toList();
+    if (unknown.isEmpty()) {
+      then.run();
+      return;
+    }
+    homes.find(
+        lanes,
+        unknown,
+        Reply.of(
+            found -> {
+              records.putAll(found);
+              List<JobRef> next =
+                  unknown.stream()
+                      .flatMap(
+                          job ->
+                              Stream.concat(
+                                  siblingsOf(job).stream(), Stream.ofNullable(rerunOf(job))))
+                      .toList();
+              learn(next, then, onError);
+            },
+            onError));
+  }
+
+  private boolean exists(JobRef name) {
+    return sent.containsKey(name) || records.containsKey(name);
+  }
+
+  List<JobRef> siblingsOf(JobRef name) {
+    JobRecord record = records.get(name);
+    return Stream.concat(
+            sent.getOrDefault(name, List.of()).stream(),
+            record == null ? Stream.empty() : record.siblings().stream())
+        .distinct()
+        .toList();
+  }
+
+  private @Nullable JobRef rerunOf(JobRef name) {
+    JobRef rerun = records.containsKey(name) ? recordOf(name).rerun() : null;
+    return rerun == null ? null : rerun.name();
+  }
+
+  /** The job, the rerun that mends it, the one that mends that, and so on. */
+  List<JobRef> withReruns(JobRef name) {
+    return Stream.iterate(name, job -> job != null && exists(job), this::rerunOf).toList();
+  }
+
+  boolean isRerun(JobRef name) {
+    return records.containsKey(name) && recordOf(name).origin() != null;
+  }
+
+  /** The jobs that a name means, given in the task's own lane. Empty if there is no such job. */
+  List<JobRef> meaningOf(JobRef name) {
+    return meansAnId(name) ? List.of(requireNonNull(byId.get(idOf(name)))) : named(name);
+  }
+
+  boolean meansAnId(JobRef name) {
+    return byId.containsKey(idOf(name)) && named(name).isEmpty();
+  }
+
+  private List<JobRef> named(JobRef name) {
+    return meanings.computeIfAbsent(
+        name,
+        _ -> {
+          List<JobRef> roots =
+              exists(name)
+                  ? List.of(name)
+                  : inAll(lanes.leavesWithin(visible), name.job()).toList();
+          return Streams.stream(Traverser.forGraph(this::siblingsOf).breadthFirst(roots))
+              .filter(this::exists)
+              .toList();
+        });
+  }
+
+  /**
+   * Whether a task need not wait for the job, which has done its part and gets nothing more now.
+   */
+  boolean isDone(JobRef name, WaitKind kind) {
+    return !sent.containsKey(name)
+        && switch (kind) {
+          case SUCCESS ->
+              recordOf(name).state() == Job.State.SUCCEEDED && !recordOf(name).skipped();
+          case END -> recordOf(name).over();
+          case FAILURE, EACH -> false;
+        };
+  }
+
+  /** Of a job that exists, and that the request does not send. */
+  JobRecord recordOf(JobRef name) {
+    return requireNonNull(records.get(name));
+  }
+}

@@ -1,0 +1,111 @@
+package dev.allot.gateway.submit;
+
+import com.google.common.collect.Lists;
+import dev.allot.api.ApiException;
+import dev.allot.api.Reply;
+import dev.allot.api.Sender;
+import dev.allot.api.TaskRequest;
+import dev.allot.gateway.call.FreshViews;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.rpc.Request;
+import dev.allot.rpc.Response;
+import dev.allot.rpc.RpcClient;
+import dev.allot.shard.model.LaneKey;
+import dev.allot.task.TaskRules;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the tasks that would be refused as conflicts, and stores none. A submission takes the other
+ * tasks of its batch, which is wrong if a conflict means that a job's keys have shifted.
+ */
+public final class KeyConflicts {
+  private static final int MAX_KEYS_PER_PIECE = 250;
+
+  private record Item(int place, LaneKey key, long digest, String account) {}
+
+  private record Piece(int shard, List<Item> items) {}
+
+  private final RpcClient rpc;
+  private final FreshViews fresh;
+
+  public KeyConflicts(RpcClient rpc, FreshViews fresh) {
+    this.rpc = rpc;
+    this.fresh = fresh;
+  }
+
+  public void find(List<TaskRequest> tasks, @Nullable Sender caller, Reply<List<Integer>> reply) {
+    TaskRules.checkCount(tasks.size());
+    // An older tree may lack the lane, or the shards to which it has spread.
+    fresh.then(
+        reply,
+        view ->
+            find(
+                tasks,
+                Senders.of(tasks, caller, view.poolConfig()),
+                view.poolConfig().lanes(),
+                reply));
+  }
+
+  private void find(
+      List<TaskRequest> tasks,
+      List<Optional<Sender>> senders,
+      LaneTree lanes,
+      Reply<List<Integer>> reply) {
+    Map<Integer, List<Item>> byShard = new TreeMap<>();
+    for (int i = 0; i < tasks.size(); i++) {
+      TaskRequest task = tasks.get(i);
+      String problem = TaskRules.problem(task);
+      if (problem != null) {
+        throw ApiException.invalid("tasks[" + i + "]." + problem);
+      }
+      Lane lane = lanes.leaf(task.lane());
+      if (lane != null && task.key() != null) {
+        Item item =
+            new Item(
+                i,
+                new LaneKey(lane.id(), task.key()),
+                TaskRules.digest(task),
+                senders.get(i).map(Sender::account).orElse(""));
+        for (int shard : lane.shardsOf(task.key())) {
+          byShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(item);
+        }
+      }
+    }
+    Deque<Piece> pieces = new ArrayDeque<>();
+    byShard.forEach(
+        (shard, items) ->
+            Lists.partition(items, MAX_KEYS_PER_PIECE)
+                .forEach(piece -> pieces.add(new Piece(shard, piece))));
+    askNext(pieces, new ArrayList<>(), reply);
+  }
+
+  private void askNext(Deque<Piece> left, List<Integer> found, Reply<List<Integer>> reply) {
+    if (left.isEmpty()) {
+      reply.ok(found.stream().sorted().toList());
+      return;
+    }
+    Piece piece = left.removeFirst();
+    List<Item> items = piece.items();
+    rpc.call(
+        piece.shard(),
+        new Request.CompareKeys(
+            items.stream().map(Item::key).toList(),
+            items.stream().map(Item::digest).toList(),
+            items.stream().map(Item::account).toList()),
+        0,
+        Response.Conflicts.class,
+        conflicts -> {
+          conflicts.places().forEach(place -> found.add(items.get(place).place()));
+          askNext(left, found, reply);
+        },
+        failure -> reply.fail(failure.toError()));
+  }
+}

@@ -1,0 +1,554 @@
+package dev.allot.gateway.submit;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
+import dev.allot.api.ApiError;
+import dev.allot.api.OpenPart;
+import dev.allot.api.Reply;
+import dev.allot.api.Submission;
+import dev.allot.env.Countdown;
+import dev.allot.env.Loop;
+import dev.allot.gateway.job.Homes;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.rpc.Request;
+import dev.allot.rpc.Response;
+import dev.allot.rpc.RpcClient;
+import dev.allot.shard.model.DeclaredTask;
+import dev.allot.shard.model.Dependency;
+import dev.allot.shard.model.Dependency.Naming;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.model.JobTally;
+import dev.allot.shard.model.LaneKey;
+import dev.allot.shard.model.NewTask;
+import dev.allot.shard.queue.Admitted;
+import dev.allot.shard.record.JobRecord;
+import dev.allot.shard.record.Opening;
+import dev.allot.shard.record.Settlement;
+import dev.allot.spec.TaskDigest;
+import dev.allot.spec.TaskSpec;
+import dev.allot.spec.WaitKind;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request's dealings with the records of jobs. It finds the jobs that its tasks wait for, opens
+ * its own at their homes before any task is stored, and settles with them afterwards.
+ */
+public final class RequestJobs {
+  /** The sender waits this long, so that it can read what it wrote. No promise rests on it. */
+  private static final long SETTLE_PATIENCE_MS = 250;
+
+  private static final int SETTLE_TRIES = 5;
+  private static final long SETTLE_AGAIN_MS = 2_000;
+
+  private final Loop loop;
+  private final RpcClient rpc;
+  private final Homes homes;
+  private final LaneTree lanes;
+  private final long number;
+  private final Opening.@Nullable Rerun rerun;
+  private final List<Member> members = new ArrayList<>();
+  private final Map<JobRef, JobEntry> entries = new LinkedHashMap<>();
+
+  /** By name, why a job's tasks are not sent in any lane. */
+  private final Map<String, ApiError> unopened = new HashMap<>();
+
+  private final Map<JobRef, JobRef> awaitedElsewhere = new HashMap<>();
+  private final Map<JobRef, Integer> siblingsKnown = new HashMap<>();
+  private Set<JobRef> stuck = Set.of();
+
+  /** One of the request's tasks. Its jobs are names until they are opened. */
+  private static final class Member {
+    final TaskSpec spec;
+    final Lane lane;
+    @Nullable JobEntry entry;
+    List<Wait> waits = List.of();
+    boolean waitsAreOver = true;
+    List<JobRef> awaited = List.of();
+    @Nullable String problem;
+
+    Member(TaskSpec spec, Lane lane) {
+      this.spec = spec;
+      this.lane = lane;
+    }
+
+    List<JobRef> named(List<String> jobs) {
+      return jobs.stream().map(name -> JobRef.named(lane, name)).toList();
+    }
+  }
+
+  private record Wait(JobRef name, WaitKind kind, Naming naming, boolean done) {}
+
+  /** {@code number} tells the request from all others. */
+  public RequestJobs(
+      Loop loop, RpcClient rpc, LaneTree lanes, long number, Opening.@Nullable Rerun rerun) {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.lanes = lanes;
+    this.number = number;
+    this.rerun = rerun;
+    homes = new Homes(rpc);
+  }
+
+  /** Call it for each task in turn. It must have a key, and its lane must be a leaf. */
+  public void add(TaskSpec task, @Nullable Integer jobSize) {
+    Member member = new Member(task, requireNonNull(lanes.leaf(task.lane())));
+    if (task.job().name() != null) {
+      JobEntry entry = entryOf(member.lane, task.job().name());
+      entry.tasks.put(members.size(), new DeclaredTask(task.key(), TaskDigest.of(task)));
+      entry.size = Math.max(entry.size, requireNonNullElse(jobSize, 0));
+      member.entry = entry;
+    }
+    members.add(member);
+  }
+
+  public void add(OpenPart part) {
+    entryOf(requireNonNull(lanes.leaf(part.lane())), part.job()).parts.add(part);
+  }
+
+  private JobEntry entryOf(Lane lane, String job) {
+    return entries.computeIfAbsent(JobRef.named(lane, job), JobEntry::new);
+  }
+
+  /**
+   * After {@code then}, the tasks may be sent, and {@link #settle} must follow. After an error,
+   * nothing may. {@code visible} is the lane or group of the caller's token.
+   */
+  public void open(String visible, int shardCount, Runnable then, Consumer<ApiError> onError) {
+    ListMultimap<String, JobRef> byName = Multimaps.index(entries.keySet(), JobRef::job);
+    entries.forEach(
+        (name, entry) ->
+            entry.siblings =
+                byName.get(name.job()).stream().filter(other -> !other.equals(name)).toList());
+    AfterResolver resolver =
+        new AfterResolver(
+            homes,
+            lanes,
+            shardCount,
+            visible,
+            Maps.transformValues(entries, entry -> entry.siblings));
+    Set<JobRef> names = new LinkedHashSet<>();
+    members.forEach(member -> names.addAll(member.named(member.spec.job().awaited())));
+    resolver.resolve(
+        names,
+        () -> {
+          members.forEach(member -> findWaits(member, resolver));
+          SetMultimap<JobRef, JobRef> waits = LinkedHashMultimap.create();
+          entries.forEach((name, entry) -> waits.putAll(name, entry.awaited));
+          stuck = Cycles.stuckIn(waits);
+          unlessInvalid(() -> openRecords(then, onError), onError);
+        },
+        onError);
+  }
+
+  private void findWaits(Member member, AfterResolver resolver) {
+    if (member.spec.job().awaited().isEmpty()) {
+      return;
+    }
+    List<Wait> waits = new ArrayList<>();
+    for (WaitKind kind : WaitKind.ALL) {
+      Map<JobRef, Naming> jobs = new TreeMap<>(JobRef.ORDER);
+      for (JobRef name : member.named(member.spec.job().awaited(kind))) {
+        List<JobRef> meaning = resolver.meaningOf(name);
+        if (meaning.isEmpty()) {
+          member.problem =
+              "%s: there is no job '%s', or its results have expired; send that job first"
+                  .formatted(kind.field, name.job());
+        }
+        // A lane that is done may be extended while the task waits for another.
+        if (!meaning.stream().allMatch(job -> resolver.isDone(job, kind))) {
+          Naming naming = resolver.meansAnId(name) ? Naming.BY_ID : Naming.BY_NAME;
+          meaning.forEach(job -> jobs.merge(job, naming, Naming::and));
+        }
+      }
+      Collection<JobRef> inOrder =
+          kind == WaitKind.EACH && !jobs.isEmpty()
+              ? sourcesOfItem(member, jobs.keySet(), resolver)
+              : jobs.keySet();
+      for (JobRef job : inOrder) {
+        waits.add(
+            new Wait(
+                job, kind, jobs.getOrDefault(job, Naming.BY_NAME), resolver.isDone(job, kind)));
+      }
+    }
+    List<JobRef> awaited = waits.stream().map(Wait::name).distinct().toList();
+    member.waits = waits;
+    member.waitsAreOver =
+        waits.stream()
+            .allMatch(
+                wait ->
+                    !entries.containsKey(wait.name())
+                        && resolver.recordOf(wait.name()).hasVerdictOn(wait.kind()));
+    member.awaited = awaited;
+    awaited.forEach(
+        job -> siblingsKnown.computeIfAbsent(job, _ -> resolver.siblingsOf(job).size()));
+    awaited.stream()
+        .filter(job -> !entries.containsKey(job))
+        .forEach(job -> awaitedElsewhere.put(job, resolver.recordOf(job).ref));
+    if (member.entry != null) {
+      member.entry.awaited.addAll(awaited);
+    }
+  }
+
+  /** The jobs in which the member's item is sought, each if it has failed in the one before. */
+  private static List<JobRef> sourcesOfItem(
+      Member member, Set<JobRef> named, AfterResolver resolver) {
+    JobRef job = named.iterator().next();
+    if (member.spec.item() == null) {
+      member.problem =
+          "after_each: is for the items of a job, which have a position or the key JOB:NUMBER";
+    } else if (named.size() > 1) {
+      member.problem =
+          "after_each: there is a job '%s' in several lanes; give the id of one"
+              .formatted(job.job());
+    } else if (resolver.isRerun(job)) {
+      member.problem =
+          "after_each: '%s' is a rerun; name the job that it mends".formatted(job.job());
+    }
+    return resolver.withReruns(job);
+  }
+
+  /** Why the task's waits are invalid, starting with the field, or null. */
+  public @Nullable String problemOf(int place) {
+    Member member = members.get(place);
+    if (member.problem != null || stuck.isEmpty()) {
+      return member.problem;
+    }
+    return member.awaited.stream()
+        .filter(stuck::contains)
+        .map(
+            job ->
+                "after: job '%s' would never end, as jobs would wait for each other in a cycle"
+                    .formatted(job.job()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A resend must get its id, even if the job that it waited for has expired since. */
+  private void unlessInvalid(Runnable then, Consumer<ApiError> onError) {
+    List<Integer> places =
+        IntStream.range(0, members.size()).filter(i -> problemOf(i) != null).boxed().toList();
+    Admissibility.mayHoldAny(
+        rpc,
+        lanes,
+        places.stream()
+            .map(members::get)
+            .map(member -> new LaneKey(member.lane.id(), requireNonNull(member.spec.key())))
+            .toList(),
+        resent -> {
+          if (places.isEmpty() || resent) {
+            then.run();
+          } else {
+            int first = places.getFirst();
+            onError.accept(
+                new ApiError(ApiError.Code.INVALID, "tasks[" + first + "]." + problemOf(first)));
+          }
+        });
+  }
+
+  private void openRecords(Runnable then, Consumer<ApiError> onError) {
+    homes.call(
+        lanes,
+        entries.values(),
+        entry -> entry.name,
+        new Homes.Errand<>(
+            some ->
+                new Request.OpenJobs(
+                    lanes.version(),
+                    number,
+                    some.stream().map(entry -> entry.opening(rerun)).toList(),
+                    isLocal()),
+            Response.JobsOpened.class,
+            (some, answer) ->
+                Streams.forEachPair(
+                    some.stream(),
+                    answer.jobs().stream(),
+                    (entry, one) -> {
+                      entry.opened = one;
+                      entry.control = one.control();
+                    }),
+            (some, failure) ->
+                some.forEach(
+                    entry -> {
+                      entry.mayBeOpen = failure.mayHaveActed();
+                      unopened.put(entry.name.job(), failure.toError());
+                    })),
+        () -> {
+          noteRefusals();
+          entries.forEach(
+              (name, entry) -> entry.allSiblingsOpen = !unopened.containsKey(name.job()));
+          seekCycles(then, error -> withdraw(() -> onError.accept(error)));
+        });
+  }
+
+  private boolean isLocal() {
+    Member only = members.size() == 1 && entries.size() == 1 ? members.getFirst() : null;
+    return only != null
+        && only.entry != null
+        && only.entry.parts.isEmpty()
+        && only.lane
+            .shardsOf(requireNonNull(only.spec.key()))
+            .equals(List.of(only.entry.name.homeIn(lanes)));
+  }
+
+  /** Resends may still get their ids, unless the record had to note a part or a sibling. */
+  private void noteRefusals() {
+    for (JobEntry entry : entries.values()) {
+      ApiError refusal = entry.opened == null ? null : entry.opened.refusal();
+      boolean noteMatters = !entry.siblings.isEmpty() || !entry.parts.isEmpty();
+      if (refusal != null && noteMatters && lanes.get(entry.name.lane()).open()) {
+        unopened.putIfAbsent(entry.name.job(), refusal);
+      }
+    }
+  }
+
+  private void seekCycles(Runnable then, Consumer<ApiError> onError) {
+    Set<JobRef> from = new LinkedHashSet<>();
+    entries.values().stream()
+        .filter(entry -> entry.opened != null && entry.opened.mayCloseCycle())
+        .forEach(entry -> from.add(entry.name));
+    if (from.isEmpty()) {
+      then.run();
+      return;
+    }
+    Cycles.follow(
+        homes,
+        lanes,
+        from,
+        Reply.of(
+            waits -> {
+              stuck = Sets.union(stuck, Cycles.stuckIn(waits));
+              unlessInvalid(then, onError);
+            },
+            onError));
+  }
+
+  /** Why a part that no task goes with could not be opened or closed, or null. */
+  public @Nullable ApiError errorOfParts() {
+    return entries.values().stream()
+        .filter(entry -> entry.tasks.isEmpty())
+        .map(entry -> unopened.get(entry.name.job()))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Why the task must not be sent at all, or null. */
+  public @Nullable ApiError obstacleOf(int place) {
+    Member member = members.get(place);
+    return unopened.isEmpty()
+        ? null
+        : Stream.concat(
+                Stream.ofNullable(member.spec.job().name()),
+                member.awaited.stream().filter(entries::containsKey).map(JobRef::job))
+            .map(unopened::get)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** Whether the task waits for a job that this request adds to. */
+  public boolean follows(int place) {
+    return members.get(place).awaited.stream().anyMatch(entries::containsKey);
+  }
+
+  /** The places of the tasks that wait for the jobs of these tasks, however remotely. */
+  public Set<Integer> followersOf(List<Integer> places) {
+    SetMultimap<JobRef, JobRef> followers = LinkedHashMultimap.create();
+    entries.forEach((name, entry) -> entry.awaited.forEach(job -> followers.put(job, name)));
+    List<JobRef> roots =
+        places.stream()
+            .map(place -> members.get(place).entry)
+            .filter(Objects::nonNull)
+            .map(entry -> entry.name)
+            .toList();
+    Set<JobRef> jobs =
+        Sets.newHashSet(Traverser.<JobRef>forGraph(followers::get).breadthFirst(roots));
+    return IntStream.range(0, members.size())
+        .filter(place -> members.get(place).awaited.stream().anyMatch(jobs::contains))
+        .boxed()
+        .collect(Collectors.toSet());
+  }
+
+  /** The task as it goes to this shard. {@code invalid} is its lane's or its waits' objection. */
+  public NewTask taskFor(int place, int shard, long origin, @Nullable ApiError invalid) {
+    Member member = members.get(place);
+    Opening.Answer opened = member.entry == null ? null : member.entry.opened;
+    List<Dependency> after = new ArrayList<>(member.awaited.size());
+    for (Wait wait : member.waits) {
+      JobRef name = wait.name();
+      JobEntry own = entries.get(name);
+      JobRef job = own != null ? own.job() : requireNonNull(awaitedElsewhere.get(name));
+      after.add(
+          Dependency.on(
+              job,
+              wait.kind(),
+              requireNonNull(siblingsKnown.get(name)),
+              wait.naming(),
+              wait.done()));
+    }
+    return new NewTask(
+        member.lane.id(),
+        origin,
+        member.spec,
+        opened == null ? JobRef.UNNUMBERED : opened.job().id(),
+        opened == null ? 0 : opened.tallies().getOrDefault(shard, JobTally.NONE).tasks(),
+        after,
+        member.waitsAreOver,
+        invalid != null || opened == null ? invalid : opened.refusal(),
+        member.entry == null ? null : member.entry.control.orNull());
+  }
+
+  /** Call it before tasks go to shards that their lane has gained, which a hold may have missed. */
+  public void readControls(LaneTree latest, Runnable then, Consumer<ApiError> onError) {
+    homes.find(
+        latest,
+        entries.keySet(),
+        Reply.of(
+            found -> {
+              entries.forEach(
+                  (name, entry) -> {
+                    JobRecord record = found.get(name);
+                    if (record != null
+                        && record.ref.equals(entry.job())
+                        && record.control().version() > entry.control.version()) {
+                      entry.control = record.control();
+                    }
+                  });
+              then.run();
+            },
+            onError));
+  }
+
+  public @Nullable JobRef jobOf(int place) {
+    JobEntry entry = members.get(place).entry;
+    return entry == null ? null : entry.job();
+  }
+
+  /** At most this many of the job's tasks have expired on a shard that it sends none to. */
+  public void noteExpiries(JobRef job, int shard, long tasks) {
+    if (tasks > 0) {
+      JobTally atLeast = new JobTally(1, 0, 0, tasks, false, false, 0);
+      requireNonNull(entries.get(job.name())).tallies.merge(shard, atLeast, JobTally::merge);
+    }
+  }
+
+  /** Takes a shard's answer for a task. Gives the id of its job, if that has a record. */
+  public @Nullable Long admitted(int place, int shard, Admitted answer) {
+    JobEntry entry = members.get(place).entry;
+    if (entry == null || answer.tally() == null) {
+      return null;
+    }
+    entry.tallies.merge(shard, answer.tally(), JobTally::merge);
+    return requireNonNull(entry.opened).id();
+  }
+
+  /**
+   * Tells the homes what was stored. A request that adds nothing under a name leaves those jobs as
+   * they were, unless it has a part of them or a task that waits for them.
+   */
+  public void settle(List<Submission> answers, Runnable then) {
+    Set<String> counted = new HashSet<>();
+    entries.values().stream()
+        .filter(entry -> entry.grew(answers) || !entry.parts.isEmpty())
+        .forEach(entry -> counted.add(entry.name.job()));
+    for (int place = 0; place < members.size(); place++) {
+      Submission.Status status = answers.get(place).status();
+      if (status == Submission.Status.ACCEPTED || status == Submission.Status.UNKNOWN) {
+        members.get(place).awaited.forEach(job -> counted.add(job.job()));
+      }
+    }
+    // A rerun's key names the task that it repeats, so one in conflict has been repeated already.
+    List<Submission> settled =
+        rerun == null
+            ? answers
+            : Lists.transform(
+                answers,
+                answer ->
+                    answer.status() == Submission.Status.CONFLICT
+                        ? new Submission(
+                            answer.id(), answer.key(), Submission.Status.DUPLICATE, null)
+                        : answer);
+    boolean resent = answers.stream().allMatch(answer -> answer.error() == null);
+    settle(
+        entry -> !entry.tasks.isEmpty(),
+        entry -> entry.settlement(settled, counted.contains(entry.name.job()), resent),
+        then);
+  }
+
+  /** For a request that sends no task after all. */
+  public void withdraw(Runnable then) {
+    settle(_ -> true, JobEntry::withdrawal, then);
+  }
+
+  /** A home that has just failed to answer is not waited for again. */
+  private void settle(
+      Predicate<JobEntry> due, Function<JobEntry, Settlement> outcome, Runnable then) {
+    List<Settlement> waited = new ArrayList<>();
+    List<Settlement> later = new ArrayList<>();
+    for (JobEntry entry : entries.values()) {
+      if (entry.mayBeEntered() && due.test(entry)) {
+        (entry.opened != null ? waited : later).add(outcome.apply(entry));
+      }
+    }
+    send(later, SETTLE_TRIES, () -> {});
+    if (waited.isEmpty()) {
+      then.run();
+      return;
+    }
+    Countdown first = new Countdown(1, then);
+    Loop.Timer patience = loop.afterMs(SETTLE_PATIENCE_MS, first::done);
+    send(
+        waited,
+        SETTLE_TRIES,
+        () -> {
+          patience.cancel();
+          first.done();
+        });
+  }
+
+  /** If this fails, the homes look for the tasks themselves, and the jobs lack the refused ones. */
+  private void send(List<Settlement> settlements, int tries, Runnable then) {
+    homes.call(
+        lanes,
+        settlements,
+        Settlement::job,
+        new Homes.Errand<>(
+            some -> new Request.SettleJobs(number, some),
+            Response.Noted.class,
+            (_, _) -> {},
+            (some, _) -> {
+              if (tries > 1) {
+                loop.afterMs(SETTLE_AGAIN_MS, () -> send(some, tries - 1, () -> {}));
+              }
+            }),
+        then);
+  }
+}

@@ -1,0 +1,497 @@
+package dev.allot.gateway.submit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.OpenPart;
+import dev.allot.api.Reply;
+import dev.allot.api.Sender;
+import dev.allot.api.Submission;
+import dev.allot.api.TaskBatch;
+import dev.allot.api.TaskRequest;
+import dev.allot.env.Context;
+import dev.allot.gateway.call.FreshViews;
+import dev.allot.gateway.call.NewOptions;
+import dev.allot.gateway.lane.Precondition;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.routing.Router;
+import dev.allot.rpc.Request;
+import dev.allot.rpc.Response;
+import dev.allot.rpc.RpcClient;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.model.LaneKey;
+import dev.allot.shard.model.NewTask;
+import dev.allot.shard.queue.Admitted;
+import dev.allot.shard.record.Opening;
+import dev.allot.spec.TaskSpec;
+import dev.allot.task.TaskId;
+import dev.allot.task.TaskRules;
+import dev.allot.view.PoolConfig;
+import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Checks submitted tasks, sends each to its shard, and says truthfully what became of it. */
+public final class Submitter {
+  // In the units of NewTask.cost. A large submission is checked and sent in several steps, and in
+  // pieces, so that others' tasks get in between.
+  private static final int COST_PER_PIECE = 250;
+  private static final int COST_PER_STEP = 500;
+
+  private static final int KEYS_PER_SEARCH = 1_000;
+
+  private final Context context;
+  private final Router router;
+  private final RpcClient rpc;
+  private final FreshViews fresh;
+  private final SendWindows windows;
+
+  public Submitter(Context context, Router router, RpcClient rpc, FreshViews fresh) {
+    this.context = context;
+    this.router = router;
+    this.rpc = rpc;
+    this.fresh = fresh;
+    windows = new SendWindows(context.loop());
+  }
+
+  /**
+   * A request that mixes lanes is one client's, and counts toward the lane of its first task.
+   * {@code rerun} is given if its tasks repeat another job's.
+   */
+  public void submit(
+      TaskBatch batch,
+      @Nullable Sender caller,
+      Opening.@Nullable Rerun rerun,
+      Precondition condition,
+      Reply<List<Submission>> reply) {
+    List<TaskRequest> tasks = batch.tasks();
+    TaskRules.checkCount(tasks.size());
+    if (tasks.isEmpty() && batch.partsOrDefault().isEmpty()) {
+      reply.ok(List.of());
+    } else if (tasks.isEmpty() || windows.hasRoom(tasks.getFirst().lane())) {
+      new Sending(batch, caller, rerun, condition, reply).check(0, true);
+    } else {
+      reply.ok(refusals(tasks, RpcClient.Failure.OVERLOADED.toError()));
+    }
+  }
+
+  private static List<Submission> refusals(List<TaskRequest> tasks, ApiError error) {
+    return Lists.transform(
+        tasks, task -> new Submission(null, task.key(), Submission.Status.REFUSED, error));
+  }
+
+  /** One request, from its check to its last answer. */
+  private final class Sending {
+    private final TaskBatch batch;
+    private final List<TaskRequest> tasks;
+    private final List<Optional<Sender>> senders;
+    private final List<OpenPart> parts;
+    private final Opening.@Nullable Rerun rerun;
+    private final String visible;
+    private final Reply<List<Submission>> reply;
+    private final Precondition condition;
+    private final String window;
+    private final Submission[] answers;
+    private final Item[] items;
+    private final Map<Integer, Piece> pieces = new LinkedHashMap<>();
+    private final List<Item> toSearchFor = new ArrayList<>();
+    private final long firstOrigin = context.random().nextLong();
+
+    private LaneTree lanes = router.view().poolConfig().lanes();
+    private int unanswered;
+    private @Nullable RequestJobs jobs;
+
+    /** The tasks that wait for the request's own jobs, until the others have been answered. */
+    private List<Integer> followers = List.of();
+
+    Sending(
+        TaskBatch batch,
+        @Nullable Sender caller,
+        Opening.@Nullable Rerun rerun,
+        Precondition condition,
+        Reply<List<Submission>> reply) {
+      PoolConfig poolConfig = router.view().poolConfig();
+      this.condition = condition;
+      this.rerun = rerun;
+      this.batch = batch;
+      tasks = batch.tasks();
+      senders = Senders.of(tasks, caller, poolConfig);
+      parts = batch.partsOrDefault();
+      visible =
+          tasks.isEmpty() ? "" : Senders.visibleTo(caller, tasks.getFirst().lane(), poolConfig);
+      window = tasks.isEmpty() ? "" : tasks.getFirst().lane();
+      answers = new Submission[tasks.size()];
+      items = new Item[tasks.size()];
+      unanswered = tasks.size();
+      windows.sent(window, unanswered);
+      this.reply =
+          Reply.of(
+              reply::ok,
+              error -> {
+                windows.answered(window, tasks.size(), false);
+                reply.fail(error);
+              });
+    }
+
+    /** Nothing is sent until every task has passed. */
+    void check(int from, boolean viewWillDoSoFar) {
+      boolean viewWillDo = viewWillDoSoFar;
+      int next = from;
+      for (int cost = 0; next < tasks.size() && cost < COST_PER_STEP; next++) {
+        String problem = TaskRules.problem(tasks.get(next));
+        if (problem != null) {
+          reply.fail(new ApiError(ApiError.Code.INVALID, "tasks[" + next + "]." + problem));
+          return;
+        }
+        viewWillDo &=
+            Admissibility.problem(tasks.get(next), lanes) == null
+                && NewOptions.allowed(tasks.get(next), router.view().level())
+                && !MadeUpKeys.couldBe(tasks.get(next).key());
+        cost += NewTask.cost(TaskSpec.of(tasks.get(next)));
+      }
+      if (next < tasks.size()) {
+        checkLater(next, viewWillDo);
+      } else if (viewWillDo
+          && Admissibility.problem(parts, lanes) == null
+          && NewOptions.allowed(parts, router.view().level())) {
+        plan();
+      } else {
+        fresh.then(reply, this::sendUnlessInvalid);
+      }
+    }
+
+    private void checkLater(int from, boolean viewWillDoSoFar) {
+      context.loop().afterMicros(0, () -> check(from, viewWillDoSoFar));
+    }
+
+    private void sendUnlessInvalid(View latest) {
+      NewOptions.require(batch, latest.level());
+      lanes = latest.poolConfig().lanes();
+      Admissibility.check(rpc, lanes, tasks, reply, this::plan);
+    }
+
+    private void plan() {
+      String problem = Admissibility.problem(parts, lanes);
+      if (problem != null) {
+        reply.fail(new ApiError(ApiError.Code.INVALID, problem));
+        return;
+      }
+      jobs = new RequestJobs(context.loop(), rpc, lanes, firstOrigin, rerun);
+      parts.forEach(jobs::add);
+      enter(0);
+    }
+
+    private RequestJobs jobs() {
+      return requireNonNull(jobs);
+    }
+
+    private void enter(int from) {
+      int next = from;
+      for (int cost = 0; next < tasks.size() && cost < COST_PER_STEP; next++) {
+        TaskRequest task = tasks.get(next);
+        Lane lane = requireNonNull(lanes.leaf(task.lane()));
+        // Every task has a key, as that is what makes this peer's own retries harmless.
+        TaskSpec spec =
+            TaskSpec.of(
+                task.key() != null ? task : withMadeUpKey(task, lane, firstOrigin + next),
+                senders.get(next).orElse(null));
+        jobs().add(spec, task.jobSize());
+        items[next] =
+            new Item(next, new LaneKey(lane.id(), requireNonNull(spec.key())), NewTask.cost(spec));
+        cost += items[next].cost();
+      }
+      if (next < tasks.size()) {
+        int rest = next;
+        context.loop().afterMicros(0, () -> enter(rest));
+      } else if (tokenHolds(reply::fail)) {
+        jobs().open(visible, router.view().shards().count(), this::begin, this::failUnsent);
+      }
+    }
+
+    /** The token may have ended while the request waited for a view or for its jobs. */
+    private boolean tokenHolds(Consumer<ApiError> onEnded) {
+      try {
+        condition.check(router.view().poolConfig());
+        return true;
+      } catch (ApiException e) {
+        onEnded.accept(e.error());
+        return false;
+      }
+    }
+
+    private void failUnsent(ApiError error) {
+      if (error.code() != ApiError.Code.UNAVAILABLE || tasks.isEmpty()) {
+        reply.fail(error);
+      } else {
+        windows.answered(window, tasks.size(), false);
+        reply.ok(refusals(tasks, error));
+      }
+    }
+
+    private void begin() {
+      Consumer<ApiError> withdraw = error -> jobs().withdraw(() -> failUnsent(error));
+      ApiError ofParts = jobs().errorOfParts();
+      if (ofParts != null) {
+        withdraw.accept(ofParts);
+      } else if (tokenHolds(withdraw)) {
+        Map<Boolean, List<Integer>> byWait =
+            IntStream.range(0, tasks.size())
+                .boxed()
+                .collect(Collectors.partitioningBy(jobs()::follows));
+        followers = requireNonNull(byWait.get(true));
+        send(requireNonNull(byWait.get(false)), 0);
+      }
+    }
+
+    /** What follows a task that is not known to be stored is refused, as it could only wait. */
+    private void sendFollowers() {
+      List<Integer> places = followers;
+      followers = List.of();
+      List<Integer> unstored =
+          IntStream.range(0, tasks.size())
+              .filter(place -> answers[place] != null && answers[place].error() != null)
+              .boxed()
+              .toList();
+      if (unstored.isEmpty()) {
+        send(places, 0);
+        return;
+      }
+      // Those that follow a conflict, however remotely, must not be sent again as they are.
+      List<Integer> conflicts =
+          unstored.stream()
+              .filter(place -> answers[place].status() == Submission.Status.CONFLICT)
+              .toList();
+      Set<Integer> forGood = jobs().followersOf(conflicts);
+      for (int place : places) {
+        boolean conflict = forGood.contains(place);
+        ApiError cause =
+            requireNonNull(answers[(conflict ? conflicts : unstored).getFirst()].error());
+        refuse(
+            place,
+            new ApiError(
+                conflict ? ApiError.Code.CONFLICT : ApiError.Code.UNAVAILABLE,
+                "it waits for a job, and an earlier task of its request was not accepted: "
+                    + cause.message()));
+      }
+      answered(places.size(), false);
+    }
+
+    private void refuse(int place, ApiError error) {
+      answers[place] = new Submission(null, items[place].key(), Submission.Status.REFUSED, error);
+    }
+
+    /** A piece does not wait for the one before, or each would take a commit of its own. */
+    private void send(List<Integer> places, int from) {
+      int next = from;
+      int refused = 0;
+      for (int cost = 0; next < places.size() && cost < COST_PER_STEP; next++) {
+        Item item = items[places.get(next)];
+        ApiError obstacle = jobs().obstacleOf(item.index());
+        if (obstacle == null) {
+          route(item);
+        } else {
+          refuse(item.index(), obstacle);
+          refused++;
+        }
+        cost += item.cost();
+      }
+      if (next < places.size()) {
+        int rest = next;
+        context.loop().afterMicros(0, () -> send(places, rest));
+      } else {
+        pieces.forEach(this::call);
+        search(lanes, toSearchFor);
+        pieces.clear();
+        toSearchFor.clear();
+      }
+      if (refused > 0 || places.isEmpty()) {
+        windows.answered(window, refused, false);
+        goOn(refused);
+      }
+    }
+
+    private void route(Item item) {
+      Lane lane = lanes.get(item.laneKey().lane());
+      // A key that was made just now can be on no other shard.
+      if (tasks.get(item.index()).key() == null || lane.formerWidths().isEmpty()) {
+        add(pieces, lane.shardOf(item.key()), item);
+      } else {
+        toSearchFor.add(item);
+        if (toSearchFor.size() == KEYS_PER_SEARCH) {
+          search(lanes, List.copyOf(toSearchFor));
+          toSearchFor.clear();
+        }
+      }
+    }
+
+    private NewTask taskFor(int place, int shard) {
+      String problem = Admissibility.problem(tasks.get(place), lanes);
+      problem = problem != null ? problem : jobs().problemOf(place);
+      ApiError invalid =
+          problem == null
+              ? null
+              : new ApiError(ApiError.Code.INVALID, "tasks[" + place + "]." + problem);
+      return jobs().taskFor(place, shard, firstOrigin + place, invalid);
+    }
+
+    private void add(Map<Integer, Piece> unsent, int shard, Item item) {
+      Piece piece = unsent.computeIfAbsent(shard, _ -> new Piece());
+      piece.items.add(item);
+      piece.cost += item.cost();
+      if (piece.cost >= COST_PER_PIECE) {
+        unsent.remove(shard);
+        call(shard, piece);
+      }
+    }
+
+    /** Sends each task to the shard that has its key, or else to the one that takes it now. */
+    private void search(LaneTree tree, List<Item> items) {
+      new KeySearch<>(
+              rpc,
+              tree,
+              Item::laneKey,
+              item -> jobs().jobOf(item.index()),
+              jobs()::noteExpiries,
+              byShard -> {
+                Map<Integer, Piece> unsent = new LinkedHashMap<>();
+                byShard.forEach((shard, item) -> add(unsent, shard, item));
+                unsent.forEach(this::call);
+              },
+              (List<Item> lost, ApiError error) ->
+                  fail(lost, Submission.Status.REFUSED, error, false))
+          .start(items);
+    }
+
+    /** Their lane has spread since they were sent. */
+    private void sendAgain(List<Item> moved) {
+      Consumer<ApiError> refuse = error -> fail(moved, Submission.Status.REFUSED, error, false);
+      fresh.then(
+          Reply.of(_ -> {}, refuse),
+          view ->
+              jobs()
+                  .readControls(
+                      view.poolConfig().lanes(),
+                      () -> search(view.poolConfig().lanes(), moved),
+                      refuse));
+    }
+
+    private void call(int shard, Piece piece) {
+      List<Item> items = piece.items;
+      List<NewTask> sent = items.stream().map(item -> taskFor(item.index(), shard)).toList();
+      rpc.call(
+          shard,
+          new Request.Submit(sent),
+          0,
+          Response.Admissions.class,
+          admissions -> {
+            List<Item> moved = new ArrayList<>();
+            for (int i = 0; i < items.size(); i++) {
+              Admitted admitted = admissions.tasks().get(i);
+              if (admitted.equals(Admitted.MOVED)) {
+                moved.add(items.get(i));
+              } else {
+                Item item = items.get(i);
+                Long jobId = jobs().admitted(item.index(), shard, admitted);
+                answers[item.index()] = answer(shard, item, sent.get(i), admitted, jobId);
+              }
+            }
+            answered(items.size() - moved.size(), false);
+            if (!moved.isEmpty()) {
+              sendAgain(moved);
+            }
+          },
+          failure -> {
+            Submission.Status status =
+                failure.mayHaveActed() ? Submission.Status.UNKNOWN : Submission.Status.REFUSED;
+            fail(items, status, failure.toError(), failure.overloaded());
+          });
+    }
+
+    private void fail(
+        List<Item> items, Submission.Status status, ApiError error, boolean overloaded) {
+      items.forEach(
+          item -> answers[item.index()] = new Submission(null, item.key(), status, error));
+      answered(items.size(), overloaded);
+    }
+
+    private void answered(int count, boolean overloaded) {
+      if (count > 0) {
+        windows.answered(window, count, overloaded);
+        goOn(count);
+      }
+    }
+
+    private void goOn(int answered) {
+      unanswered -= answered;
+      if (unanswered == 0) {
+        List<Submission> all = Arrays.asList(answers);
+        jobs().settle(all, () -> reply.ok(all));
+      } else if (unanswered == followers.size()) {
+        context.loop().afterMicros(0, this::sendFollowers);
+      }
+    }
+  }
+
+  /** Tasks for one shard that go in one call. */
+  private static final class Piece {
+    final List<Item> items = new ArrayList<>();
+    int cost;
+  }
+
+  private TaskRequest withMadeUpKey(TaskRequest task, Lane lane, long origin) {
+    // A job of one task is stored beside its record, which saves a commit.
+    boolean alone = task.job() != null && Objects.equals(task.jobSize(), 1);
+    int home = alone ? JobRef.named(lane, requireNonNull(task.job())).homeIn(lane) : -1;
+    TaskRequest keyed =
+        task.withKey(
+            MadeUpKeys.draw(
+                context.self(), origin, lane, alone ? shard -> shard == home : router::inReach));
+    context.trace().observe(context.self(), new MadeUpKeys.KeyMadeUp(keyed));
+    return keyed;
+  }
+
+  private static Submission answer(
+      int shard, Item item, NewTask task, Admitted admitted, @Nullable Long jobId) {
+    if (admitted.task() == null) {
+
+      ApiError error =
+          Objects.equals(admitted.refusal(), Admitted.UNRECORDED.refusal())
+              ? new ApiError(ApiError.Code.UNAVAILABLE, requireNonNull(admitted.refusal()))
+              : task.refusalIfNew() != null
+                  ? task.refusalIfNew()
+                  : new ApiError(ApiError.Code.LANE_FULL, requireNonNull(admitted.refusal()));
+      return new Submission(null, item.key(), admitted.status(), error);
+    }
+    String id = new TaskId(shard, admitted.task()).toString();
+    boolean conflict = admitted.status() == Submission.Status.CONFLICT;
+    ApiError error =
+        conflict
+            ? new ApiError(
+                ApiError.Code.CONFLICT,
+                "tasks["
+                    + item.index()
+                    + "].key: the lane has a different task, or another account's, under this key, "
+                    + id)
+            : null;
+    return new Submission(id, item.key(), admitted.status(), error, conflict ? null : jobId);
+  }
+
+  private record Item(int index, LaneKey laneKey, int cost) {
+    String key() {
+      return laneKey.key();
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package dev.allot.gateway.task;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
+import dev.allot.api.Reply;
+import dev.allot.api.Result;
+import dev.allot.api.Task;
+import dev.allot.env.PeerId;
+import dev.allot.env.Runner;
+import dev.allot.env.TaskName;
+import dev.allot.gateway.call.WholeViews;
+import dev.allot.rpc.CallMessage;
+import dev.allot.rpc.Response;
+import dev.allot.rpc.RpcClient;
+import dev.allot.task.Outcome;
+import dev.allot.view.Member;
+import dev.allot.view.View;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches what an attempt printed: from its result if that has it all, or else from its peer. */
+public final class OutputReader {
+  private static final long TIMEOUT_MS = 5_000;
+  private static final long SILENT_PEER_TIMEOUT_MS = 1_000;
+  private static final long MAX_HOLD_MS = 5_000;
+  private static final long FIRST_LOOK_MS = 25;
+  private static final long LAST_LOOK_MS = 1_000;
+
+  private final WholeViews whole;
+  private final RpcClient rpc;
+  private final TaskCalls tasks;
+
+  public OutputReader(WholeViews whole, RpcClient rpc, TaskCalls tasks) {
+    this.whole = whole;
+    this.rpc = rpc;
+    this.tasks = tasks;
+  }
+
+  public void read(String text, OutputQuery query, Reply<Output> reply) {
+    read(text, query, 0, reply);
+  }
+
+  /** Only a task's end cuts a hold short, so its start is looked for ever more seldom. */
+  private void read(String text, OutputQuery query, long holdMs, Reply<Output> reply) {
+    tasks.read(
+        text,
+        holdMs,
+        Reply.of(
+            task -> {
+              int latest = task.result() == null ? Math.max(1, task.attempts()) : task.attempts();
+              int wanted = requireNonNullElse(query.attempt(), latest);
+              // A peer can give an attempt back unstarted, and the next then has its number.
+              boolean toCome = wanted == task.attempts() + 1 && task.result() == null;
+              if (toCome && query.waitMs() == 0) {
+                reply.ok(nothingYet(wanted, query));
+              } else if (toCome) {
+                long nextMs =
+                    Math.min(query.waitMs(), Math.clamp(2 * holdMs, FIRST_LOOK_MS, LAST_LOOK_MS));
+                read(text, query.ofAttempt(wanted, query.waitMs() - nextMs), nextMs, reply);
+              } else if (wanted < 1 || wanted > task.attempts()) {
+                reply.fail(
+                    new ApiError(
+                        ApiError.Code.NOT_FOUND,
+                        "attempt: task " + text + " has had " + task.attempts() + " attempts"));
+              } else {
+                String file =
+                    query.stream() == Output.Stream.STDOUT ? task.stdoutFile() : task.stderrFile();
+                fetch(
+                    task,
+                    wanted,
+                    query,
+                    reply.mapping(
+                        piece ->
+                            new Output(
+                                piece.attempt(),
+                                piece.offset(),
+                                piece.bytes(),
+                                piece.ended(),
+                                file)));
+              }
+            },
+            reply::fail));
+  }
+
+  private void fetch(Task task, int attempt, OutputQuery query, Reply<Output> reply) {
+    Output recorded = fromResult(task, attempt, query);
+    if (recorded != null && recorded.offset() <= query.offset()) {
+      reply.ok(recorded);
+      return;
+    }
+    String ranOn =
+        task.peers() != null
+            ? task.peers().get(attempt - 1)
+            : requireNonNull(requireNonNull(task.result()).peer());
+    PeerId worker = new PeerId(HexFormat.fromHexDigitsToLong(ranOn));
+    OutputQuery exact = query.ofAttempt(attempt, query.waitMs());
+    whole.then(reply, view -> askNext(holders(view, worker).iterator(), task, exact, reply));
+  }
+
+  private void askNext(
+      Iterator<Member> holders, Task task, OutputQuery query, Reply<Output> reply) {
+    int attempt = requireNonNull(query.attempt());
+    if (!holders.hasNext()) {
+      answerWithoutWorker(task, attempt, query, reply);
+      return;
+    }
+    Member holder = holders.next();
+    PeerId worker = holder.id();
+    // A silent peer is likely dead, and the reader should soon hear of the next attempt.
+    boolean answers = holder.state() != Member.State.SUSPECT;
+    long holdMs = answers ? Math.min(query.waitMs(), MAX_HOLD_MS) : 0;
+    OutputQuery exact = query.ofAttempt(attempt, holdMs);
+    rpc.ask(
+        worker,
+        id ->
+            new CallMessage.ReadOutput(id, new TaskName(task.id(), task.lane(), task.key()), exact),
+        answers ? holdMs + TIMEOUT_MS : SILENT_PEER_TIMEOUT_MS,
+        response -> {
+          if (!(response instanceof Response.Printed printed)) {
+            reply.fail(
+                new ApiError(
+                    ApiError.Code.UNAVAILABLE,
+                    "peer " + worker + ", which has the output, did not answer"));
+          } else if (printed.output() != null) {
+            Runner.Output piece = printed.output();
+            reply.ok(new Output(attempt, piece.offset(), piece.bytes(), piece.ended()));
+          } else {
+            askNext(holders, task, query, reply);
+          }
+        });
+  }
+
+  /**
+   * The members that may have what this worker kept, those that answer first. A restarted peer has
+   * a new id, and the output that it kept before.
+   */
+  private static List<Member> holders(View view, PeerId worker) {
+    if (view.trusts(worker)) {
+      return List.of(requireNonNull(view.member(worker)));
+    }
+    return view.members().stream()
+        .filter(member -> worker.mayShareDiskWith(member.id()))
+        .sorted(Comparator.comparing(member -> !view.trusts(member.id())))
+        .toList();
+  }
+
+  private static Output nothingYet(int attempt, OutputQuery query) {
+    return new Output(attempt, query.offset(), new byte[0], false);
+  }
+
+  /** The result's tail is all that is left once the worker's copy is gone. */
+  private static void answerWithoutWorker(
+      Task task, int attempt, OutputQuery query, Reply<Output> reply) {
+    Output recorded = fromResult(task, attempt, query);
+    if (recorded != null) {
+      reply.ok(recorded);
+    } else if (attempt == task.attempts() && task.state() == Task.State.RUNNING) {
+      reply.ok(nothingYet(attempt, query));
+    } else {
+      reply.fail(
+          new ApiError(
+              ApiError.Code.NOT_FOUND,
+              "the output of attempt " + attempt + " has expired, or is gone with its peer"));
+    }
+  }
+
+  /** The bytes that the result has from the query's offset on; null unless they are exact. */
+  private static @Nullable Output fromResult(Task task, int attempt, OutputQuery query) {
+    Result result = task.result();
+    if (result == null || attempt != task.attempts()) {
+      return null;
+    }
+    // Any other result is the owner's own, and its empty tails say nothing.
+    if (result.exitCode() == null && !Outcome.Cause.CANCELLED.reason.equals(result.reason())) {
+      return null;
+    }
+    return result.output(query.stream(), query.offset());
+  }
+}

@@ -1,0 +1,75 @@
+package dev.allot.membership.local;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.hash.Hashing;
+import dev.allot.codec.Codec;
+import dev.allot.env.Address;
+import dev.allot.env.NodeId;
+import dev.allot.membership.message.Vote;
+import dev.allot.view.Ancestry;
+import dev.allot.view.Decree;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The small one of {@link VoterDisk}'s files, with the two changes that an operator may make to it
+ * while no peer runs on the folder.
+ *
+ * @param viewId names the view that the vote follows, or is zero
+ * @param home unused; it keeps a place that data format 4 filled
+ * @param node under which the folder was last used, or null if any may use it next
+ * @param refoundedFrom the pools that the folder was in before this one, oldest first
+ */
+public record FolderState(
+    long disk,
+    long pool,
+    List<Address> contacts,
+    long epoch,
+    long viewId,
+    List<Decree> tail,
+    Vote vote,
+    Ancestry ancestry,
+    long formerPool,
+    @Nullable Address home,
+    @Nullable NodeId node,
+    List<Long> refoundedFrom) {
+  public static final String FILE = "membership";
+
+  /** Data formats before 4 store no ancestry, and those before 5 no node or earlier pools. */
+  public FolderState {
+    formerPool = ancestry == null ? pool : formerPool;
+    ancestry = requireNonNullElse(ancestry, Ancestry.NONE);
+    refoundedFrom = requireNonNullElse(refoundedFrom, List.of());
+  }
+
+  public static FolderState decode(byte[] file) {
+    return Codec.PLAIN.decode(file, FolderState.class);
+  }
+
+  public byte[] encode() {
+    return Codec.PLAIN.encode(this);
+  }
+
+  /** The next peer that starts on it takes it as its own. */
+  public FolderState moved() {
+    return released(pool, refoundedFrom);
+  }
+
+  /**
+   * As {@link #moved}, into a pool that only copies from the same pool, under this name, are in.
+   */
+  public FolderState refounded(String name) {
+    long first = refoundedFrom.isEmpty() ? pool : refoundedFrom.getFirst();
+    long next = Hashing.sha256().newHasher().putLong(first).putUnencodedChars(name).hash().asLong();
+    return next == pool
+        ? this
+        : released(next, Stream.concat(refoundedFrom.stream(), Stream.of(pool)).toList());
+  }
+
+  private FolderState released(long into, List<Long> from) {
+    return new FolderState(
+        disk, into, contacts, epoch, viewId, tail, vote, ancestry, formerPool, null, null, from);
+  }
+}

@@ -1,0 +1,2 @@
+/** The rules that every view keeps, whoever proposes it. */
+package dev.allot.membership.rules;

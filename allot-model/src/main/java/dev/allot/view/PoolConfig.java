@@ -1,0 +1,236 @@
+package dev.allot.view;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.Lanes;
+import dev.allot.api.Times;
+import dev.allot.env.Release;
+import dev.allot.lane.LaneTree;
+import dev.allot.ledger.Mint;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of the view that says who may use how much.
+ *
+ * @param revision counts the changes to anything but the mint
+ * @param recentChanges the ids of the last few of them
+ * @param retentionMs how long shards keep results and keys
+ * @param cordons the peers that start nothing new, each with its latest disk and node id. A cordon
+ *     outlasts the member, so a peer that restarts or comes back from repair is still under it.
+ * @param level of the formats that peers may send and store; see {@link Release}
+ * @param audit the latest records of the audit log, which a shard may not have yet
+ * @param restores the last restore of each shard that has had one
+ */
+public record PoolConfig(
+    LaneTree lanes,
+    Mint mint,
+    String adminTokenHash,
+    List<TeamToken> tokens,
+    long revision,
+    List<Long> recentChanges,
+    long retentionMs,
+    List<Member> cordons,
+    int level,
+    List<AuditRecord> audit,
+    List<ShardRestore> restores) {
+  private static final int CHANGES_REMEMBERED = 64;
+  private static final int MOST_AUDIT_RECORDS = 1_000;
+  private static final long DEFAULT_RETENTION_MS = Lanes.DEFAULT_RETENTION.toMillis();
+
+  /**
+   * A token for a subtree of lanes, or for all if the path is empty. Only its hex SHA-256 is kept.
+   *
+   * @param sinceFormat4 it is too new to have sent a task whose result has only a token's name
+   */
+  public record TeamToken(
+      String name,
+      String lane,
+      String hash,
+      boolean readOnly,
+      @Nullable Long expiresAtMs,
+      @Nullable String account,
+      boolean sinceFormat4) {
+    public boolean expiredAt(long wallMs) {
+      return expiresAtMs != null && wallMs >= expiresAtMs;
+    }
+  }
+
+  /**
+   * Data format 1 has no retention, format 2 no cordons, and format 4 no level, audit or restores.
+   */
+  public PoolConfig {
+    retentionMs = retentionMs == 0 ? DEFAULT_RETENTION_MS : retentionMs;
+    cordons = requireNonNullElse(cordons, List.of());
+    audit = requireNonNullElse(audit, List.of());
+    restores = requireNonNullElse(restores, List.of());
+    level = Math.max(level, Release.FIRST_LEVEL);
+  }
+
+  public static PoolConfig founding(
+      Lanes lanes,
+      String adminTokenHash,
+      int shards,
+      int slots,
+      int level,
+      RandomGenerator random) {
+    LaneTree empty = LaneTree.empty();
+    return new PoolConfig(
+        empty.with(empty.complete(empty.changeTo(lanes, shards), random, _ -> true)),
+        Mint.founding(shards, slots),
+        adminTokenHash,
+        List.of(),
+        0,
+        List.of(),
+        requireNonNullElse(retentionMsIn(lanes), DEFAULT_RETENTION_MS),
+        List.of(),
+        level,
+        List.of(),
+        List.of());
+  }
+
+  /** This configuration for another pool, in which nothing has been minted or restored yet. */
+  public PoolConfig forNewPool(int lowestLevel) {
+    Mint none = new Mint(0, Collections.nCopies(shardCount(), 0L));
+    return new PoolConfig(
+        lanes,
+        none,
+        adminTokenHash,
+        tokens,
+        revision,
+        List.of(),
+        retentionMs,
+        cordons,
+        Math.max(level, lowestLevel),
+        audit,
+        List.of());
+  }
+
+  public @Nullable ShardRestore restoreOf(int shard) {
+    return restores.stream().filter(restore -> restore.shard() == shard).findFirst().orElse(null);
+  }
+
+  public boolean awaitsBackup(int shard) {
+    ShardRestore restore = restoreOf(shard);
+    return restore != null && restore.pending();
+  }
+
+  private static @Nullable Long retentionMsIn(Lanes valid) {
+    return valid.retention() == null
+        ? null
+        : requireNonNull(Times.parse(valid.retention())).toMillis();
+  }
+
+  public int shardCount() {
+    return mint.mintedMs().size();
+  }
+
+  public @Nullable TeamToken token(String hash) {
+    return tokens.stream().filter(token -> token.hash().equals(hash)).findFirst().orElse(null);
+  }
+
+  public boolean cordons(Member peer) {
+    return cordons.stream().anyMatch(peer::samePeerAs);
+  }
+
+  /** The lane file that is in force. */
+  public Lanes toLanes() {
+    return new Lanes(
+        lanes.toLanes().lanes(),
+        retentionMs == DEFAULT_RETENTION_MS ? null : Times.format(retentionMs));
+  }
+
+  /**
+   * What applying a valid lane file changes. A token ends with its lane, or it would let its holder
+   * into a later lane of the same name.
+   */
+  public Revision revisionTo(Lanes wanted, RandomGenerator random, IntPredicate inReach) {
+    LaneTree.Change change = lanes.complete(lanes.changeTo(wanted, shardCount()), random, inReach);
+    LaneTree next = lanes.with(change);
+    List<TeamToken> kept =
+        tokens.stream()
+            .filter(
+                token ->
+                    token.lane().isEmpty()
+                        || (lanes.open(token.lane()) != null && next.open(token.lane()) != null))
+            .toList();
+    return new Revision(
+        change, kept.equals(tokens) ? null : kept, null, retentionMsIn(wanted), null);
+  }
+
+  /** Returns this very object if the amendment changes nothing. */
+  public PoolConfig amend(ConfigAmendment amendment, int slots) {
+    return switch (amendment) {
+      case ConfigAmendment.Minted(Mint next) when next.round() == mint.round() + 1 ->
+          with(lanes, next, revision, cordons, audit);
+      case ConfigAmendment.Revised change when change.fromRevision() == revision ->
+          revise(change.id(), change.parts());
+      case ConfigAmendment.CordonsMoved(List<Member> moved) ->
+          with(lanes, mint, revision, moved, audit);
+      case ConfigAmendment.AuditNoted(AuditRecord entry) -> withAudit(auditWith(List.of(entry)));
+      case ConfigAmendment.AuditArchived(List<AuditStamp> stamps) -> {
+        Set<AuditStamp> archived = Set.copyOf(stamps);
+        yield withAudit(audit.stream().filter(entry -> !archived.contains(entry.stamp())).toList());
+      }
+      case ConfigAmendment.Leap(int steps) -> withLanes(lanes.leap(steps), steps);
+      case ConfigAmendment.Recovered(long epoch) -> withLanes(lanes.recoveredIn(epoch), 1);
+      case ConfigAmendment.MintRound old -> amend(StoredInputs.outcome(old, mint, slots), slots);
+      case ConfigAmendment.Revise old -> amend(StoredInputs.outcome(old, this), slots);
+      default -> this;
+    };
+  }
+
+  private PoolConfig withAudit(List<AuditRecord> next) {
+    return next.equals(audit) ? this : with(lanes, mint, revision, cordons, next);
+  }
+
+  private List<AuditRecord> auditWith(List<AuditRecord> more) {
+    return Stream.concat(audit.stream(), more.stream())
+        .skip(Math.max(0, audit.size() + more.size() - MOST_AUDIT_RECORDS))
+        .toList();
+  }
+
+  private PoolConfig withLanes(LaneTree next, int revisions) {
+    return with(next, mint, revision + revisions, cordons, audit);
+  }
+
+  private PoolConfig with(
+      LaneTree tree, Mint minted, long number, List<Member> cordoned, List<AuditRecord> records) {
+    return new PoolConfig(
+        tree,
+        minted,
+        adminTokenHash,
+        tokens,
+        number,
+        recentChanges,
+        retentionMs,
+        cordoned,
+        level,
+        records,
+        restores);
+  }
+
+  /** The next revision. The id is that of the change. */
+  public PoolConfig revise(long id, Revision parts) {
+    LaneTree tree = parts.lanes() == null ? lanes : lanes.with(parts.lanes());
+    ShardRestore.Step restore = parts.restore();
+    return new PoolConfig(
+        restore == null || restore.epoch() == 0 ? tree : tree.recoveredIn(restore.epoch()),
+        restore == null ? mint : mint.plus(restore.mintedMs()),
+        requireNonNullElse(parts.adminTokenHash(), adminTokenHash),
+        requireNonNullElse(parts.tokens(), tokens),
+        revision + 1,
+        Stream.concat(Stream.of(id), recentChanges.stream()).limit(CHANGES_REMEMBERED).toList(),
+        requireNonNullElse(parts.retentionMs(), retentionMs),
+        requireNonNullElse(parts.cordons(), cordons),
+        requireNonNullElse(parts.level(), level),
+        auditWith(parts.audit()),
+        restore == null ? restores : restore.shards());
+  }
+}

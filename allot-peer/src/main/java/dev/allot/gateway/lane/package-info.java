@@ -1,2 +1,0 @@
-/** Changes lanes and tokens, by revisions of the charter. */
-package dev.allot.gateway.lane;

@@ -1,9 +1,0 @@
-package dev.allot.shard.job;
-
-/** What has become of the item that a task waits for. */
-public enum ItemEnding {
-  SUCCEEDED,
-  SKIPPED,
-  FAILED,
-  MISSING
-}

@@ -1,4 +1,0 @@
-package dev.allot.shard.store;
-
-/** A task's key, which is unique within its lane. */
-public record LaneKey(int lane, String key) {}

@@ -1,0 +1,180 @@
+package dev.allot.shard;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
+import dev.allot.env.Room;
+import dev.allot.ledger.Purse;
+import dev.allot.meter.Run;
+import dev.allot.replication.ShardLog;
+import dev.allot.scheduler.Backlog;
+import dev.allot.scheduler.Backlog.Refusal;
+import dev.allot.scheduler.Ring;
+import dev.allot.shard.claim.Claims;
+import dev.allot.shard.claim.Retries;
+import dev.allot.shard.queue.LanePart;
+import dev.allot.shard.queue.LaneQueues;
+import dev.allot.shard.queue.OpenTask;
+import dev.allot.shard.queue.TaskQueue;
+import dev.allot.shard.state.ShardState;
+import dev.allot.shard.store.ShardBatch;
+import dev.allot.task.Shape;
+import dev.allot.task.Standing;
+import dev.allot.task.Urgency;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Shows the scheduler one lane's tasks on a shard, and carries out its orders. */
+public final class LaneBacklog implements Backlog {
+  private static final Comparator<Line> ORDER =
+      Comparator.comparing(line -> ((Head) line).queue, TaskQueue.ORDER);
+
+  private final ShardState state;
+  private final ShardBatch batch;
+  private final ShardLog log;
+  private final Claims claims;
+  private final LanePart lanePart;
+  private final Loop loop;
+
+  public LaneBacklog(
+      ShardState state,
+      ShardBatch batch,
+      ShardLog log,
+      Claims claims,
+      LanePart lanePart,
+      Loop loop) {
+    this.state = state;
+    this.batch = batch;
+    this.log = log;
+    this.claims = claims;
+    this.lanePart = lanePart;
+    this.loop = loop;
+  }
+
+  @Override
+  public List<Line> lines() {
+    List<Line> lines = new ArrayList<>(1);
+    for (LaneQueues.OfShape group : lanePart.waiting().shapes()) {
+      TaskQueue first = group.first();
+      if (first != null) {
+        long parked = lanePart.waiting().parked().startableTasks(group.shape());
+        lines.add(new Head(first, group.startableTasks() + parked));
+      }
+    }
+    lines.sort(ORDER);
+    return lines;
+  }
+
+  @Override
+  public long waitingTasks() {
+    return lanePart.waitingTasks();
+  }
+
+  @Override
+  public void watch(Runnable onChange) {
+    lanePart.waiting().onChange(onChange);
+  }
+
+  @Override
+  public boolean canFund() {
+    return batch.writable()
+        && log.room().atLeast(Room.LOW)
+        && claims.mayGrant()
+        && lanePart.purse().canRaise(Purse.DEPOSIT_MS);
+  }
+
+  @Override
+  public void renew(Run run, Standing standing, long topUpMs) {
+    if (batch.writable() && log.room().atLeast(Room.RESERVE)) {
+      claims.renew(run, standing, topUpMs);
+    }
+  }
+
+  @Override
+  public void accrueDue(double ms) {
+    lanePart.dueMs += ms;
+
+    state.changed(lanePart);
+  }
+
+  @Override
+  public List<Refusal> takeRefusals() {
+    List<Refusal> refusals = List.copyOf(lanePart.refusals);
+    lanePart.refusals.clear();
+    return refusals;
+  }
+
+  private final class Head implements Line {
+    private final TaskQueue queue;
+    private final Shape shape;
+    private final long tasks;
+    private @Nullable OpenTask task;
+
+    Head(TaskQueue queue, long tasks) {
+      this.queue = queue;
+      this.tasks = tasks;
+      shape = lanePart.shapeOf(queue);
+    }
+
+    @Override
+    public Shape shape() {
+      return shape;
+    }
+
+    @Override
+    public long tasks() {
+      return tasks;
+    }
+
+    @Override
+    public int priority() {
+      return queue.priority();
+    }
+
+    @Override
+    public long point() {
+      OpenTask first = first();
+      return first == null
+          ? 0
+          : Ring.pointOf(requireNonNullElse(first.spec().affinity(), first.spec().key()));
+    }
+
+    @Override
+    public boolean near() {
+      OpenTask first = first();
+      return first != null && first.spec().affinity() != null;
+    }
+
+    @Override
+    public boolean shuns(PeerId worker, int fittingPeers) {
+      if (claims.absent(worker)) {
+        return true;
+      }
+      if (queue.failing != null
+          && queue.failing.avoids(worker, fittingPeers, queue.running, loop.nowMs())) {
+        return true;
+      }
+      return !queue.returned.isEmpty()
+          && Retries.shuns(
+              requireNonNull(state.claims.get(queue.returned.iterator().next())),
+              worker,
+              fittingPeers,
+              loop.wallMs());
+    }
+
+    @Override
+    public void grant(PeerId worker, int slots, Standing standing, Urgency urgency, long offer) {
+      batch.guarded(() -> claims.grant(queue, worker, slots, standing, urgency, offer));
+      state.changed(lanePart);
+    }
+
+    private @Nullable OpenTask first() {
+      task = task == null ? queue.peek() : task;
+      return task;
+    }
+  }
+}

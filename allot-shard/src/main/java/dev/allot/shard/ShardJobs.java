@@ -1,0 +1,267 @@
+package dev.allot.shard;
+
+import dev.allot.api.AuditAction;
+import dev.allot.env.Context;
+import dev.allot.env.Room;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import dev.allot.shard.audit.AuditRows;
+import dev.allot.shard.claim.Cancellations;
+import dev.allot.shard.job.BeginTimes;
+import dev.allot.shard.job.Controls;
+import dev.allot.shard.job.Gates;
+import dev.allot.shard.job.ItemWaits;
+import dev.allot.shard.job.ItemWatches;
+import dev.allot.shard.job.JobMail;
+import dev.allot.shard.job.JobReports;
+import dev.allot.shard.model.JobControl;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.model.JobTally;
+import dev.allot.shard.model.Letter;
+import dev.allot.shard.queue.TaskQueue;
+import dev.allot.shard.record.JobCounts;
+import dev.allot.shard.record.JobHome;
+import dev.allot.shard.record.RecordRow;
+import dev.allot.shard.record.RestoreChecks;
+import dev.allot.shard.result.Results;
+import dev.allot.shard.state.JobRows;
+import dev.allot.shard.state.Parking;
+import dev.allot.shard.state.ShardState;
+import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.ShardBatch;
+import dev.allot.shard.upgrade.OldRows;
+import dev.allot.view.AuditStamp;
+import dev.allot.view.PoolConfig;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Joins a shard's two sides of jobs: it has tasks of some, and is the home of some. */
+public final class ShardJobs {
+  /**
+   * Verdicts wait while this many jobs are being cancelled or are yet to ask for their items, as
+   * each holds its queues in memory.
+   */
+  private static final int MOST_CANCELS = 1_000;
+
+  private static final long NEVER = -1;
+
+  /**
+   * A shard that has a journal and no mark is from before data format 5.
+   *
+   * @param era the last one in which it has asked again for all that a forced recovery may lose
+   * @param toImport the lanes whose older jobs are still to get their records here
+   */
+  private record Mark(long era, List<Integer> toImport) {}
+
+  public final JobMail mail;
+  public final JobHome home;
+  public final JobCounts counts;
+  public final OldRows oldRows;
+  public final Controls controls;
+  public final AuditRows auditRows;
+  public final RestoreChecks restoreChecks;
+  final BeginTimes beginTimes;
+  final JobReports reports;
+  final Gates gates;
+  final ItemWaits items;
+  private final ItemWatches watches;
+
+  private final ShardState state;
+  private final ShardBatch batch;
+  private final JobRows rows;
+  private final Cancellations cancellations;
+  private final RandomGenerator random;
+  private Mark mark;
+  private @Nullable Recovery recovery;
+
+  ShardJobs(
+      ShardState state,
+      ShardBatch batch,
+      JobRows rows,
+      Parking parking,
+      Results results,
+      Cancellations cancellations,
+      AuditRows auditRows,
+      long term,
+      int shardCount,
+      Runnable flush,
+      Context context) {
+    this.state = state;
+    this.batch = batch;
+    this.rows = rows;
+    this.cancellations = cancellations;
+    random = context.random();
+    mail = new JobMail(term, batch, context.loop());
+    home = new JobHome(state, batch, mail, shardCount, flush, context.loop());
+    this.auditRows = auditRows;
+    restoreChecks = new RestoreChecks(state, batch, home.records, random);
+    counts = new JobCounts(state, batch, rows, home.records, results, context.loop());
+    oldRows = new OldRows(state, batch, rows, flush);
+    reports = new JobReports(state, batch, rows, mail);
+    items = new ItemWaits(state, batch, parking, mail, cancellations);
+    watches = new ItemWatches(state, batch, parking, rows, results, mail);
+    gates = new Gates(state, parking, mail, cancellations, items);
+    controls = new Controls(state, batch, parking, mail);
+    beginTimes = new BeginTimes(state, batch, parking, context.loop());
+    results.onFinish(
+        (queue, task) -> {
+          reports.finished(queue, task);
+          gates.finished(queue);
+          watches.finished(queue, task);
+        });
+    Mark stored = batch.get(RowKeys.jobsMark(), Mark.class);
+    mark = stored != null ? stored : firstMark();
+    if (stored == null) {
+      batch.insert(RowKeys.jobsMark(), mark);
+    }
+    if (state.restarted) {
+      home.records.skipIds(random);
+    }
+  }
+
+  private Mark firstMark() {
+    long era = LaneTree.eraOf(state.lanes.version());
+    if (era > 0) {
+      home.records.drawIds(random);
+    }
+    List<Integer> lanes =
+        state.lanes.leavesWithin("").stream()
+            .filter(lane -> lane.firstShards().contains(state.shard))
+            .map(Lane::id)
+            .toList();
+    return state.isNew ? new Mark(era, List.of()) : new Mark(NEVER, lanes);
+  }
+
+  public List<Integer> lanesToImport() {
+    return mark.toImport();
+  }
+
+  public void imported(int lane) {
+    setMark(mark.era(), mark.toImport().stream().filter(each -> each != lane).toList());
+  }
+
+  private void setMark(long era, List<Integer> toImport) {
+    mark = new Mark(era, toImport);
+    batch.put(RowKeys.jobsMark(), mark);
+  }
+
+  /** Whether it could handle these now. Until a lane is imported, its records may be missing. */
+  public boolean canTake(List<Letter> letters) {
+    return batch.room().atLeast(Room.SCARCE)
+        && letters.stream()
+            .allMatch(
+                letter ->
+                    switch (letter) {
+                      case Letter.Report report -> hasRecordsOf(report.job().lane());
+                      case Letter.Follow follow -> hasRecordsOf(follow.on().lane());
+                      case Letter.MayExpire question -> hasRecordsOf(question.sibling().lane());
+                      case Letter.Notify notify -> !restoreChecks.awaited(notify.job().lane());
+                      case Letter.Verdict _ ->
+                          cancellations.jobsUnderWay() + items.queuesToAsk() < MOST_CANCELS;
+                      default -> true;
+                    });
+  }
+
+  public boolean hasRecordsOf(int lane) {
+    return !mark.toImport().contains(lane) && !restoreChecks.awaited(lane);
+  }
+
+  /** Each shard that has any of the job notes the cancel, as it may be the only one to get it. */
+  public void beginCancel(JobRef name, AuditStamp stamp) {
+    if (home.records.rowNamed(name) != null
+        || !rows.of(List.of(name.lane()), name.job()).nextPage().isEmpty()) {
+      auditRows.add(stamp, AuditAction.JOB_CANCEL, name.lane(), name.job(), "");
+    }
+    home.registry.cancel(name);
+  }
+
+  /** The opening of a new job may not have been committed, and have gone with the last owner. */
+  boolean hasLostOpening(JobRef job) {
+    if (!job.livesIn(state.lanes) || job.homeIn(state.lanes) != state.shard) {
+      return false;
+    }
+    RecordRow record = home.records.rowNamed(job);
+    return record == null || !record.ref().equals(job);
+  }
+
+  public List<JobTally> talliesOf(List<JobRef> jobs) {
+    return jobs.stream().map(rows::tallyOf).toList();
+  }
+
+  public void receive(int from, Letter letter) {
+    switch (letter) {
+      case Letter.Report report -> home.receive(from, report);
+      case Letter.Follow follow -> home.followers.receive(from, follow);
+      case Letter.Unfollow unfollow -> home.followers.receive(from, unfollow);
+      case Letter.Notify notify -> home.receive(notify);
+      case Letter.MayExpire question -> home.receive(from, question);
+      case Letter.SiblingExpired answer -> home.receive(answer);
+      case Letter.FindTasks question -> reports.receive(question);
+      case Letter.Forget forget -> {
+        rows.forget(forget.job());
+        controls.forget(forget.job());
+      }
+      case Letter.Control(JobRef job, JobControl control) -> controls.apply(job, control);
+      case Letter.Unpark unpark -> controls.receive(unpark);
+      case Letter.Verdict verdict -> gates.receive(verdict);
+      case Letter.AskItems asked -> watches.receive(asked);
+      case Letter.ItemsEnded ended -> items.receive(ended);
+      case Letter.Census census -> reports.receive(census);
+      case Letter.CensusReturn answer -> home.receive(from, answer);
+    }
+  }
+
+  void opened(TaskQueue queue) {
+    controls.opened(queue);
+    beginTimes.opened(queue);
+  }
+
+  /** Runs once all that the shard now knows is committed, and it is still the owner. */
+  public void afterCommit(Runnable answer) {
+    batch.afterCommit(answer);
+  }
+
+  void viewChanged(PoolConfig poolConfig) {
+    restoreChecks.follow(poolConfig);
+    if (state.era() > mark.era() && (recovery == null || recovery.era < state.era())) {
+      recovery = new Recovery();
+      if (state.era() > 0) {
+        home.records.skipIds(random);
+      }
+    }
+  }
+
+  void tick(long retentionMs) {
+    beginTimes.tick();
+    items.askSome();
+    home.tick(retentionMs);
+    if (recovery != null && recovery.step()) {
+      setMark(recovery.era, mark.toImport());
+      recovery = null;
+    }
+  }
+
+  void seal() {
+    reports.seal();
+    watches.seal();
+    mail.seal();
+  }
+
+  /** Any shard may have lost tasks, records or letters, so all is asked for again. */
+  private final class Recovery {
+    final long era = state.era();
+    private @Nullable Long nextQueue = 0L;
+    private byte @Nullable [] nextRecord;
+
+    /** Answers whether it has ended. */
+    boolean step() {
+      if (nextQueue != null) {
+        nextQueue = gates.followAgain(nextQueue);
+        return false;
+      }
+      nextRecord = era == 0 ? null : home.recount(nextRecord);
+      return nextRecord == null;
+    }
+  }
+}

@@ -1,0 +1,573 @@
+package dev.allot.shard.claim;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Strings;
+import dev.allot.api.Attempt;
+import dev.allot.api.Result;
+import dev.allot.api.Task;
+import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
+import dev.allot.ledger.Purse;
+import dev.allot.meter.Meter;
+import dev.allot.meter.Run;
+import dev.allot.routing.Router;
+import dev.allot.shard.model.Claim;
+import dev.allot.shard.queue.OpenTask;
+import dev.allot.shard.queue.StartWaits;
+import dev.allot.shard.queue.TaskQueue;
+import dev.allot.shard.result.CommandText;
+import dev.allot.shard.result.Results;
+import dev.allot.shard.state.ShardBacklog;
+import dev.allot.shard.state.ShardState;
+import dev.allot.shard.usage.UsageHistory;
+import dev.allot.task.Assignment;
+import dev.allot.task.Outcome;
+import dev.allot.task.OwnerMessage;
+import dev.allot.task.Standing;
+import dev.allot.task.TaskRef;
+import dev.allot.task.Urgency;
+import dev.allot.task.WorkerMessage;
+import dev.allot.view.Member;
+import dev.allot.view.View;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Every move in the life of a {@link Claim}, each with its movement in the ledger. */
+public final class Claims {
+  /**
+   * A claim that its worker has not confirmed by then is asked about, as its assignment may be
+   * lost.
+   */
+  private static final long CHECK_AFTER_MS = 1_000;
+
+  /** A larger request is read again when its result comes. */
+  private static final int MAX_BYTES_KEPT = 2 << 10;
+
+  private final ShardState state;
+  private final ShardBacklog backlog;
+  private final Results results;
+  private final UsageHistory usage;
+  private final WorkerOrders outbox;
+  private final Router router;
+  private final Runnable onWaiting;
+  private final Loop loop;
+
+  /** The requests of claims granted in this term, which saves reading them again. */
+  private final Map<TaskRef, OpenTask> requests = new HashMap<>();
+
+  private final Map<Long, Unconfirmed> unconfirmed = new LinkedHashMap<>();
+
+  /** A wait counts once its worker says that the task has started. */
+  private final Map<Long, StartWaits.Pending> firstWaits = new HashMap<>();
+
+  private final Map<TaskRef, Outcome> unpaid = new LinkedHashMap<>();
+
+  private record Unconfirmed(TaskRef task, long sinceMs) {}
+
+  private enum Step {
+    RECORD,
+    RECLAIM,
+    CANCEL,
+    FENCE
+  }
+
+  /** Names work that waits for room in a batch, by the number of its claim or its view. */
+  private record Deferred(Step step, long number) {}
+
+  public Claims(
+      ShardState state,
+      ShardBacklog backlog,
+      Results results,
+      UsageHistory usage,
+      WorkerOrders outbox,
+      Router router,
+      Runnable onWaiting,
+      Loop loop) {
+    this.router = router;
+    this.onWaiting = onWaiting;
+    this.state = state;
+    this.backlog = backlog;
+    this.results = results;
+    this.usage = usage;
+    this.outbox = outbox;
+    this.loop = loop;
+  }
+
+  /** Gives a queue's next task to a worker, with as much of a deposit as the shard can raise. */
+  public void grant(
+      TaskQueue queue, PeerId worker, int slots, Standing standing, Urgency urgency, long offer) {
+    OpenTask task = backlog.take(queue);
+    Claim waiting = requireNonNullElse(state.claims.get(task.ref()), Claim.first(task.ref()));
+    Member member = router.view().member(worker);
+    String host = member == null ? null : member.host();
+    long wantedMs = task.spec().policy().runsAtMostOnce() ? 0 : slots * Purse.FIRST_ALLOWANCE_MS;
+    long allowanceMs = Math.min(wantedMs, queue.lanePart.purse().raisableMs());
+    Claim claim =
+        waiting.granted(state.nextClaim++, worker, host, slots, allowanceMs, loop.wallMs());
+    queue.lanePart.purse().deposit(claim.allowanceMs());
+    state.setClaim(task.ref(), claim);
+    queue.lanePart.meter().told(claim.number(), standing);
+    // A wait that the task asked for says nothing of the pool.
+    if (claim.attempts().size() == 1 && !queue.mayHaveBeenKeptBack() && queue.limit == null) {
+      StartWaits.Pending wait = new StartWaits.Pending(monotonicMs(task.acceptedAtMs()));
+      firstWaits.put(claim.number(), wait);
+      state.cache.batch.afterCommit(() -> wait.committed(loop.nowMs()));
+    }
+    if (task.row().length <= MAX_BYTES_KEPT) {
+      requests.put(task.ref(), task);
+    }
+    unconfirmed.put(claim.number(), new Unconfirmed(task.ref(), loop.nowMs()));
+    outbox.assign(
+        worker,
+        new Assignment(
+            task.ref(),
+            claim.number(),
+            claim.attempts().size(),
+            task.spec(),
+            task.acceptedAtMs(),
+            queue.lanePart.team(),
+            slots,
+            claim.allowanceMs(),
+            standing,
+            urgency,
+            offer,
+            queue.failing != null && queue.failing.tries(worker, loop.nowMs()),
+            queue.key().jobId(),
+            Retries.preemptible(
+                claim, task.spec().policy(), state.lanes.preemptible(queue.lanePart.lane()))));
+    if (task.spec().policy().runsAtMostOnce() && state.cameFromBackup(task.ref())) {
+      // It has no allowance, so it cannot start, and its worker's answer frees the slots.
+      Claim stopping = claim.stopped();
+      state.setClaim(task.ref(), stopping);
+      results.finish(
+          task,
+          Task.State.LOST,
+          waiting,
+          verdict(
+              waiting,
+              "it was restored from a backup and may have run since, and it may run at most once"));
+      check(stopping);
+    }
+  }
+
+  /** Its worker hears of a top-up once that is committed, so it never spends what was not given. */
+  public void renew(Run run, Standing standing, long wantedMs) {
+    Claim claim = claimOf(run.task());
+    Purse purse = state.queueOf(run.task()).lanePart.purse();
+    long topUpMs = Math.min(wantedMs, purse.raisableMs());
+    boolean paid = topUpMs > 0 && !inArrears();
+    if (paid) {
+      purse.deposit(topUpMs);
+      claim = claim.holding(claim.allowanceMs() + topUpMs, claim.slots());
+      state.setClaim(run.task(), claim);
+    }
+    if (paid || run.missedTopUp()) {
+      outbox
+          .to(run.worker())
+          .renewals()
+          .add(new WorkerMessage.Renewal(claim.number(), claim.allowanceMs(), standing));
+    } else {
+      outbox.regrade(run.worker(), claim.number(), standing);
+    }
+  }
+
+  public void receive(PeerId worker, OwnerMessage.Report report) {
+    for (OwnerMessage.Progress news : report.progress()) {
+      Claim claim = state.claims.get(news.task());
+      if (claim != null && claim.number() == news.claim()) {
+        Meter meter = state.queueOf(news.task()).lanePart.meter();
+        Run run = meter.progress(news);
+        Standing standing = meter.standing(news.claim());
+        noteStart(claim, news.startedAtMs(), news.usedMs());
+        if (claim.allowanceMs() == 0
+            && news.spent()
+            && standing != null
+            && claim.state() != Claim.State.CANCELLED) {
+          renew(run, standing, claim.slots() * Purse.FIRST_ALLOWANCE_MS);
+        }
+        if (claim.state() != Claim.State.CANCELLED) {
+          unconfirmed.remove(news.claim());
+        }
+      }
+    }
+    for (TaskRef task : report.chronic()) {
+      if (state.claims.containsKey(task)) {
+        state.queueOf(task).failingPeers().failsChronically(worker);
+      }
+    }
+    report.outcomes().forEach(outcome -> receive(worker, outcome));
+  }
+
+  /** Ends a claim that was granted in this term, and that its worker has never been sent. */
+  public void takeBack(PeerId worker, Assignment unsent) {
+    receive(worker, Outcome.givenBack(unsent.task(), unsent.claim(), null, null));
+  }
+
+  public void receive(OwnerMessage.NeverSent word) {
+    for (Outcome outcome : word.givenBack()) {
+      Claim claim = state.claims.get(outcome.task());
+      if (claim != null && claim.number() == outcome.claim()) {
+        receive(requireNonNull(claim.worker()), outcome);
+      }
+    }
+  }
+
+  /** Whether the worker has left a notice unanswered, and has not been heard from since. */
+  public boolean absent(PeerId worker) {
+    return outbox.absent(worker);
+  }
+
+  /**
+   * Takes back all that was granted to peers that the view no longer has. Answers whether any was.
+   */
+  public boolean fence(View view) {
+    List<Claim> orphans =
+        state.claims.values().stream()
+            .filter(claim -> claim.worker() != null && view.member(claim.worker()) == null)
+            .toList();
+    orphans.forEach(this::reclaim);
+    state.cache.batch.whenThereIsRoom(
+        new Deferred(Step.FENCE, view.epoch()), () -> state.fencedEpoch = view.epoch());
+    return !orphans.isEmpty();
+  }
+
+  /** The worker's answer, or its removal, then ends the task as cancelled. */
+  void askToStop(Claim claim) {
+    state.setClaim(claim.task(), claim.askedToStop());
+    check(claimOf(claim.task()));
+  }
+
+  /** Repeats a committed order to stop, and answers whether the worker has answered the last. */
+  boolean askAgain(Claim claim) {
+    boolean answered = unconfirmed.remove(claim.number()) == null;
+    unconfirmed.put(claim.number(), new Unconfirmed(claim.task(), loop.nowMs()));
+    outbox.repeat(requireNonNull(claim.worker()), checkOf(claim));
+    return answered;
+  }
+
+  /** Records the task as cancelled. An attempt that its worker has not reported costs nothing. */
+  void cancel(OpenTask task, String reason) {
+    Claim claim = requireNonNullElse(state.claims.get(task.ref()), Claim.first(task.ref()));
+    if (claim.state() == Claim.State.WAITING) {
+      state.queueOf(task.ref()).drop(task.ref());
+      state.setClaim(task.ref(), null);
+      results.finish(task, Task.State.CANCELLED, claim, verdict(claim, reason));
+      return;
+    }
+    usage.writeOff(claim, loop.wallMs());
+    Claim stopping = claim.stopped();
+    state.setClaim(task.ref(), stopping);
+    results.finish(task, Task.State.CANCELLED, claim, verdict(claim, reason));
+    check(stopping);
+  }
+
+  /** Cancels a task without its worker's word, unless that comes first. */
+  void cancelUnanswered(Claim claim, String reason) {
+    whileOpen(Step.CANCEL, claim, _ -> cancel(backlog.load(claim.task()), reason));
+  }
+
+  /** A result may hold its task's whole request, and any number may fall due at once. */
+  private void whileOpen(Step step, Claim claim, Consumer<Claim> work) {
+    state.cache.batch.whenThereIsRoom(
+        new Deferred(step, claim.number()),
+        () -> {
+          Claim now = state.claims.get(claim.task());
+          if (now != null && now.number() == claim.number()) {
+            work.accept(now);
+          }
+        });
+  }
+
+  /** After a takeover, nothing is known of which assignments arrived. */
+  public void checkAll() {
+    state.claims.values().stream()
+        .filter(claim -> claim.state() != Claim.State.WAITING)
+        .forEach(this::check);
+    state.claims.values().forEach(this::pauseIfSuspect);
+  }
+
+  /** Its owner may be what it takes down next, so every new owner takes up this pause. */
+  private void pauseIfSuspect(@Nullable Claim claim) {
+    if (claim != null && claim.state() == Claim.State.WAITING) {
+      long pauseMs = Retries.pauseAfterLossesMs(claim, loop.wallMs());
+      pause(state.queueOf(claim.task()), claim.task(), pauseMs);
+    }
+  }
+
+  public void checkOverdue() {
+    checkUnconfirmedSince(loop.nowMs() - CHECK_AFTER_MS);
+  }
+
+  public void checkUnconfirmedSince(long oldest) {
+    List<Unconfirmed> overdue =
+        unconfirmed.values().stream().takeWhile(entry -> entry.sinceMs() <= oldest).toList();
+    for (Unconfirmed entry : overdue) {
+      Claim claim = claimOf(entry.task());
+      if (router.answers(requireNonNull(claim.worker()))) {
+        check(claim);
+      }
+    }
+  }
+
+  /** While a result waits for allowance, nothing new starts. */
+  public boolean mayGrant() {
+    return !inArrears() && !outbox.full();
+  }
+
+  private boolean inArrears() {
+    return !unpaid.isEmpty();
+  }
+
+  /** What the waiting results would be charged. */
+  public long arrearsMs() {
+    return unpaid.values().stream().mapToLong(Outcome::meteredMs).sum();
+  }
+
+  public void payArrears() {
+    if (inArrears()) {
+      state.laneParts.values().forEach(lanePart -> lanePart.purse().empty());
+      for (Outcome outcome : List.copyOf(unpaid.values())) {
+        receive(requireNonNull(claimOf(outcome.task()).worker()), outcome);
+      }
+    }
+  }
+
+  private void receive(PeerId worker, Outcome outcome) {
+    Claim claim = state.claims.get(outcome.task());
+    boolean current =
+        claim != null && claim.number() == outcome.claim() && worker.equals(claim.worker());
+    if (current) {
+      whileOpen(Step.RECORD, requireNonNull(claim), open -> record(worker, open, outcome));
+    } else {
+      outbox.to(worker).recorded().add(outcome.claim());
+    }
+  }
+
+  private void record(PeerId worker, Claim claim, Outcome outcome) {
+    if (apply(claim, outcome)) {
+      outbox.to(worker).recorded().add(outcome.claim());
+    } else {
+      unpaid.put(outcome.task(), outcome);
+    }
+  }
+
+  /** Answers false, having changed nothing, if the charge cannot be paid yet. */
+  private boolean apply(Claim claim, Outcome outcome) {
+    if (claim.state() == Claim.State.CANCELLED) {
+      return end(claim, 0, null);
+    }
+    OpenTask task = taskOf(claim);
+    TaskQueue queue = state.queueOf(claim.task());
+    long chargeMs = outcome.kind() == Outcome.Kind.RAN ? outcome.meteredMs() : 0;
+    Claim again = Retries.after(claim, outcome, task.spec().policy());
+    if (!queue.lanePart.purse().canRaise(chargeMs - claim.allowanceMs())) {
+      return false;
+    }
+    noteStart(claim, outcome.startedAtMs(), outcome.meteredMs());
+    queue.lanePart.ended(queue, claim, outcome, loop.nowMs());
+    end(
+        claim,
+        chargeMs,
+        again == null ? null : again.waitingSince(loop.wallMs(), endOf(claim, outcome)));
+    if (outcome.kind() == Outcome.Kind.PREEMPTED) {
+      // With the refund as its lag, the lane would at once take back what it had to give up.
+      queue.lanePart.purse().delegate(-outcome.meteredMs());
+      state.changed(queue.lanePart);
+    }
+    if (again != null) {
+      pause(queue, claim.task(), Retries.pauseMs(again, outcome));
+    }
+    if (again == null) {
+      results.finish(task, outcome.ending(), claim, resultOf(claim, outcome, chargeMs));
+      if (!task.spec().process().isSleep()) {
+        var result = new WorkerMessage.Decisive(claim.task(), claim.attempts().size());
+        outbox.to(requireNonNull(claim.worker())).results().add(result);
+      }
+    }
+    return true;
+  }
+
+  /** The time is the worker's, or 0 if the task has not started. */
+  private void noteStart(Claim claim, long startedAtMs, long usedMs) {
+    StartWaits.Pending wait = startedAtMs == 0 ? null : firstWaits.remove(claim.number());
+    if (wait != null) {
+      long latestMs = loop.nowMs() - usedMs / claim.slots();
+      long waitMs = wait.untilMs(monotonicMs(startedAtMs), latestMs);
+      state.queueOf(claim.task()).lanePart.waits.record(waitMs);
+    }
+  }
+
+  /** The pool's date may jump before a worker says that its task has started. */
+  private long monotonicMs(long wallMs) {
+    return wallMs - loop.wallMs() + loop.nowMs();
+  }
+
+  /** A new owner does not know of the pause, which only costs the task a try sooner. */
+  private void pause(TaskQueue queue, TaskRef task, long pauseMs) {
+    if (pauseMs > 0 && queue.returned.remove(task)) {
+      queue.pausing.add(task);
+      state.changed(queue);
+      loop.afterMs(pauseMs, () -> state.cache.batch.guarded(() -> endPause(queue, task)));
+    }
+  }
+
+  private void endPause(TaskQueue queue, TaskRef task) {
+    if (queue.pausing.remove(task)) {
+      queue.returned.add(task);
+      state.changed(queue);
+      onWaiting.run();
+    }
+  }
+
+  /** Null for a claim that was given back, which is no attempt. */
+  private @Nullable Attempt endOf(Claim claim, Outcome outcome) {
+    if (outcome.kind() == Outcome.Kind.GIVEN_BACK) {
+      return null;
+    }
+    boolean ran = outcome.kind() == Outcome.Kind.RAN;
+    return new Attempt(
+        claim.attempts().size(),
+        claim.host(),
+        ran ? outcome.startedAtMs() : claim.grantedAtMs(),
+        ran ? outcome.finishedAtMs() : loop.wallMs(),
+        ran ? Integer.valueOf(outcome.exitCode()) : null,
+        outcome.reason() == null ? null : CommandText.shortened(outcome.reason()));
+  }
+
+  private Result resultOf(Claim claim, Outcome outcome, long chargeMs) {
+    Outcome.Slowing slowing = outcome.slowing();
+    boolean measured = outcome.cpuMs() > 0 || outcome.peakMemoryMb() > 0;
+    return new Result(
+        outcome.ending() == Task.State.CANCELLED ? null : Integer.valueOf(outcome.exitCode()),
+        outcome.output(),
+        String.valueOf(claim.worker()),
+        claim.attempts().size(),
+        outcome.startedAtMs(),
+        outcome.finishedAtMs(),
+        claim.chargedMs() + chargeMs,
+        outcome.reason(),
+        Strings.emptyToNull(outcome.errors()),
+        outcome.suspendedMs(),
+        claim.host(),
+        (measured || claim.cpuMs() > 0) ? Long.valueOf(claim.cpuMs() + outcome.cpuMs()) : null,
+        measured ? Long.valueOf(outcome.peakMemoryMb()) : null,
+        slowing == null ? 0 : slowing.forMs(),
+        slowing == null ? null : pathsOf(slowing.lanes()),
+        slowing == null ? null : slowing.meanSpeed(),
+        null,
+        evictionsOf(claim),
+        outcome.files());
+  }
+
+  private List<String> pathsOf(List<Integer> lanes) {
+    return lanes.stream().filter(state.lanes::has).map(id -> state.lanes.get(id).path()).toList();
+  }
+
+  private void reclaim(Claim orphan) {
+    whileOpen(Step.RECLAIM, orphan, this::reclaimNow);
+  }
+
+  private void reclaimNow(Claim claim) {
+    state.reclaimedInTerm++;
+    OpenTask task = claim.state() == Claim.State.CANCELLED ? null : taskOf(claim);
+    if (task != null && claim.allowanceMs() == 0) {
+      // With no allowance it cannot have started.
+      end(claim, 0, claim.givenBack().waitingSince(loop.wallMs(), null));
+      return;
+    }
+    boolean again = task != null && !task.spec().policy().runsAtMostOnce();
+    var lost =
+        new Attempt(
+            claim.attempts().size(),
+            claim.host(),
+            claim.grantedAtMs(),
+            loop.wallMs(),
+            null,
+            router.view().stopped(requireNonNull(claim.worker()))
+                ? Retries.PEER_STOPPED
+                : Retries.PEER_REMOVED);
+    end(claim, 0, again ? claim.blameless().waitingSince(loop.wallMs(), lost) : null);
+    pauseIfSuspect(state.claims.get(claim.task()));
+    if (task != null && !again) {
+      results.finish(
+          task,
+          Task.State.LOST,
+          claim,
+          verdict(claim, "its peer was removed, and it may run at most once"));
+    }
+  }
+
+  /** Settles a claim's escrow and replaces the claim. */
+  private boolean end(Claim claim, long chargeMs, @Nullable Claim next) {
+    if (!state.queueOf(claim.task()).lanePart.purse().settle(claim.allowanceMs(), chargeMs)) {
+      return false;
+    }
+    if (chargeMs == 0) {
+      usage.writeOff(claim, loop.wallMs());
+    }
+    state.setClaim(claim.task(), next);
+    requests.remove(claim.task());
+    unconfirmed.remove(claim.number());
+    firstWaits.remove(claim.number());
+    unpaid.remove(claim.task());
+    if (claim.stopAsked() && next != null) {
+      cancel(backlog.load(claim.task()), Cancellations.WHILE_WAITING);
+    }
+    return true;
+  }
+
+  private void check(Claim claim) {
+    unconfirmed.remove(claim.number());
+    unconfirmed.put(claim.number(), new Unconfirmed(claim.task(), loop.nowMs()));
+    outbox.to(requireNonNull(claim.worker())).checks().add(checkOf(claim));
+  }
+
+  private static WorkerMessage.Check checkOf(Claim claim) {
+    return new WorkerMessage.Check(
+        claim.task(), claim.number(), claim.state() != Claim.State.RUNNING);
+  }
+
+  /** A result that the owner itself supplies. */
+  private Result verdict(Claim claim, String reason) {
+    PeerId worker = claim.worker();
+    return new Result(
+        null,
+        "",
+        worker == null ? null : worker.toString(),
+        claim.attempts().size(),
+        worker == null ? null : claim.grantedAtMs(),
+        loop.wallMs(),
+        claim.chargedMs(),
+        reason,
+        null,
+        null,
+        claim.host(),
+        claim.cpuMs() > 0 ? Long.valueOf(claim.cpuMs()) : null,
+        null,
+        null,
+        null,
+        null,
+        /* outputLost= */ claim.attempts().isEmpty() ? null : Boolean.TRUE,
+        evictionsOf(claim),
+        null);
+  }
+
+  private static @Nullable Integer evictionsOf(Claim claim) {
+    return claim.evictions() == 0 ? null : claim.evictions();
+  }
+
+  private Claim claimOf(TaskRef task) {
+    return requireNonNull(state.claims.get(task));
+  }
+
+  private OpenTask taskOf(Claim claim) {
+    OpenTask cached = requests.get(claim.task());
+    return cached != null ? cached : backlog.load(claim.task());
+  }
+}

@@ -1,0 +1,166 @@
+package dev.allot.shard.cleanup;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.Task;
+import dev.allot.codec.Codec;
+import dev.allot.env.Room;
+import dev.allot.env.Store;
+import dev.allot.shard.job.JobReports;
+import dev.allot.shard.model.ResultBlock;
+import dev.allot.shard.result.Results;
+import dev.allot.shard.state.JobRows;
+import dev.allot.shard.state.ShardState;
+import dev.allot.shard.store.Pace;
+import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.ShardBatch;
+import dev.allot.shard.upgrade.OldRows;
+import dev.allot.task.TaskId;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Deletes results, their keys and their jobs' counts once they are older than the pool's retention.
+ * Age is counted in time that the shard was served, so that no jump of a clock forgets a key early.
+ *
+ * <p>It works in small steps, one a tick, and more while the shard records results faster than
+ * that.
+ */
+public final class Expiry {
+  private static final int STEP_BYTES = 128 << 10;
+  private static final int STEP_ROWS = 1_000;
+
+  /** Of each byte recorded, so that expiry gains on any rate of work. */
+  private static final int CREDIT_PER_BYTE = 2;
+
+  private static final long MAX_CREDIT_BYTES = 32 << 20;
+  private static final long LONGEST_REST_MS = 30_000;
+
+  private final ShardState state;
+  private final ShardBatch batch;
+  private final Results results;
+
+  private final JobSweep sweep;
+  private final Pace pace;
+  private long keepMs;
+  private long creditBytes;
+  private long creditedBytes;
+  private boolean stepping;
+
+  /** No block that is left is older. */
+  private long oldestAgeMs;
+
+  private long restUntilAgeMs;
+
+  public Expiry(
+      ShardState state,
+      ShardBatch batch,
+      Results results,
+      JobRows jobs,
+      JobReports reports,
+      OldRows oldRows,
+      Pace pace) {
+    sweep = new JobSweep(state, batch, jobs, reports, oldRows);
+    this.pace = pace;
+    this.state = state;
+    this.batch = batch;
+    this.results = results;
+  }
+
+  /** Call it with an empty batch, as it scans. */
+  public void tick(long retentionMs) {
+    keepMs = retentionMs;
+
+    long earned = CREDIT_PER_BYTE * (results.bytesRecorded() - creditedBytes);
+    creditedBytes = results.bytesRecorded();
+    // Credit that was saved up while nothing was due would be spent in a burst.
+    creditBytes = anyDue() ? Math.clamp(creditBytes + earned, 0, MAX_CREDIT_BYTES) : 0;
+    sweep.tick(restMs(), keepMs / 4);
+    if (!stepping) {
+      step();
+    }
+  }
+
+  /** Whether it has read rows that it is yet to delete, and that nothing else may write. */
+  public boolean stepping() {
+    return stepping;
+  }
+
+  private boolean expired(long ageMs) {
+    return ageMs + keepMs <= state.ageMs;
+  }
+
+  /** Lets rows fall due in bulk, since a step reads a whole page however little of it is due. */
+  private long restMs() {
+    return Math.min(keepMs / 20, LONGEST_REST_MS);
+  }
+
+  private boolean anyDue() {
+    return state.firstBlock < state.nextBlock && expired(oldestAgeMs);
+  }
+
+  private boolean hurried() {
+    return creditBytes > 0;
+  }
+
+  private void step() {
+    if (state.ageMs < restUntilAgeMs || !anyDue()) {
+      return;
+    }
+    boolean paced = !hurried() || batch.room() != Room.AMPLE;
+    long bytes = 0;
+    List<Store.Row> blocks = new ArrayList<>();
+    List<byte[]> keys = new ArrayList<>();
+    for (Store.Row row :
+        batch.scan(
+            RowKeys.results(state.firstBlock),
+            RowKeys.results(state.nextBlock),
+            STEP_ROWS,
+            (int) Math.min(STEP_BYTES, pace.stepBytes()))) {
+      ResultBlock block = Codec.PLAIN.decode(row.value(), ResultBlock.class);
+      oldestAgeMs = block.ageMs();
+      if (!expired(block.ageMs())) {
+        restUntilAgeMs = state.ageMs + restMs();
+        break;
+      }
+      blocks.add(row);
+      bytes += block.bytes();
+      block.lanes().forEach(part -> keys.addAll(keysOf(part)));
+    }
+    if (!blocks.isEmpty()) {
+      stepping = true;
+      creditBytes -= bytes;
+      if (paced) {
+        restUntilAgeMs =
+            Math.max(restUntilAgeMs, state.ageMs + pace.restMsAfter(bytes, batch.room()));
+      }
+      // These rows are long out of every cache, and nothing else writes those of a finished task.
+      batch.fetch(keys, rows -> delete(blocks, rows));
+    }
+  }
+
+  /** Those of the rows that go with these results. */
+  static List<byte[]> keysOf(ResultBlock.LaneResults part) {
+    List<byte[]> keys = new ArrayList<>();
+    for (Task task : part.tasks()) {
+      keys.add(RowKeys.task(requireNonNull(TaskId.parse(task.id())).ref()));
+      keys.add(RowKeys.key(part.lane(), requireNonNull(task.key())));
+    }
+    return keys;
+  }
+
+  /** A queue's head never moves back, so a task whose rows are gone cannot run again. */
+  private void delete(List<Store.Row> blocks, List<Store.Row> rows) {
+    rows.forEach(row -> OldRows.deleteWith(batch, row));
+    blocks.forEach(batch::delete);
+    state.firstBlock += blocks.size();
+    state.lastExpired = Codec.PLAIN.decode(blocks.getLast().value(), ResultBlock.class).mark();
+    batch.afterCommit(
+        () -> {
+          stepping = false;
+          if (hurried()) {
+            step();
+          }
+        });
+  }
+}

@@ -1,0 +1,200 @@
+package dev.allot.shard.job;
+
+import com.google.common.collect.Iterables;
+import dev.allot.api.Task;
+import dev.allot.shard.claim.Cancellations;
+import dev.allot.shard.model.Dependency;
+import dev.allot.shard.model.Gate;
+import dev.allot.shard.model.Letter;
+import dev.allot.shard.model.QueueRow;
+import dev.allot.shard.queue.TaskQueue;
+import dev.allot.shard.state.Parking;
+import dev.allot.shard.state.ShardState;
+import dev.allot.spec.WaitKind;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds back the queues that wait for other jobs. Each follows those jobs at their homes, which
+ * send their verdicts, so a queue that waits costs nothing meanwhile.
+ */
+public final class Gates {
+  /** For a job that has no record. */
+  public static final String FORGOTTEN = "but the pool no longer knows how all of that ended";
+
+  /** Starts the reason of a task that is cancelled for what became of another job. */
+  public static final String WAS_TO_FOLLOW = "it was to run after ";
+
+  private final ShardState state;
+  private final Parking parking;
+  private final JobMail mail;
+  private final Cancellations cancellations;
+  private final ItemWaits items;
+  private final Set<TaskQueue> grown = new LinkedHashSet<>();
+
+  public Gates(
+      ShardState state,
+      Parking parking,
+      JobMail mail,
+      Cancellations cancellations,
+      ItemWaits items) {
+    this.items = items;
+    this.state = state;
+    this.parking = parking;
+    this.mail = mail;
+    this.cancellations = cancellations;
+  }
+
+  /** Call it for each new task. The jobs may have grown before it came, so all are asked anew. */
+  public void joined(TaskQueue queue) {
+    if (queue.awaitsJobs()) {
+      queue.gate = Gate.UNDECIDED;
+      grown.add(queue);
+    }
+  }
+
+  /** Call it after the last task of a call, in the same batch. */
+  public void endOfCall() {
+    grown.forEach(queue -> follow(queue.row()));
+    grown.clear();
+  }
+
+  /** Call it when one of the queue's tasks gets its result. A followed job does not expire. */
+  public void finished(TaskQueue queue) {
+    if (queue.awaitsJobs() && queue.unfinished() == 0) {
+      unfollow(queue);
+    }
+  }
+
+  /** Follows again for a page of the queues from this one on. Gives the next, or null. */
+  public @Nullable Long followAgain(long fromQueue) {
+    Parking.Page page = parking.page(fromQueue);
+    page.queues().stream()
+        .filter(queue -> queue.awaitsJobs() && queue.unfinished() > 0)
+        .forEach(queue -> follow(queue.row()));
+    page.queues().stream()
+        .filter(queue -> queue.items != null && queue.items.asked && queue.items.anyAwaits())
+        .forEach(queue -> items.askAgain(queue.id));
+    return page.next();
+  }
+
+  public void receive(Letter.Verdict verdict) {
+    Letter.Follow asked = verdict.of();
+    TaskQueue queue = parking.load(asked.queue());
+    if (queue == null
+        || !queue.awaitsJobs()
+        || queue.row().tail() != asked.tasks()
+        || queue.gate.round() != asked.round()) {
+      return;
+    }
+    List<Dependency> all = queue.key().dependencies();
+    boolean spansLanes = all.stream().filter(asked.on()::isOneWith).count() > 1;
+    queue.gate = queue.gate.passing(all.indexOf(asked.on()), verdict, spansLanes);
+    if (verdict.failure() != null) {
+      unfollow(queue);
+      String job = asked.on().ref().describe(state.lanes);
+      decide(queue, WAS_TO_FOLLOW + job + ", " + verdict.failure());
+    } else if (!awaitedBy(queue.row()).isEmpty()) {
+      state.changed(queue);
+    } else if (queue.gate.moved()) {
+      queue.gate = queue.gate.nextRound();
+      state.changed(queue);
+      follow(queue.row());
+    } else {
+      decide(queue, reasonToSkip(queue));
+    }
+  }
+
+  private void decide(TaskQueue queue, @Nullable String failure) {
+    state.decide(queue, failure);
+    if (failure != null) {
+      cancellations.cancelQueue(queue);
+    } else {
+      items.opened(queue);
+    }
+  }
+
+  /** It is asked after the last verdict, so that their order does not matter. */
+  private @Nullable String reasonToSkip(TaskQueue queue) {
+    List<Dependency> all = queue.key().dependencies();
+    Set<Dependency> unmet = queue.gate.unmet().stream().map(all::get).collect(Collectors.toSet());
+    for (Dependency on : Iterables.filter(all, unmet::contains)) {
+      if (on.kind() != WaitKind.FAILURE) {
+        return Task.SKIPPED
+            + WAS_TO_FOLLOW
+            + on.ref().describe(state.lanes)
+            + ", which was skipped";
+      }
+      // A job that spans lanes has failed if it has in any of them.
+      if (on.naming() != Dependency.Naming.BY_NAME
+          || all.stream().filter(on::isOneWith).allMatch(unmet::contains)) {
+        return Task.SKIPPED + "it was to run if job " + on.job() + " failed, which it did not";
+      }
+    }
+    return null;
+  }
+
+  /** The dependencies that still hold the queue back. */
+  public static List<Dependency> awaitedBy(QueueRow queue) {
+    List<Dependency> all = queue.key().dependencies();
+    return IntStream.range(0, queue.gate().decided() ? 0 : all.size())
+        .filter(place -> !queue.gate().passed().contains(place))
+        .mapToObj(all::get)
+        .toList();
+  }
+
+  /** Why the tasks of a queue that {@link TaskQueue#awaitsJobs} wait. */
+  public String explain(TaskQueue queue) {
+    List<String> conditions = new ArrayList<>();
+    for (WaitKind kind : WaitKind.ALL) {
+      List<String> names =
+          awaitedBy(queue.row()).stream()
+              .filter(job -> job.kind() == kind)
+              .map(job -> job.ref().describe(state.lanes))
+              .toList();
+      if (!names.isEmpty()) {
+        conditions.add(conditionOf(kind, names));
+      }
+    }
+    return "It starts once " + String.join(", and once ", conditions) + ".";
+  }
+
+  private static String conditionOf(WaitKind kind, List<String> jobs) {
+    String have = String.join(" and ", jobs) + (jobs.size() == 1 ? " has" : " have");
+    return switch (kind) {
+      case SUCCESS -> "every task of " + String.join(" and of ", jobs) + " has succeeded";
+      case EACH -> have + " been sent whole, and its own item there has succeeded";
+      case END -> have + " ended, in any way";
+      case FAILURE -> have + " ended and failed (and is skipped otherwise)";
+    };
+  }
+
+  private void follow(QueueRow queue) {
+    for (Dependency on : awaitedBy(queue)) {
+      mail.post(
+          homeOf(on),
+          new Letter.Follow(
+              on,
+              queue.id(),
+              queue.tail(),
+              queue.key().jobIn(state.lanePart(queue.key().lane()).serial),
+              queue.gate().round()));
+    }
+  }
+
+  private void unfollow(TaskQueue queue) {
+    for (Dependency on : awaitedBy(queue.row())) {
+      mail.post(homeOf(on), new Letter.Unfollow(on.ref(), queue.id, queue.row().tail()));
+    }
+  }
+
+  /** Any shard can say that a dead lane's job has no record. */
+  private int homeOf(Dependency on) {
+    return on.ref().livesIn(state.lanes) ? on.ref().homeIn(state.lanes) : state.shard;
+  }
+}

@@ -1,0 +1,161 @@
+package dev.allot.shard.job;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.Task;
+import dev.allot.env.Room;
+import dev.allot.shard.claim.Cancellations;
+import dev.allot.shard.model.Dependency;
+import dev.allot.shard.model.ItemEnding;
+import dev.allot.shard.model.ItemFront;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.model.Letter;
+import dev.allot.shard.queue.OpenTask;
+import dev.allot.shard.queue.TaskQueue;
+import dev.allot.shard.state.Parking;
+import dev.allot.shard.state.ShardState;
+import dev.allot.shard.store.ShardBatch;
+import dev.allot.spec.WaitKind;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+
+/**
+ * Lets tasks start as their items of another job succeed. A queue's gate opens when that job is
+ * whole, so an item that is not there then never comes. The queue then asks the {@link ItemWatches}
+ * of the shards that have the items' keys.
+ */
+public final class ItemWaits {
+
+  private static final int TASKS_PER_BATCH = 1_000;
+
+  private final ShardState state;
+  private final ShardBatch batch;
+  private final Parking parking;
+  private final JobMail mail;
+  private final Cancellations cancellations;
+
+  /** None of them is parked, so a new owner finds them all. */
+  private final SequencedSet<TaskQueue> toAsk = new LinkedHashSet<>();
+
+  private boolean asking;
+
+  public ItemWaits(
+      ShardState state,
+      ShardBatch batch,
+      Parking parking,
+      JobMail mail,
+      Cancellations cancellations) {
+    this.state = state;
+    this.batch = batch;
+    this.parking = parking;
+    this.mail = mail;
+    this.cancellations = cancellations;
+    state.queues.values().stream().filter(TaskQueue::mustAskForItems).forEach(toAsk::add);
+  }
+
+  public int queuesToAsk() {
+    return toAsk.size();
+  }
+
+  /** Call it when the queue's gate has opened. */
+  void opened(TaskQueue queue) {
+    if (queue.mustAskForItems()) {
+      toAsk.add(queue);
+      askSome();
+    }
+  }
+
+  /** A forced recovery may have lost the question, its answer or the item. */
+  void askAgain(long id) {
+    TaskQueue queue = requireNonNull(parking.load(id));
+    requireNonNull(queue.items).asked = false;
+    state.changed(queue);
+    opened(queue);
+  }
+
+  /** Asks for a part of what is due, and for the next once that is committed. */
+  public void askSome() {
+    if (asking || toAsk.isEmpty() || !batch.room().atLeast(Room.SCARCE)) {
+      return;
+    }
+    asking = true;
+    for (int tasks = 0; tasks < TASKS_PER_BATCH && !toAsk.isEmpty(); ) {
+      TaskQueue queue = toAsk.removeFirst();
+      tasks += queue.mustAskForItems() ? ask(queue) : 0;
+    }
+    batch.afterCommit(
+        () -> {
+          asking = false;
+          askSome();
+        });
+  }
+
+  private int ask(TaskQueue queue) {
+    ItemFront front = requireNonNull(queue.items);
+    Map<Integer, String> items = new TreeMap<>();
+    for (int index : front.awaiting()) {
+      items.put(index, String.valueOf(queue.load(index).spec().item()));
+    }
+    ItemWatches.ask(
+        state, mail, new Letter.AskItems(sourcesOf(queue), state.shard, queue.id, items));
+    front.asked = true;
+    state.changed(queue);
+    return items.size();
+  }
+
+  private static List<JobRef> sourcesOf(TaskQueue queue) {
+    return queue.key().after().stream()
+        .filter(on -> on.kind() == WaitKind.EACH)
+        .map(Dependency::ref)
+        .toList();
+  }
+
+  public void receive(Letter.ItemsEnded ended) {
+    TaskQueue queue = parking.load(ended.queue());
+    if (queue == null || queue.items == null) {
+      return;
+    }
+    // A question that came twice in one batch is answered twice in one letter.
+    List<Integer> indexes =
+        ended.indexes().stream().distinct().filter(queue.items::awaits).toList();
+    if (ended.ending() == ItemEnding.SUCCEEDED) {
+      indexes.forEach(queue.items::release);
+      state.changed(queue);
+      return;
+    }
+    for (int i = 0; i < indexes.size(); i++) {
+      // The result of a cancelled task holds its whole request.
+      if (!batch.hasRoom()) {
+        mail.post(
+            state.shard,
+            new Letter.ItemsEnded(queue.id, ended.ending(), indexes.subList(i, indexes.size())));
+        return;
+      }
+      OpenTask task = queue.load(indexes.get(i));
+      cancellations.cancelWaiting(task, reasonOf(ended.ending(), describeItem(queue, task)));
+    }
+  }
+
+  private static String reasonOf(ItemEnding ending, String item) {
+    return switch (ending) {
+      case SKIPPED -> Task.SKIPPED + Gates.WAS_TO_FOLLOW + item + ", which was skipped";
+      case MISSING -> Gates.WAS_TO_FOLLOW + item + ", which does not exist, or has expired";
+      case FAILED, SUCCEEDED -> Gates.WAS_TO_FOLLOW + item + ", which did not succeed";
+    };
+  }
+
+  /** Why a task waits that {@link TaskQueue#awaitsItem}. */
+  public String explain(TaskQueue queue, long index) {
+    return "It starts once " + describeItem(queue, queue.load(index)) + " has succeeded.";
+  }
+
+  private String describeItem(TaskQueue queue, OpenTask task) {
+    return "item "
+        + task.spec().item()
+        + " of "
+        + sourcesOf(queue).getFirst().describe(state.lanes);
+  }
+}

@@ -1,0 +1,208 @@
+package dev.allot.shard.job;
+
+import dev.allot.codec.Codec;
+import dev.allot.env.Loop;
+import dev.allot.env.Room;
+import dev.allot.env.Store;
+import dev.allot.lane.Lane;
+import dev.allot.shard.model.JobPermitReport;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.state.ShardState;
+import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.ShardBatch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+
+/**
+ * Issues the permits of limited jobs, for the lanes whose first shard this is. What each shard
+ * holds is stored before it hears of it, and falls only by its own word. So whatever crashes or is
+ * cut off, the shards together hold no more than the limit.
+ */
+public final class JobPermitIssuer {
+  /** A new owner of a shard does not know of permits that the last one had yet to give back. */
+  private static final long REMIND_AFTER_MS = 5_000;
+
+  private final ShardState state;
+  private final ShardBatch batch;
+  private final Loop loop;
+
+  /** Each shard's last report, with what it was granted added to what it keeps. */
+  private final Map<Integer, JobPermitReport> reports = new TreeMap<>();
+
+  private final Map<Integer, Long> contactAtMs = new HashMap<>();
+  private final Map<JobRef, Integer> issued = new HashMap<>();
+
+  /** The shards that want more of a job's permits, the longest unserved first. Never stored. */
+  private final Map<JobRef, SequencedMap<Integer, JobPermitReport.Part>> lines =
+      new LinkedHashMap<>();
+
+  private IntConsumer remind = _ -> {};
+  private long nextRollCallMs;
+
+  public JobPermitIssuer(ShardState state, ShardBatch batch, Loop loop) {
+    this.state = state;
+    this.batch = batch;
+    this.loop = loop;
+    for (Store.Row row :
+        batch.scan(
+            RowKeys.permits(0),
+            RowKeys.permits(Integer.MAX_VALUE),
+            Integer.MAX_VALUE,
+            Integer.MAX_VALUE)) {
+      record(Codec.PLAIN.decode(row.value(), JobPermitReport.class));
+    }
+  }
+
+  /** The action must ask a shard to report, and call {@link #passOver} if that fails. */
+  public void remindWith(IntConsumer action) {
+    remind = action;
+  }
+
+  /** Answers with the permits that the shard may add to each part's. */
+  public void receive(JobPermitReport report, Consumer<List<Integer>> reply) {
+    JobPermitReport before = reports.get(report.shard());
+    // The reserve of a full disk is for cancels.
+    if ((before != null && !report.follows(before)) || !batch.room().atLeast(Room.SCARCE)) {
+      reply.accept(report.parts().stream().map(_ -> 0).toList());
+      return;
+    }
+    boolean changed =
+        !holdings(report).equals(before == null ? Map.of() : holdings(before))
+            || report.era() > eraOf(report.shard());
+    record(report);
+    lineUp(report);
+    List<Integer> more = new ArrayList<>();
+    List<JobPermitReport.Part> held = new ArrayList<>();
+    for (JobPermitReport.Part part : report.parts()) {
+      more.add(grant(report.shard(), part));
+      int keeps = part.keeps() + more.getLast();
+      held.add(new JobPermitReport.Part(part.job(), part.limit(), keeps, part.wants()));
+    }
+    JobPermitReport after =
+        new JobPermitReport(report.shard(), report.term(), report.number(), held, report.era());
+    record(after);
+    if (changed || !after.equals(report)) {
+      batch.put(RowKeys.permits(report.shard()), after);
+      batch.afterCommit(() -> reply.accept(more));
+    } else {
+      reply.accept(more);
+    }
+    remindFirstInLines();
+  }
+
+  /** Keeps nothing aside for a shard that cannot be reached. */
+  public void passOver(int shard) {
+    lines.values().removeIf(line -> line.remove(shard) != null && line.isEmpty());
+    remindFirstInLines();
+  }
+
+  public void tick() {
+    if (state.era() > 0 && loop.nowMs() >= nextRollCallMs) {
+      nextRollCallMs = loop.nowMs() + REMIND_AFTER_MS;
+      state.lanes.all().stream()
+          .filter(lane -> lane.leaf() && lane.shards().getFirst() == state.shard)
+          .flatMap(this::unheard)
+          .distinct()
+          .toList()
+          .forEach(remind::accept);
+    }
+    for (JobPermitReport report : List.copyOf(reports.values())) {
+      long silentMs = loop.nowMs() - contactAtMs.getOrDefault(report.shard(), 0L);
+      if (!report.parts().isEmpty() && silentMs >= REMIND_AFTER_MS) {
+        contactAtMs.put(report.shard(), loop.nowMs());
+        remind.accept(report.shard());
+      }
+    }
+  }
+
+  private void record(JobPermitReport report) {
+    JobPermitReport before = reports.put(report.shard(), report);
+    if (before != null) {
+      before.parts().forEach(part -> count(part.job(), -part.keeps()));
+    }
+    report.parts().forEach(part -> count(part.job(), part.keeps()));
+    contactAtMs.put(report.shard(), loop.nowMs());
+  }
+
+  private void count(JobRef job, int more) {
+    int sum = issued.getOrDefault(job, 0) + more;
+    issued.compute(job, (_, _) -> sum == 0 ? null : sum);
+  }
+
+  private static Map<JobRef, Integer> holdings(JobPermitReport report) {
+    Map<JobRef, Integer> permits = new HashMap<>();
+    report.parts().stream()
+        .filter(part -> part.keeps() > 0)
+        .forEach(part -> permits.put(part.job(), part.keeps()));
+    return permits;
+  }
+
+  /** A shard that was in line keeps its place. */
+  private void lineUp(JobPermitReport report) {
+    Set<JobRef> wanted = new HashSet<>();
+    for (JobPermitReport.Part part : report.parts()) {
+      if (part.wants() > part.keeps()) {
+        wanted.add(part.job());
+        lines.computeIfAbsent(part.job(), _ -> new LinkedHashMap<>()).put(report.shard(), part);
+      }
+    }
+    lines.forEach(
+        (job, line) -> {
+          if (!wanted.contains(job)) {
+            line.remove(report.shard());
+          }
+        });
+    lines.values().removeIf(Map::isEmpty);
+  }
+
+  /** Only the first in line is served, and then goes to the back if it wants yet more. */
+  private int grant(int shard, JobPermitReport.Part part) {
+    SequencedMap<Integer, JobPermitReport.Part> line = lines.get(part.job());
+    if (line == null || line.firstEntry().getKey() != shard || free(part) == 0) {
+      return 0;
+    }
+    int more = Math.min(free(part), part.wants() - part.keeps());
+    line.remove(shard);
+    if (part.keeps() + more < part.wants()) {
+      line.put(shard, part);
+    }
+    lines.values().removeIf(Map::isEmpty);
+    return more;
+  }
+
+  private int free(JobPermitReport.Part part) {
+    boolean known =
+        state.era() == 0 || unheard(state.lanes.get(part.job().lane())).findAny().isEmpty();
+    return known ? Math.max(0, part.limit() - issued.getOrDefault(part.job(), 0)) : 0;
+  }
+
+  /** A forced recovery may have lost what they hold, until they report it again. */
+  private Stream<Integer> unheard(Lane lane) {
+    return lane.shards().stream().filter(shard -> eraOf(shard) < state.era());
+  }
+
+  private long eraOf(int shard) {
+    JobPermitReport last = reports.get(shard);
+    return last == null ? 0 : last.era();
+  }
+
+  private void remindFirstInLines() {
+    lines.values().stream()
+        .map(SequencedMap::firstEntry)
+        .filter(first -> free(first.getValue()) > 0)
+        .map(Map.Entry::getKey)
+        .distinct()
+        .toList()
+        .forEach(remind::accept);
+  }
+}

@@ -1,0 +1,106 @@
+package dev.allot.shard.job;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.Task;
+import dev.allot.shard.model.DeclaredTask;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.model.JobTally;
+import dev.allot.shard.model.KeyRow;
+import dev.allot.shard.model.Letter;
+import dev.allot.shard.queue.TaskQueue;
+import dev.allot.shard.state.JobRows;
+import dev.allot.shard.state.ShardState;
+import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.ShardBatch;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Tells the homes of jobs how far this shard's tasks of them have got. */
+public final class JobReports {
+  private final ShardState state;
+  private final ShardBatch batch;
+  private final JobRows rows;
+  private final JobMail mail;
+
+  /** The jobs that may be due a report, and whether a task of each has not succeeded. */
+  private final Map<JobRef, Boolean> due = new LinkedHashMap<>();
+
+  public JobReports(ShardState state, ShardBatch batch, JobRows rows, JobMail mail) {
+    this.state = state;
+    this.batch = batch;
+    this.rows = rows;
+    this.mail = mail;
+  }
+
+  /** Call it when one of the queue's tasks gets its result. */
+  public void finished(TaskQueue queue, Task task) {
+    boolean failed = task.state() != Task.State.SUCCEEDED && !task.wasSkipped();
+    if (!queue.key().job().isEmpty() && (failed || queue.unfinished() == 0)) {
+      due.merge(queue.job(), failed, Boolean::logicalOr);
+    }
+  }
+
+  /** Posts the reports of the batch that is about to be appended. */
+  public void seal() {
+    due.forEach(
+        (job, failed) -> {
+          JobTally tally = rows.tallyOf(job);
+          if (failed || tally.unfinished() == 0) {
+            report(job, tally, List.of());
+          }
+        });
+    due.clear();
+  }
+
+  /** Call it before the job takes new tasks, which would hide that others are gone. */
+  public boolean lacks(JobRef job, long tasksKnown) {
+    return tasksKnown > 0 && rows.tallyOf(job).tasks() < tasksKnown;
+  }
+
+  /** The tally for a submission's answer. Damage is also posted, as that answer may be lost. */
+  public JobTally tallyOf(JobRef job, boolean damaged) {
+    JobTally tally = damaged ? rows.tallyOf(job).asDamaged() : rows.tallyOf(job);
+    if (damaged) {
+      report(job, tally, List.of());
+    }
+    return tally;
+  }
+
+  public void receive(Letter.FindTasks question) {
+    JobRef job = question.job();
+    JobTally tally = rows.tallyOf(job);
+    report(
+        job,
+        tally.tasks() < question.tasksKnown() ? tally.asDamaged() : tally,
+        question.sought().stream().filter(task -> has(job, task)).toList());
+  }
+
+  public void receive(Letter.Census census) {
+    JobRef job = census.job();
+    if (job.livesIn(state.lanes)) {
+      mail.post(job.homeIn(state.lanes), new Letter.CensusReturn(census, rows.tallyOf(job)));
+    }
+  }
+
+  public void reportExpiry(JobRef job) {
+    JobTally tally = rows.tallyOf(job);
+    if (tally.expired()) {
+      report(job, tally, List.of());
+    }
+  }
+
+  private boolean has(JobRef job, DeclaredTask task) {
+    KeyRow known = batch.get(RowKeys.key(job.lane(), requireNonNull(task.key())), KeyRow.class);
+    return known != null
+        && known.jobId() == job.id()
+        && (task.digest() == DeclaredTask.ANY_CONTENT || task.digest() == known.digest());
+  }
+
+  private void report(JobRef job, JobTally tally, List<DeclaredTask> found) {
+    if (job.livesIn(state.lanes)) {
+      mail.post(job.homeIn(state.lanes), new Letter.Report(job, tally, found));
+    }
+  }
+}

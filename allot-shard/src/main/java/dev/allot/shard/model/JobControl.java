@@ -1,0 +1,47 @@
+package dev.allot.shard.model;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.JobChange;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What users have set on a job since it was sent. Its record has the latest, and each shard a copy.
+ *
+ * @param version rises with every change, even one that sets nothing new
+ * @param releasedIn the version of the last release
+ * @param priority null leaves its tasks their own
+ */
+public record JobControl(long version, boolean held, long releasedIn, @Nullable Integer priority) {
+
+  public static final JobControl NONE = new JobControl(0, false, 0, null);
+
+  /** Its version is above both this one's and {@code floor}. */
+  public JobControl with(JobChange change, long floor) {
+    long next = Math.max(version, floor) + 1;
+    return new JobControl(
+        next,
+        requireNonNullElse(change.held(), held),
+        Boolean.FALSE.equals(change.held()) ? next : releasedIn,
+        change.priority() != null ? change.priority() : priority);
+  }
+
+  /** A release lifts only the holds that were asked for before it. */
+  public boolean holds(QueueKey queue) {
+    return holdsSentIn(queue.heldIn());
+  }
+
+  /** {@code heldIn} is as in {@link QueueKey}. */
+  public boolean holdsSentIn(@Nullable Long heldIn) {
+    return held || (heldIn != null && releasedIn <= heldIn);
+  }
+
+  public int priorityOf(QueueKey queue) {
+    return priority != null ? priority : queue.priority();
+  }
+
+  /** Rows and messages leave out that of a job which was never changed. */
+  public @Nullable JobControl orNull() {
+    return version == 0 ? null : this;
+  }
+}

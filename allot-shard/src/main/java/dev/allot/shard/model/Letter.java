@@ -1,0 +1,78 @@
+package dev.allot.shard.model;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What shards tell each other of jobs, through {@code JobMail}. Each may come twice, or late. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+public sealed interface Letter {
+  /**
+   * To the job's home: a task has failed, or the sender's tasks have all finished or expired.
+   *
+   * @param found those of a {@link FindTasks} that the sender has
+   */
+  record Report(JobRef job, JobTally tally, List<DeclaredTask> found) implements Letter {}
+
+  /** From the home, which knows that the shard had this many. It asks for a {@link Report}. */
+  record FindTasks(JobRef job, long tasksKnown, List<DeclaredTask> sought) implements Letter {}
+
+  /** From the home: the job has no record any more, so its counts may go. */
+  record Forget(JobRef job) implements Letter {}
+
+  /** To the home of a sibling: this job has expired, unless the sibling still has tasks. */
+  record MayExpire(JobRef job, JobRef sibling) implements Letter {}
+
+  /** The answer, if the sibling has none. */
+  record SiblingExpired(JobRef job, JobRef sibling) implements Letter {}
+
+  /** To the home: a queue of this many tasks waits for the job. It asks for a {@link Verdict}. */
+  record Follow(Dependency on, long queue, long tasks, JobRef follower, int round)
+      implements Letter {
+    public boolean supersedes(Follow other) {
+      return tasks != other.tasks ? tasks > other.tasks : round > other.round;
+    }
+  }
+
+  /** From the home. */
+  record Control(JobRef job, JobControl control) implements Letter {}
+
+  /** From a shard to itself: the job's parked queues from this one on lack its latest control. */
+  record Unpark(JobRef job, long fromQueue) implements Letter {}
+
+  /**
+   * To a shard that may have these tasks of a job. A queue of another shard waits for them.
+   *
+   * @param jobs that job, and then the reruns in which to seek a task that has failed
+   * @param items by the waiting task's index, what follows {@code JOB:} in the awaited one's key
+   */
+  record AskItems(List<JobRef> jobs, int shard, long queue, Map<Integer, String> items)
+      implements Letter {}
+
+  /** The answer for the queue's tasks that have these indexes. */
+  record ItemsEnded(long queue, ItemEnding ending, List<Integer> indexes) implements Letter {}
+
+  /** To the home: the queue waits no longer, unless it has grown beyond this many tasks since. */
+  record Unfollow(JobRef job, long queue, long tasks) implements Letter {}
+
+  /** From the home to itself: the followers from this one on may be due their verdicts. */
+  record Notify(JobRef job, int fromShard, long fromQueue) implements Letter {}
+
+  /**
+   * From the home. With no failure, the job no longer holds the queue back.
+   *
+   * @param unmet whether the job has ended in a way that gives the queue nothing to do
+   * @param endings how often the job has ended; null if it has no record
+   */
+  record Verdict(Follow of, @Nullable String failure, boolean unmet, @Nullable Long endings)
+      implements Letter {}
+
+  /**
+   * From the home, of a job that has ended for this many times. It asks for a {@link CensusReturn}.
+   */
+  record Census(JobRef job, long endings) implements Letter {}
+
+  /** To the home. */
+  record CensusReturn(Census of, JobTally tally) implements Letter {}
+}

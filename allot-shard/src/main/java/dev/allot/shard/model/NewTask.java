@@ -1,0 +1,49 @@
+package dev.allot.shard.model;
+
+import dev.allot.api.ApiError;
+import dev.allot.lane.LaneTree;
+import dev.allot.spec.TaskSpec;
+import dev.allot.task.TaskRules;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A valid task, with a key, on its way to its shard.
+ *
+ * @param origin is the same in every retry of one submission
+ * @param jobId see {@link JobRef#id}
+ * @param tasksKnown how many tasks of its job the record has counted on this shard
+ * @param waitsAreOver whether each job in {@code after} had its verdict ready when the task was
+ *     sent
+ * @param refusalIfNew why it is not taken, unless its shard has it already
+ * @param control its job's, for a shard that the lane has gained since that was set
+ */
+public record NewTask(
+    int lane,
+    long origin,
+    TaskSpec spec,
+    long jobId,
+    long tasksKnown,
+    List<Dependency> after,
+    boolean waitsAreOver,
+    @Nullable ApiError refusalIfNew,
+    @Nullable JobControl control) {
+  private static final int CHARS_PER_UNIT = 1_024;
+
+  /** The work of storing a task, in units of a small one's. */
+  public static int cost(TaskSpec task) {
+    return 1 + TaskRules.size(task) / CHARS_PER_UNIT;
+  }
+
+  public static int cost(List<NewTask> tasks) {
+    return tasks.stream().mapToInt(task -> cost(task.spec())).sum();
+  }
+
+  /** Null unless it is of a job that has a record. */
+  public @Nullable JobRef jobIn(LaneTree lanes) {
+    String name = spec.job().name();
+    return name == null || jobId == JobRef.UNRECORDED
+        ? null
+        : JobRef.named(lanes.get(lane), name).withId(jobId);
+  }
+}

@@ -1,0 +1,92 @@
+package dev.allot.shard.model;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.spec.TaskSpec;
+import dev.allot.task.Shape;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the tasks of one queue have in common. Tasks that need different peers are in different
+ * queues, so those that cannot start block none that can.
+ *
+ * @param job empty for tasks of no job
+ * @param after the jobs that its tasks wait for
+ * @param maxRunning their job's limit, or 0 if they have none
+ * @param mended only in data format 4: the jobs for which reruns in {@code after} stood
+ * @param lanesAwaited only in data format 4
+ * @param jobId see {@link JobRef#id}
+ * @param heldIn if its tasks were sent held, the version that their job's control had then
+ * @param beginAtMs 0 if they may start at any time
+ */
+public record QueueKey(
+    int lane,
+    String job,
+    int priority,
+    Shape shape,
+    List<Dependency> after,
+    int maxRunning,
+    List<Dependency> mended,
+    List<Integer> lanesAwaited,
+    long jobId,
+    @Nullable Long heldIn,
+    long beginAtMs) {
+  private static final int BYTES_PER_QUEUE = 800;
+  private static final int BYTES_PER_AWAITED_JOB = 100;
+  private static final int BYTES_PER_LABEL = 50;
+
+  /** Data formats 1 and 2 have no waits, and 3 has only their jobs. */
+  public QueueKey {
+    after = requireNonNullElse(after, List.of());
+    mended = requireNonNullElse(mended, List.of());
+    lanesAwaited = requireNonNullElse(lanesAwaited, List.of());
+  }
+
+  /** Every job whose end its tasks wait for. */
+  public List<Dependency> dependencies() {
+    return mended.isEmpty()
+        ? after
+        : Stream.concat(after.stream(), mended.stream()).distinct().toList();
+  }
+
+  public QueueKey withPriority(int other) {
+    return new QueueKey(
+        lane, job, other, shape, after, maxRunning, mended, lanesAwaited, jobId, heldIn, beginAtMs);
+  }
+
+  public JobRef jobIn(long laneSerial) {
+    return new JobRef(lane, laneSerial, job, jobId);
+  }
+
+  /** About what an open queue with this key takes in memory. */
+  public int heapBytes() {
+    int bytes = BYTES_PER_QUEUE + 2 * job.length();
+    for (String label : shape.labels()) {
+      bytes += BYTES_PER_LABEL + 2 * label.length();
+    }
+    for (Dependency awaited : after) {
+      bytes += BYTES_PER_AWAITED_JOB + 2 * awaited.job().length();
+    }
+    return bytes;
+  }
+
+  public static QueueKey of(NewTask task) {
+    TaskSpec spec = task.spec();
+    return new QueueKey(
+        task.lane(),
+        requireNonNullElse(spec.job().name(), ""),
+        spec.policy().priorityOrDefault(),
+        Shape.of(spec),
+        task.after(),
+        requireNonNullElse(spec.job().maxRunning(), 0),
+        List.of(),
+        List.of(),
+        task.jobId(),
+        spec.job().sentHeld()
+            ? Long.valueOf(requireNonNullElse(task.control(), JobControl.NONE).version())
+            : null,
+        requireNonNullElse(spec.job().beginAtMs(), 0L));
+  }
+}

@@ -1,0 +1,109 @@
+package dev.allot.shard.model;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.env.PeerId;
+import dev.allot.ledger.Counter;
+import dev.allot.ledger.Currency;
+import dev.allot.task.TaskRef;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One journal entry: the new value of everything that changed. A snapshot has the same shape and
+ * lists everything, so recovery is one loop, and counters recover by the ledger's own merge.
+ *
+ * @param ageMs how long the shard has been served, by monotonic clocks; results expire by it
+ * @param fencedEpoch peers that this view lacks hold no claims
+ * @param retiredLanes lanes whose accounts were folded away before these changes. Such an entry is
+ *     stored as a snapshot.
+ * @param upgradedAtAgeMs its age when it was first opened in data format 4, before which rows of
+ *     usage and charges bear no age
+ * @param era see {@link dev.allot.lane.LaneTree#eraOf}
+ * @param firstOpenQueue queues with lower numbers take no more tasks
+ * @param replicas the incarnations that held the shard when its owner opened it
+ * @param lastExpired the mark of the block before the first
+ * @param wholeEra the last era in which its owner saw every shard report
+ */
+public record ShardRecord(
+    long sequence,
+    long ageMs,
+    long fencedEpoch,
+    long nextClaim,
+    long nextQueue,
+    long firstBlock,
+    long nextBlock,
+    List<QueueRow> queues,
+    List<Long> shelvedQueues,
+    List<Claim> claims,
+    List<TaskRef> closedClaims,
+    List<LanePartRow> laneParts,
+    List<Book> books,
+    List<Integer> retiredLanes,
+    @Nullable Long upgradedAtAgeMs,
+    long era,
+    long firstOpenQueue,
+    List<PeerId> replicas,
+    ResultBlock.Mark lastExpired,
+    long wholeEra) {
+
+  /** Data format 1 has no retired lanes, and those before 4 no replicas or marks. */
+  public ShardRecord {
+    retiredLanes = requireNonNullElse(retiredLanes, List.of());
+    replicas = requireNonNullElse(replicas, List.of());
+    lastExpired = requireNonNullElse(lastExpired, ResultBlock.Mark.NONE);
+  }
+
+  public ShardRecord withClaims(List<Claim> others) {
+    return with(others, books);
+  }
+
+  public ShardRecord withBooks(List<Book> others) {
+    return with(claims, others);
+  }
+
+  private ShardRecord with(List<Claim> newClaims, List<Book> newBooks) {
+    return new ShardRecord(
+        sequence,
+        ageMs,
+        fencedEpoch,
+        nextClaim,
+        nextQueue,
+        firstBlock,
+        nextBlock,
+        queues,
+        shelvedQueues,
+        newClaims,
+        closedClaims,
+        laneParts,
+        newBooks,
+        retiredLanes,
+        upgradedAtAgeMs,
+        era,
+        firstOpenQueue,
+        replicas,
+        lastExpired,
+        wholeEra);
+  }
+
+  /**
+   * A lane's cumulative due on this shard.
+   *
+   * @param meterMs only in data format 1, where a claim's escrow is reckoned from it
+   * @param floatMs only up to data format 4; that part of the lane's balance now counts as lag
+   * @param serial its lane's; absent in data format 1, where that is the lane's id
+   * @param evictedMs all the work that it has lost to evictions
+   * @param wastedMs the part of that which still counts against its budget
+   */
+  public record LanePartRow(
+      int lane,
+      long meterMs,
+      long dueMs,
+      long floatMs,
+      long serial,
+      long evictedMs,
+      long wastedMs) {}
+
+  /** Counters of one currency. */
+  public record Book(Currency currency, List<Counter> counters) {}
+}

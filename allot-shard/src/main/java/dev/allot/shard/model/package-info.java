@@ -1,0 +1,2 @@
+/** The records of tasks, jobs and results that shards store and send. */
+package dev.allot.shard.model;

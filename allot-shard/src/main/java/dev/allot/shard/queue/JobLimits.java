@@ -1,0 +1,197 @@
+package dev.allot.shard.queue;
+
+import dev.allot.env.Loop;
+import dev.allot.lane.Lane;
+import dev.allot.shard.model.JobPermitReport;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.store.ShardBatch;
+import dev.allot.task.Shape;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A shard's limited jobs, and its reports to the shards that issue their permits. */
+public final class JobLimits {
+  /** An issuer's new owner does not know who was in line. */
+  private static final long ASK_AGAIN_MS = 1_000;
+
+  private static final int SHAPES_REMEMBERED = 1_000;
+
+  private final int shard;
+  private final long term;
+  private final LongSupplier era;
+  private final ShardBatch batch;
+  private final Loop loop;
+  private final Map<Integer, Issuer> issuers = new TreeMap<>();
+  private Post post = (_, _, _) -> {};
+  private Predicate<Shape> anyPeerFits = _ -> true;
+  private final Map<Shape, Boolean> fitting = new HashMap<>();
+  private long reports;
+
+  /** Takes a report to a shard, and brings back its answer, or null if there is none. */
+  public interface Post {
+    void send(int home, JobPermitReport report, Consumer<@Nullable List<Integer>> onAnswer);
+  }
+
+  public JobLimits(int shard, long term, LongSupplier era, ShardBatch batch, Loop loop) {
+    this.shard = shard;
+    this.term = term;
+    this.era = era;
+    this.batch = batch;
+    this.loop = loop;
+  }
+
+  /** Call it in the turn in which the shard opens. */
+  public void reportBy(Post newPost) {
+    post = newPost;
+  }
+
+  /** Call it with each view. */
+  public void placeBy(Predicate<Shape> anyFits) {
+    anyPeerFits = anyFits;
+    fitting.clear();
+    issuers.values().forEach(issuer -> issuer.limits.values().forEach(this::changed));
+  }
+
+  private boolean placeable(TaskQueue queue) {
+    if (fitting.size() > SHAPES_REMEMBERED) {
+      fitting.clear();
+    }
+    return fitting.computeIfAbsent(queue.lanePart.shapeOf(queue), anyPeerFits::test);
+  }
+
+  /** An issuer has permits to give, or holds some in this shard's name. */
+  public void reportTo(int home) {
+    Issuer issuer = issuer(home);
+    issuer.mustRepeat = true;
+    issuer.failed = false;
+    issuer.reportSoon();
+  }
+
+  /** For when the issuers may have forgotten what this shard holds. */
+  public void reportAll() {
+    issuers.keySet().forEach(this::reportTo);
+  }
+
+  public void add(TaskQueue queue, Lane lane) {
+    if (queue.key().maxRunning() > 0) {
+      // The tasks of a dead lane are only there to be cancelled.
+      int home = lane.leaf() ? lane.shards().getFirst() : shard;
+      JobLimit limit =
+          issuer(home)
+              .limits
+              .computeIfAbsent(
+                  JobRef.named(lane, queue.key().job()),
+                  job -> new JobLimit(job, home, this::placeable));
+      limit.queues.add(queue);
+      queue.limit = limit;
+    }
+  }
+
+  public void remove(TaskQueue queue) {
+    JobLimit limit = queue.limit;
+    if (limit != null && limit.queues.remove(queue) && limit.queues.isEmpty()) {
+      issuer(limit.home).limits.remove(limit.job);
+      issuer(limit.home).reportSoon();
+    }
+  }
+
+  /** Call it whenever one of the job's queues has changed. */
+  public void changed(JobLimit limit) {
+    limit.trim(loop.nowMs());
+    limit.queues.forEach(queue -> queue.lanePart.waiting().update(queue));
+    issuer(limit.home).reportSoon();
+  }
+
+  public void tick() {
+    for (Issuer issuer : issuers.values()) {
+      issuer.limits.values().stream().filter(limit -> limit.spare() > 0).forEach(this::changed);
+      boolean again = issuer.failed || issuer.wantsMore();
+      if (again && loop.nowMs() - issuer.toldAtMs >= ASK_AGAIN_MS) {
+        reportTo(issuer.home);
+      }
+    }
+  }
+
+  private Issuer issuer(int home) {
+    return issuers.computeIfAbsent(home, Issuer::new);
+  }
+
+  /** The dealings with one issuer, which has at most one report to answer. */
+  private final class Issuer {
+    final int home;
+    final Map<JobRef, JobLimit> limits = new LinkedHashMap<>();
+
+    List<JobPermitReport.Part> told = List.of();
+    long toldAtMs;
+    boolean first = true;
+    boolean busy;
+    boolean failed;
+    boolean mustRepeat;
+
+    Issuer(int home) {
+      this.home = home;
+    }
+
+    boolean wantsMore() {
+      return told.stream().anyMatch(part -> part.wants() > part.keeps());
+    }
+
+    void reportSoon() {
+      if (!busy) {
+        busy = true;
+        loop.afterMicros(0, () -> batch.guarded(this::report));
+      }
+    }
+
+    private void report() {
+      List<JobPermitReport.Part> parts = new ArrayList<>();
+      for (JobLimit limit : limits.values()) {
+        JobPermitReport.Part part = limit.report();
+        if (part.wants() > 0) {
+          parts.add(part);
+        }
+      }
+      boolean news = !parts.equals(told);
+      if (failed || !(news || mustRepeat)) {
+        busy = false;
+        return;
+      }
+      mustRepeat = false;
+      told = parts;
+      toldAtMs = loop.nowMs();
+      JobPermitReport report = new JobPermitReport(shard, term, ++reports, parts, era.getAsLong());
+      Runnable send =
+          () -> post.send(home, report, more -> batch.guarded(() -> answered(parts, more)));
+      // Until the end of a task is committed, a new owner could take it to be running. Nor is an
+      // owner sure of its term, or of what it has inherited, before its first commit.
+      if (news || first) {
+        batch.afterCommit(send);
+      } else {
+        send.run();
+      }
+      first = false;
+    }
+
+    private void answered(List<JobPermitReport.Part> parts, @Nullable List<Integer> more) {
+      failed = more == null;
+      for (int i = 0; more != null && i < parts.size(); i++) {
+        JobLimit limit = limits.get(parts.get(i).job());
+        if (limit != null && more.get(i) > 0) {
+          limit.granted(more.get(i), loop.nowMs());
+          changed(limit);
+          batch.use();
+        }
+      }
+      busy = false;
+      reportSoon();
+    }
+  }
+}

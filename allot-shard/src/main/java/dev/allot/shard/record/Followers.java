@@ -1,0 +1,116 @@
+package dev.allot.shard.record;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.codec.Codec;
+import dev.allot.env.Store;
+import dev.allot.shard.job.Gates;
+import dev.allot.shard.job.JobMail;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.model.Letter;
+import dev.allot.shard.state.ShardState;
+import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.ShardBatch;
+import dev.allot.spec.WaitKind;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The queues, on any shard, that wait for this shard's jobs. Each wait gets one verdict. */
+public final class Followers {
+  private static final int PER_PAGE = 200;
+
+  private record Follower(int shard, Letter.Follow asked) {}
+
+  private final ShardState state;
+  private final ShardBatch batch;
+  private final RecordStore records;
+  private final JobMail mail;
+  private final Successors successors;
+
+  Followers(
+      ShardState state,
+      ShardBatch batch,
+      RecordStore records,
+      Successors successors,
+      JobMail mail) {
+    this.state = state;
+    this.batch = batch;
+    this.records = records;
+    this.mail = mail;
+    this.successors = successors;
+  }
+
+  public void receive(int shard, Letter.Follow follow) {
+    JobRecord record = records.find(follow.on().ref());
+    Letter.Verdict verdict = verdictOn(record, follow);
+    if (record == null || verdict != null) {
+      mail.post(shard, requireNonNull(verdict));
+      return;
+    }
+    byte[] key = RowKeys.follower(record.ref, shard, follow.queue(), follow.on().kind());
+    Follower known = batch.get(key, Follower.class);
+    if (known == null || follow.supersedes(known.asked())) {
+      batch.put(key, new Follower(shard, follow));
+      record.followers += known == null ? 1 : 0;
+      record.followedByItem |= follow.on().kind() == WaitKind.EACH;
+      records.save(record);
+    }
+  }
+
+  public void receive(int shard, Letter.Unfollow unfollow) {
+    JobRecord record = records.find(unfollow.job());
+    for (WaitKind kind : WaitKind.ALL) {
+      byte[] key = RowKeys.follower(unfollow.job(), shard, unfollow.queue(), kind);
+      Follower known = batch.get(key, Follower.class);
+      if (record != null && known != null && known.asked().tasks() <= unfollow.tasks()) {
+        batch.delete(key);
+        record.followers--;
+        records.save(record);
+      }
+    }
+  }
+
+  /**
+   * Judges a page of followers, and posts the letter for the next. Those that the open batch has
+   * added were judged as they came, and a change after that has a letter of its own.
+   */
+  void receive(Letter.Notify notify) {
+    JobRef job = notify.job();
+    JobRecord record = records.find(job);
+    List<Store.Row> rows =
+        batch.scan(
+            RowKeys.follower(job, notify.fromShard(), notify.fromQueue()),
+            RowKeys.follower(job, Integer.MAX_VALUE, 0),
+            PER_PAGE,
+            Integer.MAX_VALUE);
+    for (Store.Row row : rows) {
+      Follower follower = batch.get(row.key(), Follower.class);
+      Letter.Verdict verdict = follower == null ? null : verdictOn(record, follower.asked());
+      if (follower != null && verdict != null) {
+        mail.post(follower.shard(), verdict);
+        batch.delete(row.key());
+        if (record != null) {
+          record.followers--;
+        }
+      }
+    }
+    if (record != null) {
+      records.save(record);
+    }
+    if (rows.size() == PER_PAGE) {
+      Follower last = Codec.PLAIN.decode(rows.getLast().value(), Follower.class);
+      // The page may have ended among the rows of one queue.
+      mail.post(state.shard, new Letter.Notify(job, last.shard(), last.asked().queue()));
+    }
+  }
+
+  private Letter.@Nullable Verdict verdictOn(@Nullable JobRecord record, Letter.Follow follow) {
+    if (record == null) {
+      boolean hadPassed = follow.round() > 0 || follow.on().wasDone();
+      return new Letter.Verdict(follow, hadPassed ? null : Gates.FORGOTTEN, false, null);
+    }
+    Letter.Verdict verdict = record.verdictOn(follow);
+    successors.note(follow, verdict);
+    return verdict;
+  }
+}

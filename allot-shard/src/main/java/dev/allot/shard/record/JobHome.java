@@ -1,0 +1,230 @@
+package dev.allot.shard.record;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Sets;
+import dev.allot.api.Job;
+import dev.allot.codec.Codec;
+import dev.allot.env.Loop;
+import dev.allot.env.Store;
+import dev.allot.shard.job.JobMail;
+import dev.allot.shard.model.JobControl;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.model.Letter;
+import dev.allot.shard.state.ShardState;
+import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.ShardBatch;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A shard as the home of jobs. It takes their letters, and deletes their records in the end. */
+public final class JobHome {
+  private static final int RECORDS_PER_STEP = 250;
+  private static final int SWEEPS_PER_RETENTION = 8;
+
+  public final RecordStore records;
+  public final Registry registry;
+  public final WaitGraph waits;
+  public final Successors successors;
+  public final Followers followers;
+
+  private final ShardState state;
+  private final JobMail mail;
+  private final GapChecks checks;
+
+  private long retentionMs = Long.MAX_VALUE;
+  private long sweptAtAgeMs;
+  private byte @Nullable [] sweepFrom;
+
+  public JobHome(
+      ShardState state, ShardBatch batch, JobMail mail, int shardCount, Runnable flush, Loop loop) {
+    this.state = state;
+    this.mail = mail;
+    records = new RecordStore(state, batch, mail, shardCount, flush);
+    waits = new WaitGraph(batch, records);
+    checks = new GapChecks(state, batch, records, mail, loop);
+    registry = new Registry(state, batch, records, waits, checks);
+    successors = new Successors(batch, records);
+    followers = new Followers(state, batch, records, successors, mail);
+    sweptAtAgeMs = state.ageMs;
+  }
+
+  public void receive(int shard, Letter.Report report) {
+    JobRecord record = registry.receive(shard, report);
+    // A report may be older than the census, so it only prompts the question again.
+    if (record != null
+        && record.census != null
+        && record.census.awaited().contains(shard)
+        && report.tally().unfinished() == 0) {
+      mail.post(shard, new Letter.Census(record.ref, record.census.endings()));
+    }
+    if (record == null && report.tally().expired()) {
+      mail.post(shard, new Letter.Forget(report.job()));
+    } else if (record != null) {
+      expireIfDue(record);
+    }
+  }
+
+  public void receive(int shard, Letter.MayExpire question) {
+    JobRecord sibling = records.named(question.sibling());
+    if (sibling == null || resultsAreGone(sibling)) {
+      mail.post(shard, new Letter.SiblingExpired(question.job(), question.sibling()));
+    }
+  }
+
+  public void receive(Letter.SiblingExpired answer) {
+    JobRecord record = records.find(answer.job());
+    if (record != null && record.expiredSiblings.add(answer.sibling())) {
+      records.save(record);
+      if (hasExpired(record) && siblingsInTheWay(record).isEmpty()) {
+        records.delete(record);
+      }
+    }
+  }
+
+  public void receive(int shard, Letter.CensusReturn answer) {
+    JobRecord record = records.find(answer.of().job());
+    if (record != null) {
+      record.count(shard, answer.tally());
+      if (record.census != null && answer.tally().unfinished() == 0) {
+        record.census = record.census.answeredBy(shard, answer.of().endings());
+      }
+      if (record.recount != null) {
+        record.recount = record.recount.answeredBy(shard, answer.of().endings());
+      }
+      records.save(record);
+    }
+  }
+
+  public void receive(Letter.Notify notify) {
+    followers.receive(notify);
+    if (records.find(notify.job()) == null
+        && !(waits.deleteSome(notify.job()) && successors.deleteSome(notify.job()))) {
+      mail.post(state.shard, notify);
+    }
+  }
+
+  /**
+   * Sets a job's control if it is still at that version, so a late copy of the call changes
+   * nothing. Answers with the one that it then has, or null if the job is gone.
+   */
+  public @Nullable JobControl setControl(JobRef job, long expected, JobControl next) {
+    JobRecord record = job.livesIn(state.lanes) ? records.find(job) : null;
+    if (record != null && record.control.version() == expected) {
+      record.control = next;
+      records.save(record);
+      spreadControl(record);
+    }
+    return record == null ? null : record.control;
+  }
+
+  private void spreadControl(JobRecord record) {
+    if (record.control.version() > 0) {
+      shardsOf(record.ref)
+          .forEach(shard -> mail.post(shard, new Letter.Control(record.ref, record.control)));
+    }
+  }
+
+  /** All to which a request that has been opened here can send tasks without asking again. */
+  public List<Integer> shardsOf(JobRef job) {
+    return job.livesIn(state.lanes) ? state.lanes.get(job.lane()).shards() : List.of();
+  }
+
+  /** Most records go when their last shard reports. The sweep is for those that have none. */
+  public void tick(long poolsRetentionMs) {
+    retentionMs = poolsRetentionMs;
+    checks.tick();
+    // It goes by the shard's age, so that new owners neither repeat it nor put it off.
+    long everyMs = Math.max(1, retentionMs / SWEEPS_PER_RETENTION);
+    if (sweepFrom != null || state.ageMs / everyMs > sweptAtAgeMs / everyMs) {
+      sweptAtAgeMs = state.ageMs;
+      sweepFrom =
+          visit(
+              sweepFrom,
+              record -> {
+                if (record.ref.livesIn(state.lanes)) {
+                  expireIfDue(record);
+                } else {
+                  records.delete(record);
+                }
+              });
+    }
+  }
+
+  /**
+   * Asks for new tallies of a page of the jobs, as a forced recovery may have taken tasks or
+   * letters. Gives where to go on, or null at the end.
+   */
+  public byte @Nullable [] recount(byte @Nullable [] from) {
+    return visit(
+        from,
+        record -> {
+          if (record.ref.livesIn(state.lanes)) {
+            if (record.recounting()) {
+              records.recount(record);
+              records.save(record);
+            }
+            spreadControl(record);
+            for (int shard : shardsOf(record.ref)) {
+              mail.post(shard, new Letter.FindTasks(record.ref, record.tasksOn(shard), List.of()));
+            }
+          } else {
+            records.delete(record);
+          }
+        });
+  }
+
+  private byte @Nullable [] visit(byte @Nullable [] from, Consumer<JobRecord> action) {
+    List<Store.Row> rows =
+        records.scan(
+            requireNonNullElse(from, RowKeys.jobRecord(0, "")),
+            RowKeys.jobRecord(Integer.MAX_VALUE, ""),
+            RECORDS_PER_STEP);
+    for (Store.Row row : rows) {
+      // An earlier one may have changed it, as its rerun.
+      JobRecord record = records.find(Codec.PLAIN.decode(row.value(), RecordRow.class).ref());
+      if (record != null) {
+        action.accept(record);
+      }
+    }
+    return rows.size() < RECORDS_PER_STEP ? null : RowKeys.justAfter(rows.getLast().key());
+  }
+
+  private void expireIfDue(JobRecord record) {
+    if (!hasExpired(record)) {
+      return;
+    }
+    List<JobRef> siblings = siblingsInTheWay(record);
+    siblings.forEach(
+        sibling ->
+            mail.post(sibling.homeIn(state.lanes), new Letter.MayExpire(record.ref, sibling)));
+    if (siblings.isEmpty()) {
+      records.delete(record);
+    }
+  }
+
+  /** A job that has not succeeded must hold back whatever comes to follow its siblings. */
+  private List<JobRef> siblingsInTheWay(JobRecord record) {
+    return record.state() == Job.State.SUCCEEDED
+        ? List.of()
+        : Sets.difference(record.siblings, record.expiredSiblings).stream()
+            .filter(sibling -> sibling.livesIn(state.lanes))
+            .toList();
+  }
+
+  private static boolean resultsAreGone(JobRecord record) {
+    return record.tallies.values().stream().allMatch(tally -> tally.expired() || tally.damaged());
+  }
+
+  /** A job that lacks tasks stays for as long as anything waits for it. */
+  private boolean hasExpired(JobRecord record) {
+    boolean resting = state.ageMs - record.sentAtAgeMs >= retentionMs;
+
+    boolean settled = record.whole() && record.total().tasks() > 0 && !record.total().damaged();
+    return resultsAreGone(record)
+        && (settled || resting)
+        && record.followers == 0
+        && (record.mend == null || record.mend.state().ended());
+  }
+}

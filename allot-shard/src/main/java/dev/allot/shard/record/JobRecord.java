@@ -1,0 +1,453 @@
+package dev.allot.shard.record;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
+import dev.allot.api.Job;
+import dev.allot.api.OpenPart;
+import dev.allot.shard.job.Gates;
+import dev.allot.shard.model.JobControl;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.model.JobTally;
+import dev.allot.shard.model.Letter;
+import dev.allot.spec.WaitKind;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the pool knows of a job. Every request is entered here before it stores a task, so the
+ * record alone says whether the job is whole. The shards' tallies say how its tasks have ended.
+ */
+public final class JobRecord {
+  private static final int CLOSED_PARTS_KEPT = 100;
+
+  public final JobRef ref;
+  public final long id;
+
+  /** By shard. */
+  final Map<Integer, JobTally> tallies = new TreeMap<>();
+
+  /** By the numbers of their requests, the oldest first. */
+  final Map<Long, RecordRow.Gap> gaps = new LinkedHashMap<>();
+
+  /** By name, with how many tasks each has said are still to be sent. */
+  final Map<String, Long> openParts = new LinkedHashMap<>();
+
+  /** Of the open parts that gave one, the digest of the keys that are still to come. */
+  final Map<String, Long> owedDigests = new LinkedHashMap<>();
+
+  /** The hashes of the latest names that were closed, which a late request must not open again. */
+  private final List<Long> closedParts = new ArrayList<>();
+
+  /** The most tasks that a sender has said it has. */
+  long size;
+
+  /** Tasks that it lacks, and that were too many to list. */
+  long unlisted;
+
+  /** Its tasks from before all had expired. Any may come again, so none counts toward its size. */
+  private long discounted;
+
+  /** How many of its tasks may be resends of expired ones, which count twice toward its size. */
+  long doubtful;
+
+  /** Whether it was cancelled while it was not whole, and has taken no task since. */
+  boolean cancelled;
+
+  /** Whether a sender has said that it has lost tasks for good. */
+  boolean abandoned;
+
+  /** The jobs of its name in the other lanes to which it was sent. */
+  final Set<JobRef> siblings = new LinkedHashSet<>();
+
+  /** Those of them that have been found to have no task or result left. */
+  final Set<JobRef> expiredSiblings = new LinkedHashSet<>();
+
+  /** Those of its siblings that were named since it was last whole, and by which request. */
+  private final Map<JobRef, Long> newSiblings = new LinkedHashMap<>();
+
+  /** By sibling. */
+  private final Map<JobRef, RecordRow.JointRequests> jointRequests = new LinkedHashMap<>();
+
+  /** The job whose tasks it repeats. */
+  @Nullable JobRef origin;
+
+  RecordRow.@Nullable Mend mend;
+
+  /** How many queues wait for it. */
+  long followers;
+
+  /** How often it has ended. Its own waits from before the last time are over. */
+  long endings;
+
+  /** Its home's age when it was last sent anything. */
+  long sentAtAgeMs;
+
+  /** Null until it has ended with tallies that cannot be relied on. */
+  RecordRow.@Nullable Census census;
+
+  /** Null until a request may have stored tasks that no tally or gap will show. */
+  RecordRow.@Nullable Census recount;
+
+  JobControl control = JobControl.NONE;
+
+  /** Whether a queue has waited for it to be whole, in order to ask for its items. */
+  boolean followedByItem;
+
+  /** As it was read; null if it is new. */
+  final @Nullable RecordRow stored;
+
+  JobRecord(JobRef ref, long id) {
+    this.ref = ref;
+    this.id = id;
+    stored = null;
+  }
+
+  public JobRecord(RecordRow row) {
+    stored = row;
+    ref = row.ref();
+    id = row.id();
+    tallies.putAll(row.tallies());
+    gaps.putAll(row.gaps());
+    openParts.putAll(row.openParts());
+    owedDigests.putAll(requireNonNullElse(row.owedDigests(), Map.of()));
+    closedParts.addAll(row.closedParts());
+    size = row.size();
+    unlisted = row.unlisted();
+    discounted = row.discounted();
+    doubtful = row.doubtful();
+    cancelled = row.cancelled();
+    abandoned = row.abandoned();
+    siblings.addAll(row.siblings());
+    expiredSiblings.addAll(row.expiredSiblings());
+    row.newSiblings().forEach(one -> newSiblings.put(one.job(), one.request()));
+    row.jointRequests().forEach(joint -> jointRequests.put(joint.sibling(), joint));
+    origin = row.origin();
+    mend = row.mend();
+    followers = row.followers();
+    endings = row.endings();
+    sentAtAgeMs = row.sentAtAgeMs();
+    census = row.census();
+    recount = row.recount();
+    followedByItem = row.followedByItem();
+    control = requireNonNullElse(row.control(), JobControl.NONE);
+  }
+
+  RecordRow row() {
+    return new RecordRow(
+        ref,
+        id,
+        new TreeMap<>(tallies),
+        new LinkedHashMap<>(gaps),
+        new LinkedHashMap<>(openParts),
+        List.copyOf(closedParts),
+        size,
+        unlisted,
+        discounted,
+        doubtful,
+        cancelled,
+        abandoned,
+        List.copyOf(siblings),
+        List.copyOf(expiredSiblings),
+        origin,
+        mend,
+        followers,
+        endings,
+        sentAtAgeMs,
+        census,
+        control.orNull(),
+        followedByItem,
+        newSiblings.entrySet().stream()
+            .filter(_ -> !whole())
+            .map(one -> new RecordRow.NewSibling(one.getKey(), one.getValue()))
+            .toList(),
+        new LinkedHashMap<>(Maps.filterKeys(owedDigests, openParts::containsKey)),
+        recount,
+        List.copyOf(Maps.filterKeys(jointRequests, siblings::contains).values()));
+  }
+
+  public List<JobRef> siblings() {
+    return List.copyOf(siblings);
+  }
+
+  public JobControl control() {
+    return control;
+  }
+
+  /** If one of these has no record, that is yet to come. Any other sibling's has expired. */
+  public List<JobRef> newSiblings() {
+    return state().ended() ? List.of() : List.copyOf(newSiblings.keySet());
+  }
+
+  /** Call it before the request's gap is entered. */
+  void addSibling(JobRef job, long request) {
+    if (!hasJointRequest(job, request)) {
+      jointRequests.put(
+          job, new RecordRow.JointRequests(job, jointSum(job) + hash(request), request));
+    }
+    expiredSiblings.remove(job);
+    if (siblings.add(job) || newSiblings.containsKey(job)) {
+      newSiblings.merge(job, request, (a, b) -> a.equals(b) ? a : RecordRow.NewSibling.SEVERAL);
+    }
+  }
+
+  /** A request stores a task only once all its siblings are open. */
+  void settleSiblings(long request, Settlement outcome) {
+    for (JobRef job : outcome.unjoinedSiblings()) {
+      if (hasJointRequest(job, request)) {
+        jointRequests.put(job, new RecordRow.JointRequests(job, jointSum(job) - hash(request), 0));
+      }
+    }
+    outcome.unusedSiblings().stream()
+        .filter(job -> newSiblings.remove(job, request))
+        .forEach(siblings::remove);
+    if (!outcome.accepted().isEmpty()) {
+      newSiblings.values().removeIf(namer -> namer == request);
+    }
+  }
+
+  private boolean hasJointRequest(JobRef sibling, long request) {
+    RecordRow.JointRequests joint = jointRequests.get(sibling);
+    return joint != null && (joint.latest() == request || gaps.containsKey(request));
+  }
+
+  long jointSum(JobRef sibling) {
+    RecordRow.JointRequests joint = jointRequests.get(sibling);
+    return joint == null ? 0 : joint.sum();
+  }
+
+  public boolean recounting() {
+    return recount != null && !recount.awaited().isEmpty();
+  }
+
+  public List<String> openParts() {
+    return List.copyOf(openParts.keySet());
+  }
+
+  public @Nullable JobRef origin() {
+    return origin;
+  }
+
+  /** Takes in a shard's tally. */
+  public void count(int shard, JobTally tally) {
+
+    if (tally.tasks() > 0 || tally.damaged()) {
+      tallies.merge(shard, tally, JobTally::merge);
+    }
+  }
+
+  /** Call it for tasks that have just come, after {@link #count}. An expired key is taken again. */
+  void doubt(long tasks) {
+    doubtful += Math.clamp(total().mayHaveExpired() - discounted - doubtful, 0, tasks);
+  }
+
+  /** Call it before a request is entered. */
+  void discountIfExpired() {
+    if (total().expired() && tasksCounted() < size) {
+      discounted = total().tasks();
+      doubtful = 0;
+    }
+  }
+
+  private long tasksCounted() {
+    return total().tasks() - discounted;
+  }
+
+  public JobTally total() {
+    return tallies.values().stream().reduce(JobTally.NONE, JobTally::plus);
+  }
+
+  public long tasksOn(int shard) {
+    return tallies.getOrDefault(shard, JobTally.NONE).tasks();
+  }
+
+  /** From now on, every settlement looks for its tasks in this gap. */
+  void markOverdue(long request) {
+    gaps.computeIfPresent(
+        request,
+        (_, gap) ->
+            gap.stage() == RecordRow.Stage.UNDER_WAY
+                ? new RecordRow.Gap(gap.tasks(), RecordRow.Stage.OVERDUE, gap.size())
+                : gap);
+  }
+
+  void openPart(String name, long remaining) {
+    if (!closedParts.contains(hash(name))) {
+      openParts.put(name, remaining);
+    }
+  }
+
+  /** Closes each part whose rest these keys complete. Any other key only keeps it open. */
+  void countTowardOtherParts(Set<String> keys, @Nullable String own) {
+    for (String part : List.copyOf(owedDigests.keySet())) {
+      if (!part.equals(own)
+          && owedDigests.merge(part, -keys.stream().mapToLong(OpenPart::digestOf).sum(), Long::sum)
+              == 0) {
+        closeOne(part);
+      }
+    }
+  }
+
+  /** Names that differ only after their last slash are tries at sending the same tasks. */
+  void closePart(String name) {
+    String stem = stemOf(name);
+    List<String> tries =
+        openParts.keySet().stream().filter(part -> stemOf(part).equals(stem)).toList();
+    Stream.concat(tries.stream(), Stream.of(name)).forEach(this::closeOne);
+  }
+
+  private static String stemOf(String part) {
+    return part.contains("/") ? part.substring(0, part.lastIndexOf('/') + 1) : part;
+  }
+
+  private void closeOne(String name) {
+    openParts.remove(name);
+    if (!closedParts.contains(hash(name))) {
+      closedParts.add(hash(name));
+    }
+    if (closedParts.size() > CLOSED_PARTS_KEPT) {
+      closedParts.removeFirst();
+    }
+  }
+
+  private static long hash(String part) {
+    return Hashing.murmur3_128().hashUnencodedChars(part).asLong();
+  }
+
+  private static long hash(long request) {
+    return Hashing.murmur3_128().hashLong(request).asLong();
+  }
+
+  private long declaredSize() {
+    return gaps.values().stream().mapToLong(RecordRow.Gap::size).reduce(size, Math::max);
+  }
+
+  /** Whether it has every task that any sender has declared. */
+  public boolean whole() {
+    boolean counted = gaps.isEmpty() && !recounting();
+    return counted && openParts.isEmpty() && unlisted == 0 && tasksCounted() >= size;
+  }
+
+  /** How many tasks it is known to lack. */
+  public long missing() {
+    long declared =
+        unlisted
+            + gaps.values().stream().mapToLong(RecordRow.Gap::tasks).sum()
+            + openParts.values().stream().mapToLong(Long::longValue).sum();
+    return Math.max(declared, declaredSize() - tasksCounted());
+  }
+
+  /** The rerun that stands for all its tasks that did not succeed. */
+  public @Nullable JobRef rerun() {
+    return mend != null && total().unsuccessful() <= mend.tasks() ? mend.rerun() : null;
+  }
+
+  /** The one test of whether a job has ended, and how. */
+  public Job.State state() {
+    JobTally total = total();
+    boolean failed = abandoned || (total.unsuccessful() > 0 && rerun() == null);
+    if (total.damaged()) {
+      return failed ? Job.State.FAILED : Job.State.UNKNOWN;
+    }
+    if (total.unfinished() > 0) {
+      return Job.State.UNFINISHED;
+    }
+    if (!whole()) {
+      return abandoned || cutShort() ? Job.State.FAILED : Job.State.INCOMPLETE;
+    }
+    if (failed) {
+      return Job.State.FAILED;
+    }
+    if (total.tasks() == 0 || tasksCounted() - doubtful < size) {
+      return Job.State.UNKNOWN;
+    }
+    return mend == null ? Job.State.SUCCEEDED : mend.state();
+  }
+
+  /** Whether it has ended, and no shard can have a task of it that waits or runs. */
+  public boolean over() {
+    return state().ended()
+        && (rerun() == null || requireNonNull(mend).over())
+        && (!needsCensus()
+            || (census != null && census.endings() == endings && census.awaited().isEmpty()));
+  }
+
+  /** A request that was never settled may have stored tasks, and a damaged job ends at once. */
+  boolean needsCensus() {
+    return total().damaged()
+        || gaps.values().stream().anyMatch(gap -> gap.stage() != RecordRow.Stage.SETTLED);
+  }
+
+  /** Whether it has succeeded only in that none of its tasks was needed. */
+  public boolean skipped() {
+    return state() == Job.State.SUCCEEDED
+        && total().skipped() == total().succeeded()
+        && (mend == null || mend.skipped());
+  }
+
+  /** A request that began after the cancel may take it back. */
+  private boolean cutShort() {
+    return cancelled
+        && gaps.values().stream().noneMatch(gap -> gap.stage() == RecordRow.Stage.UNDER_WAY);
+  }
+
+  /** Why it will not succeed, in words that follow its name. It may know that before its end. */
+  public @Nullable String failure() {
+    JobTally total = total();
+    if (total.unsuccessful() > 0 && rerun() == null) {
+      return "a task of which did not succeed; rerun that job, and then this task";
+    }
+    if (mend != null && mend.failure() != null) {
+      return mend.failure();
+    }
+    if (abandoned) {
+      return "whose sender could not send all its tasks";
+    }
+    return switch (state()) {
+      case FAILED -> "which was cancelled before all its tasks were sent";
+      case UNKNOWN ->
+          doubtful > 0 && !total.damaged()
+              ? "which took tasks after others had expired, so the pool cannot tell whether it has"
+                  + " them all"
+              : Gates.FORGOTTEN;
+      case UNFINISHED, INCOMPLETE, SUCCEEDED -> null;
+    };
+  }
+
+  /** The answer to a follower, or null while it must wait. */
+  public Letter.@Nullable Verdict verdictOn(Letter.Follow follower) {
+    Integer known = follower.on().siblings();
+    if (known != null && siblings.size() > known) {
+      return new Letter.Verdict(
+          follower,
+          "which has gained a lane since; rerun this task to wait for all of it",
+          false,
+          endings);
+    }
+    if (!hasVerdictOn(follower.on().kind())) {
+      return null;
+    }
+    return switch (follower.on().kind()) {
+      case SUCCESS -> new Letter.Verdict(follower, failure(), skipped(), endings);
+      case FAILURE -> new Letter.Verdict(follower, null, state() == Job.State.SUCCEEDED, endings);
+      case END, EACH -> new Letter.Verdict(follower, null, false, endings);
+    };
+  }
+
+  public boolean hasVerdictOn(WaitKind kind) {
+    return switch (kind) {
+      case SUCCESS -> failure() != null || state() == Job.State.SUCCEEDED;
+      case END, FAILURE -> over();
+      case EACH -> whole() || state().ended();
+    };
+  }
+}

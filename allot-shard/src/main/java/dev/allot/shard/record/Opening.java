@@ -1,0 +1,58 @@
+package dev.allot.shard.record;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.OpenPart;
+import dev.allot.shard.model.DeclaredTask;
+import dev.allot.shard.model.JobControl;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.model.JobTally;
+import dev.allot.view.AuditStamp;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a request is about to store of one job.
+ *
+ * @param size its {@code job_size}, or 0
+ * @param siblings the request's jobs of the same name in other lanes
+ * @param awaited the jobs that its tasks wait for, by name
+ */
+public record Opening(
+    JobRef name,
+    List<DeclaredTask> tasks,
+    long size,
+    List<OpenPart> parts,
+    List<JobRef> siblings,
+    List<JobRef> awaited,
+    @Nullable Rerun rerun) {
+
+  /**
+   * Says that the tasks repeat another job's.
+   *
+   * @param own whether the job has the default name, and so must be a rerun of no other
+   * @param mends how many tasks it repeats, if those are all that did not succeed; otherwise 0
+   */
+  public record Rerun(JobRef origin, boolean own, long mends, AuditStamp stamp) {}
+
+  /**
+   * The home's answer.
+   *
+   * @param tallies by shard, so that one can tell if it has lost tasks
+   * @param mayCloseCycle whether an older job has begun to wait for another
+   * @param partsBefore those of the request's parts that were open already
+   * @param refusal why the job takes no new task; a resend may still get its id
+   */
+  public record Answer(
+      JobRef job,
+      long id,
+      Map<Integer, JobTally> tallies,
+      boolean mayCloseCycle,
+      List<String> partsBefore,
+      @Nullable ApiError refusal,
+      JobControl control) {
+    Answer(JobRecord job, boolean mayCloseCycle, List<String> parts, @Nullable ApiError refusal) {
+      this(job.ref, job.id, job.tallies, mayCloseCycle, parts, refusal, job.control);
+    }
+  }
+}

@@ -1,0 +1,277 @@
+package dev.allot.shard.record;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.Job;
+import dev.allot.codec.Codec;
+import dev.allot.env.Store;
+import dev.allot.shard.job.JobMail;
+import dev.allot.shard.model.DeclaredTask;
+import dev.allot.shard.model.JobRange;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.model.Letter;
+import dev.allot.shard.state.ShardState;
+import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.ShardBatch;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and writes job records, and the rows that belong to them. Every change goes through {@link
+ * #save}, which tells whoever depends on the job.
+ */
+public final class RecordStore {
+  /** An id is a count, times the number of shards, plus its home. This keeps it under 2^53. */
+  private static final long RANDOM_COUNTS = 1L << 41;
+
+  private static final int LONGEST_JUMP = 1 << 24;
+
+  /** More jobs than one shard makes between a backup and its restore. */
+  private static final int LEAP = 1 << 30;
+
+  private record Counter(long next) {}
+
+  /** The tasks of one of a record's gaps. */
+  record GapRow(JobRef job, long request, List<DeclaredTask> tasks) {}
+
+  private final ShardState state;
+  private final ShardBatch batch;
+  private final JobMail mail;
+  private final int shardCount;
+  private final Runnable flush;
+  private long next;
+
+  /** {@code flush} appends the open batch, so that a scan sees its rows. */
+  public RecordStore(
+      ShardState state, ShardBatch batch, JobMail mail, int shardCount, Runnable flush) {
+    this.state = state;
+    this.batch = batch;
+    this.mail = mail;
+    this.shardCount = shardCount;
+    this.flush = flush;
+    Counter stored = batch.get(RowKeys.jobCounter(), Counter.class);
+    next = stored == null ? 1 : stored.next();
+  }
+
+  /** For a shard that may have been restored from a backup, and has forgotten ids that it gave. */
+  public void skipIds(RandomGenerator random) {
+    setNext(next + 1 + random.nextInt(LONGEST_JUMP));
+  }
+
+  /** For a shard that has been restored, from a backup of any age. */
+  void leapIds(RandomGenerator random) {
+    setNext(next + LEAP + random.nextInt(LEAP));
+  }
+
+  /** For a shard that may have lost everything. */
+  public void drawIds(RandomGenerator random) {
+    setNext(random.nextLong(RANDOM_COUNTS / 2, RANDOM_COUNTS));
+  }
+
+  private void setNext(long count) {
+    next = count;
+    batch.put(RowKeys.jobCounter(), new Counter(next));
+  }
+
+  public static int homeOf(long id, int shardCount) {
+    return Math.floorMod(id, shardCount);
+  }
+
+  /** The record that has this name now, whatever its id. */
+  public @Nullable RecordRow rowNamed(JobRef name) {
+    RecordRow row = batch.get(RowKeys.jobRecord(name.lane(), name.job()), RecordRow.class);
+    return row != null && row.ref().serial() == name.serial() ? row : null;
+  }
+
+  public @Nullable RecordRow rowWithId(long id) {
+    JobRef job = batch.get(RowKeys.jobId(id), JobRef.class);
+    return job == null || !job.livesIn(state.lanes) ? null : rowNamed(job);
+  }
+
+  @Nullable JobRecord named(JobRef name) {
+    RecordRow row = rowNamed(name);
+    return row == null ? null : new JobRecord(row);
+  }
+
+  /** Null if the job has no record, though a later one may have its name. */
+  @Nullable JobRecord find(JobRef job) {
+    JobRecord record = named(job);
+    return record != null && record.ref.equals(job) ? record : null;
+  }
+
+  /** The caller saves it. With {@code numbered} false, its tasks' rows bear no id. */
+  JobRecord create(JobRef name, boolean numbered) {
+    RecordRow ofDeadLane = batch.get(RowKeys.jobRecord(name.lane(), name.job()), RecordRow.class);
+    if (ofDeadLane != null) {
+      delete(new JobRecord(ofDeadLane));
+    }
+    long id = next * shardCount + state.shard;
+    setNext(next + 1);
+    JobRecord record = new JobRecord(name.withId(numbered ? id : JobRef.UNNUMBERED), id);
+    record.sentAtAgeMs = state.ageMs;
+    batch.put(RowKeys.jobId(id), record.ref);
+    return record;
+  }
+
+  /** A lane's records in a range of names, after one name unless that is null. */
+  public List<RecordRow> page(int lane, JobRange names, @Nullable String after, int most) {
+    byte[] from =
+        after == null
+            ? RowKeys.jobRecord(lane, names.from())
+            : RowKeys.justAfter(RowKeys.jobRecord(lane, after));
+    byte[] to =
+        names.until() == null
+            ? RowKeys.jobRecord(lane + 1, "")
+            : RowKeys.jobRecord(lane, names.until());
+    return scan(from, to, most).stream()
+        .map(row -> Codec.PLAIN.decode(row.value(), RecordRow.class))
+        .toList();
+  }
+
+  List<Store.Row> scan(byte[] from, byte[] to, int most) {
+    flush.run();
+    return Arrays.compareUnsigned(from, to) < 0
+        ? batch.scan(from, to, most, Integer.MAX_VALUE)
+        : List.of();
+  }
+
+  List<DeclaredTask> tasksOfGap(JobRecord record, long request) {
+    byte[] key = keyOfGap(record, request, requireNonNull(record.gaps.get(request)));
+    return Codec.PLAIN.decode(batch.require(key), GapRow.class).tasks();
+  }
+
+  /** With no tasks, the gap is closed. */
+  void setGap(
+      JobRecord record, long request, RecordRow.Stage stage, long size, List<DeclaredTask> tasks) {
+    RecordRow.Gap before = record.gaps.get(request);
+    if (before != null) {
+      batch.delete(keyOfGap(record, request, before));
+    }
+    if (tasks.isEmpty()) {
+      record.gaps.remove(request);
+      record.size = Math.max(record.size, size);
+    } else {
+      RecordRow.Gap gap = new RecordRow.Gap(tasks.size(), stage, size);
+      record.gaps.put(request, gap);
+      batch.insert(keyOfGap(record, request, gap), new GapRow(record.ref, request, tasks));
+    }
+  }
+
+  void dropGaps(JobRecord record) {
+    for (long request : List.copyOf(record.gaps.keySet())) {
+      setGap(record, request, RecordRow.Stage.SETTLED, 0, List.of());
+    }
+  }
+
+  private static byte[] keyOfGap(JobRecord record, long request, RecordRow.Gap gap) {
+    return RowKeys.gap(gap.stage() == RecordRow.Stage.AT_REST, record.id, request);
+  }
+
+  /** A change passes up the line of reruns, which may be too long for the stack. */
+  void save(JobRecord record) {
+    JobRecord changed = record;
+    while (changed != null && saveOne(changed)) {
+      JobRecord rerun = changed;
+      changed = toldOrigin(rerun, tasks -> RecordRow.Mend.by(rerun, tasks));
+    }
+  }
+
+  /** Answers whether its state has moved. */
+  private boolean saveOne(JobRecord record) {
+    record.cancelled &= !record.whole();
+    JobRecord before = record.stored == null ? null : new JobRecord(record.stored);
+    boolean moved =
+        before == null
+            || before.state() != record.state()
+            || !Objects.equals(before.failure(), record.failure());
+    if (moved && record.state().ended()) {
+      record.endings++;
+    }
+    beginCensus(record);
+    moved |= before != null && before.over() != record.over();
+    RecordRow row = record.row();
+    if (!row.equals(record.stored)) {
+      batch.put(RowKeys.jobRecord(record.ref.lane(), record.ref.job()), row);
+    }
+    boolean itemsKnown =
+        record.followedByItem && before != null && !before.whole() && record.whole();
+    if (record.followers > 0
+        && (itemsKnown || (moved && (record.state().ended() || record.failure() != null)))) {
+      mail.post(state.shard, new Letter.Notify(record.ref, 0, 0));
+    }
+    return moved;
+  }
+
+  private void beginCensus(JobRecord record) {
+    if (record.needsCensus()
+        && record.state().ended()
+        && record.ref.livesIn(state.lanes)
+        && (record.census == null || record.census.endings() != record.endings)) {
+      record.census = askShards(record, record.endings);
+    }
+  }
+
+  /** The job is not whole until every shard has given a new tally. The caller saves it. */
+  void recount(JobRecord record) {
+    if (record.ref.livesIn(state.lanes)) {
+      record.recount =
+          askShards(record, record.recount == null ? -1 : record.recount.endings() - 1);
+    }
+  }
+
+  private RecordRow.Census askShards(JobRecord record, long number) {
+    List<Integer> shards = state.lanes.get(record.ref.lane()).shards();
+    shards.forEach(shard -> mail.post(shard, new Letter.Census(record.ref, number)));
+    return new RecordRow.Census(number, shards);
+  }
+
+  /** Has the job stand for its origin, of which it repeats all the tasks that did not succeed. */
+  void mendOrigin(JobRecord rerun, long tasks) {
+    JobRecord origin = find(requireNonNull(rerun.origin));
+    if (origin != null && (origin.mend == null || origin.mend.tasks() <= tasks)) {
+      origin.mend = RecordRow.Mend.by(rerun, tasks);
+      save(origin);
+    }
+  }
+
+  /** The job that this one mends, which the caller saves. */
+  private @Nullable JobRecord toldOrigin(
+      JobRecord rerun, LongFunction<RecordRow.Mend> mendOfTasks) {
+    JobRecord origin = rerun.origin == null ? null : find(rerun.origin);
+    if (origin != null && origin.mend != null && origin.mend.rerun().equals(rerun.ref)) {
+      // A request may have been withdrawn, or the rerun closed by hand.
+      boolean fallsShort = rerun.whole() && rerun.total().tasks() < origin.mend.tasks();
+      origin.mend = fallsShort ? null : mendOfTasks.apply(origin.mend.tasks());
+      return origin;
+    }
+    return null;
+  }
+
+  /** Frees the job's name. Its counts go from the shards after it. */
+  void delete(JobRecord record) {
+    if (!record.over() || record.tallies.isEmpty()) {
+      boolean ended = record.state().ended();
+      Job.State last = ended ? record.state() : Job.State.FAILED;
+      String failure = ended ? record.failure() : "whose rerun was never sent whole";
+      JobRecord origin =
+          toldOrigin(
+              record, tasks -> new RecordRow.Mend(record.ref, tasks, last, failure, true, false));
+      if (origin != null) {
+        save(origin);
+      }
+    }
+    dropGaps(record);
+    batch.delete(RowKeys.jobRecord(record.ref.lane(), record.ref.job()));
+    batch.delete(RowKeys.jobId(record.id));
+    // A control is also on shards that have no task of the job.
+    IntStream.range(0, shardCount)
+        .filter(shard -> record.tallies.containsKey(shard) || record.control.version() > 0)
+        .forEach(shard -> mail.post(shard, new Letter.Forget(record.ref)));
+    mail.post(state.shard, new Letter.Notify(record.ref, 0, 0));
+  }
+}

@@ -1,0 +1,374 @@
+package dev.allot.shard.record;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import dev.allot.api.ApiError;
+import dev.allot.api.OpenPart;
+import dev.allot.shard.model.DeclaredTask;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.model.Letter;
+import dev.allot.shard.state.ShardState;
+import dev.allot.shard.store.ShardBatch;
+import dev.allot.task.Reruns;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Enters requests in the records of their jobs. A request is opened with its tasks as a gap, which
+ * closes as they are found to be stored. So a peer may die at any step, and the job is never taken
+ * for whole.
+ */
+public final class Registry {
+  private static final int MOST_OPEN_PARTS = 1_000;
+
+  // A settlement reads its job's settled gaps, so they are bounded. Beyond this they are counted.
+  private static final int MOST_GAPS = 1_000;
+  private static final int MOST_LISTED = 50_000;
+
+  private static final int SETTLED_KEPT = 10_000;
+
+  private final ShardState state;
+  private final ShardBatch batch;
+  private final RecordStore records;
+  private final WaitGraph waits;
+  private final GapChecks checks;
+
+  /** The latest settled requests, whose late copies must change nothing. */
+  private final SequencedSet<Entry> settled = new LinkedHashSet<>();
+
+  private record Entry(long request, int lane, String job) {
+    Entry(long request, JobRef job) {
+      this(request, job.lane(), job.job());
+    }
+  }
+
+  Registry(
+      ShardState state, ShardBatch batch, RecordStore records, WaitGraph waits, GapChecks checks) {
+    this.state = state;
+    this.batch = batch;
+    this.records = records;
+    this.waits = waits;
+    this.checks = checks;
+  }
+
+  public Opening.Answer open(long request, Opening opening) {
+    JobRecord known = records.named(opening.name());
+    ApiError refusal = refusalOf(request, opening, known);
+    if (refusal != null || (known == null && onlyCloses(opening))) {
+      return new Opening.Answer(
+          known != null ? known : new JobRecord(opening.name().withId(JobRef.UNRECORDED), 0),
+          false,
+          List.of(),
+          refusal);
+    }
+    JobRecord record = known != null ? known : records.create(opening.name(), true);
+    boolean older =
+        record.total().tasks() > 0
+            || !record.openParts.isEmpty()
+            || record.gaps.keySet().stream().anyMatch(gap -> gap != request);
+    List<String> partsBefore =
+        opening.parts().stream().map(OpenPart::part).filter(record.openParts::containsKey).toList();
+    record.sentAtAgeMs = state.ageMs;
+    record.discountIfExpired();
+    opening.siblings().forEach(job -> record.addSibling(job, request));
+    if (!opening.siblings().isEmpty()) {
+      record.openParts.remove(RecordImport.OTHER_LANES);
+    }
+    if (!record.gaps.containsKey(request)) {
+      records.setGap(record, request, RecordRow.Stage.UNDER_WAY, opening.size(), opening.tasks());
+      checks.expect(record, request);
+    }
+    for (OpenPart part : opening.parts()) {
+      if (Boolean.TRUE.equals(part.last())) {
+        record.closePart(part.part());
+      } else {
+        record.openPart(part.part(), requireNonNullElse(part.remaining(), 0L));
+        record.owedDigests.compute(part.part(), (_, _) -> part.remainingDigest());
+      }
+    }
+    boolean newWaits = waits.add(record, request, opening.awaited());
+    Opening.Rerun rerun = opening.rerun();
+    if (rerun != null && record.origin == null) {
+      record.origin = rerun.origin();
+    }
+    saveUnlessEmpty(record);
+    if (rerun != null && rerun.mends() > 0) {
+      records.mendOrigin(record, rerun.mends());
+      // What waits for its origin now waits for it.
+      older = true;
+    }
+    return new Opening.Answer(record, older && newWaits, partsBefore, null);
+  }
+
+  private static boolean onlyCloses(Opening opening) {
+    return opening.tasks().isEmpty()
+        && opening.parts().stream().allMatch(part -> Boolean.TRUE.equals(part.last()));
+  }
+
+  private @Nullable ApiError refusalOf(long request, Opening opening, @Nullable JobRecord record) {
+    String name = opening.name().job();
+    if (settled.contains(new Entry(request, opening.name()))) {
+      return new ApiError(ApiError.Code.UNAVAILABLE, "the request has ended");
+    }
+    if (!opening.name().livesIn(state.lanes)
+        || (record == null && !state.lanes.get(opening.name().lane()).open())) {
+      return new ApiError(ApiError.Code.LANE_FULL, "the lane was removed, and takes no new tasks");
+    }
+    if (batch.fullDisk() != null && !onlyCloses(opening)) {
+      return new ApiError(ApiError.Code.LANE_FULL, batch.fullDisk() + ", so it takes no new tasks");
+    }
+    Opening.Rerun rerun = opening.rerun();
+    // A rerun over several lanes announces its jobs before they have any task.
+    if (record != null
+        && (record.origin != null || record.total().tasks() > 0 || !record.gaps.isEmpty())
+        && rerun != null
+        && rerun.own()
+        && !rerun.origin().equals(record.origin)) {
+      return new ApiError(ApiError.Code.CONFLICT, Reruns.nameTaken(name, rerun.origin().job()));
+    }
+    Set<String> open = new HashSet<>(record == null ? List.of() : record.openParts());
+    opening.parts().stream()
+        .filter(part -> !Boolean.TRUE.equals(part.last()))
+        .forEach(part -> open.add(part.part()));
+    return open.size() <= MOST_OPEN_PARTS
+        ? null
+        : new ApiError(
+            ApiError.Code.LANE_FULL,
+            "job %s is at its limit of %d open parts".formatted(name, MOST_OPEN_PARTS));
+  }
+
+  /**
+   * Answers whether {@link GapChecks} would come to the same, should this never be committed. A job
+   * whose id is {@link JobRef#UNRECORDED} is found by name, as its opening got no answer.
+   */
+  public boolean settle(long request, Settlement outcome) {
+    boolean first = settled.add(new Entry(request, outcome.job()));
+    if (settled.size() > SETTLED_KEPT) {
+      settled.removeFirst();
+    }
+    JobRecord record =
+        outcome.job().id() == JobRef.UNRECORDED
+            ? records.named(outcome.job())
+            : records.find(outcome.job());
+    RecordRow.Gap gap = record == null ? null : record.gaps.get(request);
+    if (!first || record == null || (gap != null && gap.stage().settled())) {
+      return false;
+    }
+    boolean routine =
+        gap != null
+            && gap.tasks() == outcome.accepted().size()
+            && outcome.conflicts().isEmpty()
+            && record.gaps.values().stream()
+                .allMatch(each -> each.stage() == RecordRow.Stage.UNDER_WAY);
+    outcome.tallies().forEach(record::count);
+    record.doubt(outcome.accepted().size());
+    record.cancelled &= outcome.accepted().isEmpty() || isOverdue(gap);
+    checks.forget(record, request);
+    if (outcome.unsure()) {
+      records.recount(record);
+    }
+    outcome.unusedParts().forEach(record.openParts::remove);
+    record.settleSiblings(request, outcome);
+    Set<String> arrived = keysOf(outcome.accepted());
+    arrived.addAll(keysOf(outcome.duplicates()));
+    Set<Long> earlier =
+        record.gaps.keySet().stream()
+            .takeWhile(other -> gap != null && other != request)
+            .collect(Collectors.toSet());
+    List<DeclaredTask> lacking = new ArrayList<>();
+    if (gap != null) {
+      Set<String> taken = keysOf(outcome.conflicts());
+      records.tasksOfGap(record, request).stream()
+          .filter(task -> !arrived.contains(task.key()) && !taken.contains(task.key()))
+          .forEach(lacking::add);
+      boolean counts = outcome.keepsGap() || !arrived.isEmpty();
+      records.setGap(record, request, RecordRow.Stage.SETTLED, counts ? gap.size() : 0, List.of());
+    }
+    outcome.conflicts().forEach(task -> lacking.add(new DeclaredTask(null, task.digest())));
+    List<DeclaredTask> kept = outcome.keepsGap() ? lacking : List.of();
+    // A task that is refused again moves to the new gap, so that it is listed once.
+    Set<String> listed =
+        strikeOff(
+            record,
+            Sets.union(arrived, keysOf(kept)),
+            Iterables.concat(outcome.accepted(), kept),
+            earlier);
+    if (!record.owedDigests.isEmpty()) {
+      record.countTowardOtherParts(
+          Sets.difference(keysOf(Iterables.concat(outcome.accepted(), kept)), listed),
+          outcome.part());
+    }
+    if (!list(record, request, RecordRow.Stage.SETTLED, kept)) {
+      // A sender closes its part only once it has sent them, so that can stand for them.
+      String part = outcome.part();
+      if (part != null && record.openParts.containsKey(part)) {
+        record.openParts.merge(part, (long) kept.size(), Long::sum);
+        record.owedDigests.remove(part);
+      } else {
+        record.unlisted += kept.size();
+      }
+    }
+    waits.settle(record, request, outcome.awaited(), outcome.keepsGap() || !arrived.isEmpty());
+    saveUnlessEmpty(record);
+    return routine;
+  }
+
+  private static boolean isOverdue(RecordRow.@Nullable Gap gap) {
+    return gap != null && gap.stage() == RecordRow.Stage.OVERDUE;
+  }
+
+  /** Answers false, and does nothing, if the job lists too many already. */
+  boolean list(JobRecord record, long request, RecordRow.Stage stage, List<DeclaredTask> tasks) {
+    LongSummaryStatistics listed =
+        record.gaps.values().stream()
+            .filter(gap -> gap.stage().settled())
+            .mapToLong(RecordRow.Gap::tasks)
+            .summaryStatistics();
+    if (listed.getCount() < MOST_GAPS && listed.getSum() + tasks.size() <= MOST_LISTED) {
+      records.setGap(record, request, stage, 0, tasks);
+      checks.expect(record, request);
+      return true;
+    }
+    return false;
+  }
+
+  /**
+   * Takes tasks out of the gaps: by key, and by content for those that have no other name. Every
+   * try at such a task may have left a gap, so one that was {@code sent} leaves them all. Of the
+   * requests under way it reads only the {@code earlier} ones, which few are unless a peer died.
+   * Answers with the keys that those gaps listed.
+   */
+  private Set<String> strikeOff(
+      JobRecord record, Set<String> keys, Iterable<DeclaredTask> sent, Set<Long> earlier) {
+    if (keys.isEmpty() && Iterables.isEmpty(sent)) {
+      return Set.of();
+    }
+    SequencedMap<Long, List<DeclaredTask>> left = new LinkedHashMap<>();
+    record.gaps.forEach(
+        (request, gap) -> {
+          if (gap.stage() != RecordRow.Stage.UNDER_WAY || earlier.contains(request)) {
+            left.put(request, records.tasksOfGap(record, request));
+          }
+        });
+    if (left.isEmpty()) {
+      return Set.of();
+    }
+    Set<String> listed = keysOf(Iterables.concat(left.values()));
+    Multiset<Long> later = HashMultiset.create();
+    Streams.stream(sent)
+        .filter(task -> !listed.contains(task.key()))
+        .forEach(task -> later.add(task.digest()));
+    left.reversed()
+        .forEach(
+            (request, tasks) -> {
+              RecordRow.Gap gap = requireNonNull(record.gaps.get(request));
+              Multiset<Long> met = HashMultiset.create();
+              List<DeclaredTask> rest = new ArrayList<>();
+              List<Long> arrived = new ArrayList<>();
+              for (DeclaredTask task : tasks) {
+                if (keys.contains(task.key())) {
+                  arrived.add(task.digest());
+                } else if (!task.knownByContent()
+                    || met.add(task.digest(), 1) >= later.count(task.digest())) {
+                  rest.add(task);
+                }
+              }
+              // A request that was never settled has not struck off its own earlier tries.
+              if (!gap.stage().settled()) {
+                later.addAll(arrived);
+                // What has come again under other keys may be stored twice.
+                if (rest.size() + arrived.size() < tasks.size()) {
+                  records.recount(record);
+                }
+              }
+              if (rest.size() < tasks.size()) {
+                records.setGap(record, request, gap.stage(), gap.size(), rest);
+              }
+            });
+    return listed;
+  }
+
+  private static Set<String> keysOf(Iterable<DeclaredTask> tasks) {
+    return Streams.stream(tasks)
+        .map(DeclaredTask::key)
+        .filter(Objects::nonNull)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  /** Answers with the record, or null if there is none. */
+  @Nullable JobRecord receive(int shard, Letter.Report report) {
+    JobRecord record = records.find(report.job());
+    if (record != null) {
+      record.count(shard, report.tally());
+      record.doubt(report.found().size());
+      strikeOff(record, keysOf(report.found()), List.of(), Set.of());
+      records.save(record);
+    }
+    return record;
+  }
+
+  /** With no part and no {@code abandon}, the job is declared whole as it is. */
+  public void close(JobRef name, @Nullable String part, boolean abandon) {
+    JobRecord record = records.named(name);
+    if (record == null && abandon && state.lanes.get(name.lane()).open()) {
+      record = records.create(name, true);
+    }
+    if (record == null) {
+      return;
+    }
+    // A task of a request that is dropped here may still be stored, and must find its record.
+    boolean mayGrow = record.gaps.values().stream().anyMatch(gap -> !gap.stage().settled());
+    record.abandoned = abandon || (record.abandoned && part != null);
+    if (part != null) {
+      record.closePart(part);
+    } else if (!abandon) {
+      record.openParts().forEach(record::closePart);
+      if (mayGrow) {
+        records.recount(record);
+      }
+      records.dropGaps(record);
+      record.unlisted = 0;
+      record.size = 0;
+    }
+    if (mayGrow) {
+      records.save(record);
+    } else {
+      saveUnlessEmpty(record);
+    }
+  }
+
+  /** Ends the wait for tasks that were never sent. */
+  public void cancel(JobRef name) {
+    JobRecord record = records.named(name);
+    if (record != null) {
+      record.cancelled = true;
+      List.copyOf(record.gaps.keySet()).forEach(record::markOverdue);
+      records.save(record);
+    }
+  }
+
+  /** A job of which nothing is stored or declared does not exist. */
+  private void saveUnlessEmpty(JobRecord record) {
+    if (record.tallies.isEmpty() && record.whole() && !record.abandoned) {
+      records.delete(record);
+    } else {
+      records.save(record);
+    }
+  }
+}

@@ -1,0 +1,462 @@
+package dev.allot.shard.state;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
+import dev.allot.lane.LaneTree;
+import dev.allot.ledger.Currency;
+import dev.allot.ledger.Purse;
+import dev.allot.meter.Meter;
+import dev.allot.shard.model.Claim;
+import dev.allot.shard.model.Gate;
+import dev.allot.shard.model.JobControl;
+import dev.allot.shard.model.QueueKey;
+import dev.allot.shard.model.QueueRow;
+import dev.allot.shard.model.ResultBlock;
+import dev.allot.shard.model.ShardRecord;
+import dev.allot.shard.queue.JobLimits;
+import dev.allot.shard.queue.LanePart;
+import dev.allot.shard.queue.TaskCache;
+import dev.allot.shard.queue.TaskQueue;
+import dev.allot.shard.store.RowKeys;
+import dev.allot.task.TaskRef;
+import dev.allot.view.PoolConfig;
+import dev.allot.view.ShardRestore;
+import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** What a shard keeps in memory, and which of it the next journal record must carry. */
+public final class ShardState {
+  /** Claim numbers restart above this many bits of the term, so no two terms share one. */
+  private static final int CLAIM_BITS_IN_TERM = 32;
+
+  private static final long FORMAT_1_DEPOSIT_MS = 5_000;
+
+  public final int shard;
+  public final TaskCache cache;
+
+  public final ShardLedgers ledgers;
+  public final JobLimits limits;
+  public final Map<Integer, LanePart> laneParts = new LinkedHashMap<>();
+  public final Map<Long, TaskQueue> queues = new LinkedHashMap<>();
+  public final Map<QueueKey, TaskQueue> queuesByKey = new HashMap<>();
+  public final Map<TaskRef, Claim> claims = new LinkedHashMap<>();
+
+  public LaneTree lanes;
+  public long ageMs;
+  private long upgradedAtAgeMs;
+  private long era;
+  private long wholeEra;
+  private boolean wholeEraUnsaved;
+  private long firstOpenQueue;
+
+  /** Queues with lower numbers came from a backup. */
+  private long restoredInEra;
+
+  /** Null in a new shard. */
+  private @Nullable List<PeerId> replicas;
+
+  /** Whether it had no journal when it opened. */
+  public final boolean isNew;
+
+  /** Whether all its replicas have restarted since its last term. */
+  public boolean restarted;
+
+  public long fencedEpoch;
+  public long nextClaim;
+  public long nextQueue;
+  public long firstBlock = 1;
+  public long nextBlock = 1;
+  public ResultBlock.Mark lastExpired = ResultBlock.Mark.NONE;
+
+  /** Rises whenever a lane part comes or goes. */
+  public long lanePartsVersion;
+
+  // Only for monitoring, and never stored.
+  public long acceptedInTerm;
+  public long resultsInTerm;
+  public long reclaimedInTerm;
+
+  private final Set<TaskQueue> changedQueues = new LinkedHashSet<>();
+  private final Set<TaskRef> changedClaims = new LinkedHashSet<>();
+  private final Set<LanePart> changedLaneParts = new LinkedHashSet<>();
+  private final List<Long> shelvedQueues = new ArrayList<>();
+  private final List<Integer> retiredLanes = new ArrayList<>();
+  private final Loop loop;
+
+  public ShardState(
+      int shard, long term, LaneTree lanes, TaskCache cache, Loop loop, List<ShardRecord> journal) {
+    this.loop = loop;
+    this.shard = shard;
+    this.cache = cache;
+    this.lanes = lanes;
+    ledgers = new ShardLedgers(shard);
+    limits = new JobLimits(shard, term, () -> era, cache.batch, loop);
+    isNew = journal.isEmpty();
+    restore(journal);
+    nextClaim = Math.max(nextClaim, term << CLAIM_BITS_IN_TERM);
+  }
+
+  public void follow(PoolConfig poolConfig) {
+    ledgers.follow(poolConfig);
+    ShardRestore restore = poolConfig.restoreOf(shard);
+    restoredInEra = restore == null ? 0 : restore.era();
+    if (poolConfig.lanes().version() != lanes.version()) {
+      lanes = poolConfig.lanes();
+      laneParts.values().forEach(lanePart -> lanePart.follow(lanes));
+    }
+    followEra();
+  }
+
+  /** After a forced recovery the shard may have forgotten tasks, and others its permits. */
+  private void followEra() {
+    long latest = LaneTree.eraOf(lanes.version());
+    if (latest > era) {
+      era = latest;
+      closeQueues(Math.max(nextQueue, era));
+      limits.reportAll();
+    }
+  }
+
+  /** Says which shapes some peer could run now. Limited jobs ask no permits for the others. */
+  public void placeBy(View view) {
+    limits.placeBy(
+        shape -> view.members().stream().anyMatch(peer -> peer.takesTasks() && shape.fits(peer)));
+  }
+
+  /** Whether the task may have run since a backup, without the shard knowing. */
+  public boolean cameFromBackup(TaskRef task) {
+    return task.queue() < restoredInEra;
+  }
+
+  public long era() {
+    return era;
+  }
+
+  public boolean sawAllIn(long someEra) {
+    return wholeEra >= someEra;
+  }
+
+  public void noteAllSeenIn(long someEra) {
+    wholeEra = someEra;
+    wholeEraUnsaved = true;
+  }
+
+  /**
+   * If its replicas have all restarted, the shard may have been restored from a backup, and cannot
+   * know which numbers it used after that. One seat may still bear a dead peer's name.
+   */
+  public void openOn(List<PeerId> present, RandomGenerator random) {
+    restarted = replicas != null && present.stream().filter(replicas::contains).count() < 2;
+    if (restarted) {
+      closeQueues(nextQueue + random.nextInt(Integer.MAX_VALUE));
+    }
+    replicas = present;
+  }
+
+  /** Later tasks go in new queues, numbered from here on, so that no id names two tasks. */
+  private void closeQueues(long firstOpen) {
+    nextQueue = firstOpen;
+    firstOpenQueue = firstOpen;
+    queuesByKey.clear();
+  }
+
+  /** Notes which of the claims' workers do not answer. */
+  public void suspectAllBut(Predicate<PeerId> answers) {
+    for (Claim claim : claims.values()) {
+      if (claim.awaitsOutcome()) {
+        queueOf(claim.task())
+            .lanePart
+            .meter()
+            .silence(claim.number(), !answers.test(claim.worker()));
+      }
+    }
+  }
+
+  /** How long the shard has at least been served since it wrote a row that bears this age. */
+  public long servedSinceMs(@Nullable Long writtenAtAgeMs) {
+    return ageMs - requireNonNullElse(writtenAtAgeMs, upgradedAtAgeMs);
+  }
+
+  public LanePart lanePart(int lane) {
+    return laneParts.computeIfAbsent(
+        lane,
+        _ -> {
+          lanePartsVersion++;
+          Purse purse = new Purse(ledgers.ledger(Currency.SLOT_TIME), shard, lane);
+          LanePart lanePart = new LanePart(lane, lanes, purse, new Meter(loop));
+          changed(lanePart);
+          return lanePart;
+        });
+  }
+
+  /** Drops the lane parts and accounts of lanes that have no queue. */
+  public void retire(Set<Integer> gone) {
+    boolean hadAccounts = ledgers.retire(gone);
+    if (laneParts.keySet().removeAll(gone) || hadAccounts) {
+      retiredLanes.addAll(gone);
+      changedLaneParts.removeIf(lanePart -> gone.contains(lanePart.lane()));
+      lanePartsVersion++;
+    }
+  }
+
+  /** That of a task with no result. See {@link #findQueue}. */
+  public TaskQueue queueOf(TaskRef task) {
+    TaskQueue queue = findQueue(task.queue());
+    if (queue == null) {
+      throw cache.batch.rowMissing();
+    }
+    return queue;
+  }
+
+  /** Null if it is shelved. A parked one may only be read, unless {@link Parking#load} gave it. */
+  public @Nullable TaskQueue findQueue(long id) {
+    TaskQueue open = queues.get(id);
+    QueueRow row = open != null ? null : cache.batch.get(RowKeys.parked(id), QueueRow.class);
+    return row == null ? open : new TaskQueue(row, lanePart(row.key().lane()), cache);
+  }
+
+  /** The task must be with a worker. */
+  public double speed(TaskRef task) {
+    return queueOf(task).lanePart.meter().speed(requireNonNull(claims.get(task)).number());
+  }
+
+  public boolean suspended(TaskRef task) {
+    return queueOf(task).lanePart.meter().suspended(requireNonNull(claims.get(task)).number());
+  }
+
+  public TaskQueue addQueue(QueueRow row) {
+    TaskQueue queue = new TaskQueue(row, lanePart(row.key().lane()), cache);
+    queues.put(queue.id, queue);
+    if (!row.gate().decided() && row.id() >= firstOpenQueue) {
+      queuesByKey.putIfAbsent(row.key(), queue);
+    }
+    limits.add(queue, lanes.get(row.key().lane()));
+    queue.lanePart.waiting().add(queue);
+
+    cache.countQueues(1);
+    changed(queue);
+    return queue;
+  }
+
+  public void removeQueue(TaskQueue queue) {
+    queues.remove(queue.id);
+    queuesByKey.remove(queue.key(), queue);
+    limits.remove(queue);
+    queue.lanePart.waiting().remove(queue);
+
+    cache.countQueues(-1);
+    changedQueues.remove(queue);
+    shelvedQueues.add(queue.id);
+  }
+
+  /** The one place where a claim changes. Null closes it. */
+  public void setClaim(TaskRef task, @Nullable Claim next) {
+    TaskQueue queue = queueOf(task);
+    Claim previous = next == null ? claims.remove(task) : claims.put(task, next);
+    if (previous != null) {
+      count(queue, previous, -1);
+    }
+    if (next != null) {
+      count(queue, next, 1);
+    }
+    queue.lanePart.follow(previous, next, queue.lanePart.shapeOf(queue), loop);
+    changedClaims.add(task);
+    changed(queue);
+  }
+
+  public void changed(TaskQueue queue) {
+    queue.usedAtMs = ageMs;
+    changedQueues.add(queue);
+    reindex(queue);
+  }
+
+  private void reindex(TaskQueue queue) {
+    checkState(queues.containsKey(queue.id), "only a queue that is in memory changes");
+    if (queue.limit == null) {
+      queue.lanePart.waiting().update(queue);
+    } else {
+      limits.changed(queue.limit);
+    }
+  }
+
+  /** Ends a queue's wait for other jobs: its tasks may start, unless there is a failure. */
+  public void decide(TaskQueue queue, @Nullable String failure) {
+    queue.gate = Gate.decidedWith(failure);
+    queue.cancelling |= failure != null;
+    queuesByKey.remove(queue.key(), queue);
+    changed(queue);
+  }
+
+  /** The queue leaves its line meanwhile, as that is sorted by priority. */
+  public void control(TaskQueue queue, JobControl control) {
+    if (control.version() > queue.control.version()) {
+      hold(queue, 1);
+      queue.control = control;
+      hold(queue, -1);
+      changed(queue);
+    }
+  }
+
+  public void begin(TaskQueue queue) {
+    queue.begun = true;
+    changed(queue);
+  }
+
+  /** Keeps a queue's tasks from starting, or with -1 takes that back. A new term holds none. */
+  public void hold(TaskQueue queue, int sign) {
+    queue.holds += sign;
+    reindex(queue);
+  }
+
+  public void changed(LanePart lanePart) {
+    changedLaneParts.add(lanePart);
+  }
+
+  public boolean hasChanges() {
+    return wholeEraUnsaved
+        || !changedQueues.isEmpty()
+        || !changedLaneParts.isEmpty()
+        || !shelvedQueues.isEmpty()
+        || !retiredLanes.isEmpty()
+        || ledgers.hasChanges();
+  }
+
+  public ShardRecord takeChanges(long sequence) {
+    List<Claim> open = new ArrayList<>();
+    List<TaskRef> closed = new ArrayList<>();
+    for (TaskRef task : changedClaims) {
+      Claim claim = claims.get(task);
+      if (claim == null) {
+        closed.add(task);
+      } else {
+        open.add(claim);
+      }
+    }
+    ShardRecord changes =
+        toRecord(sequence, changedQueues, open, closed, changedLaneParts, ledgers.takeChanges());
+    wholeEraUnsaved = false;
+    changedQueues.clear();
+    changedClaims.clear();
+    changedLaneParts.clear();
+    shelvedQueues.clear();
+    retiredLanes.clear();
+    return changes;
+  }
+
+  public ShardRecord snapshot(long sequence) {
+    return toRecord(
+        sequence,
+        queues.values(),
+        List.copyOf(claims.values()),
+        List.of(),
+        laneParts.values(),
+        ledgers.all());
+  }
+
+  private ShardRecord toRecord(
+      long sequence,
+      Collection<TaskQueue> someQueues,
+      List<Claim> open,
+      List<TaskRef> closed,
+      Collection<LanePart> someLaneParts,
+      List<ShardRecord.Book> counters) {
+    return new ShardRecord(
+        sequence,
+        ageMs,
+        fencedEpoch,
+        nextClaim,
+        nextQueue,
+        firstBlock,
+        nextBlock,
+        someQueues.stream().map(TaskQueue::row).toList(),
+        List.copyOf(shelvedQueues),
+        open,
+        closed,
+        someLaneParts.stream().map(LanePart::row).toList(),
+        counters,
+        List.copyOf(retiredLanes),
+        upgradedAtAgeMs,
+        era,
+        firstOpenQueue,
+        requireNonNullElse(replicas, List.of()),
+        lastExpired,
+        wholeEra);
+  }
+
+  private void count(TaskQueue queue, Claim claim, int sign) {
+    queue.claims += sign;
+    if (claim.state() != Claim.State.WAITING) {
+      queue.running += claim.state() == Claim.State.CANCELLED ? 0 : sign;
+      if (queue.limit != null) {
+        queue.limit.inUse += sign;
+      }
+    } else if (sign > 0) {
+      queue.returned.add(claim.task());
+    } else {
+      queue.returned.remove(claim.task());
+      queue.pausing.remove(claim.task());
+    }
+  }
+
+  private void restore(List<ShardRecord> journal) {
+    Map<Long, QueueRow> queueRows = new LinkedHashMap<>();
+    Map<TaskRef, Claim> openClaims = new LinkedHashMap<>();
+    Map<Integer, Long> meters = new HashMap<>();
+    Map<Integer, Long> serials = new HashMap<>();
+    for (ShardRecord entry : journal) {
+      entry.shelvedQueues().forEach(queueRows::remove);
+      entry.queues().forEach(row -> queueRows.put(row.id(), row));
+      entry.closedClaims().forEach(openClaims::remove);
+      entry.claims().forEach(claim -> openClaims.put(claim.task(), claim));
+      entry.books().forEach(ledgers::merge);
+      for (ShardRecord.LanePartRow row : entry.laneParts()) {
+        meters.put(row.lane(), row.meterMs());
+        serials.put(row.lane(), row.serial());
+        lanePart(row.lane()).dueMs = (double) row.dueMs();
+        lanePart(row.lane()).meter().evictions().restore(row.evictedMs(), row.wastedMs());
+      }
+      ageMs = entry.ageMs();
+      upgradedAtAgeMs = requireNonNullElse(entry.upgradedAtAgeMs(), ageMs);
+      lastExpired = entry.lastExpired();
+      era = entry.era();
+      wholeEra = entry.wholeEra();
+      firstOpenQueue = entry.firstOpenQueue();
+      replicas = entry.replicas();
+      fencedEpoch = entry.fencedEpoch();
+      nextClaim = entry.nextClaim();
+      nextQueue = entry.nextQueue();
+      firstBlock = entry.firstBlock();
+      nextBlock = entry.nextBlock();
+    }
+    queueRows.values().forEach(this::addQueue);
+    for (LanePart lanePart : laneParts.values()) {
+      long serial = serials.getOrDefault(lanePart.lane(), 0L);
+      lanePart.serial = serial == 0 ? lanePart.lane() : serial;
+    }
+    openClaims.forEach((task, claim) -> setClaim(task, upgraded(claim, meters)));
+  }
+
+  /** Data format 1 stored a reading of the lane's meter where a claim now has its allowance. */
+  private Claim upgraded(Claim claim, Map<Integer, Long> meters) {
+    if (claim.state() == Claim.State.WAITING || claim.slots() > 0) {
+      return claim;
+    }
+    QueueKey key = queueOf(claim.task()).key();
+    long eachMs = FORMAT_1_DEPOSIT_MS + meters.getOrDefault(key.lane(), 0L) - claim.allowanceMs();
+    return claim.holding(key.shape().slots() * eachMs, key.shape().slots());
+  }
+}

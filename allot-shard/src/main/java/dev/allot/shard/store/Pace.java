@@ -1,0 +1,41 @@
+package dev.allot.shard.store;
+
+import dev.allot.env.Loop;
+import dev.allot.env.Room;
+import dev.allot.env.Store;
+
+/**
+ * Spaces out the large cancels and the overdue expiry of all the shards that a peer owns. Both take
+ * twice their rows' room until a compaction, and news of a fuller disk takes up to a second to
+ * arrive. So in a second they get only a small part of the disk's margin.
+ */
+public final class Pace {
+  private static final int SECONDS_PER_MARGIN = 32;
+  private static final int TIMES_SLOWER_IF_TIGHT = 4;
+
+  /** Every shard may take a step at the same moment. */
+  private static final int STEPS_PER_MARGIN = 2048;
+
+  private final Loop loop;
+  private final Store store;
+  private double bookedUntilMs = Double.NEGATIVE_INFINITY;
+
+  public Pace(Loop loop, Store store) {
+    this.loop = loop;
+    this.store = store;
+  }
+
+  public long stepBytes() {
+    return store.marginBytes() / STEPS_PER_MARGIN;
+  }
+
+  /** Books a step that has been taken, and says how long its shard must rest. So all take turns. */
+  public long restMsAfter(long bytes, Room room) {
+    long msPerMargin =
+        1_000L * SECONDS_PER_MARGIN * (room == Room.AMPLE ? 1 : TIMES_SLOWER_IF_TIGHT);
+    double nowMs = (double) loop.nowMs();
+    bookedUntilMs =
+        Math.max(bookedUntilMs, nowMs) + (double) bytes * msPerMargin / store.marginBytes();
+    return (long) (bookedUntilMs - nowMs);
+  }
+}

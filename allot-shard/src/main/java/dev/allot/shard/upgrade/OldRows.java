@@ -1,0 +1,189 @@
+package dev.allot.shard.upgrade;
+
+import dev.allot.codec.Codec;
+import dev.allot.env.Store;
+import dev.allot.lane.Lane;
+import dev.allot.shard.job.Gates;
+import dev.allot.shard.model.DeclaredTask;
+import dev.allot.shard.model.Dependency;
+import dev.allot.shard.model.JobNotes;
+import dev.allot.shard.model.JobRange;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.model.JobTally;
+import dev.allot.shard.model.KeyRow;
+import dev.allot.shard.model.QueueKey;
+import dev.allot.shard.model.QueueRow;
+import dev.allot.shard.queue.TaskQueue;
+import dev.allot.shard.state.JobRows;
+import dev.allot.shard.state.ShardState;
+import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.ShardBatch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and deletes the rows of jobs from before data format 5. */
+public final class OldRows {
+  private static final int ROWS_PER_PAGE = 500;
+
+  /** More than a record lists, so that it counts the rest as unlisted. */
+  private static final int MOST_EXPECTED = 50_001;
+
+  /** What one shard has of a job. */
+  public record Share(
+      int shard,
+      JobRef job,
+      JobTally tally,
+      long acceptedAtMs,
+      JobNotes notes,
+      List<DeclaredTask> lacking,
+      List<JobRef> awaited) {}
+
+  /** {@code until} is the first name that it leaves out, if there are more. */
+  public record Shares(List<Share> shares, @Nullable String until) {}
+
+  /** A row of a list of expected tasks. */
+  private record Listed(JobRef job, JobNotes.Expected task) {}
+
+  /** A row of the index of digests. */
+  private record Twins(int count) {}
+
+  private final ShardState state;
+  private final ShardBatch batch;
+  private final JobRows jobs;
+  private final Runnable flush;
+  private long nextList;
+
+  public OldRows(ShardState state, ShardBatch batch, JobRows jobs, Runnable flush) {
+    this.state = state;
+    this.batch = batch;
+    this.jobs = jobs;
+    this.flush = flush;
+  }
+
+  /** Deletes a finished task's row of any kind, and with that of its key, any row of the index. */
+  public static void deleteWith(ShardBatch batch, Store.Row row) {
+    batch.delete(row);
+    KeyRow known =
+        RowKeys.isOfKey(row.key()) ? Codec.PLAIN.decode(row.value(), KeyRow.class) : null;
+    if (known != null && known.twins() > 0) {
+      byte[] key = RowKeys.digest(RowKeys.firstIntOf(row.key()), known.digest(), known.task());
+      batch.delete(new Store.Row(key, Codec.PLAIN.encode(new Twins(known.twins()))));
+    }
+  }
+
+  /** One job of each of these lanes. */
+  public Shares named(List<Integer> lanes, String job) {
+    return new Shares(
+        lanes.stream()
+            .flatMap(lane -> shareOf(JobRef.named(state.lanes.get(lane), job)).stream())
+            .toList(),
+        null);
+  }
+
+  /** A page of a lane's jobs from a name on, of those that have this home. */
+  public Shares page(Lane lane, String from, int home) {
+    List<QueueRow> shelved = shelvedFrom(lane.id(), from);
+    JobRange range =
+        new JobRange(from, shelved.size() < ROWS_PER_PAGE ? null : shelved.getLast().key().job());
+    List<Share> shares =
+        Stream.concat(
+                shelved.stream().map(QueueRow::key),
+                jobs.openQueuesOf(lane.id(), null).stream().map(TaskQueue::key))
+            .map(QueueKey::job)
+            .filter(name -> !name.isEmpty() && range.contains(name))
+            .distinct()
+            .map(name -> JobRef.named(lane, name))
+            .filter(job -> job.homeIn(state.lanes) == home)
+            .flatMap(job -> shareOf(job).stream())
+            .toList();
+    return new Shares(shares, range.until());
+  }
+
+  /** Data format 1 has a row for each of a job's queues. They are added up in its first. */
+  private List<QueueRow> shelvedFrom(int lane, String name) {
+    while (true) {
+      flush.run();
+      List<Store.Row> rows =
+          batch.scan(
+              RowKeys.queue(lane, name, 0),
+              RowKeys.afterQueuesOf(lane),
+              ROWS_PER_PAGE,
+              Integer.MAX_VALUE);
+      List<QueueRow> counts = new ArrayList<>();
+      for (Store.Row row : rows) {
+        QueueRow queue = Codec.PLAIN.decode(row.value(), QueueRow.class);
+        if (Arrays.equals(row.key(), JobRows.shelfOf(queue.key()))) {
+          counts.add(queue);
+        } else {
+          batch.delete(row);
+          jobs.putOnShelf(queue);
+        }
+      }
+      if (counts.size() == rows.size()) {
+        return counts;
+      }
+    }
+  }
+
+  private Optional<Share> shareOf(JobRef job) {
+    List<QueueRow> rows = jobs.countsOf(job);
+    if (rows.isEmpty()) {
+      return Optional.empty();
+    }
+    JobNotes notes =
+        rows.stream()
+            .map(QueueRow::notes)
+            .filter(Objects::nonNull)
+            .reduce(JobNotes.NONE, JobNotes::plus);
+    return Optional.of(
+        new Share(
+            state.shard,
+            job,
+            jobs.tallyOf(job),
+            rows.stream().mapToLong(row -> row.times().acceptedAtMs()).min().orElseThrow(),
+            notes,
+            notes.expected().stream()
+                .flatMap(task -> task.standsForList() ? listed(task.digest()) : Stream.of(task))
+                .map(task -> new DeclaredTask(task.key(), task.digest()))
+                .toList(),
+            rows.stream()
+                .filter(row -> row.unfinished() > 0)
+                .flatMap(row -> Gates.awaitedBy(row).stream())
+                .map(Dependency::ref)
+                .toList()));
+  }
+
+  private Stream<JobNotes.Expected> listed(long list) {
+    return rowsOf(list, MOST_EXPECTED).stream().map(row -> decode(row).task());
+  }
+
+  /** Deletes a page of a list whose job has gone. Answers false once it has looked at all lists. */
+  public boolean sweepSomeLists() {
+    List<Store.Row> first =
+        batch.scan(RowKeys.expected(nextList), RowKeys.expected(Long.MAX_VALUE), 1, 1);
+    if (first.isEmpty()) {
+      nextList = 0;
+      return false;
+    }
+    long list = RowKeys.listOfExpected(first.getFirst().key());
+    if (jobs.countsOf(decode(first.getFirst()).job()).isEmpty()) {
+      rowsOf(list, ROWS_PER_PAGE).forEach(batch::delete);
+    } else {
+      nextList = list + 1;
+    }
+    return true;
+  }
+
+  private List<Store.Row> rowsOf(long list, int most) {
+    return batch.scan(RowKeys.expected(list), RowKeys.expected(list + 1), most, Integer.MAX_VALUE);
+  }
+
+  private static Listed decode(Store.Row row) {
+    return Codec.PLAIN.decode(row.value(), Listed.class);
+  }
+}

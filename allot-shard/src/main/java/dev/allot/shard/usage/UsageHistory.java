@@ -1,0 +1,220 @@
+package dev.allot.shard.usage;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.codec.Codec;
+import dev.allot.env.Room;
+import dev.allot.env.Store;
+import dev.allot.shard.model.Claim;
+import dev.allot.shard.queue.LanePart;
+import dev.allot.shard.state.ShardState;
+import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.ShardBatch;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The samples from which a shard says what its lanes used in the past. A row stands for a period in
+ * which the totals changed. Its key is the period's end, and it holds the totals at its start, so
+ * idle times need no rows. One more row holds the start of the open period, for the next owner.
+ */
+public final class UsageHistory {
+  public static final long USAGE_SAMPLE_MS = 10_000;
+
+  /** Samples are small, so a short retention of results does not cut them short. */
+  static final long LEAST_KEEP_MS = Duration.ofDays(7).toMillis();
+
+  /** A shard that had no owner for longer was down, and its tasks did not run on for that long. */
+  private static final long LONGEST_TAKEOVER_MS = 120_000;
+
+  private static final int MAX_ROWS_EXPIRED = 1_000;
+  private static final int MAX_BYTES_EXPIRED = 256 << 10;
+  private static final long EXPIRE_EVERY_MS = 30_000;
+
+  private final ShardState state;
+  private final ShardBatch batch;
+  private final LostRuns lostRuns;
+  private UsageSample lastSample;
+  private long lastSampleWallMs;
+  private long changedAtWallMs;
+  private boolean openPeriodStored;
+  private long nextExpiryAgeMs;
+
+  public UsageHistory(ShardState state, ShardBatch batch, long wallMs) {
+    this.state = state;
+    this.batch = batch;
+    lostRuns = new LostRuns(state, batch);
+    UsageSample open = batch.get(RowKeys.openUsage(), UsageSample.class);
+    if (open == null) {
+      // Before data format 4, a shard may have been served and closed before its first sample.
+      boolean neverSampled = state.ageMs < LEAST_KEEP_MS && rowsBetween(0, wallMs, 1).isEmpty();
+      open = neverSampled ? new UsageSample(List.of()) : present();
+    }
+    lastSample = new UsageSample(open.lanes());
+    long openedAtMs = requireNonNullElse(open.atMs(), wallMs);
+    // The last owner's clock may have been a little ahead of this one, or plainly wrong.
+    lastSampleWallMs = openedAtMs < wallMs + USAGE_SAMPLE_MS ? openedAtMs : wallMs;
+    changedAtWallMs = lastSampleWallMs;
+    if (!state.restarted && wallMs - lastSampleWallMs <= LONGEST_TAKEOVER_MS && busy()) {
+      carryDuesOn(wallMs);
+    } else if (hasRoom()) {
+      long endMs = Math.clamp(wallMs, lastSampleWallMs + 1, lastSampleWallMs + USAGE_SAMPLE_MS);
+      endPeriod(endMs, Math.max(endMs, wallMs));
+    }
+  }
+
+  private boolean busy() {
+    return state.laneParts.values().stream().anyMatch(UsageHistory::busy);
+  }
+
+  private static boolean busy(LanePart lanePart) {
+    return lanePart.meter().claimedSlots() > 0 || lanePart.waitingTasks() > 0;
+  }
+
+  /**
+   * Workers tell a new owner what runs have used meanwhile, but nobody knows what was due. It is
+   * taken to have gone on as in the last period, or if there was none, to be what was used.
+   */
+  private void carryDuesOn(long wallMs) {
+    UsageSample before = batch.get(RowKeys.usage(lastSampleWallMs), UsageSample.class);
+    for (LanePart lanePart : state.laneParts.values()) {
+      long dueMs = lastSample.totalOf(lanePart.serial).dueMs();
+      long gainedMs = before == null ? 0 : dueMs - before.totalOf(lanePart.serial).dueMs();
+      if (before != null && gainedMs > 0 && busy(lanePart)) {
+        double slots = (double) gainedMs / (lastSampleWallMs - startOf(before, lastSampleWallMs));
+        lanePart.dueMs =
+            Math.max(lanePart.dueMs, (double) dueMs + slots * (double) (wallMs - lastSampleWallMs));
+      } else if (busy(lanePart)) {
+        long servedMs = lanePart.serviceMs() - lastSample.totalOf(lanePart.serial).serviceMs();
+        lanePart.dueMs = Math.max(lanePart.dueMs, (double) (dueMs + servedMs));
+      }
+    }
+  }
+
+  public void sampleUsage(long wallMs) {
+    // Any that are in the way are from when most clocks were ahead.
+    long fromMs = Math.max(lastSampleWallMs, wallMs - 2 * USAGE_SAMPLE_MS) + 1;
+    if (fromMs <= wallMs) {
+      rowsBetween(fromMs, wallMs, MAX_ROWS_EXPIRED).forEach(batch::delete);
+    }
+    endPeriod(wallMs, wallMs);
+  }
+
+  private void endPeriod(long endMs, long nextStartMs) {
+    UsageSample present = present();
+    long startMs = lastSampleWallMs < endMs ? lastSampleWallMs : endMs - USAGE_SAMPLE_MS;
+    lastSampleWallMs = nextStartMs;
+    openPeriodStored = false;
+    if (!present.equals(lastSample)) {
+      batch.put(RowKeys.usage(endMs), new UsageSample(lastSample.lanes(), state.ageMs, startMs));
+      lastSample = present;
+      changedAtWallMs = endMs;
+      storeOpenPeriod();
+    }
+  }
+
+  private void storeOpenPeriod() {
+    batch.put(
+        RowKeys.openUsage(), new UsageSample(lastSample.lanes(), state.ageMs, lastSampleWallMs));
+    openPeriodStored = true;
+  }
+
+  /** Takes a run that will be charged nothing out of the totals, and out of their past. */
+  public void writeOff(Claim claim, long wallMs) {
+    LanePart lanePart = state.queueOf(claim.task()).lanePart;
+    long sampledMs =
+        lanePart.meter().writeOff(claim.number(), Math.max(0, wallMs - lastSampleWallMs));
+    // A new owner has only guessed what the run had used.
+    long usedMs = Math.min(sampledMs, claim.slots() * (changedAtWallMs - claim.grantedAtMs()));
+    if (usedMs > 0) {
+      lostRuns.add(
+          claim.number(),
+          new LostRuns.Run(
+              lanePart.serial, claim.grantedAtMs(), changedAtWallMs, lastSampleWallMs, usedMs));
+    }
+  }
+
+  /** Adds what must be stored together with the shard's changes. */
+  public void seal() {
+    lostRuns.store(hasRoom());
+    if (!openPeriodStored && hasRoom()) {
+      storeOpenPeriod();
+    }
+  }
+
+  /** The reserve of a full disk is for cancels. */
+  private boolean hasRoom() {
+    return batch.room().atLeast(Room.SHORT);
+  }
+
+  /** What was used from each of these times to the next. A time in the future means now. */
+  public List<LaneUsage> usageBetween(List<Long> wallMs, long nowMs) {
+    UsageSample present = present();
+    LostRuns.Reader lost = lostRuns.new Reader();
+    return LaneUsage.between(
+        wallMs.stream()
+            .map(time -> time >= nowMs ? present : usageAt(time, present, nowMs, lost))
+            .toList());
+  }
+
+  /** Reads between two samples, or a short step would get all of a period's use or none. */
+  private UsageSample usageAt(long wallMs, UsageSample present, long nowMs, LostRuns.Reader lost) {
+    List<Store.Row> rows =
+        wallMs < lastSampleWallMs ? rowsBetween(wallMs, lastSampleWallMs, 2) : List.of();
+    UsageSample first = rows.isEmpty() ? lastSample : sampleIn(rows.getFirst());
+    long endMs = rows.isEmpty() ? nowMs : RowKeys.numberOf(rows.getFirst().key());
+    long startMs = rows.isEmpty() ? lastSampleWallMs : startOf(first, endMs);
+    if (wallMs <= startMs) {
+      return lost.without(first, wallMs);
+    }
+    UsageSample last =
+        rows.isEmpty()
+            ? present
+            : lost.without(rows.size() == 1 ? lastSample : sampleIn(rows.getLast()), endMs);
+    return lost.without(first, startMs).towards(last, wallMs - startMs, endMs - startMs);
+  }
+
+  private static long startOf(UsageSample row, long endMs) {
+    return requireNonNullElse(row.atMs(), endMs - USAGE_SAMPLE_MS);
+  }
+
+  /** The first rows of the periods that end at or between these times. */
+  private List<Store.Row> rowsBetween(long fromMs, long toMs, int most) {
+    return batch.scan(RowKeys.usage(fromMs), RowKeys.usage(toMs + 1), most, Integer.MAX_VALUE);
+  }
+
+  private static UsageSample sampleIn(Store.Row row) {
+    return Codec.PLAIN.decode(row.value(), UsageSample.class);
+  }
+
+  /**
+   * Deletes a bounded number of samples that are old both by the date and by the shard's age. Call
+   * it with an empty batch, as it scans.
+   */
+  public void expire(long wallMs, long retentionMs) {
+    long keepMs = Math.max(retentionMs, LEAST_KEEP_MS);
+    if (state.ageMs >= keepMs && state.ageMs >= nextExpiryAgeMs) {
+      nextExpiryAgeMs = state.ageMs + EXPIRE_EVERY_MS;
+      batch
+          .scan(
+              RowKeys.usage(0), RowKeys.usage(wallMs - keepMs), MAX_ROWS_EXPIRED, MAX_BYTES_EXPIRED)
+          .stream()
+          .filter(row -> state.servedSinceMs(sampleIn(row).storedAtAgeMs()) >= keepMs)
+          .forEach(batch::delete);
+      lostRuns.expire(wallMs - keepMs, keepMs, MAX_ROWS_EXPIRED, MAX_BYTES_EXPIRED);
+    }
+  }
+
+  private UsageSample present() {
+    return new UsageSample(
+        state.laneParts.values().stream()
+            .map(
+                lanePart ->
+                    new UsageSample.Total(
+                        lanePart.serial,
+                        (long) lanePart.dueMs,
+                        lanePart.serviceMs(),
+                        lanePart.meter().evictions().totalMs()))
+            .toList());
+  }
+}

@@ -1,0 +1,91 @@
+package dev.allot.shard.state;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.Attempt;
+import dev.allot.api.Lanes;
+import dev.allot.lane.LaneTree;
+import dev.allot.shard.MemoryLog;
+import dev.allot.shard.model.Claim;
+import dev.allot.shard.model.QueueKey;
+import dev.allot.shard.model.QueueRow;
+import dev.allot.shard.model.ShardRecord;
+import dev.allot.shard.queue.TaskCache;
+import dev.allot.shard.store.ShardBatch;
+import dev.allot.task.Shape;
+import dev.allot.task.TaskRef;
+import dev.allot.testkit.ManualLoop;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class JournalTest {
+  private static final int CLAIMS = 8_000;
+
+  private final LaneTree lanes = LaneTree.of(new Lanes(Map.of("a", Lanes.Node.of(1))), 1);
+  private final MemoryLog log = new MemoryLog();
+  private final ShardBatch batch = new ShardBatch(log, () -> {});
+  private final Journal journal = new Journal(batch);
+  private final ShardState state = stateFrom(List.of());
+
+  @Test
+  void anyNumberOfClaimsIsStoredInSmallBatchesAndAllOrNothing() {
+    state.addQueue(
+        QueueRow.empty(
+            0,
+            new QueueKey(
+                requireNonNull(lanes.open("a")).id(),
+                "",
+                0,
+                Shape.PLAIN,
+                List.of(),
+                0,
+                List.of(),
+                List.of(),
+                0,
+                null,
+                0)));
+    failEveryTask("first");
+    journal.write(state);
+    batch.append();
+    Map<TaskRef, Claim> first = Map.copyOf(state.claims);
+
+    failEveryTask("second");
+    journal.write(state);
+    assertThat(reopened().claims).as("before the last batch").isEqualTo(first);
+    batch.append();
+    assertThat(reopened().claims).isEqualTo(state.claims);
+    assertThat(log.largestBatchBytes).isLessThan(4 << 20);
+
+    first.keySet().stream().skip(1).forEach(task -> state.setClaim(task, null));
+    journal.write(state);
+    batch.append();
+    assertThat(reopened().claims).hasSize(1).isEqualTo(state.claims);
+
+    Journal nextTerm = new Journal(batch);
+    nextTerm.write(stateFrom(nextTerm.read()));
+    batch.append();
+    assertThat(reopened().claims).as("after a small snapshot").isEqualTo(state.claims);
+  }
+
+  private void failEveryTask(String reason) {
+    List<Attempt> ends =
+        Collections.nCopies(10, new Attempt(1, "host", 1L, 2L, 1, reason.repeat(30)));
+    for (int index = 0; index < CLAIMS; index++) {
+      TaskRef task = new TaskRef(0, index);
+      state.setClaim(
+          task,
+          new Claim(task, 0, null, List.of(), 10, 0, 0, 0, 0, false, 0, null, ends, false, 0, 0));
+    }
+  }
+
+  private ShardState reopened() {
+    return stateFrom(new Journal(new ShardBatch(log, () -> {})).read());
+  }
+
+  private ShardState stateFrom(List<ShardRecord> records) {
+    return new ShardState(0, 1, lanes, new TaskCache(batch), new ManualLoop(), records);
+  }
+}

@@ -1,0 +1,48 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static dev.allot.sim.stories.Stage.resultOf;
+import static dev.allot.sim.stories.Stage.sleep;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.World;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Peers that keep losing their CPU for a moment, so that grants cross the shards' own starts. */
+class StutteringPeersStoriesTest {
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, 60);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aLaneThatAsksForExactlyItsSureShareIsNeverSlowed(long seed) {
+    World world = new World(seed);
+    Stage stage =
+        new Stage(world, 8, Map.of("batch", lane(1), "web", lane(3)), _ -> {}, peers(3, 4));
+    RandomGenerator random = world.forkRandom();
+    world.machines().forEach(machine -> stutter(world, machine, random));
+    stage.submit(random.nextInt(9, 13), sleep("batch", 60_000));
+    world.runForMs(random.nextInt(300));
+
+    List<String> web = stage.submit(9, sleep("web", 3_000));
+    world.runForMs(10_000);
+
+    assertThat(web).map(id -> resultOf(stage.task(id)).slowedMs()).containsOnly(0L);
+  }
+
+  private static void stutter(World world, Machine machine, RandomGenerator random) {
+    for (long atMs = 0; atMs < 6_000; atMs += random.nextInt(1, 4)) {
+      world.afterMs(atMs, machine::pause);
+      atMs += random.nextInt(1, 150);
+      world.afterMs(atMs, machine::resume);
+    }
+  }
+}
