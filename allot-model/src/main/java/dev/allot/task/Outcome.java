@@ -2,6 +2,7 @@ package dev.allot.task;
 
 import dev.allot.api.Task;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param slowing null if it never was slowed
  * @param obstacle why its worker had no room, if it was given back for that
  * @param files the digest of the set of files that it collected, which is stored by now
- * @param cause null unless the worker ended the run, or refused its job; the reason is for people
  */
 public record Outcome(
     TaskRef task,
@@ -29,8 +29,7 @@ public record Outcome(
     long peakMemoryMb,
     @Nullable Slowing slowing,
     @Nullable Obstacle obstacle,
-    @Nullable String files,
-    @Nullable Cause cause) {
+    @Nullable String files) {
 
   private static final int CANNOT_RUN = 126;
 
@@ -75,7 +74,7 @@ public record Outcome(
     PEER_STOPPED("its peer stopped"),
     FAILS_HERE("its job fails here");
 
-    /** Stored attempts and results have only this text, so it must not change. */
+    /** Peers send and store only this text, so it must not change. */
     public final String reason;
 
     Cause(String reason) {
@@ -83,9 +82,19 @@ public record Outcome(
     }
   }
 
+  /** Null unless the worker ended the run, or refused its job. */
+  public @Nullable Cause cause() {
+    return reason == null
+        ? null
+        : Stream.of(Cause.values())
+            .filter(cause -> reason.startsWith(cause.reason))
+            .findFirst()
+            .orElse(null);
+  }
+
   /** The task's state if this outcome becomes its result. */
   public Task.State ending() {
-    if (cause == Cause.CANCELLED) {
+    if (cause() == Cause.CANCELLED) {
       return Task.State.CANCELLED;
     }
     return kind == Kind.RAN && exitCode == 0 ? Task.State.SUCCEEDED : Task.State.FAILED;
@@ -108,7 +117,6 @@ public record Outcome(
         0,
         null,
         null,
-        null,
         null);
   }
 
@@ -116,22 +124,6 @@ public record Outcome(
       TaskRef task, long claim, @Nullable Cause cause, @Nullable Obstacle obstacle) {
     String reason = cause == null ? null : cause.reason;
     return new Outcome(
-        task,
-        claim,
-        Kind.GIVEN_BACK,
-        0,
-        "",
-        reason,
-        0,
-        0,
-        0,
-        "",
-        0,
-        0,
-        0,
-        null,
-        obstacle,
-        null,
-        cause);
+        task, claim, Kind.GIVEN_BACK, 0, "", reason, 0, 0, 0, "", 0, 0, 0, null, obstacle, null);
   }
 }

@@ -472,8 +472,7 @@ final class TaskRun {
             exit.peakMemoryMb(),
             slowing(last, frozenMicros, chargedMicros),
             null,
-            process == null ? null : process.collected(),
-            stop == null ? null : stop.cause()));
+            process == null ? null : process.collected()));
   }
 
   /** Time for which it was frozen without the clock knowing was not slowed, but suspended. */

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UpgradeStoriesTest {
-  private static final int LEVEL = Release.OWN.highestLevel();
+  private static final int LEVEL = Release.OWN.lowestLevel();
   private static final Release FIRST = new Release("1.0", LEVEL, LEVEL);
   private static final Release SECOND = new Release("2.0", LEVEL, LEVEL + 1);
   private static final Release THIRD = new Release("3.0", LEVEL + 1, LEVEL + 2);
