@@ -4,6 +4,7 @@ import dev.allot.env.Address;
 import dev.allot.env.Runner;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ public final class Commands {
   final Set<String> keptOutput = new HashSet<>();
   long memoryMb = DEFAULT_MEMORY_MB;
   ToLongFunction<Runner.Launch> useMb = _ -> DEFAULT_USE_MB;
+  ObjLongConsumer<Runner.Launch> onSpawn = (_, _) -> {};
 
   /** How many are ready to run, and have been neither started nor discarded. */
   public int prepared() {
@@ -42,6 +44,11 @@ public final class Commands {
   /** Sets how much memory a run takes just now. A command fails if it starts over its limit. */
   public void setUseMb(ToLongFunction<Runner.Launch> useMb) {
     this.useMb = useMb;
+  }
+
+  /** Tells of each command, as it starts, for how many microseconds it holds no memory yet. */
+  public void watchSpawns(ObjLongConsumer<Runner.Launch> watcher) {
+    onSpawn = watcher;
   }
 
   /** Makes every command fail at once, as if the machine lacked something that they need. */

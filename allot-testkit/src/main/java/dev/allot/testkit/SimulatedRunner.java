@@ -42,8 +42,14 @@ final class SimulatedRunner implements Runner {
 
   @Override
   public Run start(Launch launch, Consumer<Exit> onExit) {
+    return spawn(launch, 0, launch.speed(), onExit);
+  }
+
+  private Run spawn(Launch launch, long preparedMicros, double speed, Consumer<Exit> onExit) {
     Command run = command(launch, onExit);
-    run.setSpeed(launch.speed());
+    run.advance(preparedMicros);
+    commands.onSpawn.accept(launch, SPAWN_MICROS - preparedMicros);
+    run.setSpeed(speed);
     return run;
   }
 
@@ -57,10 +63,8 @@ final class SimulatedRunner implements Runner {
       @Override
       public Run go(double speed, Consumer<Exit> onExit) {
         discard();
-        Command run = command(launch, onExit);
-        run.advance(Math.min(loop.nowMicros() - sinceMicros, SPAWN_MICROS - EXEC_MICROS));
-        run.setSpeed(speed);
-        return run;
+        long preparedMicros = Math.min(loop.nowMicros() - sinceMicros, SPAWN_MICROS - EXEC_MICROS);
+        return spawn(launch, preparedMicros, speed, onExit);
       }
 
       @Override

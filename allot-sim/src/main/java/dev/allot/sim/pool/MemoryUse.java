@@ -1,7 +1,10 @@
 package dev.allot.sim.pool;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
+import dev.allot.env.Runner;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import dev.allot.worker.MemoryCeiling;
@@ -28,13 +31,16 @@ public final class MemoryUse implements Observer {
     final @Nullable String key;
     final Profile profile;
     final Odometer progress;
-    final long startMicros;
+
+    /** A ceiling that comes before this is there before the run has taken anything. */
+    long holdsFromMicros;
+
     long ceilingMb = Long.MAX_VALUE;
 
     Use(@Nullable String key, Profile profile, long now) {
       this.key = key;
       this.profile = profile;
-      startMicros = now;
+      holdsFromMicros = now + 1;
       progress = new Odometer(now);
     }
 
@@ -75,10 +81,18 @@ public final class MemoryUse implements Observer {
     MemoryUse memory = new MemoryUse(pool, profiles, onExcess);
     pool.world().watch(memory);
     pool.forEveryHost(
-        host ->
-            host.machine()
-                .commands()
-                .setUseMb(launch -> memory.useMb(host.machine(), launch.name().key())));
+        host -> {
+          Machine machine = host.machine();
+          machine.commands().setUseMb(launch -> memory.useMb(machine, launch.name().key()));
+          machine
+              .commands()
+              .watchSpawns((launch, micros) -> memory.spawns(machine, launch, micros));
+        });
+  }
+
+  private void spawns(Machine machine, Runner.Launch launch, long forMicros) {
+    Use use = runsOn(machine).uses.get(new Attempt(launch.taskId(), launch.attempt()));
+    requireNonNull(use).holdsFromMicros = now() + forMicros;
   }
 
   private long useMb(Machine machine, @Nullable String key) {
@@ -123,8 +137,7 @@ public final class MemoryUse implements Observer {
     if (fact instanceof MemoryCeiling ceiling) {
       Use use = runsOn(machine).uses.get(new Attempt(ceiling.taskId(), ceiling.attempt()));
       if (use != null) {
-        // A ceiling that comes with the start is there before the run has taken anything.
-        long heldMb = now() == use.startMicros ? 0 : use.heldMbAt(now());
+        long heldMb = now() < use.holdsFromMicros ? 0 : use.heldMbAt(now());
         use.ceilingMb = Math.max(ceiling.ceilingMb(), heldMb);
       }
     }

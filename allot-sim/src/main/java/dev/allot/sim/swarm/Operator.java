@@ -23,10 +23,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /** Watches a pool recover, and gives the operator's word when the pool asks for it. */
 final class Operator {
   private static final long CALL_LIMIT_MS = 30_000;
+  private static final Pattern ADVICE_ON_A_STOP =
+      Pattern.compile("stable peers would run; [^`]*`allot forget (\\w+)`");
 
   private final SimulatedPool pool;
   private final ViewCheck views;
@@ -52,8 +55,18 @@ final class Operator {
   }
 
   private static boolean isUp(SimulatedHost host, View view) {
-    Member member = host.ready() ? view.member(requireNonNull(host.peer()).id()) : null;
-    return member != null && member.state() == Member.State.UP;
+    return memberAt(host, view).filter(member -> member.state() == Member.State.UP).isPresent();
+  }
+
+  /** It stays until the shards are whole, so an operator cannot wait for it to go. */
+  private static boolean hasLeaveToStop(SimulatedHost host, View view) {
+    return memberAt(host, view)
+        .filter(member -> member.state() == Member.State.DRAINING && member.plannedStop().granted())
+        .isPresent();
+  }
+
+  private static Optional<Member> memberAt(SimulatedHost host, View view) {
+    return Optional.ofNullable(host.ready() ? view.member(requireNonNull(host.peer()).id()) : null);
   }
 
   /**
@@ -73,7 +86,8 @@ final class Operator {
     SimulatedHost member =
         pool.hosts().stream().filter(SimulatedHost::ready).findFirst().orElseThrow();
     View view = views.latest();
-    if (machineLost && pool.hosts().stream().allMatch(host -> isUp(host, view))) {
+    if (machineLost
+        && pool.hosts().stream().allMatch(host -> isUp(host, view) || hasLeaveToStop(host, view))) {
       view.shards().sets().stream()
           .filter(set -> set.waiting() != null)
           .flatMap(
@@ -84,6 +98,15 @@ final class Operator {
           .distinct()
           .forEach(disk -> forget(member, disk));
     }
+  }
+
+  /** In a pool whose machines all run, a disk for which a stop waits is a replaced machine's. */
+  void forgetDisksThatHoldAStop() {
+    complaints().stream()
+        .flatMap(complaint -> ADVICE_ON_A_STOP.matcher(complaint).results())
+        .map(advice -> advice.group(1))
+        .distinct()
+        .forEach(disk -> forget(hostToRead(), disk));
   }
 
   /** As the manual says, restarts the workers outside the pool whose `--join` leads nowhere. */

@@ -16,9 +16,17 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** An operator who restarts and stops peers with the pool's leave, in storms and in calm. */
-record PlannedStops(SimulatedPool pool, ViewCheck views, RunCheck runs, Faults faults, Dice dice) {
+record PlannedStops(
+    SimulatedPool pool,
+    ViewCheck views,
+    RunCheck runs,
+    Faults faults,
+    Operator operator,
+    Dice dice) {
   /** Peers may go one at a time, each after its tasks. */
   private static final long MOST_MS_A_PEER = 120_000;
+
+  private static final long READ_THE_STATUS_AFTER_MS = 60_000;
 
   /** Restarts some peers or all, or stops the pool. That may be called off in the storm. */
   Faults.Strike strike() {
@@ -75,12 +83,13 @@ record PlannedStops(SimulatedPool pool, ViewCheck views, RunCheck runs, Faults f
 
   private void carryOut(Action action, StopRequest request, BooleanSupplier done) {
     long cutShort = runs.runsCutShort();
+    long deadlineMs = pool.world().nowMs() + MOST_MS_A_PEER * pool.hosts().size();
     send(action, request);
+    if (!pool.await(done, READ_THE_STATUS_AFTER_MS)) {
+      operator.forgetDisksThatHoldAStop();
+    }
     Promise.PROGRESS.require(
-        pool.await(done, MOST_MS_A_PEER * pool.hosts().size()),
-        "%s %s does not end",
-        action,
-        request);
+        pool.await(done, deadlineMs - pool.world().nowMs()), "%s %s does not end", action, request);
     Promise.PROGRESS.require(
         runs.runsCutShort() == cutShort, "%s %s killed a task", action, request);
   }

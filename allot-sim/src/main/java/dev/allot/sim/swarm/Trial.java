@@ -140,7 +140,12 @@ public final class Trial {
         new IdentityFaults(pool, targets, faults, losses, new Dice(new SplittableRandom(~seed)));
     stops =
         new PlannedStops(
-            pool, views, runs, faults, new Dice(new SplittableRandom(~Long.reverse(seed))));
+            pool,
+            views,
+            runs,
+            faults,
+            operator,
+            new Dice(new SplittableRandom(~Long.reverse(seed))));
     Dice fleetDice = new Dice(new SplittableRandom(Long.reverse(seed)));
     fleet =
         fleetDice.chance(POOLS_WITH_WORKERS)

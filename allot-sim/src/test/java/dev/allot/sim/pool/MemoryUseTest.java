@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The test plays a worker whose peer has 1,000 MB. Each task grows from 100 to 900 MB in 8 s. */
 class MemoryUseTest {
@@ -75,6 +77,24 @@ class MemoryUseTest {
     worker.trace().runEnded(PEER, "2", 1, true);
 
     assertThat(excesses).singleElement().asString().endsWith("its 2 runs use 1001");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0", "3, 1"})
+  void aCommandHoldsNothingUntilItHasBegun(long ceilingAfterMs, int excessCount) {
+    Environment worker = suspendFirstForSecondAfterMs(0);
+    world.runForMs(8000);
+    TaskRequest command = TaskRequest.builder("a").command(List.of("sleep", "9")).build();
+    start(worker, "3", command);
+    Runner.Run run = worker.runner().start(launch("3", command), _ -> {});
+    world.runForMs(ceilingAfterMs);
+    run.setMemoryCeilingMb(0);
+    worker.trace().observe(PEER, new MemoryCeiling("3", 1, 0));
+    world.runForMs(100);
+    worker.trace().runEnded(PEER, "3", 1, true);
+
+    assertThat(run.memoryMb()).isEqualTo(100L * excessCount);
+    assertThat(excesses).hasSize(excessCount);
   }
 
   @Test
