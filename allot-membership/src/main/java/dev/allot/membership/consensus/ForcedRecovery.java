@@ -144,8 +144,7 @@ public final class ForcedRecovery {
     AgreedView base = latestPossible();
     Decree decree = draft(base);
     if (decree == null) {
-      fail(
-          ApiError.Code.UNAVAILABLE, "recovery needs two running peers, even if one disk is empty");
+      fail(ApiError.Code.UNAVAILABLE, whyTooFewAt(base.level()));
       return;
     }
     String risk = describeRisk(answers);
@@ -156,6 +155,19 @@ public final class ForcedRecovery {
       byDisk.values().forEach(peer -> self.send(peer.peer().address(), new WholeView(view)));
     }
     succeed(risk);
+  }
+
+  private String whyTooFewAt(int level) {
+    List<Address> unable =
+        byDisk.values().stream()
+            .map(Present::peer)
+            .filter(peer -> !peer.release().speaks(level))
+            .map(Member::address)
+            .toList();
+    return unable.isEmpty()
+        ? "recovery needs two running peers, even if one disk is empty"
+        : "the pool may have finished its upgrade to level %d; start the peers at %s on a release that speaks it, and try again"
+            .formatted(level, unable);
   }
 
   /** A decree that was accepted may have been chosen, so it is kept. */

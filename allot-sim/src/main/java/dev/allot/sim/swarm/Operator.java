@@ -34,12 +34,15 @@ final class Operator {
   private final SimulatedPool pool;
   private final ViewCheck views;
   private final Consumer<String> log;
+  private final Consumer<ApiError> onRefusal;
   private boolean acted;
 
-  Operator(SimulatedPool pool, ViewCheck views, Consumer<String> log) {
+  Operator(
+      SimulatedPool pool, ViewCheck views, Consumer<String> log, Consumer<ApiError> onRefusal) {
     this.pool = pool;
     this.views = views;
     this.log = log;
+    this.onRefusal = onRefusal;
   }
 
   /** Whether the members are exactly the running peers, and every shard is whole on them. */
@@ -203,6 +206,7 @@ final class Operator {
             value -> answers.add(Optional.of(value)),
             error -> {
               log.accept("operator: " + host + " answered " + error);
+              onRefusal.accept(error);
               answers.add(Optional.empty());
             }));
     pool.world().runUntil(() -> !answers.isEmpty(), CALL_LIMIT_MS);

@@ -2,6 +2,7 @@ package dev.allot.sim.swarm;
 
 import static dev.allot.sim.check.Promise.PROGRESS;
 
+import dev.allot.api.ApiError;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Task;
 import dev.allot.codec.Codec;
@@ -131,7 +132,7 @@ public final class Trial {
     FaultTargets targets = new FaultTargets(pool, views, faultDice);
     faults = new Faults(pool, targets, losses, faultDice);
     nemesis = new Nemesis(pool, scenario, faults, runs, log);
-    operator = new Operator(pool, views, log);
+    operator = new Operator(pool, views, log, this::heed);
     admin = new Admin(pool, views, scenario);
     teams = new Teams(pool, scenario, tasks, runs, jobs, admin);
     aimed = new AimedFaults(pool, targets, faults, teams, faultDice);
@@ -187,6 +188,12 @@ public final class Trial {
       return trial.verdict(null);
     } catch (RuntimeException | StackOverflowError e) {
       return trial.verdict(e);
+    }
+  }
+
+  private void heed(ApiError refusal) {
+    if (upgrades != null) {
+      upgrades.heed(refusal);
     }
   }
 

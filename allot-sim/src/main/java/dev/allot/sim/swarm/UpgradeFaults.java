@@ -1,5 +1,6 @@
 package dev.allot.sim.swarm;
 
+import dev.allot.api.ApiError;
 import dev.allot.api.Reply;
 import dev.allot.api.Upgrade;
 import dev.allot.env.Release;
@@ -108,17 +109,27 @@ final class UpgradeFaults implements Observer {
   @Override
   public void log(Machine machine, String event) {
     if (event.endsWith(REFUSAL)) {
-      SimulatedHost host = pool.host(machine.index());
-      pool.world()
-          .afterMs(
-              dice.logBetween(10, 3000),
-              () -> {
-                if (onEarlier.contains(host)) {
-                  forward = 1;
-                  restart(host);
-                }
-              });
+      upgradeSoon(pool.host(machine.index()));
     }
+  }
+
+  /** A refused recovery may be the only sign that a finish was voted for. */
+  void heed(ApiError refusal) {
+    if (refusal.message().contains("finished its upgrade to level " + LATER.highestLevel())) {
+      pool.hosts().forEach(this::upgradeSoon);
+    }
+  }
+
+  private void upgradeSoon(SimulatedHost host) {
+    pool.world()
+        .afterMs(
+            dice.logBetween(10, 3000),
+            () -> {
+              if (onEarlier.contains(host)) {
+                forward = 1;
+                restart(host);
+              }
+            });
   }
 
   private void restart(SimulatedHost host) {

@@ -157,6 +157,28 @@ class UpgradeStoriesTest {
   }
 
   @Test
+  void aRecoveryNamesTheLevelThatKeepsItsPeersOut() {
+    roll(hosts, SECOND);
+    stage.world.network().lose(sent -> sent.body() instanceof MembershipMessage.Voted);
+    gateway.call(PoolApi::finishUpgrade, Reply.<Upgrade>of(_ -> {}, _ -> {}));
+    stage.world.runForMs(200);
+    hosts.forEach(host -> host.machine().powerOff());
+    stage.world.network().heal();
+    List<SimulatedHost> left = hosts.subList(0, 2);
+    left.forEach(host -> restart(host, FIRST));
+    stage.world.runForMs(10_000);
+
+    assertThatThrownBy(this::recover)
+        .hasMessageContainingAll("upgrade to level " + (LEVEL + 1), left.getLast().name());
+
+    left.forEach(host -> restart(host, SECOND));
+    stage.world.runForMs(10_000);
+    recover();
+    stage.world.runForMs(1000);
+    assertThat(requireNonNull(requireNonNull(gateway.peer()).view()).level()).isEqualTo(LEVEL + 1);
+  }
+
+  @Test
   void aLevelThatWasChosenJustBeforeAPowerCutKeepsTheEarlierReleaseOut() {
     List<String> ids = stage.submit(300, sleep("a", 2000));
     roll(hosts, SECOND);
@@ -235,6 +257,10 @@ class UpgradeStoriesTest {
     assertThat(stage.waitingFor(late)).contains(REFUSAL);
     assertThat(late.machine().disk().stamp()).isEqualTo(LEVEL);
     roll(List.of(late), SECOND);
+  }
+
+  private void recover() {
+    stage.<String>call(gateway, (api, reply) -> api.forceRecovery(null, true, reply));
   }
 
   private Upgrade finish() {
