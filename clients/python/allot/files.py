@@ -5,8 +5,10 @@ import json
 import os
 import stat
 import threading
+import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
@@ -27,6 +29,7 @@ _PIECE_BYTES = 4 << 20
 _AT_ONCE = 8
 # For a slow store or a slow line. A dead peer is noticed much sooner.
 _HOLD_S = 300.0
+_DRAFT_LIFE_S = 86_400
 
 
 @dataclass(frozen=True)
@@ -50,6 +53,10 @@ def _changed(source: Path | memoryview) -> AllotError:
     return AllotError("invalid", f"{source} changed while it was being stored")
 
 
+def _clash(name: str) -> AllotError:
+    return AllotError("invalid", f"{name}: two different files would have this name")
+
+
 def version_of(status: os.stat_result) -> object:
     return status.st_ino, status.st_size, status.st_mtime_ns
 
@@ -58,27 +65,30 @@ class PackedSet:
     """A set whose digest is known, and which can be stored any number of times."""
 
     def __init__(self, contents: Mapping[str, Content]) -> None:
-        entries: dict[str, Json] = {}
-        pieces: dict[str, list[_Piece]] = {}
+        found: list[Json] = []
+        placed: list[tuple[Json, _Piece]] = []
         stamps: dict[Path, object] = {}
         for name, content in contents.items():
             for entry, source in _walk(name, content, stamps):
-                entries[entry["path"]] = entry
+                found.append(entry)
                 size = entry.get("size", 0)
-                pieces[entry["path"]] = [
-                    _Piece(source, at, min(_PIECE_BYTES, size - at))
+                placed += [
+                    (entry, _Piece(source, at, min(_PIECE_BYTES, size - at)))
                     for at in range(0, size, _PIECE_BYTES)
                 ]
-        placed = [(path, piece) for path in pieces for piece in pieces[path]]
         digests = _in_parallel(lambda each: _digest(each[1].read()), placed)
         # Pieces are read one by one, so they might otherwise be of different versions.
         for file, stamp in stamps.items():
             if version_of(file.lstat()) != stamp:
                 raise _changed(file)
         self.pieces: dict[str, _Piece] = {}
-        for (path, piece), digest in zip(placed, digests, strict=True):
-            entries[path]["pieces"].append(digest)
+        for (entry, piece), digest in zip(placed, digests, strict=True):
+            entry["pieces"].append(digest)
             self.pieces[digest] = piece
+        entries: dict[str, Json] = {}
+        for entry in found:
+            if entries.setdefault(entry["path"], entry) != entry:
+                raise _clash(entry["path"])
         listing = {"entries": [entries[path] for path in sorted(entries)]}
         self.listing = json.dumps(listing, separators=(",", ":")).encode()
         self.digest = _digest(self.listing)
@@ -107,7 +117,7 @@ class LaneFiles:
             if not real.name or not (real.is_file() or real.is_dir()):
                 raise AllotError("invalid", f"{path} is not a file or folder that can be sent")
             if found.setdefault(name.as_posix(), real) != real:
-                raise AllotError("invalid", f"{name}: two different files would have this name")
+                raise _clash(name.as_posix())
         return self.send_as(found)
 
     def send_image(self, layout: str | os.PathLike[str]) -> str:
@@ -216,11 +226,14 @@ class LaneFiles:
     def _unpack(self, entries: Sequence[Json], root: Path) -> list[Path]:
         """Files are replaced only once all have arrived, and no link is followed."""
         _make_folders(entries, root)
+        run = os.urandom(16)
         drafts = {
-            (root / entry["path"]).with_name(f".allot-{_digest(entry['path'].encode())}"): entry
+            (root / path).with_name(f".allot-{_digest(run + path.encode())}"): entry
             for entry in entries
-            if "size" in entry
+            if entry.keys() & {"size", "link"} and (path := entry["path"])
         }
+        for folder in {draft.parent for draft in drafts}:
+            _delete_old_drafts(folder)
 
         def write(piece: tuple[Path, int, str]) -> None:
             draft, index, digest = piece
@@ -231,19 +244,18 @@ class LaneFiles:
         try:
             pieces = []
             for draft, entry in drafts.items():
-                draft.unlink(missing_ok=True)
-                draft.touch(0o777 if entry.get("executable") else 0o666, exist_ok=False)
+                if "link" in entry:
+                    draft.symlink_to(entry["link"])
+                else:
+                    draft.touch(0o777 if entry.get("executable") else 0o666, exist_ok=False)
                 pieces += [(draft, *each) for each in enumerate(entry.get("pieces", []))]
             _in_parallel(write, pieces)
-            files = [draft.replace(root / entry["path"]) for draft, entry in drafts.items()]
+            for draft, entry in drafts.items():
+                draft.replace(root / entry["path"])
         finally:
             for draft in drafts:
                 draft.unlink(missing_ok=True)
-        for entry in entries:
-            if "link" in entry:
-                (root / entry["path"]).unlink(missing_ok=True)
-                (root / entry["path"]).symlink_to(entry["link"])
-        return files
+        return [root / entry["path"] for entry in entries if "size" in entry]
 
     def _fetch(self, kind: str, digest: str) -> bytes:
         data: bytes = self._call("GET", f"/{kind}/{digest}")["bytes"]
@@ -293,6 +305,14 @@ def _make_folders(entries: Sequence[Json], root: Path) -> None:
         if folder.is_symlink():
             raise FileExistsError(f"{folder} is a link, and a folder must go there")
         folder.mkdir(exist_ok=True)
+
+
+def _delete_old_drafts(folder: Path) -> None:
+    """Those of a run that was killed. Another run may be at work here too."""
+    for draft in folder.glob(".allot-" + "[0-9a-f]" * 64):
+        with suppress(FileNotFoundError):
+            if draft.lstat().st_ctime < time.time() - _DRAFT_LIFE_S:
+                draft.unlink()
 
 
 def _digest(data: bytes) -> str:
