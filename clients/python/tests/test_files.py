@@ -123,6 +123,64 @@ class FilesTest(PoolTestCase):
         self.assertEqual(result.exit_code, 3)
         self.assertIn("lead out", str(result.reason))
 
+    def test_all_is_kept_but_what_cannot_be(self) -> None:
+        script = "echo 1 > kept; ln -s $PWD/kept own; ln -s /etc out; seq 500000 > large"
+        result = self.shell(script, "small", collect=["*"])
+        self.assertEqual(result.exit_code, 126)
+        self.assertRegex(str(result.reason), "out: it is a link.*large: .*file_quota")
+        self.client.files("small").get(str(result.files), self.here)
+        self.assertEqual((self.here / "own").read_text(), "1\n")
+
+    def test_a_glob_that_matches_nothing_is_named(self) -> None:
+        result = self.shell("touch a1", collect=["a[0-9]", "b*"], may_collect=["c"])
+        self.assertEqual(result.exit_code, 0)
+        self.assertEqual(result.reason, "it left no file to collect for b*")
+
+    def test_a_task_with_very_deep_folders_fails_alone(self) -> None:
+        result = self.shell("echo 1 > a.log; mkdir -p " + "d/" * 1900, collect=["**/*.log"])
+        self.assertEqual((result.exit_code, result.attempt), (126, 1))
+        self.assertIn("folders deep", str(result.reason))
+        self.assertEqual(self.files.read(str(result.files), "a.log"), b"1\n")
+
+    def test_a_large_input_is_a_plain_file(self) -> None:
+        sent = self.files.send_as({"in": bytes(9 << 20)})
+        program = """import mmap, os
+seen = mmap.mmap(os.open("in", os.O_RDONLY), 0, prot=mmap.PROT_READ)
+links = os.stat("in").st_nlink
+os.write(os.open("in", os.O_WRONLY), bytes([7]))
+print(links, seen[0])"""
+        self.assertEqual(self.shell("python3", stdin=program, send=[sent]).output, "1 7\n")
+
+    def test_two_files_never_get_one_name(self) -> None:
+        (self.here / "a").write_text("one")
+        with self.assertRaisesRegex(AllotError, "d/a: two different files"):
+            self.files.send_as({"d": self.here, "d/a": b"two"})
+        with self.assertRaisesRegex(AllotError, "would share the folder run_a"):
+            self.shell("true", input_from=["run/a", "run_a"])
+
+    def test_two_fetches_into_one_folder_both_give_whole_files(self) -> None:
+        sent = self.files.send_as({"file": b"whole"})
+        fetch = self.files._fetch
+
+        def with_another(kind: str, digest: str) -> bytes:
+            if kind == "pieces":
+                self.client.files("batch").get(sent, self.here)
+            return fetch(kind, digest)
+
+        with mock.patch.object(self.files, "_fetch", with_another):
+            self.files.get(sent, self.here)
+        self.assertEqual([file.read_text() for file in self.here.iterdir()], ["whole"])
+
+    def test_job_get_writes_through_no_link_that_is_named_as_a_lane(self) -> None:
+        for lane in "batch", "small":
+            self.shell("touch part", lane, job="spread", collect=["part"])
+        (self.here / "outside").mkdir()
+        (self.here / "got").mkdir()
+        (self.here / "got/small").symlink_to("../outside")
+        with self.assertRaisesRegex(AssertionError, "in the way"):
+            self.cli("job get spread got")
+        self.assertEqual(list((self.here / "outside").iterdir()), [])
+
     def test_equal_files_of_two_sets_are_two_files(self) -> None:
         for content in b"", b"equal":
             sets = [self.files.send_as({f"{d}/{n}": content for n in range(3)}) for d in "ab"]

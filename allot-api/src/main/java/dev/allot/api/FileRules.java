@@ -2,9 +2,7 @@ package dev.allot.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,28 +26,27 @@ public final class FileRules {
     if (set.entries() == null) {
       throw ApiException.invalid("entries: missing");
     }
-    Set<String> paths = new HashSet<>();
-    Set<String> leaves = new HashSet<>();
     for (FileSet.Entry entry : set.entries()) {
       if (entry == null || entry.path() == null) {
         throw ApiException.invalid("entries: each needs a path");
       }
       check(entry);
-      require(paths.add(entry.path()), entry, "it is listed twice");
-      if (entry.size() != null || entry.link() != null) {
-        leaves.add(entry.path());
-      }
     }
-    for (FileSet.Entry entry : set.entries()) {
-      String path = entry.path();
-      for (int end = path.indexOf('/'); end >= 0; end = path.indexOf('/', end + 1)) {
-        require(!leaves.contains(path.substring(0, end)), entry, "it lies under a file or a link");
+    FileSet.Entry previous = null;
+    for (FileSet.Entry entry : set.inTreeOrder()) {
+      if (previous != null) {
+        require(!entry.path().equals(previous.path()), entry, "it is listed twice");
+        require(
+            previous.namesFolder() || !entry.path().startsWith(previous.path() + "/"),
+            entry,
+            "it lies under a file or a link");
       }
+      previous = entry;
     }
     return set;
   }
 
-  private static void check(FileSet.Entry entry) {
+  public static void check(FileSet.Entry entry) {
     List<String> names = List.of(entry.path().split("/", -1));
     require(
         entry.path().getBytes(UTF_8).length <= MAX_PATH_BYTES,

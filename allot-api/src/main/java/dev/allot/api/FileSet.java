@@ -1,8 +1,11 @@
 package dev.allot.api;
 
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +47,27 @@ public record FileSet(List<Entry> entries) {
       return new Entry(folder + "/" + path, size, executable, pieces, link);
     }
 
+    public boolean namesFolder() {
+      return size == null && link == null;
+    }
+
+    /**
+     * The folders that it is or lies in, from the top down, but for those that the entry before it
+     * has too.
+     */
+    public Stream<String> foldersAfter(@Nullable Entry previous) {
+      String own = asPrefix();
+      String known = previous == null ? "" : previous.asPrefix();
+      int shared = Arrays.mismatch(own.toCharArray(), known.toCharArray());
+      return IntStream.range(shared < 0 ? own.length() : shared, own.length())
+          .filter(at -> own.charAt(at) == '/')
+          .mapToObj(end -> own.substring(0, end));
+    }
+
+    private String asPrefix() {
+      return namesFolder() ? path + "/" : path;
+    }
+
     public long bytes() {
       return size == null ? 0 : size;
     }
@@ -63,6 +87,24 @@ public record FileSet(List<Entry> entries) {
 
   public long bytes() {
     return entries.stream().mapToLong(Entry::bytes).sum();
+  }
+
+  public FileSet under(String folder) {
+    return new FileSet(entries.stream().map(entry -> entry.under(folder)).toList());
+  }
+
+  /** Each entry is followed by all that lies under it. */
+  public List<Entry> inTreeOrder() {
+    return entries.stream().sorted((a, b) -> compare(a.path(), b.path())).toList();
+  }
+
+  private static int compare(String a, String b) {
+    for (int i = 0; i < Math.min(a.length(), b.length()); i++) {
+      if (a.charAt(i) != b.charAt(i)) {
+        return a.charAt(i) == '/' ? -1 : b.charAt(i) == '/' ? 1 : a.charAt(i) - b.charAt(i);
+      }
+    }
+    return a.length() - b.length();
   }
 
   /** The size of each different piece, by its digest. */

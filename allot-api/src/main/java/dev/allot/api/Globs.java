@@ -1,40 +1,49 @@
 package dev.allot.api;
 
-import java.util.Arrays;
-import java.util.HashSet;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Picks paths as a shell would. {@code *} and {@code ?} match within a name, and {@code **} matches
- * any number of names. A folder that matches brings all that is in it.
+ * Picks paths as a shell would. {@code *}, {@code ?} and {@code [a-z]} match within a name, {@code
+ * **} matches any number of names, and braces list alternatives. A folder that matches brings all
+ * that is in it. Brackets and braces also match themselves, as an item may put them in a glob.
  *
  * <p>The JDK's globs are regular expressions, which a user's pattern could keep busy for hours.
  */
 public final class Globs {
-  private static final int MAX_CHARS = 1_024;
-  private static final String ANY_NAMES = "**";
+  public static final Globs ALL = new Globs(List.of("."));
 
-  private final List<List<String>> patterns;
+  private static final int MAX_CHARS = 1_024;
+
+  private final List<List<NameGlob>> patterns;
 
   public Globs(List<String> globs) {
-    patterns = globs.stream().map(Globs::names).toList();
+    patterns = globs.stream().flatMap(Globs::readings).toList();
+  }
+
+  private static Stream<List<NameGlob>> readings(String glob) {
+    Stream<List<NameGlob>> asText = Stream.of(parse(glob, false));
+    if (!glob.contains("[") && !glob.contains("{")) {
+      return asText;
+    }
+    return Stream.concat(asText, Braces.expand(glob).stream().map(each -> parse(each, true)));
+  }
+
+  private static List<NameGlob> parse(String glob, boolean classes) {
+    return names(glob).stream().map(name -> new NameGlob(name, classes)).toList();
   }
 
   public static boolean isValid(@Nullable String glob) {
-    return glob != null
-        && !glob.isEmpty()
-        && glob.length() <= MAX_CHARS
-        && glob.indexOf(0) < 0
-        && !glob.startsWith("/")
-        && !names(glob).contains("..");
+    if (glob == null || glob.isEmpty() || glob.length() > MAX_CHARS || glob.indexOf(0) >= 0) {
+      return false;
+    }
+    return !glob.startsWith("/") && !names(glob).contains("..") && Braces.areFew(glob);
   }
 
   public boolean match(String path) {
-    return patterns.stream()
-        .anyMatch(pattern -> placesAfter(pattern, path).contains(pattern.size()));
+    return patterns.stream().anyMatch(pattern -> placesAfter(pattern, path).get(pattern.size()));
   }
 
   public boolean mayMatchIn(String folder) {
@@ -48,15 +57,15 @@ public final class Globs {
   }
 
   /** How far into the pattern the path can lead. */
-  private static Set<Integer> placesAfter(List<String> pattern, String path) {
-    Set<Integer> places = new HashSet<>();
+  private static BitSet placesAfter(List<NameGlob> pattern, String path) {
+    var places = new BitSet();
     reach(pattern, 0, places);
-    for (String name : names(path)) {
-      Set<Integer> next = new HashSet<>();
-      for (int at : places) {
-        if (at == pattern.size() || pattern.get(at).equals(ANY_NAMES)) {
+    for (String name : pattern.isEmpty() ? List.<String>of() : names(path)) {
+      var next = new BitSet();
+      for (int at = places.nextSetBit(0); at >= 0; at = places.nextSetBit(at + 1)) {
+        if (at == pattern.size() || pattern.get(at).spansNames()) {
           reach(pattern, at, next);
-        } else if (matches(pattern.get(at).codePoints().toArray(), name.codePoints().toArray())) {
+        } else if (pattern.get(at).matches(name)) {
           reach(pattern, at + 1, next);
         }
       }
@@ -65,30 +74,12 @@ public final class Globs {
     return places;
   }
 
-  private static void reach(List<String> pattern, int at, Set<Integer> places) {
-    if (places.add(at) && at < pattern.size() && pattern.get(at).equals(ANY_NAMES)) {
-      reach(pattern, at + 1, places);
-    }
-  }
-
-  private static boolean matches(int[] pattern, int[] name) {
-    int p = 0;
-    int star = -1;
-    int resume = 0;
-    for (int n = 0; n < name.length; ) {
-      if (p < pattern.length && pattern[p] == '*') {
-        star = p++;
-        resume = n;
-      } else if (p < pattern.length && (pattern[p] == '?' || pattern[p] == name[n])) {
-        p++;
-        n++;
-      } else if (star >= 0) {
-        p = star + 1;
-        n = ++resume;
-      } else {
-        return false;
+  private static void reach(List<NameGlob> pattern, int from, BitSet places) {
+    for (int at = from; !places.get(at); at++) {
+      places.set(at);
+      if (at == pattern.size() || !pattern.get(at).spansNames()) {
+        return;
       }
     }
-    return Arrays.stream(pattern, p, pattern.length).allMatch(rest -> rest == '*');
   }
 }

@@ -46,6 +46,8 @@ public record Result(
     @Nullable Boolean outputLost,
     @Nullable Integer evictions,
     @Nullable String files) {
+  /** Begins the part of a success's reason that names the globs which matched nothing. */
+  public static final String NOTHING_TO_COLLECT = "it left no file to collect for ";
 
   /** A result with no standard error, of a run that nobody measured. */
   public Result(

@@ -4,25 +4,25 @@ import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.FileSet;
 import dev.allot.api.FileUsage;
-import dev.allot.api.Globs;
 import dev.allot.api.Job;
 import dev.allot.api.Task;
 import dev.allot.api.TaskQuery;
 import dev.allot.files.Collected;
 import dev.allot.files.FileSets;
 import dev.allot.files.Packer;
+import dev.allot.files.Parallel;
 import dev.allot.files.Unpacker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** One lane's files in the pool's file store. */
 public final class LaneFiles {
-  private static final Globs ALL = new Globs(List.of("."));
-
   private final AllotClient client;
   private final RemoteDepot depot;
 
@@ -60,7 +60,7 @@ public final class LaneFiles {
     if (!Files.isRegularFile(layout.resolve("index.json"))) {
       throw ApiException.invalid("'" + layout + "' is not an OCI layout, as it has no index.json");
     }
-    return "oci:" + new Packer().addMatches(layout.toRealPath(), ALL).store(depot, progress);
+    return "oci:" + new Packer().addContent(layout.toRealPath()).store(depot, progress);
   }
 
   /** Fetches one set, such as a result's {@code files}, and returns its list. */
@@ -79,6 +79,17 @@ public final class LaneFiles {
    * its item, or else by its id. A rerun stands in for the tasks that it repeats.
    */
   public FileSet getJob(String job, Path folder, Packer.Progress progress) throws IOException {
+    return fetchJob(job, folder, "", progress);
+  }
+
+  /** The same, under the lane's path in that folder, for a job that has parts in several lanes. */
+  public FileSet getPartOfJob(String job, Path folder, Packer.Progress progress)
+      throws IOException {
+    return fetchJob(job, folder, depot.lane() + "/", progress);
+  }
+
+  private FileSet fetchJob(String job, Path folder, String prefix, Packer.Progress progress)
+      throws IOException {
     String lane = depot.lane();
     List<Job> chain =
         Collected.withReruns(
@@ -107,7 +118,13 @@ public final class LaneFiles {
       expired += Math.max(0, states.stream().mapToLong(each::count).sum() - found.size());
       tasks.addAll(found);
     }
-    FileSet set = FileSets.of(Collected.entries(tasks, ALL, depot));
+    Queue<FileSet.Entry> entries = new ConcurrentLinkedQueue<>();
+    Parallel.forEach(
+        Collected.byFolder(tasks),
+        each ->
+            entries.addAll(
+                FileSets.read(depot.set(each.getValue())).under(prefix + each.getKey()).entries()));
+    FileSet set = FileSets.of(entries.stream());
     Unpacker.unpack(set, folder, depot, progress);
     if (expired > 0) {
       throw new ApiException(

@@ -334,7 +334,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     try {
       used = launcher();
       return run.execute(used);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | StackOverflowError e) {
       if (used != null && dropIfBroken(used) && mayTryAgain && !run.mayHaveRun()) {
         return execute(run, false);
       }

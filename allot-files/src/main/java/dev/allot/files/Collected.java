@@ -2,20 +2,15 @@ package dev.allot.files;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.api.FileSet;
-import dev.allot.api.Globs;
 import dev.allot.api.Job;
 import dev.allot.api.Task;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,31 +35,20 @@ public record Collected(String task, @Nullable Long item, @Nullable String set) 
   }
 
   /**
-   * All their files. Each task has a folder, which is named by its item, or by its id if it has no
-   * item to itself.
+   * The digest of each task's set, by its folder. That is named by its item, or by its id if it has
+   * no item to itself.
    */
-  public static Stream<FileSet.Entry> entries(
-      Collection<Collected> tasks, Globs wanted, Depot depot) throws IOException {
-    Map<String, FileSet> sets = new ConcurrentHashMap<>();
-    Parallel.forEach(
-        tasks.stream().flatMap(task -> Stream.ofNullable(task.set())).distinct().toList(),
-        digest ->
-            sets.put(
-                digest,
-                new FileSet(
-                    FileSets.read(depot.set(digest)).entries().stream()
-                        .filter(entry -> wanted.match(entry.path()))
-                        .toList())));
+  public static List<Map.Entry<String, String>> byFolder(Collection<Collected> tasks) {
     Map<String, Long> uses =
         tasks.stream().collect(Collectors.groupingBy(Collected::label, Collectors.counting()));
-    return tasks.stream()
-        .filter(task -> task.set() != null)
-        .flatMap(
-            task -> {
-              String folder = uses.getOrDefault(task.label(), 0L) == 1 ? task.label() : task.task();
-              return requireNonNull(sets.get(task.set())).entries().stream()
-                  .map(entry -> entry.under(folder));
-            });
+    List<Map.Entry<String, String>> sets = new ArrayList<>();
+    for (Collected task : tasks) {
+      if (task.set() != null) {
+        boolean alone = uses.getOrDefault(task.label(), 0L) == 1;
+        sets.add(Map.entry(alone ? task.label() : task.task(), task.set()));
+      }
+    }
+    return sets;
   }
 
   private String label() {

@@ -1,10 +1,11 @@
 package dev.allot.files;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.ByteSizes;
+import dev.allot.api.FileRules;
 import dev.allot.api.FileSet;
 import dev.allot.api.Globs;
 import java.io.EOFException;
@@ -12,24 +13,20 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFileAttributes;
-import java.nio.file.attribute.PosixFilePermission;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Gathers local files into a set, and stores those pieces of it that a depot lacks. */
 public final class Packer {
-  /** More would not fit in {@link FileSet#MAX_BYTES}. */
-  private static final int MAX_ENTRIES = 100_000;
+  /** A digest in a list, with its quotes and comma. */
+  private static final int BYTES_PER_DIGEST = 67;
 
-  private static final long MAX_BYTES = 512L << 30;
   private static final int MOST_ROUNDS = 3;
 
   /** Hears how many bytes are done, of how many. It is called from several threads. */
@@ -59,7 +56,23 @@ public final class Packer {
   }
 
   private final List<Found> found = new ArrayList<>();
-  private long bytes;
+  private final Map<Piece, String> digests = new ConcurrentHashMap<>();
+  private final SetLimits limits = new SetLimits();
+  private long listBytes = "{'entries':[]}".length();
+
+  private final FolderWalk.Listener allOrNothing =
+      new FolderWalk.Listener() {
+        @Override
+        public boolean found(SeenFile file, FileSet.Entry entry) throws IOException {
+          note(file, entry);
+          return true;
+        }
+
+        @Override
+        public void missed(ApiException why) {
+          throw why;
+        }
+      };
 
   /**
    * Adds a file or folder under its relative path. One that is absolute or goes up has only its
@@ -75,74 +88,77 @@ public final class Packer {
     if (name == null || !(Files.isRegularFile(real) || Files.isDirectory(real))) {
       throw ApiException.invalid(path + " is not a file or folder that can be sent");
     }
-    walk(null, real, name.toString(), new Globs(List.of(".")));
+    new FolderWalk(null, real, name.toString(), Globs.ALL, allOrNothing).run();
     return this;
   }
 
-  /** Adds what matches in a folder, and follows no link. */
-  public Packer addMatches(Path folder, Globs globs) throws IOException {
-    walk(folder, folder, "", globs);
+  /** Adds all that is in a folder, and follows no link. */
+  public Packer addContent(Path folder) throws IOException {
+    new FolderWalk(folder, folder, "", Globs.ALL, allOrNothing).run();
     return this;
   }
 
-  public boolean isEmpty() {
+  boolean isEmpty() {
     return found.isEmpty();
   }
 
-  /** Pipes, sockets and devices have no content, and are left out. */
-  private void walk(@Nullable Path fence, Path file, String name, Globs globs) throws IOException {
-    var kind = Files.readAttributes(file, PosixFileAttributes.class, NOFOLLOW_LINKS);
-    var seen = SeenFile.of(fence, file, kind);
-    boolean wanted = !name.isEmpty() && globs.match(name);
-    if (wanted && kind.isSymbolicLink()) {
-      note(seen, FileSet.Entry.link(name, Files.readSymbolicLink(file).toString()));
-    } else if (wanted && kind.isRegularFile()) {
-      boolean executable = kind.permissions().contains(PosixFilePermission.OWNER_EXECUTE);
-      note(seen, FileSet.Entry.file(name, kind.size(), executable, List.of()));
-    } else if (kind.isDirectory() && globs.mayMatchIn(name)) {
-      if (wanted) {
-        note(seen, FileSet.Entry.folder(name));
-      }
-      List<Path> children;
-      try (Stream<Path> listed = Files.list(file)) {
-        children = listed.toList();
-      }
-      for (Path child : children) {
-        walk(fence, child, (name.isEmpty() ? "" : name + "/") + child.getFileName(), globs);
-      }
-    }
+  /** The size of the set's JSON, or a little more. */
+  long listBytes() {
+    return listBytes;
   }
 
-  private void note(SeenFile file, FileSet.Entry entry) {
+  /** Throws {@link ApiException}, and adds nothing, if the set cannot have this entry. */
+  void note(SeenFile file, FileSet.Entry entry) throws IOException {
     if ((entry.path() + entry.link()).indexOf('\uFFFD') >= 0) {
       throw ApiException.invalid(entry.path() + ": its name or target is not UTF-8");
     }
-    bytes += entry.bytes();
-    if (found.size() == MAX_ENTRIES || bytes > MAX_BYTES) {
+    FileRules.check(entry.size() == null ? entry : FileSet.Entry.folder(entry.path()));
+    long more =
+        FileSets.write(entry).length
+            + Math.max(1, BYTES_PER_DIGEST * Math.ceilDiv(entry.bytes(), FileSet.PIECE_BYTES));
+    if (entry.bytes() <= SetLimits.MAX_BYTES && listBytes + more > FileSet.MAX_BYTES) {
       throw ApiException.invalid(
-          "one set takes at most %,d files and %s; pack small files in an archive"
-              .formatted(MAX_ENTRIES, ByteSizes.format(MAX_BYTES)));
+          "%s: the list of these files is over %s; pack small files in an archive"
+              .formatted(entry.path(), ByteSizes.format(FileSet.MAX_BYTES)));
     }
+    limits.add(entry);
+    listBytes += more;
     found.add(new Found(file, entry));
+  }
+
+  /**
+   * Takes out the largest files, which have a tenth of the bytes or more, and returns their paths.
+   */
+  List<String> dropLargest() {
+    found.sort(Comparator.comparingLong(each -> each.entry().bytes()));
+    long toDrop = Math.ceilDiv(found.stream().mapToLong(each -> each.entry().bytes()).sum(), 10);
+    List<String> paths = new ArrayList<>();
+    while (toDrop > 0) {
+      toDrop -= found.getLast().entry().bytes();
+      paths.add(found.removeLast().entry().path());
+    }
+    return paths;
   }
 
   /** Returns the set's digest, once the depot has all of it. */
   public String store(Depot depot, Progress progress) throws IOException {
-    Map<Piece, String> digests = new ConcurrentHashMap<>();
-    Parallel.forEachPiece(
-        found.stream().flatMap(file -> file.pieces().stream()).toList(),
+    return store(depot, progress, Throttle.open());
+  }
+
+  /** A further call hashes nothing again. */
+  String store(Depot depot, Progress progress, Throttle throttle) throws IOException {
+    throttle.hash(
+        found.stream()
+            .flatMap(file -> file.pieces().stream())
+            .filter(piece -> !digests.containsKey(piece))
+            .toList(),
+        Piece::size,
         piece -> digests.put(piece, FileSets.digest(piece.read())));
     Parallel.forEach(
         found.stream().filter(each -> each.entry().size() != null).toList(),
         each -> each.file().requireUnchanged());
     byte[] json =
         FileSets.write(FileSets.of(found.stream().map(file -> withDigests(file, digests))));
-    if (json.length > FileSet.MAX_BYTES) {
-      throw ApiException.invalid(
-          "the list of these files is over "
-              + ByteSizes.format(FileSet.MAX_BYTES)
-              + "; pack small files in an archive");
-    }
     Map<String, Piece> pieces = new HashMap<>();
     digests.forEach((piece, digest) -> pieces.put(digest, piece));
     String digest = FileSets.digest(json);
@@ -151,9 +167,10 @@ public final class Packer {
       if (missing.isEmpty()) {
         return digest;
       }
-      put(missing, pieces, depot, progress);
+      put(missing, pieces, depot, progress, throttle);
     }
-    throw new IOException(
+    throw new ApiException(
+        ApiError.Code.UNAVAILABLE,
         "the file store does not keep what it is given; do all peers have the same one?");
   }
 
@@ -169,13 +186,18 @@ public final class Packer {
   }
 
   private static void put(
-      List<String> missing, Map<String, Piece> pieces, Depot depot, Progress progress)
+      List<String> missing,
+      Map<String, Piece> pieces,
+      Depot depot,
+      Progress progress,
+      Throttle throttle)
       throws IOException {
     long total =
         missing.stream().mapToLong(digest -> requireNonNull(pieces.get(digest)).size()).sum();
     var done = new AtomicLong();
-    Parallel.forEachPiece(
+    throttle.move(
         missing,
+        digest -> requireNonNull(pieces.get(digest)).size(),
         digest -> {
           Piece piece = requireNonNull(pieces.get(digest));
           byte[] content = piece.read();

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -18,9 +17,6 @@ public final class Parallel {
   private static final ExecutorService THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("allot-files-", 1).factory());
 
-  /** Bounds the pieces that the whole process has in memory. */
-  private static final Semaphore PIECES = new Semaphore(2 * WIDTH, true);
-
   /** What is done to each item. */
   public interface Step<T> {
     void take(T item) throws IOException;
@@ -28,24 +24,17 @@ public final class Parallel {
 
   private Parallel() {}
 
-  /** For steps that each hold a piece of a file. */
-  static <T> void forEachPiece(List<T> items, Step<T> step) throws IOException {
-    forEach(
-        items,
-        item -> {
-          PIECES.acquireUninterruptibly();
-          try {
-            step.take(item);
-          } finally {
-            PIECES.release();
-          }
-        });
+  /** For long work on one thread, which must end when its task does. */
+  static void checkInterrupt() throws InterruptedIOException {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new InterruptedIOException("interrupted");
+    }
   }
 
   /** No step is under way when it returns or throws. An interrupt lets no further one begin. */
   public static <T> void forEach(List<T> items, Step<T> step) throws IOException {
     var next = new AtomicInteger();
-    var failure = new AtomicReference<@Nullable Exception>();
+    var failure = new AtomicReference<@Nullable Throwable>();
     Thread caller = Thread.currentThread();
     Runnable work =
         () -> {
@@ -56,7 +45,7 @@ public final class Parallel {
               }
               step.take(items.get(i));
             }
-          } catch (IOException | RuntimeException e) {
+          } catch (IOException | RuntimeException | Error e) {
             failure.compareAndSet(null, e);
           }
         };
@@ -69,6 +58,8 @@ public final class Parallel {
     if (failure.get() instanceof IOException e) {
       throw e;
     } else if (failure.get() instanceof RuntimeException e) {
+      throw e;
+    } else if (failure.get() instanceof Error e) {
       throw e;
     }
   }

@@ -28,22 +28,22 @@ record SeenFile(
     return new SeenFile(fence, path, seen.fileKey(), seen.size(), seen.lastModifiedTime());
   }
 
+  @SuppressWarnings("StreamResourceLeak") // Each is closed once the next is open.
   FileChannel open() throws IOException {
     if (fence == null) {
       return FileChannel.open(path, READ);
     }
-    try (var top = Files.newDirectoryStream(fence)) {
-      return openIn((SecureDirectoryStream<Path>) top, fence.relativize(path));
-    }
-  }
-
-  private static FileChannel openIn(SecureDirectoryStream<Path> folder, Path below)
-      throws IOException {
-    if (below.getNameCount() == 1) {
-      return (FileChannel) folder.newByteChannel(below, READ);
-    }
-    try (var next = folder.newDirectoryStream(below.getName(0), NOFOLLOW_LINKS)) {
-      return openIn(next, below.subpath(1, below.getNameCount()));
+    var folder = (SecureDirectoryStream<Path>) Files.newDirectoryStream(fence);
+    try {
+      Path below = fence.relativize(path);
+      for (int i = 0; i < below.getNameCount() - 1; i++) {
+        try (var above = folder) {
+          folder = above.newDirectoryStream(below.getName(i), NOFOLLOW_LINKS);
+        }
+      }
+      return (FileChannel) folder.newByteChannel(below.getFileName(), READ);
+    } finally {
+      folder.close();
     }
   }
 

@@ -2,6 +2,7 @@ package dev.allot.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.allot.api.ApiException;
 import dev.allot.api.FileSet;
@@ -10,11 +11,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,7 +130,7 @@ class PackingTest {
   void collectingFollowsNoLinkThatTakesAFoldersPlace() throws IOException {
     Path folder = Files.createDirectory(here.resolve("out"));
     Files.writeString(folder.resolve("a"), "text");
-    Packer packer = new Packer().addMatches(here, new Globs(List.of("out")));
+    Packer packer = new Packer().addContent(here);
     Files.createSymbolicLink(folder, Files.move(folder, there.resolve("out")));
     assertThatThrownBy(() -> packer.store(depot, Packer.Progress.NONE))
         .isInstanceOf(IOException.class);
@@ -144,10 +149,103 @@ class PackingTest {
     "p-?, p-1, true",
     "p-?, p-10, false",
     "a*b*c, abbcbc, true",
-    "a*b*c, abbcb, false"
+    "a*b*c, abbcb, false",
+    "p-[0-9].csv, p-1.csv, true",
+    "p-[!0-9], p-1, false",
+    "p-[]a-], p--, true",
+    "p-[[:digit:]x], p-7, true",
+    "a[1].out, a[1].out, true",
+    "a[1, a1, false",
+    "'*.{bam,bai}', r.bai, true",
+    "'{a,b/{c,d}}/e', b/d/e, true",
+    "'{a,b}', '{a,b}', true",
+    "p{08..11}, p09, true",
+    "p{08..11}, p9, false",
+    "{a}, a, false"
   })
   void globsMatchAsInAShell(String glob, String path, boolean matches) {
     assertThat(new Globs(List.of(glob)).match(path)).isEqualTo(matches);
+  }
+
+  @Test
+  void bracesThatStandForTooMuchAreRefused() {
+    assertThat(List.of("{a,b}".repeat(9), "{1..999999999}", "{,".repeat(300) + "}".repeat(300)))
+        .noneMatch(Globs::isValid);
+  }
+
+  @Test
+  void aSetIsPricedByTheFoldersThatItImplies() {
+    var deep = new FileSet(List.of(FileSet.Entry.folder("d/".repeat(1000) + "d")));
+    assertThatThrownBy(() -> SetLimits.check(deep)).hasMessageContaining("folders deep");
+    var wide =
+        new FileSet(
+            IntStream.range(0, 501)
+                .mapToObj(i -> FileSet.Entry.folder(i + "/d".repeat(199)))
+                .toList());
+    assertThatThrownBy(() -> SetLimits.check(wide)).hasMessageContaining("100,000 folders");
+  }
+
+  @Test
+  void twoRunsIntoOneFolderDoNotShareADraft() throws IOException {
+    FileSet set = send(Files.writeString(here.resolve("a"), "whole"));
+    Unpacker.unpack(
+        set,
+        there,
+        depot,
+        (_, _) ->
+            assertDoesNotThrow(() -> Unpacker.unpack(set, there, depot, Packer.Progress.NONE)));
+    assertThat(there.toFile().list()).containsExactly("a");
+    assertThat(there.resolve("a")).hasContent("whole");
+  }
+
+  @Test
+  void aLinkBringsWhatItLeadsTo() throws IOException {
+    Files.writeString(Files.createDirectory(here.resolve("steps")).resolve("9"), "weights");
+    Files.createFile(here.resolve("other"));
+    Files.createSymbolicLink(here.resolve("last"), Path.of("/scratch/steps/9"));
+    Files.createSymbolicLink(here.resolve("best"), Path.of("last"));
+    Files.createSymbolicLink(here.resolve("back"), Path.of("."));
+    Files.createSymbolicLink(here.resolve("bent"), Path.of("bent"));
+
+    OutputPacker packer = collect("b*");
+    FileSet set = FileSets.read(depot.set(packer.store(depot, new Throttle(1))));
+
+    assertThat(packer.leftOut()).isNull();
+    assertThat(set.entries())
+        .extracting(FileSet.Entry::path)
+        .containsExactly("back", "bent", "best", "last", "steps/9");
+    Unpacker.unpack(
+        FileSets.matching(set, new Globs(List.of("best"))), there, depot, Packer.Progress.NONE);
+    assertThat(there.resolve("best")).hasContent("weights");
+  }
+
+  @Test
+  void nothingIsCollectedThroughALinkThatLeadsOut() throws IOException {
+    Files.writeString(there.resolve("secret"), "text");
+    Files.createSymbolicLink(here.resolve("door"), there);
+    Files.createSymbolicLink(here.resolve("out"), Path.of("door/secret"));
+    OutputPacker packer = collect("out");
+    packer.store(depot, new Throttle(1));
+    assertThat(packer.leftOut()).startsWith("door: it is a link");
+    assertThat(sentBytes).hasValue(0);
+  }
+
+  @Test
+  void aTaskWithOneSlotHasOnePieceHashedAtATime() throws IOException {
+    var busy = new AtomicInteger();
+    new Throttle(1)
+        .hash(
+            Collections.nCopies(24, FileSet.PIECE_BYTES),
+            bytes -> bytes,
+            _ -> {
+              assertThat(busy.incrementAndGet()).isOne();
+              LockSupport.parkNanos(2_000_000);
+              busy.decrementAndGet();
+            });
+  }
+
+  private OutputPacker collect(String glob) throws IOException {
+    return new OutputPacker(here, Path.of("/scratch"), _ -> {}).addMatches(List.of(glob));
   }
 
   private FileSet send(Path path) throws IOException {

@@ -2,7 +2,6 @@ package dev.allot.filestore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -18,19 +17,27 @@ final class DoomedList {
   /** A sweep deletes only this soon after it has seen that its list still stands. */
   private static final Duration LEASE = Duration.ofSeconds(2);
 
-  private static final Duration SURELY_OVER = Duration.ofSeconds(5);
+  /**
+   * A call that got no answer may still be on its way. S3 refuses it 15 minutes after it was
+   * signed.
+   */
+  private static final Duration CALLS_LINGER = Duration.ofMinutes(16);
+
+  /** A list that is in use is written again this often, so that an old one is surely not. */
+  private static final Duration RENEWAL = Duration.ofMinutes(1);
 
   private final ObjectStore store;
   private final String key;
   private final byte[] text;
   private long seenAtNanos = System.nanoTime();
+  private long writtenAtNanos = seenAtNanos;
 
   /** Stores it. */
   DoomedList(ObjectStore store, ObjectKeys lane, Collection<String> doomed) throws IOException {
     this.store = store;
     key = lane.doomed();
     text = (UUID.randomUUID() + "\n" + String.join("\n", doomed)).getBytes(UTF_8);
-    store.put(key, text);
+    Ballast.putEvenIfFull(store, key, text);
   }
 
   static Set<String> read(ObjectStore store, ObjectKeys lane) throws IOException {
@@ -38,11 +45,11 @@ final class DoomedList {
     return list == null ? Set.of() : new String(list, UTF_8).lines().collect(Collectors.toSet());
   }
 
-  /** Removes one that another sweep has left, and that may only have stalled. */
-  static void revoke(ObjectStore store, ObjectKeys lane) throws IOException {
-    var own = new DoomedList(store, lane, read(store, lane));
-    Uninterruptibles.sleepUninterruptibly(SURELY_OVER);
-    own.remove();
+  /** Removes a list that was left, unless one of its deletions may still arrive. */
+  static void revoke(ObjectStore store, ObjectKeys lane, long ageMs) throws IOException {
+    if (ageMs > CALLS_LINGER.plus(RENEWAL).toMillis()) {
+      store.delete(lane.doomed());
+    }
   }
 
   synchronized void requireStanding() throws IOException {
@@ -51,12 +58,17 @@ final class DoomedList {
       if (!Arrays.equals(store.get(key), text)) {
         throw new IOException("another peer has taken over");
       }
+      if (askedAtNanos - writtenAtNanos > RENEWAL.toNanos()) {
+        store.put(key, text);
+        writtenAtNanos = askedAtNanos;
+      }
       seenAtNanos = askedAtNanos;
     }
   }
 
-  void remove() throws IOException {
+  /** False if that may happen once more, to a later list. */
+  boolean remove() throws IOException {
     requireStanding();
-    store.delete(key);
+    return store.delete(key);
   }
 }

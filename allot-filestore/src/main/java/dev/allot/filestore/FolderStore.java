@@ -1,46 +1,79 @@
 package dev.allot.filestore;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.exec.host.Folders;
+import com.google.common.collect.Streams;
 import dev.allot.files.Slices;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.nio.file.SecureDirectoryStream;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Objects as files in a folder that all peers share. Only the peers' account can enter what it
- * makes.
+ * makes. The folder may be unmounted at any moment, so each call opens it once, and finds the mark
+ * in that very folder.
  */
 public record FolderStore(Path root) implements ObjectStore {
-  @Override
-  public void put(String key, byte[] bytes) throws IOException {
-    Path file = root.resolve(key);
-    Path folder = requireNonNull(file.getParent());
-    make(folder);
-    Path draft = Files.createTempFile(folder, "draft", "");
+  private static final Set<OpenOption> READ = Set.of(StandardOpenOption.READ);
+
+  @SuppressWarnings("StreamResourceLeak") // The caller closes it.
+  private SecureDirectoryStream<Path> openFor(String key) throws IOException {
+    var top = (SecureDirectoryStream<Path>) Files.newDirectoryStream(root);
     try {
-      try (FileChannel out = FileChannel.open(draft, StandardOpenOption.WRITE)) {
-        Slices.write(out, 0, bytes);
-        out.force(false);
+      if (!key.equals(MARK) && attributes(top, MARK) == null) {
+        throw new NoSuchFileException(root.resolve(MARK).toString());
       }
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      return top;
     } catch (IOException e) {
-      Files.deleteIfExists(draft);
+      top.close();
       throw e;
     }
-    sync(folder);
+  }
+
+  private static @Nullable BasicFileAttributes attributes(
+      SecureDirectoryStream<Path> top, String key) throws IOException {
+    try {
+      return top.getFileAttributeView(Path.of(key), BasicFileAttributeView.class).readAttributes();
+    } catch (NoSuchFileException _) {
+      return null;
+    }
+  }
+
+  @Override
+  public void put(String key, byte[] bytes) throws IOException {
+    try (var top = openFor(key)) {
+      Path folder = requireNonNull(root.resolve(key).getParent());
+      make(folder);
+      Path draft = Files.createTempFile(folder, "draft", "");
+      try {
+        try (FileChannel out = FileChannel.open(draft, StandardOpenOption.WRITE)) {
+          Slices.write(out, 0, bytes);
+          out.force(false);
+        }
+        top.move(Path.of(key).resolveSibling(draft.getFileName()), top, Path.of(key));
+      } catch (IOException e) {
+        Files.deleteIfExists(draft);
+        throw e;
+      }
+      sync(folder);
+    }
   }
 
   /** Never the root, which is missing when its disk is not mounted. */
@@ -67,51 +100,73 @@ public record FolderStore(Path root) implements ObjectStore {
 
   @Override
   public byte @Nullable [] get(String key) throws IOException {
-    try (FileChannel in = FileChannel.open(root.resolve(key))) {
-      return Slices.read(in, 0, Math.toIntExact(in.size()));
-    } catch (NoSuchFileException _) {
-      return null;
-    }
-  }
-
-  @Override
-  public boolean has(String key) {
-    return Files.exists(root.resolve(key));
-  }
-
-  @Override
-  public void delete(String key) throws IOException {
-    Files.deleteIfExists(root.resolve(key));
-  }
-
-  @Override
-  public List<Listed> list(String prefix) throws IOException {
-    List<Listed> all = new ArrayList<>();
-    for (String name : folders(prefix)) {
-      try {
-        var file =
-            Files.readAttributes(
-                root.resolve(prefix + name), BasicFileAttributes.class, NOFOLLOW_LINKS);
-        if (file.isDirectory()) {
-          all.addAll(list(prefix + name + "/"));
-        } else {
-          all.add(new Listed(prefix + name, file.size(), file.lastModifiedTime().toMillis()));
-        }
+    try (var top = openFor(key)) {
+      try (var in = (FileChannel) top.newByteChannel(Path.of(key), READ)) {
+        return Slices.read(in, 0, Math.toIntExact(in.size()));
       } catch (NoSuchFileException _) {
-        // It was a draft.
+        return null;
       }
     }
-    return all;
+  }
+
+  @Override
+  public @Nullable Long size(String key) throws IOException {
+    try (var top = openFor(key)) {
+      BasicFileAttributes file = attributes(top, key);
+      return file == null ? null : Long.valueOf(file.size());
+    }
+  }
+
+  @Override
+  public boolean delete(String key) throws IOException {
+    try (var top = openFor(key)) {
+      try {
+        top.deleteFile(Path.of(key));
+      } catch (NoSuchFileException _) {
+        // Another sweep came first.
+      }
+      return true;
+    }
+  }
+
+  /** Each folder is a page. */
+  @Override
+  public Pages pages(String prefix) {
+    Deque<String> ahead = new ArrayDeque<>(List.of(prefix));
+    return () -> ahead.isEmpty() ? null : page(ahead.pop(), ahead::push);
+  }
+
+  private List<Listed> page(String prefix, Consumer<String> folders) throws IOException {
+    List<Listed> objects = new ArrayList<>();
+    try (var top = openFor(prefix)) {
+      for (String name : names(top, prefix)) {
+        // A draft may have gone.
+        BasicFileAttributes file = attributes(top, prefix + name);
+        if (file != null && file.isDirectory()) {
+          folders.accept(prefix + name + "/");
+        } else if (file != null) {
+          objects.add(new Listed(prefix + name, file.size(), file.lastModifiedTime().toMillis()));
+        }
+      }
+    }
+    return objects;
   }
 
   @Override
   public List<String> folders(String prefix) throws IOException {
-    try {
-      return Folders.list(root.resolve(prefix)).stream()
-          .map(entry -> entry.getFileName().toString())
-          .toList();
+    try (var top = openFor(prefix)) {
+      return names(top, prefix);
+    }
+  }
+
+  private static List<String> names(SecureDirectoryStream<Path> top, String prefix)
+      throws IOException {
+    try (var entries = top.newDirectoryStream(Path.of(prefix))) {
+      return Streams.stream(entries).map(entry -> entry.getFileName().toString()).toList();
     } catch (NoSuchFileException _) {
       return List.of();
+    } catch (DirectoryIteratorException e) {
+      throw e.getCause();
     }
   }
 }

@@ -1,153 +1,143 @@
 package dev.allot.filestore;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
 import dev.allot.api.ApiException;
-import dev.allot.api.ByteSizes;
+import dev.allot.api.FileRules;
 import dev.allot.api.FileSet;
 import dev.allot.api.Globs;
 import dev.allot.api.JobInput;
-import dev.allot.env.Runner;
-import dev.allot.exec.config.FileSupply;
+import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.linux.UnixAccount;
 import dev.allot.files.Collected;
-import dev.allot.files.Depot;
 import dev.allot.files.FileSets;
+import dev.allot.files.Packer;
+import dev.allot.files.Parallel;
+import dev.allot.files.SetLimits;
+import dev.allot.files.Throttle;
+import dev.allot.files.Unpacker;
 import dev.allot.lane.FileLane;
-import dev.allot.spec.FileSpec;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
-/** Brings a task's inputs into the cache. */
+/**
+ * Writes one task's copy of its inputs. A job's files may be far more than fit the heap, so it
+ * reads their sets a few at a time: first to count them, and then to unpack them.
+ */
 final class InputFetcher {
-  private static final int ENTRIES_REMEMBERED = 200_000;
+  private static final long MOST_NAMES = 2_500_000;
 
-  /** A set, with what would take too long to work out for each task. */
-  private record Source(
-      String digest, FileSet set, long bytes, Set<String> topNames, Set<List<String>> contents) {
-    static Source of(String digest, FileSet set) {
-      return new Source(
-          digest,
-          set,
-          set.bytes(),
-          set.entries().stream()
-              .map(entry -> entry.path().split("/", 2)[0])
-              .collect(Collectors.toSet()),
-          set.entries().stream()
-              .filter(entry -> entry.bytes() > 0)
-              .map(FileSet.Entry::digests)
-              .collect(Collectors.toSet()));
-    }
+  /** A name takes an inode, of which ext4 has one for so many bytes. */
+  private static final long BYTES_PER_NAME = 16 << 10;
 
-    /** In two layers, equal files would be one blob, and so one file to tools such as cp. */
-    boolean isApartFrom(Source other) {
-      return disjoint(topNames, other.topNames) && disjoint(contents, other.contents);
-    }
-
-    private static boolean disjoint(Set<?> a, Set<?> b) {
-      return a.size() > b.size() ? disjoint(b, a) : a.stream().noneMatch(b::contains);
-    }
-
-    static Source of(Stream<FileSet.Entry> entries) throws IOException {
-      FileSet set = FileSets.of(entries);
-      return of(FileSets.digest(FileSets.write(set)), set);
-    }
-  }
+  /** What is wanted of a set, and where it goes. The folder of one that was sent is null. */
+  private record Source(@Nullable String folder, String digest, Globs wanted) {}
 
   private final FileCache cache;
-  private final JobOutputs outputs;
-  private final Cache<List<?>, Source> known =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(ENTRIES_REMEMBERED)
-          .<List<?>, Source>weigher((_, source) -> 1 + source.set().entries().size())
-          .build();
+  private final HeapBudget heap;
+  private final FileLane lane;
+  private final LaneDepot depot;
 
-  InputFetcher(FileCache cache, JobOutputs outputs) {
+  /** The sources of one group have no path in common. */
+  private final List<List<Source>> groups = new ArrayList<>();
+
+  private final List<FileSet.Entry> foldersOfJobs = new ArrayList<>();
+  private final AtomicLong names = new AtomicLong();
+  private final AtomicLong bytes = new AtomicLong();
+
+  InputFetcher(FileCache cache, HeapBudget heap, FileLane lane, LaneDepot depot) {
     this.cache = cache;
-    this.outputs = outputs;
+    this.heap = heap;
+    this.lane = lane;
+    this.depot = depot;
   }
 
-  /** It hands over each lease as it gets it, also if it then throws. */
-  List<FileSupply.Layer> fetch(
-      Runner.Launch launch,
-      FileSpec files,
-      UnixAccount owner,
-      FileLane lane,
-      Depot depot,
-      Consumer<FileCache.Lease> leases)
-      throws IOException {
-    List<Source> sources = sourcesOf(launch, files, lane, depot);
-    long bytes = sources.stream().mapToLong(Source::bytes).sum();
-    if (bytes > cache.limitBytes()) {
-      throw ApiException.invalid(
-          "they take %s, and its peer's --file-cache is %s"
-              .formatted(ByteSizes.format(bytes), ByteSizes.format(cache.limitBytes())));
-    }
-    List<FileSupply.Layer> layers = new ArrayList<>();
-    for (Source source : sources) {
-      FileCache.Lease lease = cache.take(lane, owner, source.digest(), source.set(), depot);
-      leases.accept(lease);
-      layers.add(new FileSupply.Layer(lease.tree(), source.set().entries().size(), source.bytes()));
-    }
-    return layers;
+  void addSet(String digest) throws IOException {
+    add(List.of(new Source(null, digest, Globs.ALL)));
   }
 
-  private List<Source> sourcesOf(Runner.Launch launch, FileSpec files, FileLane lane, Depot depot)
-      throws IOException {
-    Map<String, Source> byDigest = new LinkedHashMap<>();
-    for (String digest : files.sets()) {
-      byDigest.put(
-          digest,
-          Loading.get(
-              known,
-              List.of(lane.identity(), digest),
-              () -> Source.of(digest, FileSets.read(depot.set(digest)))));
-    }
-    for (JobInput input : files.inputs()) {
-      List<Collected> tasks = outputs.find(lane, input, launch.acceptedAtMs());
-      Source source =
-          Loading.get(
-              known,
-              List.of(lane.identity(), input, FileSets.digest(tasks.toString().getBytes(UTF_8))),
-              () -> ofJob(input, tasks, depot));
-      byDigest.put(source.digest(), source);
-    }
-    List<Source> sources = List.copyOf(byDigest.values());
-    return sources.size() <= FileSupply.Fetch.MOST_LAYERS && areApart(sources)
-        ? sources
-        : List.of(
-            Loading.get(
-                known,
-                List.of(lane.identity(), Set.copyOf(byDigest.keySet())),
-                () ->
-                    Source.of(
-                        sources.stream().flatMap(source -> source.set().entries().stream()))));
-  }
-
-  private static boolean areApart(List<Source> sources) {
-    return IntStream.range(0, sources.size())
-        .allMatch(i -> sources.subList(0, i).stream().allMatch(sources.get(i)::isApartFrom));
-  }
-
-  private static Source ofJob(JobInput input, List<Collected> tasks, Depot depot)
-      throws IOException {
-    String folder = input.job().replaceAll("/|^\\.", "_");
+  void addJob(JobInput input, List<Collected> tasks) throws IOException {
+    String folder = JobFolders.of(input);
     var wanted = new Globs(List.of(requireNonNullElse(input.glob(), ".")));
-    return Source.of(
-        Stream.concat(
-            Stream.of(FileSet.Entry.folder(folder)),
-            Collected.entries(tasks, wanted, depot).map(entry -> entry.under(folder))));
+    foldersOfJobs.add(FileSet.Entry.folder(folder));
+    FileRules.check(foldersOfJobs.getLast());
+    add(
+        Lists.transform(
+            Collected.byFolder(tasks),
+            each -> new Source(folder + "/" + each.getKey(), each.getValue(), wanted)));
+  }
+
+  private void add(List<Source> group) throws IOException {
+    forEachSet(group, this::count);
+    groups.add(group);
+  }
+
+  private void count(Source source, FileSet set) {
+    SetLimits size = SetLimits.check(set);
+    bytes.addAndGet(size.bytes());
+    if (names.addAndGet(size.names() + (source.folder() == null ? 0 : 1)) > MOST_NAMES) {
+      throw ApiException.invalid(
+          "a task takes at most %,d files and folders; pick some with a glob, or pack them in archives"
+              .formatted(MOST_NAMES));
+    }
+  }
+
+  /** What all that was added may take of a disk. */
+  long diskBytes() {
+    return bytes.get() + BYTES_PER_NAME * names.get();
+  }
+
+  void writeTo(Path root, UnixAccount owner, Throttle throttle) throws IOException {
+    Files.createDirectory(
+        root, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    var unpacker =
+        new Unpacker(
+            digest -> cache.get(lane, digest, depot::piece),
+            throttle,
+            Packer.Progress.NONE,
+            (path, entry) -> give(path, entry, owner));
+    unpacker.add(new FileSet(foldersOfJobs), root);
+    for (List<Source> group : groups) {
+      forEachSet(
+          group,
+          (source, set) ->
+              unpacker.add(source.folder() == null ? set : set.under(source.folder()), root));
+    }
+  }
+
+  private interface Use {
+    void of(Source source, FileSet set) throws IOException;
+  }
+
+  private void forEachSet(List<Source> group, Use use) throws IOException {
+    Parallel.forEach(
+        group,
+        source -> {
+          Long cached = cache.size(lane, source.digest());
+          long listBytes = cached != null ? cached : depot.sizeOfSet(source.digest());
+          try (var _ = heap.take(lane.identity(), listBytes)) {
+            FileSet whole = FileSets.read(cache.get(lane, source.digest(), depot::set));
+            use.of(source, FileSets.matching(whole, source.wanted()));
+          }
+        });
+  }
+
+  /** Under any peer but root's, the task has the peer's account anyway. */
+  private static void give(Path path, FileSet.Entry entry, UnixAccount owner) throws IOException {
+    if (entry.link() == null) {
+      Files.setAttribute(path, "unix:mode", entry.namesFolder() || entry.mayRun() ? 0755 : 0644);
+    }
+    if (TaskUser.PEER_IS_ROOT) {
+      Files.setAttribute(path, "unix:uid", owner.uid(), NOFOLLOW_LINKS);
+      Files.setAttribute(path, "unix:gid", owner.gid(), NOFOLLOW_LINKS);
+    }
   }
 }

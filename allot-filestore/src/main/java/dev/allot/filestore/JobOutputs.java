@@ -122,6 +122,10 @@ final class JobOutputs {
     return all.whole();
   }
 
+  boolean exists(FileLane lane, String job) {
+    return !pool.jobs(lane.path(), job).isEmpty();
+  }
+
   static ApiException expired(FileLane lane, String job) {
     return ApiException.invalid(
         "lane %s has no job %s, or some of its results have expired, and their files with them"
@@ -183,18 +187,20 @@ final class JobOutputs {
     return Loading.get(
         listed,
         counts,
-        () ->
-            counts.with(
-                chain.stream()
-                    .flatMap(job -> list(succeededIn(lane, job.job())).stream())
-                    .toList()));
+        () -> {
+          List<Collected> tasks = new ArrayList<>();
+          for (Job job : chain) {
+            tasks.addAll(list(succeededIn(lane, job.job())));
+          }
+          return counts.with(tasks);
+        });
   }
 
   private static TaskQuery succeededIn(FileLane lane, String job) {
     return TaskQuery.ALL.inLane(lane.path()).ofJob(job).inStates(Set.of(Task.State.SUCCEEDED));
   }
 
-  private List<Collected> list(TaskQuery query) {
+  private List<Collected> list(TaskQuery query) throws IOException {
     Set<Collected> found = new LinkedHashSet<>();
     pool.forEachTask(query, task -> found.add(Collected.of(task)));
     return List.copyOf(found);

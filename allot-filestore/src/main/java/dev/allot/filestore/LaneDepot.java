@@ -9,8 +9,10 @@ import dev.allot.exec.config.FileSupply;
 import dev.allot.files.Depot;
 import dev.allot.files.FileSets;
 import dev.allot.files.Parallel;
+import dev.allot.files.SetLimits;
 import dev.allot.lane.FileLane;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,25 +22,34 @@ import org.jspecify.annotations.Nullable;
 
 /** One lane's part of the store. Its methods throw {@link FileSupply.Away} while the store is. */
 public final class LaneDepot implements Depot {
+  private static final int READS_OF_DAMAGE = 3;
+
   private final WatchedStore store;
   private final Quotas quotas;
   private final SafeKeys safe;
+  private final HeapBudget heap;
   private final FileLane lane;
   private final ObjectKeys keys;
 
   /** The start of the keys of the task that keeps the sets which are put here. */
   private final @Nullable String collector;
 
-  LaneDepot(WatchedStore store, Quotas quotas, SafeKeys safe, FileLane lane) {
-    this(store, quotas, safe, lane, null);
+  LaneDepot(WatchedStore store, Quotas quotas, SafeKeys safe, HeapBudget heap, FileLane lane) {
+    this(store, quotas, safe, heap, lane, null);
   }
 
   private LaneDepot(
-      WatchedStore store, Quotas quotas, SafeKeys safe, FileLane lane, @Nullable String collector) {
+      WatchedStore store,
+      Quotas quotas,
+      SafeKeys safe,
+      HeapBudget heap,
+      FileLane lane,
+      @Nullable String collector) {
     this.collector = collector;
     this.store = store;
     this.quotas = quotas;
     this.safe = safe;
+    this.heap = heap;
     this.lane = lane;
     keys = new ObjectKeys(lane.identity());
   }
@@ -50,7 +61,7 @@ public final class LaneDepot implements Depot {
   LaneDepot collectingFor(String taskId, long acceptedAtMs) {
     return lane.retentionMs() >= LaneSweep.LONGEST_GRACE_MS
         ? this
-        : new LaneDepot(store, quotas, safe, lane, keys.outputs(taskId, acceptedAtMs));
+        : new LaneDepot(store, quotas, safe, heap, lane, keys.outputs(taskId, acceptedAtMs));
   }
 
   public FileUsage usage() throws IOException {
@@ -63,36 +74,56 @@ public final class LaneDepot implements Depot {
 
   @Override
   public List<String> putSet(String digest, byte[] json) throws IOException {
-    // Another peer may just have found a piece damaged, and this sender is here to mend it.
-    return putSet(digest, json, _ -> false);
+    requireDigest(digest, json);
+    // A collector has its share already.
+    try (var _ = heap.take(lane.identity(), collector == null ? json.length : 0)) {
+      // A piece may just have been lost, and this sender be here to mend it.
+      return admit(digest, json, _ -> false);
+    }
   }
 
-  private List<String> putSet(String digest, byte[] json, Predicate<String> surelyStored)
+  /** Returns the pieces that are missing or damaged. */
+  private List<String> admit(String digest, byte[] json, Predicate<String> surelyStored)
       throws IOException {
-    requireDigest(digest, json);
-    Map<String, Integer> pieces = FileSets.read(json).pieces();
+    FileSet set = FileSets.read(json);
+    SetLimits.check(set);
+    Map<String, Integer> pieces = set.pieces();
     if (collector != null) {
       store.put(collector + ObjectKeys.COLLECTED + digest, new byte[1]);
     }
-    if (!safe.has(keys.set(digest))) {
-      protect(keys.set(digest), json, pieces.keySet());
-    }
-    Set<String> missing = ConcurrentHashMap.newKeySet();
+    protect(keys.set(digest), json, pieces.keySet());
+    Set<String> suspects = new HashSet<>();
+    store.forEach(keys.suspects(), object -> suspects.add(object.key()));
+    Map<String, Integer> missing = new ConcurrentHashMap<>();
     Parallel.forEach(
-        pieces.keySet().stream().filter(piece -> !surelyStored.test(keys.piece(piece))).toList(),
+        List.copyOf(pieces.entrySet()),
         piece -> {
-          if (store.has(keys.piece(piece))) {
-            safe.add(keys.piece(piece), lane);
+          String key = keys.piece(piece.getKey());
+          boolean suspect = suspects.contains(keys.suspects() + piece.getKey());
+          if (!suspect && surelyStored.test(key)) {
+            return;
+          }
+          if (hasSound(piece.getKey(), piece.getValue(), suspect)) {
+            safe.add(key, lane);
           } else {
-            safe.remove(keys.piece(piece));
-            missing.add(piece);
+            safe.remove(key);
+            missing.put(key, piece.getValue());
           }
         });
-    pieces.keySet().retainAll(missing);
-    if (!pieces.isEmpty()) {
-      quotas.requireRoom(lane, pieces.values().stream().mapToLong(size -> size).sum());
+    quotas.requireRoom(lane, missing);
+    return pieces.keySet().stream()
+        .filter(piece -> missing.containsKey(keys.piece(piece)))
+        .toList();
+  }
+
+  private boolean hasSound(String digest, int bytes, boolean suspect) throws IOException {
+    Long size = store.size(keys.piece(digest));
+    if (size == null || (size == bytes && !suspect)) {
+      return size != null;
     }
-    return List.copyOf(pieces.keySet());
+    quotas.waive(lane, keys.piece(digest));
+    byte[] stored = store.get(keys.piece(digest));
+    return stored != null && FileSets.digest(stored).equals(digest);
   }
 
   /**
@@ -100,10 +131,9 @@ public final class LaneDepot implements Depot {
    * will delete and then looks for young sets, so either it sees this one, or this sees its list.
    */
   private void protect(String key, byte[] json, Set<String> pieces) throws IOException {
-    if (!store.has(key)) {
+    if (!safe.has(key) && !store.has(key)) {
       store.confirm();
-      quotas.requireRoom(lane, json.length);
-      quotas.add(lane, json.length);
+      quotas.charge(lane, key, json.length);
     }
     store.put(key, json);
     Set<String> doomed = DoomedList.read(store, keys);
@@ -118,13 +148,19 @@ public final class LaneDepot implements Depot {
    */
   public void requireWhole(String digest) throws IOException {
     String whole = keys.set(digest) + " is whole";
-    if (!safe.has(whole)) {
-      int missing = putSet(digest, set(digest), safe::has).size();
-      if (missing > 0) {
-        throw ApiException.invalid(
-            "the set " + digest + " still lacks " + missing + " of its pieces");
+    if (safe.has(whole)) {
+      return;
+    }
+    try (var _ = heap.take(lane.identity(), sizeOfSet(digest))) {
+      // It may have waited for a request that named the same set.
+      if (!safe.has(whole)) {
+        int missing = admit(digest, set(digest), safe::has).size();
+        if (missing > 0) {
+          throw ApiException.invalid(
+              "the set " + digest + " still lacks " + missing + " of its pieces");
+        }
+        safe.add(whole, lane);
       }
-      safe.add(whole, lane);
     }
   }
 
@@ -135,9 +171,16 @@ public final class LaneDepot implements Depot {
           ApiError.Code.TOO_LARGE, "a piece has at most " + ByteSizes.format(FileSet.PIECE_BYTES));
     }
     requireDigest(digest, bytes);
-    quotas.requireRoom(lane, bytes.length);
+    quotas.charge(lane, keys.piece(digest), bytes.length);
     store.put(keys.piece(digest), bytes);
-    quotas.add(lane, bytes.length);
+  }
+
+  long sizeOfSet(String digest) throws IOException {
+    Long size = store.size(keys.set(digest));
+    if (size == null) {
+      throw absent("set", keys.set(digest), digest);
+    }
+    return size;
   }
 
   @Override
@@ -150,29 +193,43 @@ public final class LaneDepot implements Depot {
     return read("piece", keys.piece(digest), digest);
   }
 
-  /** A second read tells damage in the store from damage on the way. */
+  /**
+   * Only the same wrong bytes, again and again, count as damage in the store. Even those may come
+   * from something on the way, so the object stays.
+   */
   private byte[] read(String kind, String key, String digest) throws IOException {
-    for (int tries = 0; tries < 2; tries++) {
+    Set<String> wrong = new HashSet<>();
+    for (int tries = 0; tries < READS_OF_DAMAGE; tries++) {
       byte[] bytes = store.get(key);
       if (bytes == null) {
-        store.confirm();
-        safe.remove(key);
-        throw new ApiException(
-            ApiError.Code.NOT_FOUND,
-            "lane %s has no %s %s in the file store; it was never stored, has expired, or was found damaged"
-                .formatted(lane.path(), kind, digest));
+        throw absent(kind, key, digest);
       }
-      if (FileSets.digest(bytes).equals(digest)) {
+      String found = FileSets.digest(bytes);
+      if (found.equals(digest)) {
         return bytes;
       }
+      wrong.add(found);
+      store.confirm();
     }
-    // Or sending the file again would find it there, and mend nothing.
-    store.delete(key);
+    if (wrong.size() > 1) {
+      throw new FileSupply.Away("its answers are garbled on their way");
+    }
     safe.remove(key);
+    // Or sending the file again would find it there, and mend nothing.
+    store.put(keys.suspects() + digest, new byte[1]);
     throw new ApiException(
         ApiError.Code.NOT_FOUND,
         "the file store has damaged the %s %s; send or make its file again"
             .formatted(kind, digest));
+  }
+
+  private ApiException absent(String kind, String key, String digest) throws IOException {
+    store.confirm();
+    safe.remove(key);
+    return new ApiException(
+        ApiError.Code.NOT_FOUND,
+        "lane %s has no %s %s in the file store; it was never stored, or has expired"
+            .formatted(lane.path(), kind, digest));
   }
 
   private static void requireDigest(String digest, byte[] bytes) {

@@ -1,10 +1,14 @@
 package dev.allot.filestore;
 
-import com.google.common.collect.Lists;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Sets;
+import com.google.common.hash.BloomFilter;
 import dev.allot.api.FileRules;
 import dev.allot.api.Task;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
+import dev.allot.files.Collected;
 import dev.allot.files.FileSets;
 import dev.allot.files.Parallel;
 import dev.allot.lane.FileLane;
@@ -12,10 +16,8 @@ import dev.allot.spec.ProcessSpec;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,27 +34,37 @@ final class LaneSweep {
   /** Each upload reads the list of the doomed, and may have to wait for their end. */
   private static final int DOOMED_AT_ONCE = 5_000;
 
+  /** An object may be dated this long before a listing shows it. */
+  private static final long LONGEST_WRITE_MS = Duration.ofHours(1).toMillis();
+
   private static final Set<Task.State> UNFINISHED = Set.of(Task.State.WAITING, Task.State.RUNNING);
 
   private final ObjectStore store;
   private final PoolFacts pool;
   private final FileLane lane;
   private final ObjectKeys keys;
+  private final long storeTimeMs;
   private final long youngFromMs;
-  private final Set<String> needed = ConcurrentHashMap.newKeySet();
+  private final LaneCensus census;
+  private final NeededObjects needed;
 
-  /** By the start that the keys of one task have in common. */
-  private final Map<String, List<String>> outputs = new HashMap<>();
+  /** The starts that the keys of one task have in common, for the tasks that have any. */
+  private final BloomFilter<CharSequence> outputs;
 
-  private final Set<String> read = new HashSet<>();
   private final Set<String> awaitedJobs = new TreeSet<>();
+  private final Set<String> inDoubt = ConcurrentHashMap.newKeySet();
+  private final Set<String> pinsRead = new HashSet<>();
 
-  LaneSweep(ObjectStore store, PoolFacts pool, FileLane lane, long storeTimeMs) {
+  LaneSweep(ObjectStore store, PoolFacts pool, FileLane lane, long storeTimeMs, LaneCensus census) {
     this.store = store;
     this.pool = pool;
     this.lane = lane;
+    this.storeTimeMs = storeTimeMs;
+    this.census = census;
     keys = new ObjectKeys(lane.identity());
     youngFromMs = storeTimeMs - graceMs(lane.retentionMs());
+    needed = new NeededObjects(store, keys, census.objects);
+    outputs = NeededObjects.filterFor(census.objects);
   }
 
   /** For this long after it was written an object is young, and stays though nothing names it. */
@@ -60,106 +72,160 @@ final class LaneSweep {
     return Math.min(retentionMs, LONGEST_GRACE_MS);
   }
 
-  void run(List<ObjectStore.Listed> objects, JobOutputs jobs) throws IOException {
-    for (ObjectStore.Listed object : objects) {
-      int end = object.key().indexOf('_');
-      if (end >= 0) {
-        outputs
-            .computeIfAbsent(object.key().substring(0, end + 1), _ -> new ArrayList<>())
-            .add(object.key());
-      }
-    }
+  void run(JobOutputs jobs) throws IOException {
     TaskQuery all = TaskQuery.ALL.inLane(lane.path());
-    pool.forEachTask(all.inStates(UNFINISHED), this::note);
+    pool.forEachTask(all.inStates(UNFINISHED), this::noteWaits);
     for (String job : awaitedJobs) {
       var _ = jobs.pin(lane, job);
     }
-    if (objects.stream().allMatch(this::isYoung)) {
+    if (census.oldestAtMs >= youngFromMs) {
       return;
     }
+    store.forEach(keys.outputs(), object -> outputs.put(taskOf(object.key())));
     pool.forEachTask(all, this::note);
     // A rerun may have taken over a set from a result that expired during that pass.
     pool.forEachTask(all.inStates(UNFINISHED), this::note);
-    mark(objects);
-    for (List<String> some :
-        Lists.partition(unneeded(objects.stream().map(ObjectStore.Listed::key)), DOOMED_AT_ONCE)) {
-      delete(some);
-    }
+    store.forEach(keys.outputs(), this::markOutput);
+    mark(youngFromMs);
+    List<String> doomed = new ArrayList<>();
+    store.forEach(
+        keys.all(),
+        object -> {
+          if (!isYoung(object) && !isNeeded(object.key())) {
+            doomed.add(object.key());
+          }
+          if (doomed.size() + inDoubt.size() >= DOOMED_AT_ONCE) {
+            delete(doomed);
+          }
+        });
+    delete(doomed);
   }
 
-  private void note(Task task) {
+  private void noteWaits(Task task) {
+    TaskRequest toRerun = task.request();
+    Stream.ofNullable(toRerun == null ? task.inputFrom() : toRerun.inputFrom())
+        .flatMap(List::stream)
+        .forEach(input -> awaitedJobs.add(input.job()));
+  }
+
+  private void note(Task task) throws IOException {
+    noteWaits(task);
     String own = keys.outputs(task.id(), task.acceptedAtMs());
-    for (String key : outputs.getOrDefault(own, List.of())) {
-      needed.add(key);
-      if (key.startsWith(own + ObjectKeys.COLLECTED)) {
-        needed.add(keys.set(key.substring(key.lastIndexOf('.') + 1)));
-      }
+    if (outputs.mightContain(own)) {
+      needed.add(own);
     }
     TaskRequest toRerun = task.request();
     List<String> sent = toRerun == null ? task.send() : ProcessSpec.of(toRerun).sets();
-    if (sent != null) {
-      sent.forEach(digest -> needed.add(keys.set(digest)));
-    }
-    if (task.inputFrom() != null) {
-      task.inputFrom().forEach(input -> awaitedJobs.add(input.job()));
+    for (String digest : requireNonNullElse(sent, List.<String>of())) {
+      needed.addSet(digest);
     }
     String digest = task.result() == null ? null : task.result().files();
     if (digest != null) {
-      needed.add(keys.set(digest));
+      needed.addSet(digest);
     }
   }
 
-  private void mark(List<ObjectStore.Listed> objects) throws IOException {
-    Set<String> pins = awaitedJobs.stream().map(keys::pins).collect(Collectors.toSet());
-    for (ObjectStore.Listed object : objects) {
-      if (isYoung(object)
-          || pins.contains(object.key().substring(0, object.key().lastIndexOf('/') + 1))) {
-        needed.add(object.key());
-      }
+  private static String taskOf(String outputKey) {
+    return outputKey.substring(0, outputKey.indexOf('_') + 1);
+  }
+
+  private void markOutput(ObjectStore.Listed object) throws IOException {
+    String key = object.key();
+    if (key.startsWith(taskOf(key) + ObjectKeys.COLLECTED) && isNeeded(key)) {
+      needed.addSet(key.substring(key.lastIndexOf('.') + 1));
     }
-    readNeeded(
+  }
+
+  /** Marks what pins keep, and what the sets keep that were written from that time on. */
+  private void mark(long setsFromMs) throws IOException {
+    Set<String> awaited = awaitedJobs.stream().map(keys::pins).collect(Collectors.toSet());
+    store.forEach(
         keys.pins(),
-        json ->
-            JobOutputs.read(json).tasks().stream()
-                .flatMap(task -> Stream.ofNullable(task.set()))
-                .forEach(set -> needed.add(keys.set(set))));
-    readNeeded(
-        keys.sets(),
-        json ->
-            FileSets.read(json).pieces().keySet().forEach(piece -> needed.add(keys.piece(piece))));
-  }
-
-  private void readNeeded(String prefix, Parallel.Step<byte[]> action) throws IOException {
-    Parallel.forEach(
-        needed.stream().filter(key -> key.startsWith(prefix) && read.add(key)).toList(),
-        key -> {
-          byte[] json = store.get(key);
-          // Any other name is a draft, which a killed peer may have left.
-          if (json != null && FileRules.isDigest(key.substring(key.lastIndexOf('/') + 1))) {
-            if (!key.endsWith(FileSets.digest(json))) {
-              throw new IOException(key + " is damaged, so it is not known which files it keeps");
-            }
-            action.take(json);
+        object -> {
+          String key = object.key();
+          String job = key.substring(0, key.lastIndexOf('/') + 1);
+          if ((isYoung(object) || awaited.contains(job)) && isFinished(key) && pinsRead.add(key)) {
+            markPin(key);
           }
         });
+    needed.readSets();
+    store.forEach(
+        keys.sets(),
+        object -> {
+          needed.requireRead(object.key());
+          if (object.writtenAtMs() >= setsFromMs && isFinished(object.key())) {
+            needed.addListedSet(nameOf(object.key()));
+          }
+        });
+    needed.readSets();
   }
 
-  /** See {@link LaneDepot#protect} for the order. */
+  private void markPin(String key) throws IOException {
+    needed.add(key);
+    byte[] json = store.get(key);
+    if (json == null || !key.endsWith(FileSets.digest(json))) {
+      throw NeededObjects.unreadable(key);
+    }
+    for (Collected task : JobOutputs.read(json).tasks()) {
+      if (task.set() != null) {
+        needed.addSet(task.set());
+      }
+    }
+  }
+
+  /** Any other name is a draft, which a killed peer may have left. */
+  private static boolean isFinished(String key) {
+    return FileRules.isDigest(nameOf(key));
+  }
+
+  private static String nameOf(String key) {
+    return key.substring(key.lastIndexOf('/') + 1);
+  }
+
+  /**
+   * Empties the list. See {@link LaneDepot#protect} for the order. A key whose deletion may be
+   * carried out again stays doomed, as do all if this throws.
+   */
   private void delete(List<String> doomed) throws IOException {
-    var list = new DoomedList(store, keys, doomed);
-    mark(store.list(keys.pins()));
-    mark(store.list(keys.sets()));
+    if (doomed.isEmpty()) {
+      return;
+    }
+    if (inDoubt.size() > DOOMED_AT_ONCE / 2 || (inDoubt.isEmpty() && store.has(keys.doomed()))) {
+      throw new IOException("earlier deletions may still be on their way");
+    }
+    var list = new DoomedList(store, keys, Sets.union(Set.copyOf(doomed), inDoubt));
+    try {
+      mark(Math.max(youngFromMs, storeTimeMs - LONGEST_WRITE_MS));
+    } catch (IOException | RuntimeException e) {
+      withdraw(list);
+      throw e;
+    }
+    doomed.removeIf(this::isNeeded);
     Parallel.forEach(
-        unneeded(doomed.stream()),
+        doomed,
         key -> {
           list.requireStanding();
-          store.delete(key);
+          if (!store.delete(key)) {
+            inDoubt.add(key);
+          }
         });
-    list.remove();
+    doomed.clear();
+    withdraw(list);
   }
 
-  private List<String> unneeded(Stream<String> candidates) {
-    return candidates.filter(key -> !needed.contains(key)).toList();
+  private void withdraw(DoomedList list) throws IOException {
+    if (!inDoubt.isEmpty()) {
+      list.requireStanding();
+      var _ = new DoomedList(store, keys, inDoubt);
+    } else if (!list.remove()) {
+      throw new IOException("the store did not answer a deletion");
+    }
+  }
+
+  private boolean isNeeded(String key) {
+    return key.equals(keys.usage())
+        || key.equals(keys.doomed())
+        || needed.mayHave(key.startsWith(keys.outputs()) ? taskOf(key) : key);
   }
 
   private boolean isYoung(ObjectStore.Listed object) {

@@ -2,17 +2,14 @@ package dev.allot.filestore;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.api.Globs;
 import dev.allot.api.Output;
 import dev.allot.env.Runner;
 import dev.allot.exec.config.FileSupply;
 import dev.allot.exec.linux.UnixAccount;
-import dev.allot.files.Packer;
+import dev.allot.files.OutputPacker;
 import dev.allot.spec.FileSpec;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -29,10 +26,10 @@ public final class NoFileStore implements FileSupply {
   }
 
   @Override
-  public Fetch fetch(Runner.Launch launch, FileSpec wanted, UnixAccount owner) {
+  public Fetch fetch(Runner.Launch launch, FileSpec wanted, UnixAccount owner, Path into) {
     return new Fetch() {
       @Override
-      public Future<List<Layer>> layers() {
+      public Future<Long> bytes() {
         return CompletableFuture.failedFuture(new Away(CAUSE));
       }
 
@@ -42,15 +39,18 @@ public final class NoFileStore implements FileSupply {
   }
 
   @Override
-  public Future<Optional<String>> collect(Runner.Launch launch, Path folder) {
-    var globs = new Globs(requireNonNull(launch.process().files()).globs());
+  public Future<Stored> collect(Runner.Launch launch, Path folder, Path seenAs, Runnable onWait) {
+    OutputPacker.Growth refusal =
+        _ -> {
+          throw new IOException(CAUSE);
+        };
     var search =
-        new FutureTask<Optional<String>>(
+        new FutureTask<>(
             () -> {
-              if (!new Packer().addMatches(folder, globs).isEmpty()) {
-                throw new IOException(CAUSE);
-              }
-              return Optional.empty();
+              OutputPacker none =
+                  new OutputPacker(folder, seenAs, refusal)
+                      .addMatches(requireNonNull(launch.process().files()).globs());
+              return new Stored(null, none.leftOut(), none.unmatched());
             });
     search.run();
     return search;

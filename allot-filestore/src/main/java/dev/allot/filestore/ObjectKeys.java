@@ -35,9 +35,18 @@ record ObjectKeys(long identity) {
     return pins() + FileSets.digest(job.getBytes(UTF_8)) + "/";
   }
 
+  String outputs() {
+    return all() + "output/";
+  }
+
   /** A restored pool may give out an id again, but not at the same time. */
   String outputs(String taskId, long acceptedAtMs) {
-    return all() + "output/" + taskId + "." + acceptedAtMs + "_";
+    return outputs() + taskId + "." + acceptedAtMs + "_";
+  }
+
+  /** Is followed by the digest of a piece that has read wrongly. */
+  String suspects() {
+    return all() + "suspect/";
   }
 
   String usage() {

@@ -5,21 +5,23 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
-import dev.allot.api.Globs;
+import dev.allot.api.ByteSizes;
+import dev.allot.api.JobInput;
 import dev.allot.api.Output;
 import dev.allot.env.Runner;
 import dev.allot.exec.config.FileSupply;
+import dev.allot.exec.host.Folders;
 import dev.allot.exec.linux.UnixAccount;
-import dev.allot.files.Packer;
+import dev.allot.files.OutputPacker;
+import dev.allot.files.Throttle;
 import dev.allot.lane.FileLane;
 import dev.allot.log.Log;
 import dev.allot.spec.FileSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -27,7 +29,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,13 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
   private static final long REVIEW_MS = 500;
   private static final long RETRY_MS = 250;
   private static final int FETCH_TRIES = 40;
+
+  /** For each of its attempts so far, as a task has only so many. */
+  private static final long ROOM_PATIENCE_MS = 10_000;
+
+  // The parts of the heap for the JSON of long lists of files.
+  private static final int HEAP_PARTS_OF_CALLS = 64;
+  private static final int HEAP_PARTS_OF_TASKS = 32;
 
   /** By default, the cache may take this part of the disk's free space. */
   private static final int CACHE_PARTS = 4;
@@ -48,7 +56,11 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
   private final Quotas quotas;
   private final SafeKeys safe = new SafeKeys();
   private final JobOutputs outputs;
-  private final InputFetcher inputs;
+  private final HeapBudget heapOfCalls = HeapBudget.partOfHeap(HEAP_PARTS_OF_CALLS);
+  private final HeapBudget heapOfTasks = HeapBudget.partOfHeap(HEAP_PARTS_OF_TASKS);
+  private final InputSpace space = new InputSpace();
+  private final FileCache cache;
+  private final Log log;
   private final StoredOutput output;
   private final boolean mayVanish;
   private final ExecutorService threads =
@@ -60,6 +72,7 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
   public PeerFiles(Config config, Path cacheFolder, boolean mayVanish, PoolFacts pool, Log log)
       throws IOException {
     this.pool = pool;
+    this.log = log;
     store = new WatchedStore(config.store(), pool::id, log);
     quotas = new Quotas(store);
     outputs = new JobOutputs(store, pool);
@@ -69,7 +82,7 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
         requireNonNullElse(
             config.cacheBytes(),
             Files.createDirectories(cacheFolder).toFile().getUsableSpace() / CACHE_PARTS);
-    inputs = new InputFetcher(new FileCache(cacheFolder, cacheBytes, threads, log), outputs);
+    cache = new FileCache(cacheFolder, cacheBytes, space, threads, log);
     for (Runnable chore :
         List.<Runnable>of(
             store::review, output::retry, new Sweeper(store, pool, outputs, log)::review)) {
@@ -78,14 +91,18 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
   }
 
   public LaneDepot depot(FileLane lane) {
-    return new LaneDepot(store, quotas, safe, lane);
+    return new LaneDepot(store, quotas, safe, heapOfCalls, lane);
   }
 
-  /** Throws unless what the job has collected will stay until a task that takes it is accepted. */
-  public void requireOutputs(FileLane lane, String job) throws IOException {
+  /**
+   * Throws unless what the job has collected will stay until a task that takes it is accepted.
+   * Returns false if the lane has no such job.
+   */
+  public boolean requireOutputs(FileLane lane, String job) throws IOException {
     if (!outputs.pin(lane, job)) {
       throw JobOutputs.expired(lane, job);
     }
+    return outputs.exists(lane, job);
   }
 
   @Override
@@ -94,39 +111,76 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
   }
 
   @Override
-  public Fetch fetch(Runner.Launch launch, FileSpec wanted, UnixAccount owner) {
-    List<FileCache.Lease> leases = new ArrayList<>();
-    var layers = new FutureTask<>(() -> fetchPatiently(launch, wanted, owner, leases::add));
-    var fetched = CompletableFuture.runAsync(layers, threads);
+  public Fetch fetch(Runner.Launch launch, FileSpec wanted, UnixAccount owner, Path into) {
+    InputSpace.Reservation reserved = space.open();
+    var work =
+        new FutureTask<>(
+            () -> {
+              InputFetcher inputs = listPatiently(launch, wanted);
+              awaitRoom(reserved, requireNonNull(into.getParent()), inputs.diskBytes(), launch);
+              inputs.writeTo(into, owner, new Throttle(launch.slots()));
+              reserved.written();
+              return inputs.diskBytes();
+            });
+    var ended = CompletableFuture.runAsync(work, threads);
     return new Fetch() {
       @Override
-      public Future<List<Layer>> layers() {
-        return layers;
+      public Future<Long> bytes() {
+        return work;
       }
 
-      // The fetch goes on, as other tasks may share it.
       @Override
       public void close() {
-        var _ = fetched.thenRunAsync(() -> leases.forEach(lease -> lease.release().run()), threads);
+        work.cancel(true);
+        var _ = ended.thenRunAsync(() -> discard(into, reserved), threads);
       }
     };
+  }
+
+  private void discard(Path inputs, InputSpace.Reservation reserved) {
+    try (reserved) {
+      Folders.wipe(inputs);
+    } catch (IOException e) {
+      log.sayRarely("inputs", "part of a task's inputs stays until the peer restarts: " + e);
+    }
+  }
+
+  private void awaitRoom(
+      InputSpace.Reservation reserved, Path folder, long bytes, Runner.Launch launch)
+      throws IOException, InterruptedException {
+    var disk = InputSpace.Disk.of(folder);
+    long leftMs = ROOM_PATIENCE_MS * launch.attempt();
+    for (long lacking; (lacking = reserved.tryFor(disk, bytes)) > 0; leftMs -= RETRY_MS) {
+      if (leftMs <= 0) {
+        throw new NoRoom(
+            "its peer's disk has no room for its inputs of " + ByteSizes.format(bytes));
+      }
+      cache.giveUp(lacking);
+      Thread.sleep(RETRY_MS);
+    }
   }
 
   /**
    * Each time that it gives up costs the task one of its launches, so it does not do that quickly.
    */
-  private List<Layer> fetchPatiently(
-      Runner.Launch launch, FileSpec wanted, UnixAccount owner, Consumer<FileCache.Lease> leases)
+  private InputFetcher listPatiently(Runner.Launch launch, FileSpec wanted)
       throws IOException, InterruptedException {
     for (int tries = 1; ; tries++) {
-
       try {
         FileLane lane = pool.lane(launch.laneId());
         if (launch.process().needsFileStore()) {
           // Or a task that only collects would run, and then wait on a peer that has a wrong store.
           store.confirmOnce();
         }
-        return inputs.fetch(launch, wanted, owner, lane, depot(lane), leases);
+        JobFolders.requireApart(wanted.inputs());
+        var inputs = new InputFetcher(cache, heapOfTasks, lane, depot(lane));
+        for (String digest : new LinkedHashSet<>(wanted.sets())) {
+          inputs.addSet(digest);
+        }
+        for (JobInput input : wanted.inputs()) {
+          inputs.addJob(input, outputs.find(lane, input, launch.acceptedAtMs()));
+        }
+        return inputs;
       } catch (Away e) {
         if (tries == FETCH_TRIES || !reachable()) {
           throw e;
@@ -144,28 +198,41 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
   }
 
   @Override
-  public Future<Optional<String>> collect(Runner.Launch launch, Path folder) {
+  public Future<Stored> collect(Runner.Launch launch, Path folder, Path seenAs, Runnable onWait) {
     return threads.submit(
         () -> {
-          Packer found =
-              new Packer()
-                  .addMatches(folder, new Globs(requireNonNull(launch.process().files()).globs()));
-          while (!found.isEmpty()) {
-            try {
-              if (reachable()) {
-                return Optional.of(
-                    found.store(
-                        depot(pool.lane(launch.laneId()))
-                            .collectingFor(launch.taskId(), launch.acceptedAtMs()),
-                        Packer.Progress.NONE));
-              }
-            } catch (Away _) {
-              // What has been stored so far need not be sent again.
-            }
-            Thread.sleep(RETRY_MS);
+          try (var share = heapOfTasks.take(launch.laneId(), 0)) {
+            OutputPacker found =
+                new OutputPacker(folder, seenAs, share::growTo)
+                    .addMatches(requireNonNull(launch.process().files()).globs());
+            share.resize(found.listBytes());
+            String set = found.isEmpty() ? null : storePatiently(launch, found, onWait);
+            return new Stored(set, found.leftOut(), found.unmatched());
           }
-          return Optional.<String>empty();
         });
+  }
+
+  private @Nullable String storePatiently(Runner.Launch launch, OutputPacker found, Runnable onWait)
+      throws IOException, InterruptedException {
+    while (true) {
+      try {
+        if (reachable()) {
+          return found.store(
+              depot(pool.lane(launch.laneId()))
+                  .collectingFor(launch.taskId(), launch.acceptedAtMs()),
+              new Throttle(launch.slots()));
+        }
+      } catch (Away _) {
+        // What has been stored so far need not be sent again.
+      } catch (ApiException e) {
+        if (e.error().code() != ApiError.Code.UNAVAILABLE) {
+          throw e;
+        }
+        log.sayRarely("file store", e.error().message());
+      }
+      onWait.run();
+      Thread.sleep(RETRY_MS);
+    }
   }
 
   public StoredOutput output() {

@@ -7,13 +7,14 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.exec.config.FileSupply;
+import dev.allot.files.Parallel;
 import dev.allot.lane.FileLane;
 import dev.allot.lane.Lane;
 import dev.allot.view.PoolConfig;
 import dev.allot.view.View;
+import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the file store asks of the pool. The calls block, and throw {@link ApiException}. */
@@ -51,7 +52,7 @@ public interface PoolFacts {
   }
 
   /** Throws if a shard is out of reach. A task that finishes meanwhile may come twice. */
-  default void forEachTask(TaskQuery query, Consumer<Task> action) {
+  default void forEachTask(TaskQuery query, Parallel.Step<Task> action) throws IOException {
     String after = null;
     do {
       TaskPage page = tasks(query, after);
@@ -59,7 +60,9 @@ public interface PoolFacts {
         throw new ApiException(
             ApiError.Code.UNAVAILABLE, "shards " + page.unreachableShards() + " are out of reach");
       }
-      page.tasks().forEach(action);
+      for (Task task : page.tasks()) {
+        action.take(task);
+      }
       after = page.next();
     } while (after != null);
   }

@@ -30,6 +30,9 @@ final class Quotas {
   private final ObjectStore store;
   private final Map<Long, Use> byLane = new ConcurrentHashMap<>();
 
+  /** Tasks that end together may each write the same piece. */
+  private final SafeKeys charged = new SafeKeys();
+
   Quotas(ObjectStore store) {
     this.store = store;
   }
@@ -57,9 +60,41 @@ final class Quotas {
     return use.bytes.get();
   }
 
-  void requireRoom(FileLane lane, long bytes) throws IOException {
-    long used = usedBytes(lane);
-    if (used + bytes > lane.quotaBytes()) {
+  /** Throws unless those of these objects fit that were not charged yet. */
+  void requireRoom(FileLane lane, Map<String, Integer> bytesByKey) throws IOException {
+    var _ = usedBytes(lane);
+    Use use = useOf(lane);
+    synchronized (use) {
+      requireRoom(
+          lane,
+          use.bytes.get(),
+          bytesByKey.entrySet().stream()
+              .filter(object -> !charged.has(object.getKey()))
+              .mapToLong(Map.Entry::getValue)
+              .sum());
+    }
+  }
+
+  /** Call it before the object is written. Throws unless it fits. */
+  void charge(FileLane lane, String key, long bytes) throws IOException {
+    var _ = usedBytes(lane);
+    Use use = useOf(lane);
+    synchronized (use) {
+      if (!charged.has(key)) {
+        requireRoom(lane, use.bytes.get(), bytes);
+        use.bytes.addAndGet(bytes);
+        charged.add(key, lane);
+      }
+    }
+  }
+
+  /** For an object that is counted already, and is about to be replaced. */
+  void waive(FileLane lane, String key) {
+    charged.add(key, lane);
+  }
+
+  private static void requireRoom(FileLane lane, long used, long bytes) {
+    if (bytes > 0 && used + bytes > lane.quotaBytes()) {
       throw new ApiException(
           ApiError.Code.TOO_LARGE,
           "lane %s keeps %s of files, and %s more would pass its file_quota of %s"
@@ -69,10 +104,6 @@ final class Quotas {
                   ByteSizes.format(bytes),
                   ByteSizes.format(lane.quotaBytes())));
     }
-  }
-
-  void add(FileLane lane, long bytes) {
-    useOf(lane).bytes.addAndGet(bytes);
   }
 
   private Use useOf(FileLane lane) {

@@ -1,17 +1,23 @@
 package dev.allot.filestore;
 
+import com.google.common.base.Strings;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,13 +29,19 @@ import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3Configuration;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * Objects in a bucket of an S3-compatible service. The endpoint, region and credentials are always
@@ -38,6 +50,11 @@ import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 public final class S3Store implements ObjectStore {
   private static final Duration CONNECT_LIMIT = Duration.ofSeconds(3);
   private static final Duration SILENCE_LIMIT = Duration.ofSeconds(20);
+
+  /** Of one try. Silence does not show that a connection has stopped taking an upload. */
+  private static final Duration TRY_LIMIT = Duration.ofSeconds(90);
+
+  private static final int MOST_CONNECTIONS = 1_000;
   private static final Duration CREDENTIALS_LAST = Duration.ofSeconds(5);
   private static final String KEY_ID = "AWS_ACCESS_KEY_ID";
   private static final String SECRET = "AWS_SECRET_ACCESS_KEY";
@@ -57,6 +74,10 @@ public final class S3Store implements ObjectStore {
    * @param credentialsFile is read again every few seconds, so that keys can be replaced
    */
   public S3Store(String url, Path credentialsFile) {
+    this(url, credentialsFile, TRY_LIMIT);
+  }
+
+  S3Store(String url, Path credentialsFile, Duration tryLimit) {
     Matcher parts = URL.matcher(url);
     if (!parts.matches()) {
       throw new IllegalArgumentException(
@@ -69,26 +90,34 @@ public final class S3Store implements ObjectStore {
     AwsCredentialsProvider credentials =
         Suppliers.memoizeWithExpiration(() -> credentialsIn(credentialsFile), CREDENTIALS_LAST)
             ::get;
-    client = Suppliers.memoize(() -> connect(endpoint, region, credentials));
+    client = Suppliers.memoize(() -> connect(endpoint, region, credentials, tryLimit));
   }
 
-  private static S3Client connect(URI endpoint, Region region, AwsCredentialsProvider credentials) {
+  private static S3Client connect(
+      URI endpoint, Region region, AwsCredentialsProvider credentials, Duration tryLimit) {
     return S3Client.builder()
         .endpointOverride(endpoint)
         .region(region)
         .credentialsProvider(credentials)
         .defaultsMode(DefaultsMode.STANDARD)
-        .overrideConfiguration(all -> all.defaultProfileFile(ProfileFile.aggregator().build()))
+        .overrideConfiguration(
+            all ->
+                all.defaultProfileFile(ProfileFile.aggregator().build())
+                    .apiCallAttemptTimeout(tryLimit)
+                    .addExecutionInterceptor(new S3Answers()))
         .serviceConfiguration(
             S3Configuration.builder()
                 .pathStyleAccessEnabled(true)
                 .chunkedEncodingEnabled(false)
+                .expectContinueEnabled(false)
                 .build())
-        // Every object is checked against its own name, and not every service knows these sums.
+        // Not every service knows these sums, but all know MD5.
         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+        // The JDK's client cannot give up a write that is stuck in TLS.
         .httpClientBuilder(
-            UrlConnectionHttpClient.builder()
+            Apache5HttpClient.builder()
+                .maxConnections(MOST_CONNECTIONS)
                 .connectionTimeout(CONNECT_LIMIT)
                 .socketTimeout(SILENCE_LIMIT))
         .build();
@@ -126,62 +155,103 @@ public final class S3Store implements ObjectStore {
   public void put(String key, byte[] bytes) {
     RequestBody body =
         RequestBody.fromContentProvider(
-            () -> new ByteArrayInputStream(bytes), bytes.length, "application/octet-stream");
-    client.get().putObject(call -> call.bucket(bucket).key(root + key), body);
+            () -> new ByteArrayInputStream(bytes), bytes.length, S3Answers.BYTES);
+    String sum = Md5Utils.md5AsBase64(bytes);
+    client.get().putObject(call -> call.bucket(bucket).key(root + key).contentMD5(sum), body);
   }
 
   @Override
-  public byte @Nullable [] get(String key) throws IOException {
-    try (var in = client.get().getObject(call -> call.bucket(bucket).key(root + key))) {
-      byte[] bytes = new byte[Math.toIntExact(in.response().contentLength())];
-      if (in.readNBytes(bytes, 0, bytes.length) < bytes.length) {
-        throw new EOFException("the connection broke within " + key);
-      }
-      return bytes;
+  public byte @Nullable [] get(String key) {
+    try {
+      return client.get().getObject(call -> call.bucket(bucket).key(root + key), S3Store::body);
     } catch (NoSuchKeyException _) {
       return null;
     }
   }
 
-  @Override
-  public boolean has(String key) {
+  /** It is read as part of the call, so the time limit and the retries cover it. */
+  private static byte[] body(GetObjectResponse head, InputStream in) {
     try {
-      client.get().headObject(call -> call.bucket(bucket).key(root + key));
-      return true;
-    } catch (NoSuchKeyException _) {
-      return false;
+      byte[] bytes = in.readAllBytes();
+      if (head.contentLength() != null && bytes.length != head.contentLength()) {
+        throw new EOFException("it is too short");
+      }
+      if (bytes.length == 0 && head.eTag() == null) {
+        throw new EOFException("it is empty");
+      }
+      return bytes;
+    } catch (IOException e) {
+      throw RetryableException.create("an answer broke off: " + e.getMessage(), e);
     }
   }
 
   @Override
-  public void delete(String key) {
-    client.get().deleteObject(call -> call.bucket(bucket).key(root + key));
+  public @Nullable Long size(String key) {
+    try {
+      Long bytes =
+          client.get().headObject(call -> call.bucket(bucket).key(root + key)).contentLength();
+      if (bytes != null && bytes > 0) {
+        return bytes;
+      }
+    } catch (NoSuchKeyException _) {
+      // This answer has no body, so it may as well be a gateway's own 404.
+    }
+    byte[] whole = get(key);
+    return whole == null ? null : Long.valueOf(whole.length);
   }
 
   @Override
-  public List<Listed> list(String prefix) {
-    return client
+  public boolean delete(String key) {
+    var tries = new AtomicInteger();
+    client
         .get()
-        .listObjectsV2Paginator(call -> call.bucket(bucket).prefix(root + prefix))
-        .contents()
-        .stream()
-        .map(
-            object ->
-                new Listed(
-                    object.key().substring(root.length()),
-                    object.size(),
-                    object.lastModified().toEpochMilli()))
-        .toList();
+        .deleteObject(
+            call ->
+                call.bucket(bucket)
+                    .key(root + key)
+                    .overrideConfiguration(
+                        own -> own.putExecutionAttribute(S3Answers.TRIES, tries)));
+    return tries.get() == 1;
+  }
+
+  @Override
+  public Pages pages(String prefix) {
+    var pages = Suppliers.memoize(() -> listing(prefix, null));
+    return () ->
+        pages.get().hasNext()
+            ? pages.get().next().contents().stream().map(this::listed).toList()
+            : null;
+  }
+
+  private Listed listed(S3Object object) {
+    return new Listed(
+        object.key().substring(root.length()), object.size(), object.lastModified().toEpochMilli());
   }
 
   @Override
   public List<String> folders(String prefix) {
-    return client
-        .get()
-        .listObjectsV2Paginator(call -> call.bucket(bucket).prefix(root + prefix).delimiter("/"))
-        .commonPrefixes()
-        .stream()
+    return Streams.stream(listing(prefix, "/"))
+        .flatMap(page -> page.commonPrefixes().stream())
         .map(folder -> folder.prefix().substring((root + prefix).length()).replace("/", ""))
         .toList();
+  }
+
+  private Iterator<ListObjectsV2Response> listing(String prefix, @Nullable String delimiter) {
+    return Iterators.transform(
+        client
+            .get()
+            .listObjectsV2Paginator(
+                call -> call.bucket(bucket).prefix(root + prefix).delimiter(delimiter))
+            .iterator(),
+        S3Store::checked);
+  }
+
+  /** The library takes any other answer for the last page. */
+  private static ListObjectsV2Response checked(ListObjectsV2Response page) {
+    if (page.isTruncated() == null
+        || (page.isTruncated() && Strings.isNullOrEmpty(page.nextContinuationToken()))) {
+      throw SdkClientException.create("a listing neither ends nor says where it goes on");
+    }
+    return page;
   }
 }

@@ -107,14 +107,13 @@ public final class StoredOutput {
         piece = piece.ended() ? null : copy.from().apply(piece.offset() + piece.bytes().length);
       }
       byte[] record = Codec.PLAIN.encode(new Copy(pieces));
-      quotas.requireRoom(lane, record.length);
+      quotas.charge(lane, copy.key(), record.length);
       store.put(
           copy.key(),
           ByteBuffer.allocate(DIGEST_CHARS + record.length)
               .put(FileSets.digest(record).getBytes(UTF_8))
               .put(record)
               .array());
-      quotas.add(lane, record.length);
     } catch (IOException | ApiException e) {
       if (e instanceof ApiException || !owed.offer(copy)) {
         log.sayRarely(

@@ -1,7 +1,6 @@
 package dev.allot.filestore;
 
 import com.google.common.primitives.Longs;
-import dev.allot.api.ApiException;
 import dev.allot.exec.config.FileSupply;
 import dev.allot.files.Parallel;
 import dev.allot.lane.FileLane;
@@ -11,7 +10,6 @@ import dev.allot.view.PoolConfig;
 import dev.allot.view.View;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +25,8 @@ final class Sweeper {
   /** A large store is looked at more seldom. */
   private static final int REST_PER_WORK = 4;
 
-  private final WatchedStore store;
+  private final WatchedStore watched;
+  private final ObjectStore store;
   private final PoolFacts pool;
   private final JobOutputs outputs;
   private final Log log;
@@ -35,8 +34,14 @@ final class Sweeper {
   private long countedAtMs = nowMs() - LONGEST_COUNT_PERIOD_MS;
   private long restMs;
 
+  /** The store's clock is at least this far ahead of {@link #nowMs}. */
+  private long leadMs;
+
+  private long lastClockMs;
+
   Sweeper(WatchedStore store, PoolFacts pool, JobOutputs outputs, Log log) {
-    this.store = store;
+    watched = store;
+    this.store = store.unwatched();
     this.pool = pool;
     this.outputs = outputs;
     this.log = log;
@@ -66,14 +71,13 @@ final class Sweeper {
   }
 
   private void visitAll(View view, long sweepPeriodMs) throws IOException {
-    store.claim();
+    watched.claim();
     List<String> folders = store.folders(ObjectKeys.LANES);
-    if (folders.isEmpty()) {
+    if (folders.isEmpty() && lastClockMs != 0) {
       return;
     }
-    store.put(CLOCK + "now", new byte[1]);
-    long storeTimeMs =
-        store.list(CLOCK).stream().mapToLong(ObjectStore.Listed::writtenAtMs).max().orElseThrow();
+    unlessFull(Ballast::keep);
+    long storeTimeMs = storeTimeMs();
     PoolConfig poolConfig = view.poolConfig();
     Map<Long, Lane> lanes = new HashMap<>();
     poolConfig.lanes().all().forEach(lane -> lanes.put(lane.identity(), lane));
@@ -93,22 +97,42 @@ final class Sweeper {
     }
   }
 
+  /** Never later than the truth, so nothing expires early. */
+  private long storeTimeMs() throws IOException {
+    unlessFull(_ -> store.put(CLOCK + "now", new byte[1]));
+    long clockMs =
+        store.list(CLOCK).stream().mapToLong(ObjectStore.Listed::writtenAtMs).max().orElseThrow();
+    if (clockMs != lastClockMs) {
+      lastClockMs = clockMs;
+      leadMs = clockMs - nowMs();
+    }
+    return nowMs() + leadMs;
+  }
+
+  /** For writes that expiry can do without. */
+  private void unlessFull(Parallel.Step<ObjectStore> write) {
+    try {
+      write.take(store);
+    } catch (IOException | RuntimeException e) {
+      log.sayRarely("sweep", "cannot write to the file store, which may be full: " + e);
+    }
+  }
+
   private void visit(FileLane lane, long storeTimeMs, long sweepPeriodMs) throws IOException {
     var keys = new ObjectKeys(lane.identity());
-    List<ObjectStore.Listed> objects = new ArrayList<>(store.list(keys.all()));
-    objects.removeIf(object -> object.key().equals(keys.usage()));
-    if (objects.removeIf(object -> object.key().equals(keys.doomed()))) {
-      DoomedList.revoke(store, keys);
+    var census = new LaneCensus(store, keys);
+    unlessFull(_ -> Quotas.publish(store, keys, census.bytes));
+    if (census.doomedAtMs != null) {
+      DoomedList.revoke(store, keys, storeTimeMs - census.doomedAtMs);
     }
-    Quotas.publish(store, keys, objects.stream().mapToLong(ObjectStore.Listed::bytes).sum());
     Long atMs = sweptAtMs.get(lane.identity());
     if (atMs != null && nowMs() - atMs < sweepPeriodMs) {
       return;
     }
     try {
-      new LaneSweep(store, pool, lane, storeTimeMs).run(objects, outputs);
+      new LaneSweep(store, pool, lane, storeTimeMs, census).run(outputs);
       sweptAtMs.put(lane.identity(), nowMs());
-    } catch (IOException | ApiException e) {
+    } catch (IOException | RuntimeException e) {
       log.sayRarely(
           "sweep", "files of lane " + lane.path() + " cannot expire for now: " + e.getMessage());
     }
@@ -116,9 +140,13 @@ final class Sweeper {
 
   /** A lane dies only after its last result. One with newer files may be too new for this view. */
   private void removeDead(ObjectKeys keys, long beforeMs) throws IOException {
-    List<ObjectStore.Listed> objects = store.list(keys.all());
-    if (objects.stream().allMatch(object -> object.writtenAtMs() < beforeMs)) {
-      Parallel.forEach(objects, object -> store.delete(object.key()));
+    if (new LaneCensus(store, keys).newestAtMs < beforeMs) {
+      ObjectStore.Pages pages = store.pages(keys.all());
+      for (List<ObjectStore.Listed> page; (page = pages.next()) != null; ) {
+        Parallel.forEach(
+            page.stream().filter(object -> object.writtenAtMs() < beforeMs).toList(),
+            object -> store.delete(object.key()));
+      }
     }
   }
 

@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * and while no call gets an answer. Calls then fail at once. A healthy, idle store is never asked.
  */
 final class WatchedStore implements ObjectStore {
-  /** Names the pool whose store it is. A folder without it is the wrong one, or is not mounted. */
-  static final String MARK = "pool";
-
   private static final String PROBE = "probe";
   private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long SILENT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -43,6 +40,11 @@ final class WatchedStore implements ObjectStore {
     this.pool = pool;
     this.store = store;
     this.log = log;
+  }
+
+  /** The store itself, for a sweep, which must go on while the store is too full for others. */
+  ObjectStore unwatched() {
+    return store;
   }
 
   /** Null while it serves. */
@@ -171,22 +173,19 @@ final class WatchedStore implements ObjectStore {
   }
 
   @Override
-  public boolean has(String key) throws IOException {
-    return call(() -> store.has(key));
+  public @Nullable Long size(String key) throws IOException {
+    return call(() -> Optional.ofNullable(store.size(key))).orElse(null);
   }
 
   @Override
-  public void delete(String key) throws IOException {
-    call(
-        () -> {
-          store.delete(key);
-          return true;
-        });
+  public boolean delete(String key) throws IOException {
+    return call(() -> store.delete(key));
   }
 
   @Override
-  public List<Listed> list(String prefix) throws IOException {
-    return call(() -> store.list(prefix));
+  public Pages pages(String prefix) {
+    Pages pages = store.pages(prefix);
+    return () -> call(() -> Optional.ofNullable(pages.next())).orElse(null);
   }
 
   @Override

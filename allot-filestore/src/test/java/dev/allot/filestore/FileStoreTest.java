@@ -4,14 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.allot.api.FileSet;
 import dev.allot.api.Job;
 import dev.allot.api.JobInput;
-import dev.allot.api.Json;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Task;
-import dev.allot.api.TaskPage;
-import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
 import dev.allot.exec.config.FileSupply;
@@ -21,76 +19,19 @@ import dev.allot.files.Collected;
 import dev.allot.files.FileSets;
 import dev.allot.files.Packer;
 import dev.allot.lane.FileLane;
-import dev.allot.log.Log;
 import dev.allot.spec.TaskSpec;
-import dev.allot.view.View;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class FileStoreTest {
-  private static final long HOUR_MS = 3_600_000;
-  private static final FileLane LANE = new FileLane("a", 1, 1 << 20, HOUR_MS);
-
-  @TempDir Path root;
-  @TempDir Path local;
-  private final Log log = new Log(_ -> {});
-  private final List<Task> tasks = new ArrayList<>();
-  private final List<Job> jobs = new ArrayList<>();
-  private Runnable duringListing = () -> {};
-  private WatchedStore store;
-  private final PoolFacts pool =
-      new PoolFacts() {
-        @Override
-        public View view() {
-          return null;
-        }
-
-        @Override
-        public FileLane lane(long identity) {
-          return LANE;
-        }
-
-        @Override
-        public boolean sweeps() {
-          return true;
-        }
-
-        @Override
-        public long dateMs() {
-          return HOUR_MS;
-        }
-
-        @Override
-        public List<Job> jobs(String lane, String job) {
-          return jobs;
-        }
-
-        @Override
-        public TaskPage tasks(TaskQuery query, String after) {
-          duringListing.run();
-          return new TaskPage(
-              tasks.stream().filter(task -> query.wants(task.state())).toList(), null, null);
-        }
-      };
-
-  @BeforeEach
-  void open() throws IOException {
-    store = new WatchedStore(new FolderStore(root), () -> "pool", log);
-    store.claim();
-  }
-
+class FileStoreTest extends StoreCase {
   @Test
   void aLaneReadsOnlyItsOwnFilesAndKeepsToItsQuota() {
     String set = send("secret");
@@ -194,20 +135,6 @@ class FileStoreTest {
   }
 
   @Test
-  void theCacheFetchesOnceAndDropsOnlyWhatIsNotInUse() throws IOException {
-    var cache = new FileCache(local.resolve("cache"), 150_000, Runnable::run, log);
-    String first = "a".repeat(100_000);
-    String set = send(first);
-    take(cache, set).release().run();
-    Files.delete(fileOf(first));
-    FileCache.Lease held = take(cache, set);
-    FileCache.Lease second = take(cache, send("b".repeat(100_000)));
-    second.release().run();
-    assertThat(held.tree().resolve("file")).hasContent(first);
-    assertThat(second.tree()).doesNotExist();
-  }
-
-  @Test
   void aWorkersOutputStaysForAsLongAsItsResult() throws IOException {
     TaskSpec spec = TaskSpec.of(TaskRequest.command("a", "k", List.of("true")));
     try (var threads = Executors.newCachedThreadPool()) {
@@ -240,6 +167,71 @@ class FileStoreTest {
   }
 
   @Test
+  void sendingAgainMendsASetThroughThePeerThatHasJustStoredIt() throws IOException {
+    LaneDepot peer = depot(LANE);
+    String set = send("sound");
+    byte[] json = peer.set(set);
+    peer.requireWhole(set);
+    Files.writeString(root.resolve(new ObjectKeys(1).set(set)), "x");
+    peer.putSet(set, json);
+    assertThat(peer.set(set)).isEqualTo(json);
+  }
+
+  @Test
+  void wrongAnswersDeleteNothing() {
+    send("sound");
+    inject(
+        (method, key, real) ->
+            method.equals("get") && key.contains("pieces") ? new byte[9] : real.call());
+    assertThatThrownBy(() -> depot(LANE).piece(digest("sound"))).hasMessageContaining("damaged");
+    assertThat(fileOf("sound")).hasContent("sound");
+  }
+
+  @Test
+  void aPieceThatIsWrittenOftenIsChargedOnce() throws IOException {
+    LaneDepot peer = depot(LANE);
+    byte[] piece = new byte[400_000];
+    for (int i = 0; i < 4; i++) {
+      peer.putPiece(FileSets.digest(piece), piece);
+    }
+    assertThat(peer.usage().usedBytes()).isEqualTo(piece.length);
+  }
+
+  @Test
+  void aSetThatExpandsTooFarIsNotAdmitted() throws IOException {
+    byte[] json =
+        FileSets.write(new FileSet(List.of(FileSet.Entry.folder("d/".repeat(999) + "d"))));
+    assertThatThrownBy(() -> depot(LANE).putSet(FileSets.digest(json), json))
+        .hasMessageContaining("folders deep");
+  }
+
+  @Test
+  void longListsWaitForMemoryOnlyBehindTheirOwnLane() throws Exception {
+    byte[] json =
+        FileSets.write(
+            FileSets.of(IntStream.range(0, 9_000).mapToObj(i -> FileSet.Entry.folder("d" + i))));
+    depot(LANE).putSet(FileSets.digest(json), json);
+    var heap = new HeapBudget(400_000);
+    var peer = new LaneDepot(store, new Quotas(store), new SafeKeys(), heap, LANE);
+    var check =
+        new FutureTask<>(
+            () -> {
+              peer.requireWhole(FileSets.digest(json));
+              return true;
+            });
+    try (var _ = heap.take(LANE.identity(), 200_000)) {
+      Thread thread = Thread.ofPlatform().start(check);
+      while (thread.getState() != Thread.State.WAITING) {
+        assertThat(check).isNotDone();
+        Thread.sleep(1);
+      }
+      heap.take(2, 200_000).close();
+      peer.requireWhole(send("short"));
+    }
+    assertThat(check.get()).isTrue();
+  }
+
+  @Test
   void aDamagedCountStopsNoSender() throws IOException {
     store.put(new ObjectKeys(1).usage(), new byte[1]);
     depot(LANE).requireWhole(send("text"));
@@ -252,57 +244,6 @@ class FileStoreTest {
     store.put(new ObjectKeys(1).sets() + "00/draft1", new byte[1]);
     sweep();
     assertThat(fileOf("old")).doesNotExist();
-  }
-
-  @Test
-  void aCacheThatWasDeletedIsFilledAgain() throws IOException {
-    var cache = new FileCache(local.resolve("cache"), 150_000, Runnable::run, log);
-    String set = send("text");
-    take(cache, set).release().run();
-    Files.move(local.resolve("cache"), local.resolve("deleted"));
-    assertThat(take(cache, set).tree().resolve("file")).hasContent("text");
-  }
-
-  @Test
-  void aFileThatChangedInTheCacheIsFetchedAgain() throws IOException {
-    var cache = new FileCache(local.resolve("cache"), 150_000, _ -> {}, log);
-    String set = send("sound");
-    FileCache.Lease running = take(cache, set);
-    Files.writeString(running.tree().resolve("file"), "sOund");
-    FileCache.Lease next = take(cache, set);
-    assertThat(next.tree().resolve("file")).hasContent("sound");
-    assertThat(running.tree()).exists();
-    running.release().run();
-    assertThat(running.tree()).doesNotExist();
-
-    Files.delete(next.tree().resolve("file"));
-    assertThat(take(cache, set).tree().resolve("file")).hasContent("sound");
-  }
-
-  @Test
-  void aLargeSetIsCheckedBesideItsTasks() throws IOException {
-    List<Runnable> background = new ArrayList<>();
-    var cache = new FileCache(local.resolve("cache"), 1 << 30, background::add, log);
-    var many = new Packer();
-    for (int i = 0; i < 200; i++) {
-      many.add(Files.writeString(local.resolve("file" + i), "sound" + i));
-    }
-    String set = many.store(depot(LANE), Packer.Progress.NONE);
-    Files.writeString(take(cache, set).tree().resolve("file7"), "sOund7");
-    background.forEach(Runnable::run);
-    assertThat(take(cache, set).tree().resolve("file7")).hasContent("sound7");
-  }
-
-  @Test
-  void theCacheCountsEachCopyOfAFile() throws IOException {
-    var cache = new FileCache(local.resolve("cache"), 150_000, Runnable::run, log);
-    var twins = new Packer();
-    for (String name : List.of("a", "b")) {
-      twins.add(Files.writeString(local.resolve(name), "x".repeat(100_000)));
-    }
-    FileCache.Lease lease = take(cache, twins.store(depot(LANE), Packer.Progress.NONE));
-    lease.release().run();
-    assertThat(lease.tree()).doesNotExist();
   }
 
   @Test
@@ -340,9 +281,10 @@ class FileStoreTest {
             .build();
     var launch = Runner.Launch.of("1", 0, 1, TaskSpec.of(request), 1, Map.of(), 1, null, 64);
     var none = new NoFileStore();
-    assertThat(none.collect(launch, local).get()).isEmpty();
+    assertThat(none.collect(launch, local, local, () -> {}).get().set()).isNull();
     Files.createFile(local.resolve("out"));
-    assertThatThrownBy(none.collect(launch, local)::get).hasMessageContaining("no --file-store");
+    assertThatThrownBy(none.collect(launch, local, local, () -> {})::get)
+        .hasMessageContaining("no --file-store");
   }
 
   @Test
@@ -353,67 +295,12 @@ class FileStoreTest {
     var wrong = new PeerFiles.Config(new FolderStore(local), null);
     try (var peer = new PeerFiles(wrong, local.resolve("cache"), false, pool, log);
         var fetch =
-            peer.fetch(launch, launch.process().files(), UnixAccount.of("me", TaskUser.PEER_UID))) {
-      assertThatThrownBy(fetch.layers()::get).hasCauseInstanceOf(FileSupply.Away.class);
-    }
-  }
-
-  private FileCache.Lease take(FileCache cache, String set) throws IOException {
-    return cache.take(
-        LANE,
-        UnixAccount.of("me", TaskUser.PEER_UID),
-        set,
-        FileSets.read(depot(LANE).set(set)),
-        depot(LANE));
-  }
-
-  /** Each is that of a peer which remembers nothing. */
-  private LaneDepot depot(FileLane lane) {
-    return new LaneDepot(store, new Quotas(store), new SafeKeys(), lane);
-  }
-
-  private String send(String text) {
-    try {
-      return new Packer()
-          .add(Files.writeString(local.resolve("file"), text))
-          .store(depot(LANE), Packer.Progress.NONE);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static String digest(String text) {
-    return FileSets.digest(text.getBytes(UTF_8));
-  }
-
-  private Path fileOf(String text) {
-    return root.resolve(new ObjectKeys(1).piece(digest(text)));
-  }
-
-  private void age() throws IOException {
-    for (ObjectStore.Listed object : store.list(ObjectKeys.LANES)) {
-      Files.setLastModifiedTime(root.resolve(object.key()), FileTime.fromMillis(0));
-    }
-  }
-
-  private void sweep() throws IOException {
-    new LaneSweep(store, pool, LANE, 2 * HOUR_MS)
-        .run(store.list(new ObjectKeys(1).all()), new JobOutputs(store, pool));
-  }
-
-  private static Task succeeded(String id, String set) {
-    return task(id, "succeeded", "'result': {'files': '" + set + "'}");
-  }
-
-  private static Task task(String id, String state, String more) {
-    return parse("{'id': '%s', 'state': '%s', %s}".formatted(id, state, more), Task.class);
-  }
-
-  private static <T> T parse(String json, Class<T> type) {
-    try {
-      return Json.builder().build().readValue(json.replace('\'', '"'), type);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+            peer.fetch(
+                launch,
+                launch.process().files(),
+                UnixAccount.of("me", TaskUser.PEER_UID),
+                local.resolve("in"))) {
+      assertThatThrownBy(fetch.bytes()::get).hasCauseInstanceOf(FileSupply.Away.class);
     }
   }
 }

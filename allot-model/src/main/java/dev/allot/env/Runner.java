@@ -291,6 +291,16 @@ public interface Runner {
       return false;
     }
 
+    /** Whether its processes have ended, so that only its files are left to store. */
+    default boolean storesFiles() {
+      return false;
+    }
+
+    /** After its exit, why some of its files were not stored, if so. */
+    default @Nullable String uncollected() {
+      return null;
+    }
+
     /** After its exit, the digest of the set of files that it stored, if any. */
     default @Nullable String collected() {
       return null;

@@ -30,6 +30,11 @@ final class TaskRun {
   private static final long LEAST_GRACE_STEP_MICROS = 1_000;
   private static final int LENDERS_NAMED = 3;
 
+  /** Its owner waits only a little longer for a cancelled run. */
+  private static final long STORING_AFTER_CANCEL_MS = 25_000;
+
+  private static final long STORING_STEP_MICROS = 100_000;
+
   /** A shorter delay is part of any launch, and no stall of the peer. */
   private static final long STALL_MICROS = 100_000;
 
@@ -66,6 +71,9 @@ final class TaskRun {
   private Runner.@Nullable Run process;
   private Loop.@Nullable Timer timer;
   private @Nullable Stop stop;
+
+  /** Until then it may go on storing files, though its grace period is over. */
+  private long storesUntilMicros = Long.MAX_VALUE;
 
   /** That it was told to end, why, and when. */
   private record Stop(Cause cause, String reason, int exitCode, RunClock.Reading told) {}
@@ -260,6 +268,11 @@ final class TaskRun {
     } else if (!stopsForItself()) {
       stop = new Stop(cause, reason, exitCode, stop.told());
     }
+    if (cause != Cause.TIME_LIMIT) {
+      // After any other cause than these two, the attempt gives no result.
+      long leftMs = cause == Cause.CANCELLED ? graceMs + STORING_AFTER_CANCEL_MS : 0;
+      storesUntilMicros = Math.min(storesUntilMicros, loop.nowMicros() + leftMs * 1000);
+    }
     if (process == null) {
       if (!endSleepIfDue()) {
         end(Runner.Exit.of(exitCode, ""));
@@ -281,12 +294,22 @@ final class TaskRun {
   /** Kills it once it has had that much time of its own, or else at the last moment. */
   private void killAfterGrace(Runner.Run run, long ownMicros, long lastMicros) {
     long leftMicros = Math.min(ownMicros - ownMicros(run), lastMicros - loop.nowMicros());
+    if (leftMicros <= 0 && mayGoOnStoring(run)) {
+      leftMicros = STORING_STEP_MICROS;
+    }
     if (leftMicros <= 0) {
       run.kill();
     } else {
       long waitMicros = Math.max(leftMicros, LEAST_GRACE_STEP_MICROS);
       timer = loop.afterMicros(waitMicros, () -> killAfterGrace(run, ownMicros, lastMicros));
     }
+  }
+
+  /** The grace period is for its processes. Only a run that nobody stopped waits for the store. */
+  private boolean mayGoOnStoring(Runner.Run run) {
+    return run.storesFiles()
+        && (storesUntilMicros == Long.MAX_VALUE
+            || (loop.nowMicros() < storesUntilMicros && !run.awaitsFileStore()));
   }
 
   /** The time for which it was neither suspended nor kept from a CPU. */
@@ -462,7 +485,7 @@ final class TaskRun {
             kindOf(exit),
             stop == null ? exit.code() : stop.exitCode(),
             exit.output(),
-            stop != null ? stop.reason() : fault != null ? fault : exit.reason(),
+            stop != null ? reasonOf(stop) : fault != null ? fault : exit.reason(),
             startedAtMs,
             (startedAtWallMicros + last.atMicros() - startedAtMicros) / 1000,
             slotMs(chargedMicros),
@@ -473,6 +496,12 @@ final class TaskRun {
             slowing(last, frozenMicros, chargedMicros),
             null,
             process == null ? null : process.collected()));
+  }
+
+  private String reasonOf(Stop told) {
+    String ofFiles = process == null ? null : process.uncollected();
+    boolean givesResult = told.cause() == Cause.TIME_LIMIT || told.cause() == Cause.CANCELLED;
+    return ofFiles != null && givesResult ? told.reason() + "; " + ofFiles : told.reason();
   }
 
   /** Time for which it was frozen without the clock knowing was not slowed, but suspended. */

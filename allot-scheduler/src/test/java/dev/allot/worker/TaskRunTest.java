@@ -105,6 +105,21 @@ class TaskRunTest {
   }
 
   @Test
+  void aRunThatEndedWithinItsGraceGoesOnStoringItsFiles() {
+    TaskRun run = start(COMMAND.toBuilder().timeLimitMs(2_000L).build(), 1);
+    run.stop(Outcome.Cause.TIME_LIMIT, "", Long.MAX_VALUE);
+    figures.put("storesFiles", 1L);
+    loop.runForMs(600_000);
+    assertThat(calls).doesNotContain("kill");
+
+    run.stop(Outcome.Cause.CANCELLED, "", Long.MAX_VALUE);
+    loop.runForMs(30_000);
+    assertThat(calls).doesNotContain("kill");
+    loop.runForMs(9_000);
+    assertThat(calls).contains("kill");
+  }
+
+  @Test
   void aGracePeriodIsChargedHoweverManyChangesItHas() {
     TaskRun run = start(COMMAND.toBuilder().timeLimitMs(2_000L).graceMs(9_000L).build(), 1);
     loop.runForMs(1_000);
@@ -279,6 +294,9 @@ class TaskRunTest {
               Runner.Run.class,
               (_, method, _) -> {
                 calls.add(method.getName());
+                if (method.getReturnType() == boolean.class) {
+                  return figures.containsKey(method.getName());
+                }
                 return method.getReturnType() == String.class
                     ? null
                     : figures.getOrDefault(method.getName(), 0L);

@@ -7,7 +7,6 @@ import dev.allot.spec.FileSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -17,14 +16,20 @@ public interface FileSupply {
   /** Quick, and safe on any thread. */
   boolean reachable();
 
-  /** Returns at once. The inputs are then on their way to this peer, for this account. */
-  Fetch fetch(Runner.Launch launch, FileSpec wanted, UnixAccount owner);
+  /**
+   * Returns at once. A copy of the inputs, for this account, is then on its way to that folder,
+   * which it makes.
+   */
+  Fetch fetch(Runner.Launch launch, FileSpec wanted, UnixAccount owner, Path into);
 
   /**
    * Begins to store what the task collects from this folder, and keeps trying while the store is
-   * away, until it is cancelled. It gives the set's digest, or nothing if no file matched.
+   * away, until it is cancelled.
+   *
+   * @param seenAs the path by which the task knew the folder
+   * @param onWait is called whenever it has to wait for the store
    */
-  Future<Optional<String>> collect(Runner.Launch launch, Path folder);
+  Future<Stored> collect(Runner.Launch launch, Path folder, Path seenAs, Runnable onWait);
 
   /**
    * Copies an ended stream to the store, if this peer may vanish. It blocks for a few seconds at
@@ -38,20 +43,35 @@ public interface FileSupply {
   /** Whether some output is yet to be copied. */
   boolean owesOutput();
 
-  /** Holds a task's inputs on this peer until it is closed. */
+  /** Closing it ends the work, removes what is still in its folder, and gives up its disk space. */
   interface Fetch extends AutoCloseable {
-    /** An overlay's options have room for no more. */
-    int MOST_LAYERS = 10;
-
-    /** It fails with {@link dev.allot.api.ApiException} if no other try would do better. */
-    Future<List<Layer>> layers();
+    /**
+     * Gives the disk space that the inputs may take, once all are there. It fails with {@link
+     * dev.allot.api.ApiException} if no other try would do better.
+     */
+    Future<Long> bytes();
 
     @Override
     void close();
   }
 
-  /** A folder that nothing may change. No two layers of a task have different files of one path. */
-  record Layer(Path folder, int entries, long bytes) {}
+  /**
+   * What became of the files that a task collects.
+   *
+   * @param set null if none was stored
+   * @param leftOut names those that could not be stored, if any
+   * @param unmatched the globs that matched nothing
+   */
+  record Stored(@Nullable String set, @Nullable String leftOut, List<String> unmatched) {}
+
+  /** The peer's disk has no room for a task's inputs now. */
+  final class NoRoom extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public NoRoom(String message) {
+      super(message);
+    }
+  }
 
   /** The store did not serve a call, and may later. */
   final class Away extends IOException {

@@ -3,8 +3,8 @@ package dev.allot.exec.config;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import dev.allot.api.ApiException;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -18,12 +18,12 @@ public final class FileWaits {
 
   private FileWaits() {}
 
-  /** Null if a stop is wanted first. */
-  public static @Nullable List<FileSupply.Layer> layers(
+  /** Returns {@link FileSupply.Fetch#bytes}, or null if a stop is wanted first. */
+  public static @Nullable Long inputs(
       FileSupply.Fetch fetch, FileSupply supply, BooleanSupplier stopWanted)
       throws IOException, InterruptedException {
     while (!stopWanted.getAsBoolean()) {
-      List<FileSupply.Layer> ready = look(fetch.layers());
+      Long ready = look(fetch.bytes());
       if (ready != null) {
         return ready;
       }
@@ -34,7 +34,10 @@ public final class FileWaits {
     return null;
   }
 
-  /** Null if it is not done yet. */
+  /**
+   * Null if it is not done yet. A defect that one task's files bring out fails only that task, as
+   * it would do the same on every peer.
+   */
   public static <T> @Nullable T look(Future<T> work) throws IOException, InterruptedException {
     try {
       return work.get(LOOK_MS, TimeUnit.MILLISECONDS);
@@ -43,8 +46,8 @@ public final class FileWaits {
     } catch (ExecutionException e) {
       Throwable cause = requireNonNull(e.getCause());
       Throwables.throwIfInstanceOf(cause, IOException.class);
-      Throwables.throwIfUnchecked(cause);
-      throw new IOException(e);
+      Throwables.throwIfInstanceOf(cause, ApiException.class);
+      throw ApiException.invalid("its peer could not handle them: " + cause);
     }
   }
 }

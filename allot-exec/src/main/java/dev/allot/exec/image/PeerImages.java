@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Gets tasks their images, from registries and from the file store. */
@@ -110,9 +111,10 @@ public final class PeerImages implements AutoCloseable {
     public UnpackedImage pull(Path folder, ImagePull.Room room)
         throws IOException, ImageFailure, InterruptedException {
       var peer = UnixAccount.of("peer", TaskUser.PEER_UID);
-      try (var fetch = files.fetch(launch, FileSpec.ofSet(image.set()), peer)) {
-        var layers = requireNonNull(FileWaits.layers(fetch, files, () -> false));
-        String layout = image.at(layers.getFirst().folder().toString());
+      Path sent = folder.resolveSibling("sent-" + UUID.randomUUID());
+      try (var fetch = files.fetch(launch, FileSpec.ofSet(image.set()), peer, sent)) {
+        var _ = FileWaits.inputs(fetch, files, () -> false);
+        String layout = image.at(sent.toString());
         byte[] config =
             ImageTool.run(List.of("skopeo", "inspect", "--config", layout), ImageTool.briefly());
         return new ImagePull(folder, room).run(config, List.of(layout));

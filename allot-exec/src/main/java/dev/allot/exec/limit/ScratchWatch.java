@@ -51,6 +51,11 @@ public final class ScratchWatch {
 
     Footprint scratch();
 
+    /** What it may hold beyond its limit, as it was given that. */
+    default long inputBytes() {
+      return 0;
+    }
+
     /** Makes it fail. */
     void exceeded(String reason);
 
@@ -232,7 +237,8 @@ public final class ScratchWatch {
       long bytes = size.getValue().partOf(free);
       Arrival arrival = users.get(user);
       long limitMb = slotLimitMb == null ? Long.MAX_VALUE : (long) slotLimitMb * user.slots();
-      if (size.getValue().bytes() >> 20 > limitMb || size.getValue().tooDeep()) {
+      if ((size.getValue().bytes() - user.inputBytes()) >> 20 > limitMb
+          || size.getValue().tooDeep()) {
         user.exceeded(
             size.getValue().tooDeep()
                 ? "its scratch space cannot be measured, as a path there is over 16,000 bytes long"

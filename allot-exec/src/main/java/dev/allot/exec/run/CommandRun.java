@@ -27,6 +27,7 @@ import dev.allot.exec.limit.CpuShare;
 import dev.allot.exec.limit.DiskUse;
 import dev.allot.exec.limit.Leftovers;
 import dev.allot.exec.limit.ScratchWatch;
+import dev.allot.exec.linux.UnixAccount;
 import dev.allot.exec.output.RunOutput;
 import dev.allot.exec.staging.Staging;
 import dev.allot.spec.ProcessSpec;
@@ -40,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 public final class CommandRun implements Runner.Run {
   private static final String NO_SPACE = "No space left on device";
 
+  private static final Runner.Exit NEVER_BEGUN =
+      new Runner.Exit(Spawn.KILLED, "", "", null, 0, 0, null, true, true, 0, 0, 0);
+
   private final Runner.Launch launch;
   private final RunOutput output;
   private final Executor loop;
@@ -50,6 +54,8 @@ public final class CommandRun implements Runner.Run {
   private volatile @Nullable Supervision supervision;
   private volatile @Nullable Staging staging;
   private volatile boolean evicted;
+  private volatile boolean storing;
+  private volatile @Nullable String uncollected;
   private boolean stoppedWhileStoring;
   private volatile boolean crowdedOut;
   private long leftoverBytes;
@@ -167,6 +173,16 @@ public final class CommandRun implements Runner.Run {
   }
 
   @Override
+  public boolean storesFiles() {
+    return storing;
+  }
+
+  @Override
+  public @Nullable String uncollected() {
+    return uncollected;
+  }
+
+  @Override
   public boolean evicted() {
     return evicted;
   }
@@ -189,8 +205,8 @@ public final class CommandRun implements Runner.Run {
       long waitingSince = System.nanoTime();
       boolean wanted = desired.awaitStart();
       times.postpone(System.nanoTime() - waitingSince);
-      if (!wanted || !fetchImage(launcher) || !fetchFiles(launcher)) {
-        return new Runner.Exit(Spawn.KILLED, "", "", null, 0, 0, null, true, true, 0, 0, 0);
+      if (!wanted || !fetchImage(launcher)) {
+        return NEVER_BEGUN;
       }
       var tenant =
           new CellPool.Tenant(
@@ -209,7 +225,7 @@ public final class CommandRun implements Runner.Run {
       }
     } catch (CannotRun e) {
       return new Runner.Exit(e.code(), "", "", e.getMessage(), 0, 0, null, true, false, 0, 0, 0);
-    } catch (AccountRefused | FileSupply.Away e) {
+    } catch (AccountRefused | FileSupply.Away | FileSupply.NoRoom e) {
       evicted = true;
       return faulted(String.valueOf(e.getMessage()));
     } catch (InterruptedException _) {
@@ -252,20 +268,24 @@ public final class CommandRun implements Runner.Run {
   }
 
   /** The same. */
-  private boolean fetchFiles(Launcher launcher)
-      throws IOException, CannotRun, AccountRefused, InterruptedException {
+  private boolean fetchFiles(Cell cell, UnixAccount owner)
+      throws IOException, CannotRun, InterruptedException {
     if (launch.process().files() == null) {
       return true;
     }
     if (files == null) {
       throw new FileSupply.Away("this peer has no --file-store");
     }
-    var staged =
-        new Staging(files, launch, launcher.users().of(launch).account(), this::stopWanted);
+    var staged = new Staging(files, launch, this::stopWanted);
     staging = staged;
     try {
-      boolean fetched = staged.awaitInputs();
-      times.fetched();
+      boolean fetched = staged.placeIn(cell.files(), owner);
+      if (launch.process().needsFileStore()) {
+        times.fetched();
+      }
+      if (!fetched && (crowdedOut || desired.breach() != null)) {
+        throw new FileSupply.NoRoom("its peer's disk filled up while its inputs were fetched");
+      }
       return fetched;
     } catch (ApiException e) {
       throw new CannotRun("its files could not be fetched: " + e.getMessage());
@@ -283,7 +303,8 @@ public final class CommandRun implements Runner.Run {
       return null;
     }
     times.beginStoring();
-    String failure = staged.collectFrom(cell);
+    String failure = staged.collectFrom(cell.files());
+    uncollected = staged.expectsFiles() || !stopWanted() ? failure : null;
     stoppedWhileStoring = failure != null && stopWanted() && desired.breach() == null;
     return failure == null ? null : new CannotRun(failure);
   }
@@ -309,9 +330,8 @@ public final class CommandRun implements Runner.Run {
               : cell.server() == null ? Map.of() : ForkServer.VARIABLES;
       Command command = new Command(launch, tenant.user(), cell.files(), ofCell, image);
       cell.files().prepare(tenant.user().account(), launch.process().script());
-      Staging staged = staging;
-      if (staged != null) {
-        staged.placeIn(cell);
+      if (!fetchFiles(cell, tenant.user().account())) {
+        return NEVER_BEGUN;
       }
       Spawn spawn =
           cell.prepare(command, tenant.user(), launcher.cellMaker().priority(), desired.held());
@@ -321,6 +341,8 @@ public final class CommandRun implements Runner.Run {
           new Supervision(cell, spawn, desired, times, share, limits, new LeftoverGrace(launch));
       supervision = begun;
       begun.run(launch.process().stdinBytes(), output);
+      Staging staged = staging;
+      storing = staged != null && staged.collects();
       // It may stop this task for its scratch space, so it comes first.
       boolean diskFull = begun.code() != 0 && launcher.scratch().isFull();
       // A limit too small even for the launch is the task's own.
@@ -439,11 +461,7 @@ public final class CommandRun implements Runner.Run {
   }
 
   /** A task can make this fail, which must not count against the peer. */
-  private boolean clear(Cell emptied) {
-    Staging staged = staging;
-    if (staged != null && !staged.leaveCell()) {
-      return false;
-    }
+  private static boolean clear(Cell emptied) {
     try {
       emptied.files().clear();
       return emptied.groups().isClean();
@@ -486,8 +504,10 @@ public final class CommandRun implements Runner.Run {
       String fenced = seen.cell().blame(errors);
       reason = fenced != null ? fenced : user.blame(errors);
     }
-    if (unstored != null && seen.code() != 0 && !stopWanted()) {
-      reason = (reason == null ? "" : reason + "; ") + unstored.getMessage();
+    Staging staged = staging;
+    String ofFiles = code == 0 && staged != null ? staged.unmatched() : uncollected;
+    if (ofFiles != null && !ofFiles.equals(reason)) {
+      reason = (reason == null ? "" : reason + "; ") + ofFiles;
     }
     return new Runner.Exit(
         code,
@@ -554,6 +574,12 @@ public final class CommandRun implements Runner.Run {
     @Override
     public ScratchWatch.Footprint scratch() {
       return DiskUse.of(cell.files(), cell.processes().list());
+    }
+
+    @Override
+    public long inputBytes() {
+      Staging staged = staging;
+      return staged == null ? 0 : staged.inputBytes();
     }
 
     @Override

@@ -1,125 +1,100 @@
 package dev.allot.exec.staging;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Ascii;
 import dev.allot.api.ApiException;
+import dev.allot.api.Result;
 import dev.allot.env.Runner;
-import dev.allot.exec.cell.Cell;
 import dev.allot.exec.config.FileSupply;
 import dev.allot.exec.config.FileWaits;
 import dev.allot.exec.host.Folders;
-import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.linux.UnixAccount;
+import dev.allot.exec.mount.CellFiles;
+import dev.allot.spec.FileSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
-import java.util.Optional;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** One attempt's files, from before it has a cell until what it collects is stored. */
+/** One attempt's files, from before its command begins until what it collects is stored. */
 public final class Staging implements AutoCloseable {
-
-  /** Up to these, a copy is quicker than a mount. */
-  private static final int FEW_ENTRIES = 4;
-
-  private static final int FEW_BYTES = 256 << 10;
+  private static final int MOST_GLOB_CHARS = 300;
 
   private final FileSupply supply;
   private final Runner.Launch launch;
-  private final UnixAccount owner;
+  private final FileSpec files;
   private final BooleanSupplier stopWanted;
 
-  /** Null for a task that can start without the store. */
-  private final FileSupply.@Nullable Fetch fetch;
-
-  private List<FileSupply.Layer> layers = List.of();
-  private @Nullable ScratchOverlay overlay;
+  private FileSupply.@Nullable Fetch fetch;
+  private volatile long inputBytes = Long.MAX_VALUE;
   private volatile boolean awaitsStore;
-  private volatile @Nullable String collected;
+  private volatile FileSupply.@Nullable Stored stored;
 
-  public Staging(
-      FileSupply supply, Runner.Launch launch, UnixAccount owner, BooleanSupplier stopWanted) {
+  public Staging(FileSupply supply, Runner.Launch launch, BooleanSupplier stopWanted) {
     this.supply = supply;
     this.launch = launch;
-    this.owner = owner;
     this.stopWanted = stopWanted;
-    fetch =
-        launch.process().needsFileStore()
-            ? supply.fetch(launch, requireNonNull(launch.process().files()), owner)
-            : null;
+    files = requireNonNull(launch.process().files());
   }
 
   /**
-   * Returns false if the task was told to stop first.
+   * Gives the task a copy of its inputs. Returns false if it was told to stop first.
    *
    * @throws FileSupply.Away as soon as the store is, so that the task waits in its queue and not in
    *     a slot
    */
-  public boolean awaitInputs() throws IOException, InterruptedException {
-    if (fetch == null) {
+  public boolean placeIn(CellFiles cell, UnixAccount owner)
+      throws IOException, InterruptedException {
+    if (!launch.process().needsFileStore()) {
+      inputBytes = 0;
       return !stopWanted.getAsBoolean();
     }
-    List<FileSupply.Layer> ready = FileWaits.layers(fetch, supply, stopWanted);
-    layers = ready == null ? List.of() : ready;
-    return ready != null;
+    // No process of the task's account can put a link in the peer's way there.
+    Path aside = cell.onHost().resolve("inputs-" + UUID.randomUUID());
+    fetch = supply.fetch(launch, files, owner, aside);
+    Long bytes = FileWaits.inputs(fetch, supply, stopWanted);
+    if (bytes == null) {
+      return false;
+    }
+    inputBytes = bytes;
+    for (Path entry : Folders.list(aside)) {
+      Path place = cell.scratchOnHost().resolve(entry.getFileName());
+      Files.move(entry, place, StandardCopyOption.ATOMIC_MOVE);
+    }
+    Files.delete(aside);
+    return true;
   }
 
-  public void placeIn(Cell cell) throws IOException {
-    boolean many =
-        layers.stream().mapToLong(FileSupply.Layer::entries).sum() > FEW_ENTRIES
-            || layers.stream().mapToLong(FileSupply.Layer::bytes).sum() > FEW_BYTES;
-    boolean hasOwnMounts = !cell.files().inside().equals(cell.files().onHost());
-    if (many && hasOwnMounts && TaskUser.PEER_IS_ROOT) {
-      overlay = ScratchOverlay.mount(cell, layers, owner);
-    }
-    if (overlay == null) {
-      for (FileSupply.Layer layer : layers) {
-        copy(layer.folder(), cell.files().scratchOnHost());
-      }
-    }
-  }
-
-  private void copy(Path from, Path to) throws IOException {
-    for (Path entry : Folders.list(from)) {
-      Path copy = to.resolve(entry.getFileName());
-      boolean folder = Files.isDirectory(entry, NOFOLLOW_LINKS);
-      if (!folder || !Files.isDirectory(copy, NOFOLLOW_LINKS)) {
-        give(Files.copy(entry, copy, NOFOLLOW_LINKS, StandardCopyOption.COPY_ATTRIBUTES), owner);
-      }
-      if (folder) {
-        copy(entry, copy);
-      }
-    }
-  }
-
-  /** Follows no link. Under any peer but root's, the task has the peer's account anyway. */
-  public static void give(Path path, UnixAccount owner) throws IOException {
-    if (TaskUser.PEER_IS_ROOT) {
-      Files.setAttribute(path, "unix:uid", owner.uid(), NOFOLLOW_LINKS);
-      Files.setAttribute(path, "unix:gid", owner.gid(), NOFOLLOW_LINKS);
-    }
+  /** How much of the cell's folder is not the task's own doing. Until it begins, all of it. */
+  public long inputBytes() {
+    return inputBytes;
   }
 
   public boolean collects() {
-    return !requireNonNull(launch.process().files()).globs().isEmpty();
+    return !files.globs().isEmpty();
   }
 
   /**
-   * Call it once no process of the task can run. Returns why the files were not stored, or null.
+   * Call it once no process of the task can run. Returns why some files were not stored, or null.
    */
-  public @Nullable String collectFrom(Cell cell) throws InterruptedException {
+  public @Nullable String collectFrom(CellFiles cell) throws InterruptedException {
     var storing =
-        supply.collect(launch, overlay == null ? cell.files().scratchOnHost() : overlay.merged());
+        supply.collect(
+            launch, cell.scratchOnHost(), cell.scratchInside(), () -> awaitsStore = true);
     try {
       while (!stopWanted.getAsBoolean()) {
-        Optional<String> set = FileWaits.look(storing);
-        if (set != null) {
-          collected = set.orElse(null);
-          return null;
+        FileSupply.Stored done = FileWaits.look(storing);
+        if (done != null) {
+          stored = done;
+          return done.leftOut() == null
+              ? null
+              : "some of its files could not be stored: " + done.leftOut();
         }
         if (!supply.reachable()) {
           awaitsStore = true;
@@ -139,19 +114,28 @@ public final class Staging implements AutoCloseable {
   }
 
   public @Nullable String collected() {
-    return collected;
+    FileSupply.Stored done = stored;
+    return done == null ? null : done.set();
   }
 
-  /** Returns whether the cell is as it was, and so may serve another task. */
-  public boolean leaveCell() {
-    try {
-      if (overlay != null) {
-        overlay.unmount();
-      }
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
+  /** Whether it has globs other than those of {@code may_collect}. */
+  public boolean expectsFiles() {
+    return !expected().isEmpty();
+  }
+
+  private List<String> expected() {
+    return requireNonNullElse(files.collect(), List.of());
+  }
+
+  /** Names those of them that matched nothing, or is null. */
+  public @Nullable String unmatched() {
+    FileSupply.Stored done = stored;
+    List<String> globs =
+        done == null ? List.of() : done.unmatched().stream().filter(expected()::contains).toList();
+    return globs.isEmpty()
+        ? null
+        : Result.NOTHING_TO_COLLECT
+            + Ascii.truncate(String.join(", ", globs), MOST_GLOB_CHARS, "...");
   }
 
   @Override

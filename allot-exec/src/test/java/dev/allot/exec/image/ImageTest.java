@@ -16,9 +16,10 @@ import dev.allot.exec.mount.HiddenPaths;
 import dev.allot.log.Log;
 import dev.allot.spec.FileSpec;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -211,24 +212,31 @@ class ImageTest extends RunnerCase {
   }
 
   private final class OneLayout implements FileSupply, FileSupply.Fetch {
+    private Path link;
+
     @Override
     public boolean reachable() {
       return true;
     }
 
     @Override
-    public Fetch fetch(Runner.Launch launch, FileSpec wanted, UnixAccount owner) {
+    public Fetch fetch(Runner.Launch launch, FileSpec wanted, UnixAccount owner, Path into) {
       fetches.incrementAndGet();
+      try {
+        link = Files.createSymbolicLink(into, folder.resolve("oci"));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
       return this;
     }
 
     @Override
-    public Future<List<Layer>> layers() {
-      return CompletableFuture.completedFuture(List.of(new Layer(folder.resolve("oci"), 1, 1)));
+    public Future<Long> bytes() {
+      return CompletableFuture.completedFuture(1L);
     }
 
     @Override
-    public Future<Optional<String>> collect(Runner.Launch launch, Path from) {
+    public Future<Stored> collect(Runner.Launch launch, Path from, Path seenAs, Runnable onWait) {
       throw new UnsupportedOperationException();
     }
 
@@ -242,6 +250,8 @@ class ImageTest extends RunnerCase {
     }
 
     @Override
-    public void close() {}
+    public void close() {
+      assertThat(link.toFile().delete()).isTrue();
+    }
   }
 }

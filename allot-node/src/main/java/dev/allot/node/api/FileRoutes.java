@@ -9,6 +9,7 @@ import dev.allot.api.OutputQuery;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.files.Parallel;
+import dev.allot.filestore.JobFolders;
 import dev.allot.filestore.LaneDepot;
 import dev.allot.filestore.PeerFiles;
 import dev.allot.lane.FileLane;
@@ -26,9 +27,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileRoutes {
   private static final int THREADS = 32;
+
+  /** The gateway judges these, as a request may also open a job with no task. */
+  private static final int MOST_UNKNOWN_JOBS = 100;
 
   private static final String BYTES = "application/octet-stream";
 
@@ -51,7 +57,7 @@ public final class FileRoutes {
   }
 
   private final @Nullable PeerFiles files;
-  private final Executor threads = Threads.onDemand("files", THREADS);
+  private final LaneThreads threads = new LaneThreads(Threads.onDemand("files", THREADS), THREADS);
 
   /** Answers while the store is away, when all the others may hang in it. */
   private final Executor refuser = Threads.onDemand("files-away", 1);
@@ -159,11 +165,18 @@ public final class FileRoutes {
         if (problem != null) {
           throw ApiException.invalid("tasks[" + i + "]." + problem);
         }
+        JobFolders.requireApart(spec.inputs());
         if (files == null || !spec.sets().isEmpty() || !spec.inputs().isEmpty()) {
           byLane.computeIfAbsent(tasks.get(i).lane(), _ -> new ArrayList<>()).add(spec);
         }
       }
     }
+    Set<String> ownJobs =
+        byLane.isEmpty()
+            ? Set.of()
+            : tasks.stream()
+                .flatMap(task -> Stream.ofNullable(task.job()))
+                .collect(Collectors.toSet());
     return CompletableFuture.allOf(
         byLane.entrySet().stream()
             .map(
@@ -172,7 +185,8 @@ public final class FileRoutes {
                         request,
                         each.getKey(),
                         true,
-                        (store, lane) -> requireStored(store, lane, each.getValue())))
+                        (store, lane) ->
+                            requireStored(request, store, lane, each.getValue(), ownJobs)))
             .toArray(CompletableFuture<?>[]::new));
   }
 
@@ -185,23 +199,40 @@ public final class FileRoutes {
     return own == null ? List.of(FileSpec.ofSet(layout)) : List.of(own, FileSpec.ofSet(layout));
   }
 
-  private static boolean requireStored(PeerFiles store, FileLane lane, List<FileSpec> specs)
+  private static boolean requireStored(
+      ApiRequest request, PeerFiles store, FileLane lane, List<FileSpec> specs, Set<String> ownJobs)
       throws IOException {
     try {
       Parallel.forEach(
           specs.stream().flatMap(spec -> spec.sets().stream()).distinct().toList(),
-          store.depot(lane)::requireWhole);
+          digest -> {
+            requireCaller(request);
+            store.depot(lane).requireWhole(digest);
+          });
     } catch (ApiException e) {
       throw ApiException.invalid("send: " + e.getMessage());
     }
-    Parallel.forEach(
+    int unknown = 0;
+    for (String job :
         specs.stream()
             .flatMap(spec -> spec.inputs().stream())
             .map(JobInput::job)
             .distinct()
-            .toList(),
-        job -> store.requireOutputs(lane, job));
+            .toList()) {
+      requireCaller(request);
+      if (!store.requireOutputs(lane, job)
+          && !ownJobs.contains(job)
+          && ++unknown > MOST_UNKNOWN_JOBS) {
+        throw ApiException.invalid("input_from: lane " + lane.path() + " has no job " + job);
+      }
+    }
     return true;
+  }
+
+  private static void requireCaller(ApiRequest request) throws IOException {
+    if (!request.pool().callerWaits()) {
+      throw new IOException("the caller has hung up");
+    }
   }
 
   /** The store's copy of a task's output, where its peer has failed to give what was asked for. */
@@ -242,14 +273,18 @@ public final class FileRoutes {
     return request
         .pool()
         .<FileLane>call((api, reply) -> api.fileLane(path, write, reply))
-        .thenApplyAsync(
-            lane -> {
-              try {
-                return work.in(store, lane);
-              } catch (IOException e) {
-                throw new ApiException(ApiError.Code.UNAVAILABLE, String.valueOf(e.getMessage()));
-              }
-            },
-            store.reachable() ? threads : refuser);
+        .thenCompose(
+            lane ->
+                CompletableFuture.supplyAsync(
+                    () -> {
+                      try {
+                        requireCaller(request);
+                        return work.in(store, lane);
+                      } catch (IOException e) {
+                        throw new ApiException(
+                            ApiError.Code.UNAVAILABLE, String.valueOf(e.getMessage()));
+                      }
+                    },
+                    store.reachable() ? threads.of(lane.identity()) : refuser));
   }
 }

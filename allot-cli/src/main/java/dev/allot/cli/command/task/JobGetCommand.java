@@ -10,6 +10,7 @@ import dev.allot.cli.output.JobText;
 import dev.allot.cli.output.Text;
 import dev.allot.cli.output.TransferBar;
 import dev.allot.client.AllotClient;
+import dev.allot.client.LaneFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -39,13 +40,11 @@ final class JobGetCommand extends Subcommand {
     long bytes = 0;
     try (var bar = new TransferBar(err(), "fetched")) {
       for (Job part : parts) {
+        LaneFiles lane = client.files(part.lane());
         FileSet got =
-            client
-                .files(part.lane())
-                .getJob(
-                    part.job(),
-                    parts.size() == 1 ? folder : folder.resolve(part.lane()),
-                    bar.part());
+            parts.size() == 1
+                ? lane.getJob(part.job(), folder, bar.part())
+                : lane.getPartOfJob(part.job(), folder, bar.part());
         files += got.entries().stream().filter(entry -> entry.size() != null).count();
         bytes += got.bytes();
       }

@@ -1,0 +1,166 @@
+package dev.allot.filestore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.reflect.Reflection;
+import dev.allot.api.Job;
+import dev.allot.api.Json;
+import dev.allot.api.Task;
+import dev.allot.api.TaskPage;
+import dev.allot.api.TaskQuery;
+import dev.allot.api.TaskRequest;
+import dev.allot.env.Runner;
+import dev.allot.files.FileSets;
+import dev.allot.files.Packer;
+import dev.allot.lane.FileLane;
+import dev.allot.log.Log;
+import dev.allot.spec.TaskSpec;
+import dev.allot.view.View;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A folder store, and a pool whose tasks and jobs a test lists. */
+abstract class StoreCase {
+  static final long HOUR_MS = 3_600_000;
+  static final FileLane LANE = new FileLane("a", 1, 1 << 20, HOUR_MS);
+
+  @TempDir Path root;
+  @TempDir Path local;
+  final Log log = new Log(_ -> {});
+  final List<Task> tasks = new ArrayList<>();
+  final List<Job> jobs = new ArrayList<>();
+  Runnable duringListing = () -> {};
+  WatchedStore store;
+  final PoolFacts pool =
+      new PoolFacts() {
+        @Override
+        public View view() {
+          return null;
+        }
+
+        @Override
+        public FileLane lane(long identity) {
+          return LANE;
+        }
+
+        @Override
+        public boolean sweeps() {
+          return true;
+        }
+
+        @Override
+        public long dateMs() {
+          return HOUR_MS;
+        }
+
+        @Override
+        public List<Job> jobs(String lane, String job) {
+          return jobs;
+        }
+
+        @Override
+        public TaskPage tasks(TaskQuery query, String after) {
+          duringListing.run();
+          return new TaskPage(
+              tasks.stream().filter(task -> query.wants(task.state())).toList(), null, null);
+        }
+      };
+
+  @BeforeEach
+  void open() throws IOException {
+    store = new WatchedStore(new FolderStore(root), () -> "pool", log);
+    store.claim();
+  }
+
+  /** Each is that of a peer which remembers nothing. */
+  LaneDepot depot(FileLane lane) {
+    return new LaneDepot(store, new Quotas(store), new SafeKeys(), HeapBudget.partOfHeap(1), lane);
+  }
+
+  String send(String text) {
+    try {
+      return new Packer()
+          .add(Files.writeString(local.resolve("file"), text))
+          .store(depot(LANE), Packer.Progress.NONE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static String digest(String text) {
+    return FileSets.digest(text.getBytes(UTF_8));
+  }
+
+  Path fileOf(String text) {
+    return root.resolve(new ObjectKeys(1).piece(digest(text)));
+  }
+
+  void age() throws IOException {
+    for (ObjectStore.Listed object : store.list(ObjectKeys.LANES)) {
+      Files.setLastModifiedTime(root.resolve(object.key()), FileTime.fromMillis(0));
+    }
+  }
+
+  void sweep() throws IOException {
+    new LaneSweep(store, pool, LANE, 2 * HOUR_MS, new LaneCensus(store, new ObjectKeys(1)))
+        .run(new JobOutputs(store, pool));
+  }
+
+  /** Stands between the peers and the folder. */
+  interface Fault {
+    Object answer(String method, String key, Callable<Object> real) throws Exception;
+  }
+
+  void inject(Fault fault) {
+    var real = new FolderStore(root);
+    ObjectStore faulty =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (self, method, arguments) -> {
+              try {
+                return method.isDefault()
+                    ? InvocationHandler.invokeDefault(self, method, arguments)
+                    : fault.answer(
+                        method.getName(),
+                        (String) arguments[0],
+                        () -> method.invoke(real, arguments));
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+    store = new WatchedStore(faulty, () -> "pool", log);
+  }
+
+  static Runner.Launch launchOf(UnaryOperator<TaskRequest.Builder> options) {
+    var request = options.apply(TaskRequest.command("a", "k", List.of("true")).toBuilder()).build();
+    return Runner.Launch.of("1", 0, 1, TaskSpec.of(request), 1, Map.of(), 1, null, 64);
+  }
+
+  static Task succeeded(String id, String set) {
+    return task(id, "succeeded", "'result': {'files': '" + set + "'}");
+  }
+
+  static Task task(String id, String state, String more) {
+    return parse("{'id': '%s', 'state': '%s', %s}".formatted(id, state, more), Task.class);
+  }
+
+  static <T> T parse(String json, Class<T> type) {
+    try {
+      return Json.builder().build().readValue(json.replace('\'', '"'), type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package dev.allot.filestore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.allot.exec.host.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SweepFaultsTest extends StoreCase {
+  private static final ObjectKeys KEYS = new ObjectKeys(1);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nothingNeededGoesIfTheStoreIsUnmountedDuringAnyOneCall(boolean leavesMountPoint)
+      throws IOException {
+    tasks.add(succeeded("1", send("output")));
+    var calls = new AtomicInteger(1);
+    for (int turn = 1; turn <= calls.get(); turn++) {
+      inject((_, _, real) -> real.call());
+      store.delete(KEYS.doomed());
+      send("forgotten");
+      age();
+      int faulty = turn;
+      calls.set(0);
+      inject(
+          (_, _, real) ->
+              calls.incrementAndGet() == faulty ? unmounted(real, leavesMountPoint) : real.call());
+      try {
+        sweep();
+      } catch (IOException _) {
+        calls.incrementAndGet();
+      }
+      assertThat(fileOf("output")).as("call %d", turn).exists();
+    }
+    assertThat(fileOf("forgotten")).doesNotExist();
+  }
+
+  private Object unmounted(Callable<Object> call, boolean leavesMountPoint) throws Exception {
+    Path away = Files.move(root, local.resolve("away"));
+    try {
+      if (leavesMountPoint) {
+        Files.createDirectory(root);
+      }
+      return call.call();
+    } finally {
+      Folders.wipe(root);
+      Files.move(away, root);
+    }
+  }
+
+  @Test
+  void anEmptyMountPointListsNothingAndTakesNothing() {
+    var folder = new FolderStore(root);
+    assertThatThrownBy(() -> unmounted(() -> folder.list("lanes/"), true))
+        .isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> new FolderStore(local).put("key", new byte[1]))
+        .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void aNeededSetThatIsListedButSeemsAbsentStopsTheSweep() throws IOException {
+    tasks.add(succeeded("1", send("output")));
+    age();
+    inject(
+        (method, key, real) ->
+            key.startsWith(KEYS.sets()) && method.matches("get|size") ? null : real.call());
+    assertThatThrownBy(this::sweep).hasMessageContaining("cannot be read");
+    assertThat(fileOf("output")).exists();
+  }
+
+  @Test
+  void aFileStaysDoomedWhileItsDeletionMayStillArrive() throws IOException {
+    send("late");
+    send("prompt");
+    age();
+    inject(
+        (method, key, real) -> {
+          Object answer = real.call();
+          return method.equals("delete") && key.endsWith(digest("late")) ? false : answer;
+        });
+    sweep();
+
+    send("prompt");
+    DoomedList.revoke(store, KEYS, Duration.ofMinutes(15).toMillis());
+    assertThatThrownBy(() -> send("late")).hasMessageContaining("being deleted");
+    DoomedList.revoke(store, KEYS, Duration.ofMinutes(20).toMillis());
+    send("late");
+    assertThat(fileOf("late")).exists();
+  }
+
+  @Test
+  void filesExpireFromAStoreThatIsFull() throws IOException {
+    send("forgotten");
+    Ballast.keep(store);
+    age();
+    inject(
+        (method, _, real) -> {
+          if (method.equals("put") && Files.exists(root.resolve("ballast"))) {
+            throw new IOException("No space left on device");
+          }
+          return real.call();
+        });
+    new LaneSweep(store.unwatched(), pool, LANE, 2 * HOUR_MS, new LaneCensus(store, KEYS))
+        .run(new JobOutputs(store, pool));
+    assertThat(fileOf("forgotten")).doesNotExist();
+  }
+}
