@@ -44,8 +44,13 @@ final class Secrets {
 
   private static final Pattern SECRET_NAME =
       Pattern.compile("(?i)secret|pass|pw|token|key|cred|auth|cookie|private|dsn");
+
+  /** One variable may set others, as SBATCH_EXPORT and JAVA_TOOL_OPTIONS do. */
+  private static final Pattern SECRET_SETTING =
+      Pattern.compile("(?:" + SECRET_NAME.pattern() + ")[\\w.-]{0,100}+=");
+
   private static final Pattern SECRET_VALUE =
-      Pattern.compile("(?i)://[^/\\s:]*+:[^/@\\s]++@|password=|PRIVATE KEY( BLOCK)?-----");
+      Pattern.compile("(?i)://[^/\\s:]*+:[^/@\\s]++@|PRIVATE KEY( BLOCK)?-----");
   private static final String PREFIX = "allot-sealed:";
   private static final Pattern SEALED = Pattern.compile(PREFIX + "([^:]+):([\\w-]+)");
   private static final int NONCE_BYTES = 12;
@@ -131,7 +136,9 @@ final class Secrets {
     // Make copies the variables of its command line into this one.
     String names = name.equals("MAKEFLAGS") ? value : name;
     return !NEVER_SECRET.contains(name)
-        && (SECRET_NAME.matcher(names).find() || SECRET_VALUE.matcher(value).find());
+        && (SECRET_NAME.matcher(names).find()
+            || SECRET_SETTING.matcher(value).find()
+            || SECRET_VALUE.matcher(value).find());
   }
 
   /** A further component would keep values that earlier releases showed from opening. */

@@ -81,6 +81,8 @@ class SecretsTest {
     "PWD_DB, hunter",
     "PWD2, hunter",
     "MAKEFLAGS, k -- MODE=x API_TOKEN=hunter",
+    "SBATCH_EXPORT, 'ALL,API_TOKEN=hunter'",
+    "SLURM_EXPORT_ENV, 'MODE=x,SECRET_FOR_DB=hunter'",
     "ADMINPWHASH, hunter",
     "MAIL, smtp://ann@example.invalid:hunter@mail.invalid",
     "SIGNER, -----BEGIN PGP PRIVATE KEY BLOCK----- hunter"
