@@ -12,7 +12,9 @@ ifneq ($(shell ALLOT_MAKE_TARGET= $(SUBMIT) echo done </dev/null),done)
 $(error A task of an earlier make may have left a half-made target)
 endif
 endif
-SHELL := $(SUBMIT) $(SHELL)
+# Make also runs $(shell ...) through SHELL, and ignores its failure. By the pid, allot tells
+# those calls from lines, and runs them here.
+SHELL := env ALLOT_MAKE_PID=$(shell exec sh -c 'echo $$PPID') $(SUBMIT) $(SHELL)
 # With this, an interrupted make cancels its tasks, and leaves no half-made target.
 export ALLOT_MAKE_TARGET = $@
 endif

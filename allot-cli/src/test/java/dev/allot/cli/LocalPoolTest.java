@@ -289,6 +289,40 @@ class LocalPoolTest {
     assertThat(make(dir, makefile).inputReader().readLine()).contains("up to date");
   }
 
+  @Test
+  @Tag("sweep")
+  void aKilledLineLeavesNoHalfMadeTarget(@TempDir Path dir)
+      throws IOException, InterruptedException {
+    Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxrwxrwx"));
+
+    assertThat(make(dir, "out:\n\t@echo half >$@; sh -c 'kill -9 $$$$'; exit $$?\n").waitFor())
+        .isEqualTo(2);
+    assertThat(dir.resolve("out")).doesNotExist();
+
+    Process cancelled =
+        make(dir, "out:\n\t@trap 'exit 1' TERM; echo half >$@; echo $$ALLOT_TASK_ID; sleep 600\n");
+    shell.ok("cancel", cancelled.inputReader().readLine());
+    assertThat(cancelled.waitFor()).isEqualTo(2);
+    assertThat(dir.resolve("out")).doesNotExist();
+
+    assertThat(make(dir, "out:\n\t@echo log >$@; exit 1\n").waitFor()).isEqualTo(2);
+    assertThat(dir.resolve("out")).as("as under a local make").hasContent("log\n");
+  }
+
+  @Test
+  @Tag("sweep")
+  void aShellFunctionRunsBesideMakeAndALineKnowsItsLevel(@TempDir Path dir)
+      throws IOException, InterruptedException {
+    Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxrwxrwx"));
+    Process process =
+        make(
+            dir,
+            "WHERE = $(shell echo $${ALLOT_LANE:-here})\nout:\n\t@echo $(WHERE) $$ALLOT_LANE $$MAKELEVEL\n");
+
+    assertThat(process.inputReader().readLine()).isEqualTo("here batch 1");
+    assertThat(process.waitFor()).isZero();
+  }
+
   private Process make(Path dir, String makefile) throws IOException {
     return make(dir, makefile, pool.token());
   }

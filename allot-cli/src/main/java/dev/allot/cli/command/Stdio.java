@@ -73,6 +73,24 @@ public final class Stdio {
     }
   }
 
+  public boolean inputIsDevice() {
+    return typeOf(0) == DEVICE;
+  }
+
+  /** Whether that process collects the output by a pipe, and does not merely share its own. */
+  public boolean outputIsReadBy(String pid) throws IOException {
+    Path theirs = Path.of("/proc", pid, "fd");
+    if (descriptors == null
+        || !outputIsPipe()
+        || isSame(descriptors.resolve("1"), theirs.resolve("1"))) {
+      return false;
+    }
+    Path output = descriptors.resolve("1");
+    try (var open = Files.list(theirs)) {
+      return open.anyMatch(descriptor -> isSame(output, descriptor));
+    }
+  }
+
   /** Whether the output goes to a terminal, or is thrown away. */
   public boolean outputIsDevice() {
     return typeOf(1) == DEVICE;

@@ -15,6 +15,7 @@ public final class MakeFlags {
   public static final String TARGET_VARIABLE = "ALLOT_MAKE_TARGET";
 
   private static final String VARIABLE = "MAKEFLAGS";
+  private static final String LEVEL_VARIABLE = "MAKELEVEL";
   private static final Splitter WORDS = Splitter.on(Pattern.compile("(?<!\\\\) "));
   private static final Pattern ALLOT_AS_SHELL =
       Pattern.compile("(?:SUBMIT|SHELL|\\.SHELLFLAGS):?=.*submit.*");
@@ -33,6 +34,8 @@ public final class MakeFlags {
       return Map.of();
     }
     return Map.of(
+        LEVEL_VARIABLE,
+        environment.getOrDefault(LEVEL_VARIABLE, "1"),
         VARIABLE,
         words.stream()
             .filter(OUTER_ONLY.asMatchPredicate().negate())

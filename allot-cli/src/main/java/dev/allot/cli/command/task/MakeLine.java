@@ -61,7 +61,8 @@ final class MakeLine {
     }
     try (var _ = new ExitGuard(this::leave)) {
       int exitCode = waiter.await(send(submit), request);
-      if (waiter.hasLeftTask()) {
+      // Make removes the target of a line that a signal killed, but sees only an exit code here.
+      if (exitCode != 0 && !waiter.hasFailedByItself()) {
         leave();
       }
       return exitCode;

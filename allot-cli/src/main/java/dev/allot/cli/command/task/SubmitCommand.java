@@ -39,6 +39,9 @@ public final class SubmitCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     checkOptions();
+    if (MakeFunction.isCaller(host())) {
+      return MakeFunction.runHere(task.command, host());
+    }
     AllotClient client = connection.open(host());
     var warn = new Warnings(err());
     TaskRequest template = task.template(host(), warn);

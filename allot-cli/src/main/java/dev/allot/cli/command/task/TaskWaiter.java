@@ -1,6 +1,7 @@
 package dev.allot.cli.command.task;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.allot.api.ApiException;
@@ -27,12 +28,16 @@ final class TaskWaiter {
   /** For a task that has no failing exit code of its own, and for output that is not whole. */
   private static final int NO_EXIT_CODE = 125;
 
+  /** A shell exits with this plus the signal that killed its command. */
+  private static final int SIGNALLED = 128;
+
   private static final Duration RELEASE_PATIENCE = Duration.ofSeconds(2);
 
   private final AllotClient client;
   private final Stdio stdio;
   private final PrintWriter err;
-  private volatile boolean hasLeftTask;
+
+  private boolean hasFailedByItself;
 
   TaskWaiter(AllotClient client, Stdio stdio, PrintWriter err) {
     this.client = client;
@@ -64,6 +69,9 @@ final class TaskWaiter {
       return NO_EXIT_CODE;
     }
     if (finished.state() == Task.State.SUCCEEDED) {
+      if (requireNonNull(finished.result()).reason() != null) {
+        sayOutcome(finished);
+      }
       return 0;
     }
     if (finished.wasSkipped()) {
@@ -72,15 +80,19 @@ final class TaskWaiter {
     }
     Result result = requireNonNull(finished.result());
     boolean hasFailingCode = result.exitCode() != null && result.exitCode() != 0;
+    hasFailedByItself =
+        finished.state() == Task.State.FAILED
+            && result.reason() == null
+            && requireNonNullElse(result.exitCode(), 0) <= SIGNALLED;
     if (!hasFailingCode || result.reason() != null || TaskText.slowingOfFailure(finished) != null) {
       sayOutcome(finished);
     }
     return hasFailingCode ? requireNonNull(result.exitCode()) : NO_EXIT_CODE;
   }
 
-  /** Whether the wait has ended while the task may go on. */
-  boolean hasLeftTask() {
-    return hasLeftTask;
+  /** Whether the command chose its failing exit code, and was not killed, lost or left running. */
+  boolean hasFailedByItself() {
+    return hasFailedByItself;
   }
 
   private void sayOutcome(Task task) {
@@ -96,7 +108,7 @@ final class TaskWaiter {
    * Tells the task's peer that nothing is left to read, or it would hold the task for this reader.
    */
   private void release(String id) {
-    hasLeftTask = true;
+
     Uninterruptibles.joinUninterruptibly(
         Thread.ofPlatform().daemon().start(() -> client.stopReading(id)), RELEASE_PATIENCE);
   }
