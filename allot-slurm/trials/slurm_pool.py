@@ -23,6 +23,7 @@ lanes:
 
 class SlurmTestCase(unittest.TestCase):
     up_options: ClassVar[str] = "--peers 3 --slots 4"
+    lanes: ClassVar[str] = LANES
     folder: ClassVar[Path]
     env: ClassVar[dict[str, str]]
     maxDiff = None
@@ -30,7 +31,7 @@ class SlurmTestCase(unittest.TestCase):
     @classmethod
     def setUpClass(cls) -> None:
         cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="slurm-")))
-        (cls.folder / "lanes.yaml").write_text(LANES)
+        (cls.folder / "lanes.yaml").write_text(cls.lanes)
         # Ours come first, as a machine may have Slurm's own commands too.
         cls.env = {
             "PATH": f"{cls.folder}/bin:{ROOT}:/usr/bin:/bin",

@@ -28,7 +28,7 @@ class Habits(SlurmTestCase):
         """The shortest limit is a minute, so the step's code is given a shorter one."""
         (self.work / "s").write_text("""#!/bin/bash
             set -- -t 1 sleep 20
-            code=$(allot slurm srun "$@")
+            code=$(ALLOT_SLURM_BIN=. allot slurm srun "$@")
             (eval "${code/allot_seconds=60/allot_seconds=1}")
             echo "code $?"
         """)

@@ -12,6 +12,9 @@ import java.util.List;
 
 /** The small scripts that bear the names of Slurm's commands, and start allot. */
 public final class SlurmShims {
+  /** Names where a command prints, if that must be apart from what the JVM itself prints. */
+  public static final String OUTPUT_VARIABLE = "ALLOT_SLURM_OUTPUT";
+
   private static final String MARK = "# Written by `allot slurm install`.";
 
   /** Only bash passes on exported functions, such as {@code module}. */
@@ -31,13 +34,13 @@ public final class SlurmShims {
   private static String step(String start) {
     return """
       if [[ -n ${SLURM_JOB_ID:-} && -d ${ALLOT_SLURM_STEPS:-} ]]; then
-        allot_step=$(flock "$ALLOT_SLURM_STEPS" %s "$@" </dev/null) || exit
+        allot_step=$(%s=/dev/fd/3 flock "$ALLOT_SLURM_STEPS" %s "$@" </dev/null 3>&1 >&2) || exit
         [[ $allot_step == '#'* ]] && eval "$allot_step"
         printf '%%s\\n' "$allot_step"
         exit
       fi
       """
-        .formatted(start);
+        .formatted(OUTPUT_VARIABLE, start);
   }
 
   private static final String REQUEUE =

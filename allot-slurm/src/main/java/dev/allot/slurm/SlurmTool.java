@@ -55,19 +55,32 @@ public enum SlurmTool {
         caller.out().println(program.syntax().help(command()));
         return 0;
       }
-      return program.run(options);
+      SlurmOptions all = program.syntax().withVariables(options, caller.environment());
+      for (String warning : program.syntax().screen(all)) {
+        program.warn(command() + ": warning: " + warning, caller);
+      }
+      return program.run(all);
     } catch (SlurmError e) {
       caller.say(e.lineFor(command()));
-      return e.exitCode();
+      return ofError(e.exitCode(), caller);
     } catch (ApiException e) {
       caller.say(command() + ": error: " + e.getMessage());
-      return 1;
+      return ofError(1, caller);
     } finally {
       caller.out().flush();
     }
   }
 
-  private SlurmProgram program(SlurmCaller caller) {
+  private int ofError(int usual, SlurmCaller caller) {
+    return caller
+        .variable("SLURM_EXIT_ERROR")
+        .filter(code -> (this == SBATCH || this == SRUN) && code.matches("\\d{1,3}"))
+        .map(Integer::valueOf)
+        .filter(code -> code > 0 && code < 256)
+        .orElse(usual);
+  }
+
+  SlurmProgram program(SlurmCaller caller) {
     return switch (this) {
       case SBATCH -> new Sbatch(caller);
       case SRUN -> new Srun(caller);

@@ -16,6 +16,10 @@ public record FilePattern(String text) {
   private static final String NUMBERS = "AaJjnt";
   private static final Pattern PART = Pattern.compile("(?s)%(\\d{0,2})([AaJjNnstux%])|.[^%]*");
 
+  public boolean differsByElement() {
+    return !fill(_ -> "", (letter, _) -> "aJj".indexOf(letter) < 0 ? "" : "index").isEmpty();
+  }
+
   /** A word of bash that gives the name where the job runs. */
   public String inShell() {
     return fill(

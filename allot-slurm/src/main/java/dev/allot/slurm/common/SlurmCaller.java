@@ -6,14 +6,13 @@ import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /**
  * The process that runs a command.
  *
- * @param inputIsFed whether its input is a file or pipe that is meant for it
+ * @param inputIsDevice whether its input is a terminal or the like, which has no end
  * @param readsBothAsOne whether its output and errors go down one pipe
  * @param pool gives one client, and connects only when it is first asked
  */
@@ -21,7 +20,7 @@ public record SlurmCaller(
     Map<String, String> environment,
     Path folder,
     InputStream in,
-    BooleanSupplier inputIsFed,
+    boolean inputIsDevice,
     boolean readsBothAsOne,
     PrintStream out,
     PrintStream err,
@@ -29,6 +28,9 @@ public record SlurmCaller(
 
   /** Names the folder that has the commands. */
   public static final String SHIMS_VARIABLE = "ALLOT_SLURM_BIN";
+
+  /** Set in a job. Names the folder of its steps, which lies in its scratch folder. */
+  public static final String STEPS_VARIABLE = "ALLOT_SLURM_STEPS";
 
   private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
 

@@ -37,9 +37,53 @@ public final class SlurmCluster {
                     : leaves(prefix + node.getKey() + "/", node.getValue().children()));
   }
 
-  /** Slurm's accounts have no paths, so the last part of one will do. */
-  public static boolean names(String account, String lane) {
-    return lane.equals(account) || lane.endsWith("/" + account);
+  /**
+   * The lane with that path, or else the one whose path ends so, as Slurm's accounts have no paths.
+   * If there is none, it is the name itself, which a removed lane may have had.
+   */
+  public static String laneOf(String account, List<String> lanes) {
+    List<String> meant = lanesEndingWith(account, lanes);
+    if (lanes.contains(account) || meant.isEmpty()) {
+      return account;
+    }
+    if (meant.size() > 1) {
+      throw new SlurmError(
+          "Invalid account: '%s' may be %s or %s; give the lane's path"
+              .formatted(account, meant.get(0), meant.get(1)));
+    }
+    return meant.getFirst();
+  }
+
+  private static List<String> lanesEndingWith(String account, List<String> lanes) {
+    return lanes.stream().filter(lane -> ("/" + lane).endsWith("/" + account)).toList();
+  }
+
+  /** Its path, and the last part of that if it can mean no other lane. */
+  public static List<String> namesOf(String lane, List<String> lanes) {
+    String last = lane.replaceFirst(".*/", "");
+    return last.equals(lane) || lanesEndingWith(last, lanes).size() > 1
+        ? List.of(lane)
+        : List.of(lane, last);
+  }
+
+  /** Scripts bring the name of their former cluster, and tools then ask for their jobs by it. */
+  public static SlurmSyntax ignoringOthers(SlurmSyntax syntax) {
+    return syntax
+        .ignoring("clusters,cluster,M=", "ALLOT_URL names the pool")
+        .reading("SLURM_CLUSTERS=clusters");
+  }
+
+  /** The id of another cluster's job may be that of some job here. */
+  public static void refuseOthers(SlurmOptions options) {
+    options
+        .lastOf("clusters")
+        .filter(named -> !List.of(NAME, "all").contains(named.value()))
+        .ifPresent(
+            named -> {
+              throw SlurmError.unsupported(
+                  named.source() + "=" + named.value(),
+                  "ALLOT_URL names the pool, and its cluster is called " + NAME);
+            });
   }
 
   /** As {@code gpu:2}. */
@@ -54,13 +98,18 @@ public final class SlurmCluster {
   }
 
   public static List<String> users(SlurmOptions options, SlurmCaller caller) {
+    if (options.has("me")
+        && options.list("user").stream().anyMatch(user -> !user.equals(caller.user()))) {
+      throw new SlurmError("--me and --user name different users");
+    }
     return options.has("me") ? List.of(caller.user()) : options.list("user");
   }
 
   /** The options by which squeue, sacct and scancel choose jobs. */
   public static Predicate<SlurmJob> jobFilter(SlurmOptions options, SlurmCaller caller) {
-    List<String> accounts = options.list("account");
     boolean anyAccount = !options.has("account");
+    List<String> all = anyAccount ? List.of() : accounts(caller.client());
+    List<String> lanes = options.list("account").stream().map(name -> laneOf(name, all)).toList();
     boolean anyone = options.lastOf("me", "user").isEmpty();
     List<String> users = users(options, caller);
     return options
@@ -68,7 +117,6 @@ public final class SlurmCluster {
         .and(job -> anyone || (job.isFromSlurm() && users.contains(job.user())))
         .and(options.filter("partition", SlurmJob::partition))
         .and(HostList.filter(options, "nodelist", SlurmJob::host))
-        .and(
-            job -> anyAccount || accounts.stream().anyMatch(account -> names(account, job.lane())));
+        .and(job -> anyAccount || lanes.contains(job.lane()));
   }
 }

@@ -25,7 +25,8 @@ public record SlurmJobId(long job, Set<Long> indexes) {
 
   /** Reads {@code 12}, {@code 12_3}, {@code 12_[3-5]} or an element's own number. */
   public static SlurmJobId parse(String typed) {
-    String text = typed.replaceFirst("\\.batch$", "");
+    // A listing shows an array's limit among its indexes.
+    String text = typed.replaceFirst("\\.batch$|%\\d+(?=]$)", "");
     Matcher element = ELEMENT.matcher(text);
     Matcher parts = element.matches() ? element : PLAIN.matcher(text);
     if (parts.matches()) {
@@ -40,7 +41,7 @@ public record SlurmJobId(long job, Set<Long> indexes) {
   /** Each text may be a list. */
   public static List<SlurmJobId> parseAll(List<String> texts) {
     return texts.stream()
-        .flatMap(text -> Stream.of(text.split("\\s+|,(?![\\d,:-]*+])", -1)))
+        .flatMap(text -> Stream.of(text.split("\\s+|,(?![\\d,:%-]*+])", -1)))
         .filter(text -> !text.isEmpty())
         .map(SlurmJobId::parse)
         .toList();

@@ -9,8 +9,26 @@ import java.util.stream.Stream;
 
 /** Options as they were given, in order. A later one overrides an earlier one. */
 public record SlurmOptions(List<Setting> settings, List<String> operands) {
-  /** The value is empty if it has none. */
-  public record Setting(String name, String value) {}
+  /**
+   * One option.
+   *
+   * @param value empty if it has none
+   * @param source the option as it is typed, or the variable that gave it
+   */
+  public record Setting(String name, String value, String source) {
+    public Setting(String name, String value) {
+      this(name, value, "--" + name);
+    }
+  }
+
+  /** Those that no variable gave. */
+  public SlurmOptions typed() {
+    return only(each -> each.source().startsWith("--"));
+  }
+
+  public SlurmOptions only(Predicate<Setting> wanted) {
+    return new SlurmOptions(settings.stream().filter(wanted).toList(), operands);
+  }
 
   /** These, with {@code defaults} before them. */
   public SlurmOptions over(List<Setting> defaults) {

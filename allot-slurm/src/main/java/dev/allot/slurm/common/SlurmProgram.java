@@ -6,6 +6,14 @@ import java.io.IOException;
 public interface SlurmProgram {
   SlurmSyntax syntax();
 
-  /** Returns the exit code. */
+  /** Tells the caller of something that is ignored. */
+  default void warn(String line, SlurmCaller caller) {
+    // A tool that reads both streams as one would take it for a row.
+    if (!caller.readsBothAsOne()) {
+      caller.say(line);
+    }
+  }
+
+  /** Returns the exit code. The options include those of variables, and have been screened. */
   int run(SlurmOptions options) throws IOException;
 }

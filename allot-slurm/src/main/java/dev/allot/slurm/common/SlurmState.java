@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 /** The states that a job can have here. None stands for "unknown", which tools take for success. */
 public enum SlurmState {
   PENDING("PD", Task.State.WAITING),
+  /** Also while the pool has suspended it, as that passes, and tools take SUSPENDED for an end. */
   RUNNING("R", Task.State.RUNNING),
-  SUSPENDED("S", Task.State.RUNNING),
   COMPLETED("CD", Task.State.SUCCEEDED),
   CANCELLED("CA", Task.State.CANCELLED),
   FAILED("F", Task.State.FAILED),
@@ -25,7 +25,7 @@ public enum SlurmState {
   private static final String NEVER =
       "PREEMPTED|PR|BOOT_FAIL|BF|DEADLINE|DL|COMPLETING|CG|CONFIGURING|CF|RESIZING|RS|RESV_DEL_HOLD|RD"
           + "|REQUEUED|RQ|REQUEUE_FED|RF|REQUEUE_HOLD|RH|REVOKED|RV|SIGNALING|SI|SPECIAL_EXIT|SE"
-          + "|STAGE_OUT|SO|STOPPED|ST";
+          + "|STAGE_OUT|SO|STOPPED|ST|SUSPENDED|S";
 
   private final String code;
   private final Task.State inPool;
@@ -39,7 +39,7 @@ public enum SlurmState {
     String reason = task.result() == null ? "" : requireNonNullElse(task.result().reason(), "");
     return switch (task.state()) {
       case WAITING -> PENDING;
-      case RUNNING -> Boolean.TRUE.equals(task.suspended()) ? SUSPENDED : RUNNING;
+      case RUNNING -> RUNNING;
       case SUCCEEDED -> COMPLETED;
       case CANCELLED -> CANCELLED;
       case LOST -> NODE_FAIL;
@@ -67,7 +67,7 @@ public enum SlurmState {
   }
 
   public static Set<SlurmState> unfinished() {
-    return EnumSet.of(PENDING, RUNNING, SUSPENDED);
+    return EnumSet.of(PENDING, RUNNING);
   }
 
   public boolean hasEnded() {

@@ -6,13 +6,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * A command's options, read as by getopt_long: a long name may be cut to any start that is its
- * alone, and a value is taken as it is, even if it looks like an option.
+ * alone, and a value is taken as it is, even if it looks like an option. Each option and variable
+ * of Slurm's manual is honoured, harmless, ignored with a warning, or refused.
  */
 public final class SlurmSyntax {
   private enum Value {
@@ -29,13 +32,25 @@ public final class SlurmSyntax {
   private final Map<Character, Option> letters = new HashMap<>();
   private final TreeMap<String, Option> names = new TreeMap<>();
 
-  private SlurmSyntax(String operands, boolean startsProgram, String advertised, String others) {
+  // The reasons, by the option's name.
+  private final Map<String, String> ignored = new HashMap<>();
+  private final Map<String, String> refused = new HashMap<>();
+
+  /** The option that each gives, and then those which also overrule it. */
+  private final Map<String, List<String>> variables = new LinkedHashMap<>();
+
+  private SlurmSyntax(String operands, boolean startsProgram, String advertised, String harmless) {
     this.operands = operands;
     this.startsProgram = startsProgram;
     this.advertised = advertised.strip();
-    for (String entry :
-        (advertised + " help,usage version,V verbose,v " + others).strip().split("\\s+", -1)) {
+    add(advertised + " help,usage version,V verbose,v " + harmless, _ -> {});
+    var _ = reading("SLURM_CONF SLURM_DEBUG_FLAGS");
+  }
+
+  private void add(String table, Consumer<String> onName) {
+    for (String entry : table.strip().split("\\s+", -1)) {
       List<String> spellings = spellingsOf(entry);
+      onName.accept(spellings.getFirst());
       Value value =
           entry.endsWith("=") ? Value.REQUIRED : entry.endsWith("?") ? Value.OPTIONAL : Value.NONE;
       var option = new Option(spellings.getFirst(), value);
@@ -54,18 +69,90 @@ public final class SlurmSyntax {
    *
    * @param table entries such as {@code chdir,workdir,D=}: a name, its other spellings, and then
    *     {@code =} if it needs a value or {@code ?} if it may have one
-   * @param others more entries, which the help leaves out
+   * @param harmless entries that ask for nothing which a pool does not do anyway
    */
-  public static SlurmSyntax of(String operands, String table, String others) {
-    return new SlurmSyntax(operands, false, table, others);
+  public static SlurmSyntax of(String operands, String table, String harmless) {
+    return new SlurmSyntax(operands, false, table, harmless);
   }
 
   /** For a command whose options end at its first operand. */
-  public static SlurmSyntax beforeProgram(String operands, String table, String others) {
-    return new SlurmSyntax(operands, true, table, others);
+  public static SlurmSyntax beforeProgram(String operands, String table, String harmless) {
+    return new SlurmSyntax(operands, true, table, harmless);
   }
 
-  public static List<String> spellingsOf(String entry) {
+  /** Adds options that do not change what runs or is listed, and get a warning. */
+  public SlurmSyntax ignoring(String table, String reason) {
+    add(table, name -> ignored.put(name, reason));
+    return this;
+  }
+
+  public SlurmSyntax refusing(String table, String reason) {
+    add(table, name -> refused.put(name, reason));
+    return this;
+  }
+
+  public SlurmSyntax lacking(String table) {
+    return refusing(table, "allot has nothing like it");
+  }
+
+  /**
+   * Adds variables. {@code SQUEUE_FORMAT=format/long} gives {@code --format}, unless that or {@code
+   * --long} was typed. A bare name gives no option: it is harmless, or is read where it applies. Of
+   * two that give one option, the later counts.
+   */
+  public SlurmSyntax reading(String table) {
+    for (String entry : table.strip().split("\\s+", -1)) {
+      List<String> parts = List.of(entry.split("[=/]", -1));
+      variables.put(parts.getFirst(), parts.subList(1, parts.size()));
+    }
+    return this;
+  }
+
+  /** Whether a table has this variable, or this {@code --option} in full. */
+  public boolean knows(String name) {
+    List<String> options = name.startsWith("--") ? List.of(name.substring(2)) : variables.get(name);
+    return options != null && names.keySet().containsAll(options);
+  }
+
+  /** The typed options, with those that variables give. */
+  public SlurmOptions withVariables(SlurmOptions typed, Map<String, String> environment) {
+    List<SlurmOptions.Setting> given = new ArrayList<>();
+    variables.forEach(
+        (variable, options) -> {
+          String value = environment.get(variable);
+          if (value == null || options.isEmpty() || options.stream().anyMatch(typed::has)) {
+            return;
+          }
+          Option option = named(options.getFirst());
+          boolean isSet =
+              switch (option.value()) {
+                case NONE -> value.matches("(?i)|y(es)?|t(rue)?|0*[1-9]\\d*");
+                case OPTIONAL -> !value.matches("(?i)0+|no?|f(alse)?|off");
+                case REQUIRED -> !value.isEmpty();
+              };
+          if (isSet) {
+            given.add(new SlurmOptions.Setting(option.name(), value, variable));
+          }
+        });
+    return typed.over(given);
+  }
+
+  /** Refuses what cannot be honoured, and returns a warning for each option that is ignored. */
+  public List<String> screen(SlurmOptions options) {
+    for (SlurmOptions.Setting setting : options.settings()) {
+      String reason = refused.get(setting.name());
+      if (reason != null) {
+        throw SlurmError.unsupported(setting.source(), reason);
+      }
+    }
+    return options.settings().stream()
+        .filter(setting -> ignored.containsKey(setting.name()))
+        .map(setting -> setting.source() + " is ignored: " + ignored.get(setting.name()))
+        .distinct()
+        .toList();
+  }
+
+  private static List<String> spellingsOf(String entry) {
     return List.of(entry.replace("=", "").replace("?", "").split(",", -1));
   }
 

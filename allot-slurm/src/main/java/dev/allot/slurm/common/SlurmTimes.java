@@ -6,6 +6,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.time.MonthDay;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
@@ -41,6 +42,9 @@ public final class SlurmTimes {
   private static final DateTimeFormatter DATE =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss", Locale.ROOT);
 
+  /** The letters that Java's formats share with strftime. */
+  private static final String STRFTIME = "aAbBdDFHIjmMRsSTyYzZ";
+
   private SlurmTimes() {}
 
   /** Zero is no limit. Seconds are rounded up to minutes, as by Slurm. */
@@ -58,7 +62,7 @@ public final class SlurmTimes {
         86_400L * number(parts, 1) + (fromHours ? 60 * leading + number(parts, 4) : leading), 60);
   }
 
-  /** With {@code ahead}, a time of day that has passed means tomorrow's. */
+  /** With {@code ahead}, a time of day or a day of the year that has passed means the next. */
   public static long momentMs(String typed, ZonedDateTime now, boolean ahead) {
     String text = typed.toLowerCase(Locale.ROOT);
     Matcher relative = RELATIVE.matcher(text);
@@ -70,7 +74,8 @@ public final class SlurmTimes {
       Matcher clock = CLOCK.matcher(NAMED_HOURS.getOrDefault(text, text));
       LocalTime time = clock.find() ? timeOf(clock) : LocalTime.MIDNIGHT;
       String day = clock.replaceFirst("");
-      ZonedDateTime moment = dayOf(day, now.toLocalDate()).atTime(time).atZone(now.getZone());
+      ZonedDateTime moment =
+          dayOf(day, now.toLocalDate(), ahead).atTime(time).atZone(now.getZone());
       return moment
           .plusDays(ahead && day.isEmpty() && moment.isBefore(now) ? 1 : 0)
           .toInstant()
@@ -88,13 +93,14 @@ public final class SlurmTimes {
     return LocalTime.of(hour, number(clock, 2), number(clock, 3));
   }
 
-  private static LocalDate dayOf(String text, LocalDate today) {
+  private static LocalDate dayOf(String text, LocalDate today, boolean ahead) {
     Matcher date = AMERICAN_DATE.matcher(text);
     if (date.matches()) {
-      return LocalDate.of(
-          date.group(3) == null ? today.getYear() : 2000 + number(date, 3),
-          number(date, 1),
-          number(date, 2));
+      int month = number(date, 1);
+      int day = number(date, 2);
+      boolean nextYear = ahead && MonthDay.of(month, day).isBefore(MonthDay.from(today));
+      int nearest = today.getYear() + (nextYear ? 1 : 0);
+      return LocalDate.of(date.group(3) == null ? nearest : 2000 + number(date, 3), month, day);
     }
     return switch (text) {
       case "", "today" -> today;
@@ -111,10 +117,21 @@ public final class SlurmTimes {
     return ZonedDateTime.now(ZoneId.systemDefault());
   }
 
-  public static String date(@Nullable Long atMs, String otherwise) {
-    return atMs == null
-        ? otherwise
-        : DATE.format(Instant.ofEpochMilli(atMs).atZone(ZoneId.systemDefault()));
+  /** In the caller's SLURM_TIME_FORMAT. The "relative" one, which is for the eye, is not kept. */
+  public static String date(SlurmCaller caller, @Nullable Long atMs, String otherwise) {
+    if (atMs == null) {
+      return otherwise;
+    }
+    ZonedDateTime moment = Instant.ofEpochMilli(atMs).atZone(ZoneId.systemDefault());
+    String format = caller.variable("SLURM_TIME_FORMAT").orElse("standard");
+    if (format.equals("standard") || format.equals("relative")) {
+      return DATE.format(moment);
+    }
+    if (!format.matches("([^%]|%[" + STRFTIME + "])*+")) {
+      throw SlurmError.unsupported(
+          "SLURM_TIME_FORMAT=" + format, "use only the letters " + STRFTIME);
+    }
+    return String.format(Locale.US, format.replace("%", "%1$t"), moment);
   }
 
   /** The line above a long listing. */

@@ -36,17 +36,29 @@ public final class Scancel implements SlurmProgram {
   @Override
   public SlurmSyntax syntax() {
     return SlurmSyntax.of(
-        "[JOB[_INDEX]...]",
-        "account,A= batch,b full,f me name,jobname,n= nodelist,w= partition,p= signal,s= state,t= user,u=",
-        "clusters,M= ctld hurry,H quiet,Q");
+            "[JOB[_INDEX]...]",
+            "account,A= batch,b clusters,M= full,f me name,jobname,n= nodelist,w= partition,p= signal,s= state,t= user,u=",
+            "ctld hurry,H quiet,Q")
+        .refusing("interactive,i", "look with squeue first")
+        .lacking("qos,q= reservation,R= sibling= wckey=")
+        .reading(
+            """
+            SCANCEL_ACCOUNT=account SCANCEL_BATCH=batch SCANCEL_FULL=full
+            SCANCEL_INTERACTIVE=interactive SCANCEL_NAME=name SCANCEL_PARTITION=partition
+            SCANCEL_QOS=qos SCANCEL_STATE=state SCANCEL_USER=user/me SCANCEL_WCKEY=wckey
+            SLURM_CLUSTERS=clusters SCANCEL_CTLD SCANCEL_HURRY SCANCEL_VERBOSE
+            """);
   }
 
   @Override
-  public int run(SlurmOptions typed) {
-    SlurmOptions options = withinOwnJobs(typed);
+  public int run(SlurmOptions given) {
+    SlurmCluster.refuseOthers(given);
+    SlurmOptions options = withinOwnJobs(oneValueEach(given));
     List<SlurmJobId> ids = SlurmJobId.parseAll(options.operands());
-    boolean filtered = FILTERS.stream().anyMatch(typed::has);
-    if (ids.isEmpty() && (!filtered || !options.operands().isEmpty())) {
+    boolean filtered = FILTERS.stream().anyMatch(given::has);
+    // A variable only narrows a choice, so that `scancel $NO_IDS` cancels nothing.
+    boolean chosen = FILTERS.stream().anyMatch(given.typed()::has);
+    if (ids.isEmpty() && (!chosen || !options.operands().isEmpty())) {
       throw new SlurmError("No job identification provided");
     }
     String signal = TaskSignal.nameOf(options.value("signal").orElse("KILL"));
@@ -92,6 +104,16 @@ public final class Scancel implements SlurmProgram {
         });
   }
 
+  /** Unlike squeue's, these filters take no lists, and a repeated one replaces the earlier. */
+  private static SlurmOptions oneValueEach(SlurmOptions given) {
+    for (String filter : List.of("account", "partition", "state", "user")) {
+      if (given.value(filter).orElse("").contains(",")) {
+        throw new SlurmError("--" + filter + " takes one value; call scancel for each");
+      }
+    }
+    return given.only(each -> given.lastOf(each.name()).orElseThrow().equals(each));
+  }
+
   /** People type {@code scancel -t PENDING}, and count on Slurm to spare their colleagues' jobs. */
   private static SlurmOptions withinOwnJobs(SlurmOptions typed) {
     return typed.operands().isEmpty() && !typed.has("user")
@@ -109,7 +131,9 @@ public final class Scancel implements SlurmProgram {
       states.retainAll(SlurmState.parse(options.list("state")));
     }
     Predicate<SlurmJob> wanted =
-        SlurmCluster.jobFilter(options, caller).and(job -> states.contains(job.state()));
+        SlurmCluster.jobFilter(options.only(each -> !each.name().equals("name")), caller)
+            .and(job -> options.value("name").map(job.name()::equals).orElse(true))
+            .and(job -> states.contains(job.state()));
     return ids.isEmpty()
         ? pool.inStates(states, 0, wanted)
         : pool.withIds(ids).stream().filter(wanted).toList();

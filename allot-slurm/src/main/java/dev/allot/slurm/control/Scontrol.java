@@ -30,9 +30,15 @@ public final class Scontrol implements SlurmProgram {
   @Override
   public SlurmSyntax syntax() {
     return SlurmSyntax.of(
-        "show job|node|partition|hostnames|config [NAME] | hold|release|requeue JOB... | update JobId=JOB Nice=N | ping",
-        "oneliner,o",
-        "all,a clusters,M= details,d quiet,Q");
+            "show job|node|partition|hostnames|config [NAME] | hold|release|requeue JOB... | update JobId=JOB Nice=N | ping",
+            "clusters,M= oneliner,o",
+            "all,a details,d federation future,F hide local quiet,Q sibling")
+        .refusing("uid,u=", "the token decides who you are")
+        .reading(
+            """
+            SLURM_CLUSTERS=clusters SLURM_TIME_FORMAT SCONTROL_ALL SCONTROL_FEDERATION SCONTROL_FUTURE
+            SCONTROL_LOCAL SCONTROL_SIBLING SLURM_BITSTR_LEN SLURM_CONF_OUT SLURM_TOPO_LEN
+            """);
   }
 
   @Override
@@ -42,6 +48,9 @@ public final class Scontrol implements SlurmProgram {
     }
     String verb = options.operands().getFirst();
     List<String> words = options.operands().subList(1, options.operands().size());
+    if (!verb.matches("(?i)show|ping")) {
+      SlurmCluster.refuseOthers(options);
+    }
     switch (verb.toLowerCase(Locale.ROOT)) {
       case "show" -> new ScontrolShow(caller, options.has("oneliner")).show(words);
       case "hold", "uhold" -> idsIn(words).forEach(id -> change(id, true, null));

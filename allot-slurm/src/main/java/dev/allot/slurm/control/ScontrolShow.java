@@ -104,8 +104,8 @@ final class ScontrolShow {
         "AllotJob=" + job.poolName() + " AllotTask=" + job.task());
   }
 
-  private static String date(@Nullable Long atMs) {
-    return SlurmTimes.date(atMs, "Unknown");
+  private String date(@Nullable Long atMs) {
+    return SlurmTimes.date(caller, atMs, "Unknown");
   }
 
   private void nodes(String list) {

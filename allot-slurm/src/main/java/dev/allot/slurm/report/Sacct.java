@@ -54,14 +54,23 @@ public final class Sacct implements SlurmProgram {
 
   @Override
   public SlurmSyntax syntax() {
-    return SlurmSyntax.of(
-        "",
-        """
+    return SlurmCluster.ignoringOthers(
+            SlurmSyntax.of(
+                "",
+                """
         account,accounts,A= allocations,X allusers,a array brief,b delimiter= endtime,E= format,fields,o=
         helpformat,e jobs,j= long,l name= nodelist,N= noheader,n parsable,p parsable2,P partition,r=
         starttime,S= state,s= units= user,uid,u=
         """,
-        "allclusters,L clusters,M= duplicates,D local noconvert");
+                "allclusters,L duplicates,D federation local noconvert use-local-uid whole-hetjob?"))
+        .lacking(
+            """
+            associations,x= batch-script,B completion,c constraints,C= env-vars file,f= flags,F=
+            group,gid,g= json ncpus,I= nnodes,i= qos,q= reason,R= timelimit-max,K= timelimit-min,k=
+            truncate,T wckeys,W= yaml
+            """)
+        .reading(
+            "SACCT_FORMAT=format/brief/long SLURM_TIME_FORMAT SACCT_FEDERATION SACCT_LOCAL SLURM_BITSTR_LEN");
   }
 
   @Override
@@ -74,10 +83,7 @@ public final class Sacct implements SlurmProgram {
       known.titles().forEach(caller.out()::println);
       return 0;
     }
-    String byDefault =
-        options.has("brief")
-            ? BRIEF
-            : options.has("long") ? LONG : caller.variable("SACCT_FORMAT").orElse(USUAL);
+    String byDefault = options.has("brief") ? BRIEF : options.has("long") ? LONG : USUAL;
     List<ColumnSet.Column<Line>> columns =
         known.byTitles(
             options.has("format") ? options.list("format") : SlurmOptions.split(byDefault));
@@ -124,7 +130,7 @@ public final class Sacct implements SlurmProgram {
     return SlurmTimes.momentMs(text, SlurmTimes.now(), false);
   }
 
-  private static ColumnSet<Line> columns(String unit) {
+  private ColumnSet<Line> columns(String unit) {
     if (!unit.matches("[KMGT]?")) {
       throw new SlurmError("Invalid unit type '" + unit + "'");
     }
@@ -140,14 +146,17 @@ public final class Sacct implements SlurmProgram {
         .add("State", 10, Line::state)
         .add("Reason", 22, ofJob(SlurmJob::reason))
         .add("ExitCode", 8, line -> line.stopped() && !line.step() ? "0:0" : line.job().exitCode())
-        .add("DerivedExitCode", 15, ofJob(SlurmJob::exitCode))
-        .add("Submit", 19, ofBoth(job -> SlurmTimes.date(job.submittedAtMs(), "Unknown")))
+        // It is the highest code of the job's steps, which the pool does not keep.
+        .add("DerivedExitCode", 15, _ -> "")
+        .add("Submit", 19, ofBoth(job -> SlurmTimes.date(caller, job.submittedAtMs(), "Unknown")))
         .add(
             "Start",
             19,
             ofBoth(
-                job -> SlurmTimes.date(job.startedAtMs(), job.end() == null ? "Unknown" : "None")))
-        .add("End", 19, ofBoth(job -> SlurmTimes.date(job.endedAtMs(), "Unknown")))
+                job ->
+                    SlurmTimes.date(
+                        caller, job.startedAtMs(), job.end() == null ? "Unknown" : "None")))
+        .add("End", 19, ofBoth(job -> SlurmTimes.date(caller, job.endedAtMs(), "Unknown")))
         .add("Elapsed", 10, ofBoth(job -> SlurmTimes.full(job.elapsedSeconds())))
         .add("ElapsedRaw", 10, ofBoth(SlurmJob::elapsedSeconds))
         .add(

@@ -14,6 +14,9 @@ import java.util.Optional;
 public final class Sacctmgr implements SlurmProgram {
   private final SlurmCaller caller;
 
+  /** Tools refuse a name that is not listed, so a lane has a line for each of its names. */
+  private record Account(String name, String lane) {}
+
   public Sacctmgr(SlurmCaller caller) {
     this.caller = caller;
   }
@@ -43,24 +46,27 @@ public final class Sacctmgr implements SlurmProgram {
           default -> throw SlurmError.unsupported("show " + entity, "allot has nothing like it");
         };
     List<String> lanes = SlurmCluster.accounts(caller.client());
-    List<String> asked = SlurmOptions.split(setting(words, "accounts?").orElse(""));
-    ColumnSet<String> columns =
-        new ColumnSet<String>()
-            .add("Account", 10, lane -> lane)
-            .add("Descr", 20, lane -> lane)
-            .add("Org", 20, lane -> lane.replaceFirst("/.*", ""))
-            .add("DefaultAccount", 10, lane -> lanes.size() == 1 ? lane : "")
+    List<String> asked =
+        SlurmOptions.split(setting(words, "accounts?").orElse("")).stream()
+            .map(name -> SlurmCluster.laneOf(name, lanes))
+            .toList();
+    ColumnSet<Account> columns =
+        new ColumnSet<Account>()
+            .add("Account", 10, Account::name)
+            .add("Descr", 20, Account::lane)
+            .add("Org", 20, account -> account.lane().replaceFirst("/.*", ""))
+            .add("DefaultAccount", 10, account -> lanes.size() == 1 ? account.lane() : "")
             .add("Cluster", 10, _ -> SlurmCluster.NAME)
             .add("User", 10, _ -> caller.user())
             .add("Partition", 10, _ -> "")
             .add("QOS", 20, _ -> "normal")
             .add("Name", 10, _ -> "normal");
-    List<String> rows =
+    List<Account> rows =
         lanes.stream()
-            .filter(
+            .filter(lane -> asked.isEmpty() || asked.contains(lane))
+            .flatMap(
                 lane ->
-                    asked.isEmpty()
-                        || asked.stream().anyMatch(name -> SlurmCluster.names(name, lane)))
+                    SlurmCluster.namesOf(lane, lanes).stream().map(name -> new Account(name, lane)))
             .limit(byDefault.contains("Account") ? Long.MAX_VALUE : 1)
             .toList();
     SlurmTables.printRuled(

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import dev.allot.api.Peers;
 import dev.allot.slurm.common.HostList;
 import dev.allot.slurm.common.SlurmCaller;
+import dev.allot.slurm.common.SlurmCluster;
 import dev.allot.slurm.common.SlurmOptions;
 import dev.allot.slurm.common.SlurmProgram;
 import dev.allot.slurm.common.SlurmSyntax;
@@ -30,10 +31,20 @@ public final class Sinfo implements SlurmProgram {
 
   @Override
   public SlurmSyntax syntax() {
-    return SlurmSyntax.of(
-        "",
-        "format,o= Format,O= list-reasons,R long,l Node,N nodes,n= noheader,h partition,p= states,t= summarize,s",
-        "all,a clusters,M= exact,e hide local noconvert");
+    return SlurmCluster.ignoringOthers(
+            SlurmSyntax.of(
+                "",
+                "format,o= Format,O= list-reasons,R long,l Node,N nodes,n= noheader,h partition,p= states,t= summarize,s",
+                "all,a exact,e federation hide local noconvert"))
+        .ignoring("sort,S=", "lines come in the order of their partitions")
+        .refusing("iterate,i=", "use watch")
+        .refusing("dead,d responding,r", "choose by --states")
+        .lacking("reservation,T")
+        .reading(
+            """
+            SINFO_FORMAT=format/Format/list-reasons/long/Node/summarize SINFO_PARTITION=partition
+            SINFO_SORT=sort SINFO_ALL SINFO_FEDERATION SINFO_LOCAL SLURM_TIME_FORMAT
+            """);
   }
 
   @Override
@@ -91,7 +102,7 @@ public final class Sinfo implements SlurmProgram {
     } else if (options.has("long")) {
       return "%" + partitions + "P %.5a %.10l %.10s %.4r %.8h %.10g %.6D %.11T %N";
     }
-    return caller.variable("SINFO_FORMAT").orElse("%" + partitions + "P %.5a %.10l %.6D %.6t %N");
+    return "%" + partitions + "P %.5a %.10l %.6D %.6t %N";
   }
 
   private static ColumnSet<List<SlurmNode>> columns() {

@@ -9,6 +9,9 @@ import java.util.List;
 
 /** Prints rows in Slurm's two styles. */
 final class SlurmTables {
+  /** Tools hand these to other commands, and ask for widths that suit Slurm's shorter ones. */
+  private static final List<String> NEVER_CUT = List.of("Account", "DefaultAccount", "JobIDRaw");
+
   private SlurmTables() {}
 
   /** That of squeue and sinfo, whose formats hold their own separators. */
@@ -33,7 +36,9 @@ final class SlurmTables {
 
   /** That of sacct and sacctmgr. */
   static <T> void printRuled(
-      List<ColumnSet.Column<T>> columns, List<T> rows, SlurmOptions options, PrintStream out) {
+      List<ColumnSet.Column<T>> asked, List<T> rows, SlurmOptions options, PrintStream out) {
+    List<ColumnSet.Column<T>> columns =
+        asked.stream().map(column -> widened(column, rows)).toList();
     boolean parsable = options.lastOf("parsable", "parsable2").isPresent();
     String between = parsable ? options.value("delimiter").orElse("|") : " ";
     String end = options.has("parsable2") ? "" : between;
@@ -55,6 +60,18 @@ final class SlurmTables {
               .map(column -> fit(column.value().apply(row), parsable ? 0 : column.width(), "+"))
               .collect(joining(between, "", end)));
     }
+  }
+
+  private static <T> ColumnSet.Column<T> widened(ColumnSet.Column<T> column, List<T> rows) {
+    if (!NEVER_CUT.contains(column.title())) {
+      return column;
+    }
+    int widest =
+        rows.stream()
+            .map(column.value())
+            .mapToInt(String::length)
+            .reduce(Math.abs(column.width()), Math::max);
+    return column.sized(widest * Integer.signum(column.width()));
   }
 
   private static String fit(String text, int width, String cutMark) {

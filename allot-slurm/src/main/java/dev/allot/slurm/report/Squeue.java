@@ -35,21 +35,29 @@ public final class Squeue implements SlurmProgram {
 
   @Override
   public SlurmSyntax syntax() {
-    return SlurmSyntax.of(
-        "",
-        """
+    return SlurmCluster.ignoringOthers(
+            SlurmSyntax.of(
+                "",
+                """
         account,A= array,r format,o= Format,O= jobs,j? long,l me name,n= nodelist,w= noheader,h
         partition,p= sort,S= start states,t= user,users,u=
         """,
-        "all,a clusters,M= hide local noconvert");
+                "all,a array-unique federation hide local noconvert priority,P sibling"))
+        .refusing("iterate,i=", "use watch")
+        .lacking("licenses,L= qos,q= reservation,R= steps,s?")
+        .reading(
+            """
+            SQUEUE_ACCOUNT=account SQUEUE_ARRAY=array SQUEUE_FORMAT2=Format/format/long/start
+            SQUEUE_FORMAT=format/Format/long/start SQUEUE_LICENSES=licenses SQUEUE_NAMES=name
+            SQUEUE_PARTITION=partition SQUEUE_QOS=qos SQUEUE_SORT=sort SQUEUE_STATES=states/start
+            SQUEUE_USERS=user/me SLURM_TIME_FORMAT SLURM_BITSTR_LEN SQUEUE_ALL SQUEUE_FEDERATION
+            SQUEUE_LOCAL SQUEUE_PRIORITY SQUEUE_SIBLING
+            """);
   }
 
   @Override
   public int run(SlurmOptions options) {
-    String format =
-        options.has("long")
-            ? LONG
-            : options.has("start") ? STARTS : caller.variable("SQUEUE_FORMAT").orElse(USUAL);
+    String format = options.has("long") ? LONG : options.has("start") ? STARTS : USUAL;
     List<ColumnSet.Column<SlurmJob>> columns = columns().chosen(options, format);
     Comparator<SlurmJob> order = order(options.value("sort").orElse("P,t"));
     List<SlurmJob> jobs = SlurmJob.inOrder(find(options));
@@ -108,7 +116,7 @@ public final class Squeue implements SlurmProgram {
     return order;
   }
 
-  private static ColumnSet<SlurmJob> columns() {
+  private ColumnSet<SlurmJob> columns() {
     return new ColumnSet<SlurmJob>()
         .add("i jobarrayid", "JOBID", SlurmJob::id)
         .add("A jobid", "JOBID", SlurmJob::rawId)
@@ -157,9 +165,12 @@ public final class Squeue implements SlurmProgram {
             "TIME_LIMIT",
             job -> job.limitSeconds().map(SlurmTimes::brief).orElse("UNLIMITED"))
         .add("L timeleft", "TIME_LEFT", Squeue::timeLeft)
-        .add("V submittime", "SUBMIT_TIME", job -> SlurmTimes.date(job.submittedAtMs(), "N/A"))
-        .add("S starttime", "START_TIME", job -> SlurmTimes.date(job.startedAtMs(), "N/A"))
-        .add("e endtime", "END_TIME", job -> SlurmTimes.date(job.endsAtMs(), "N/A"));
+        .add(
+            "V submittime",
+            "SUBMIT_TIME",
+            job -> SlurmTimes.date(caller, job.submittedAtMs(), "N/A"))
+        .add("S starttime", "START_TIME", job -> SlurmTimes.date(caller, job.startedAtMs(), "N/A"))
+        .add("e endtime", "END_TIME", job -> SlurmTimes.date(caller, job.endsAtMs(), "N/A"));
   }
 
   private static String timeLeft(SlurmJob job) {

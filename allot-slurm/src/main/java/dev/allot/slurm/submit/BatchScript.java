@@ -26,6 +26,9 @@ final class BatchScript {
   private static final String DIRECTIVE = "#SBATCH";
   private static final String BYTE_ORDER_MARK = new String("\uFEFF".getBytes(UTF_8), ISO_8859_1);
 
+  private static final Pattern LIKE_A_DIRECTIVE =
+      Pattern.compile("[\\s\\h\\p{Cf}]*+#((?i:SBATCH)[\\h\\p{Cf}]*+\\p{Pd}|PBS|BSUB)");
+
   /** In order: blanks, a comment, a quoted text, an escaped character, plain text, a lone quote. */
   private static final Pattern TOKEN =
       Pattern.compile("(?s)(\\h+|#.*)|\"([^\"]*)\"|'([^']*)'|\\\\(.?)|([^\\h#\"'\\\\]+)|.");
@@ -45,10 +48,16 @@ final class BatchScript {
       throw new SlurmError(
           "This does not look like a batch script. It must be UTF-8 text, and its first line must start with #! followed by the path to an interpreter, as in #!/bin/sh");
     }
-    // Further down, a carriage return may be meant, as in a here-document.
     boolean foreignLines =
         Stream.of(text.split("\n", 3)).limit(2).anyMatch(line -> line.contains("\r"));
     raw = foreignLines ? text.replaceAll("\r\n?", "\n") : text;
+    // Among Unix lines it may be meant, as in a here-document, so it is not mended.
+    int stray = raw.indexOf("\r\n");
+    if (stray >= 0) {
+      throw new SlurmError(
+          "Batch script contains DOS line breaks (\\r\\n), first in line %d, among UNIX ones; dos2unix mends that"
+              .formatted(raw.substring(0, stray).split("\n", -1).length));
+    }
   }
 
   static byte[] read(InputStream in, String what) throws IOException {
@@ -99,20 +108,26 @@ final class BatchScript {
 
   /** The options in the {@code #SBATCH} lines before the first command. */
   List<SlurmOptions.Setting> directives(SlurmSyntax syntax, Consumer<String> warn) {
-    List<String> words = new ArrayList<>();
+    List<SlurmOptions.Setting> settings = new ArrayList<>();
     boolean inHeader = true;
     for (String line : lines().toList()) {
-      inHeader &= !isCommand(line);
       if (inHeader && line.startsWith(DIRECTIVE)) {
-        words.addAll(wordsOf(line));
-      } else if (inHeader
-          && (line.startsWith("#PBS")
-              || line.startsWith("#BSUB")
-              || line.strip().startsWith(DIRECTIVE))) {
-        warn.accept("this line is not read: " + line);
+        settings.addAll(optionsOf(line, syntax));
+      } else if (LIKE_A_DIRECTIVE.matcher(line).lookingAt()) {
+        warn.accept(
+            "this line is not read" + (inHeader ? "" : ", as it follows a command") + ": " + line);
+      } else if (isCommand(line) && line.contains("<<")) {
+        // A here-document may be the script of another job.
+        break;
       }
+      inHeader &= !isCommand(line);
     }
-    SlurmOptions options = syntax.parse(words);
+    return settings;
+  }
+
+  /** Each line stands alone, or an option that lacks its value would swallow the next one. */
+  private static List<SlurmOptions.Setting> optionsOf(String line, SlurmSyntax syntax) {
+    SlurmOptions options = syntax.parse(wordsOf(line));
     if (!options.operands().isEmpty()) {
       throw new SlurmError(
           "Invalid directive found in batch script: " + options.operands().getFirst(),

@@ -1,7 +1,11 @@
 package dev.allot.slurm.submit;
 
+import static java.util.stream.Collectors.joining;
+
+import dev.allot.client.ClientConfig;
 import dev.allot.slurm.common.SlurmCaller;
 import dev.allot.slurm.common.SlurmOptions;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,9 +21,8 @@ final class ExportOption {
           "_|SHLVL|PWD|OLDPWD|HOSTNAME|ALLOT_(TASK_.*|JOB_ID|ITEM|LANE|ATTEMPT|SLOTS|DEVICES_.*|SLURM_.*)"
               + "|SLURM_((JOB|ARRAY|STEP|MEM_PER|CPUS|GPUS|NTASKS).*|NPROCS|RESTART_COUNT|OPEN_MODE)");
 
-  /** Without these, {@code ~} would be a scratch folder, and the job could not reach its pool. */
-  private static final Set<String> ALWAYS_PASSED =
-      Set.of("HOME", "USER", "LOGNAME", "SHELL", "ALLOT_URL", "ALLOT_TOKEN", "ALLOT_CA");
+  /** Without HOME, {@code ~} would be a scratch folder. */
+  private static final Set<String> ALWAYS_PASSED = Set.of("HOME", "USER", "LOGNAME", "SHELL");
 
   private static final String DEFAULT_PATH = "/usr/local/bin:/usr/bin:/bin";
 
@@ -58,7 +61,19 @@ final class ExportOption {
               }
             });
     // The scratch folder of the caller's job goes when that ends.
-    caller.variable("SLURM_TMPDIR").ifPresent(scratch -> passed.values().removeIf(scratch::equals));
+    caller
+        .variable(SlurmCaller.STEPS_VARIABLE)
+        .map(steps -> steps.replaceFirst("[^/]*$", ""))
+        .ifPresent(
+            scratch ->
+                passed
+                    .entrySet()
+                    .removeIf(
+                        each ->
+                            each.getKey().matches("HOME|TMPDIR")
+                                && (each.getValue() + "/").startsWith(scratch)));
+    passed.putAll(
+        poolOf(caller, entries.stream().noneMatch(entry -> entry.matches("(?i)NONE|NIL"))));
     for (String entry : entries) {
       String[] parts = entry.split("=", 2);
       if (parts.length == 2) {
@@ -71,5 +86,19 @@ final class ExportOption {
         .filter(shims -> !List.of(path.split(":", -1)).contains(shims))
         .ifPresent(shims -> passed.put("PATH", shims + ":" + path));
     return passed;
+  }
+
+  /** The job may have another working folder, and cannot see the folder of a local pool. */
+  private static Map<String, String> poolOf(SlurmCaller caller, boolean withToken) {
+    ClientConfig pool = caller.client().config();
+    Map<String, String> variables = new TreeMap<>();
+    variables.put("ALLOT_URL", pool.urls().stream().map(URI::toString).collect(joining(",")));
+    if (withToken) {
+      variables.put("ALLOT_TOKEN", pool.token());
+    }
+    caller
+        .variable("ALLOT_CA")
+        .ifPresent(file -> variables.put("ALLOT_CA", caller.folder().resolve(file).toString()));
+    return variables;
   }
 }

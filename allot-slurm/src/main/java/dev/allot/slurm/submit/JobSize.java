@@ -34,6 +34,12 @@ record JobSize(
       Pattern.compile("(?:gres[:/])?(\\w+)(?::(?!\\d+$)([^:]+))?(?::(\\d{1,4}))?");
 
   static JobSize of(SlurmOptions options) {
+    String nodes = options.value("nodes").orElse("1");
+    if (!nodes.matches("0*1(-\\d+)?")) {
+      throw nodes.matches("[1-9]\\d*(-\\d+)?")
+          ? SlurmError.unsupported("--nodes=" + nodes, "a job runs on one machine")
+          : SlurmError.invalid("nodes", nodes);
+    }
     Map<String, Integer> devices = new TreeMap<>();
     Set<String> models = new TreeSet<>();
     Optional<Integer> asked = options.count("ntasks").or(() -> options.count("ntasks-per-node"));
@@ -51,6 +57,10 @@ record JobSize(
               int each = gres(gpus.name(), GPU + ":", gpus.value(), models).getOrDefault(GPU, 0);
               devices.put(GPU, each * (gpus.name().equals("gpus-per-task") ? asked.orElse(1) : 1));
             });
+    options
+        .count("ntasks-per-gpu")
+        .flatMap(each -> asked.map(tasks -> Math.ceilDiv(tasks, each)))
+        .ifPresent(needed -> devices.putIfAbsent(GPU, needed));
     devices.values().removeIf(count -> count == 0);
 
     long gpus = devices.getOrDefault(GPU, 0);

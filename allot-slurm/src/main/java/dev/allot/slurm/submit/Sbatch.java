@@ -20,45 +20,23 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Submits a script. Its options outrank the SBATCH_ variables, and those its own lines. */
 public final class Sbatch implements SlurmProgram {
-  /** Each option that a variable can give, with that variable's ending if it is not the same. */
-  private static final List<String> FROM_VARIABLES =
-      List.of(
-          "account",
-          "array:ARRAY_INX",
-          "constraint",
-          "cpus-per-gpu",
-          "error",
-          "exclusive",
-          "export",
-          "gpus",
-          "gpus-per-node",
-          "gpus-per-task",
-          "gres",
-          "input",
-          "job-name",
-          "mem:MEM_PER_NODE",
-          "mem-per-cpu",
-          "mem-per-gpu",
-          "no-requeue",
-          "open-mode",
-          "output",
-          "partition",
-          "requeue",
-          "signal",
-          "time:TIMELIMIT",
-          "wait");
+  /** How Snakemake starts one of its jobs, under --slurm, --cluster and --cluster-sync alike. */
+  private static final Pattern SNAKEMAKE_JOB =
+      Pattern.compile("(?s)\\s-m snakemake\\s.*?\\s--mode\\s");
 
   private final SlurmCaller caller;
-  private final List<String> warnings = new ArrayList<>();
+  private final Set<String> warnings = new LinkedHashSet<>();
   private final SlurmSyntax syntax = SubmitSyntax.ofSbatch();
 
   public Sbatch(SlurmCaller caller) {
@@ -74,15 +52,18 @@ public final class Sbatch implements SlurmProgram {
   public int run(SlurmOptions typed) throws IOException {
     Optional<Path> file = typed.operands().stream().findFirst().map(caller.folder()::resolve);
     BatchScript script = new BatchScript(bytesOf(typed, file.orElse(null)));
-    SlurmOptions given = typed.over(fromVariables()).over(script.directives(syntax, this::warn));
+    SlurmOptions given = typed.over(script.directives(syntax, this::warn));
     SlurmOptions options =
         given.over(
             List.of(
-                new SlurmOptions.Setting(survivesARestart(given) ? "requeue" : "no-requeue", ""),
+                new SlurmOptions.Setting(survivesARestart(script) ? "requeue" : "no-requeue", ""),
                 new SlurmOptions.Setting("input", "/dev/null"),
                 new SlurmOptions.Setting(
                     "output", given.has("array") ? "slurm-%A_%a.out" : "slurm-%j.out")));
-    SubmitSyntax.screen(options, this::warn);
+    syntax.screen(options).forEach(this::warn);
+    if (options.value("kill-on-invalid-dep").orElse("").equalsIgnoreCase("no")) {
+      warn("--kill-on-invalid-dep=no is ignored: a job that can never start is cancelled");
+    }
 
     String name =
         file.map(path -> String.valueOf(path.getFileName()))
@@ -91,7 +72,8 @@ public final class Sbatch implements SlurmProgram {
     file.ifPresent(path -> job.tag(SlurmTag.COMMAND, path.normalize()));
     String code =
         "command -p cat >\"$allot_script\" || exit\n"
-            + JobShell.redirections(options)
+            + JobShell.redirectionsOfScript(options)
+            + JobShell.input(options)
             + "exec "
             + ShellText.words(script.interpreter())
             + " \"$allot_script\" \"$@\"\n";
@@ -100,16 +82,19 @@ public final class Sbatch implements SlurmProgram {
             .variable(SlurmCaller.SHIMS_VARIABLE)
             .map(script::bytesKeepingOnPath)
             .orElseGet(script::bytes);
-    List<TaskRequest> tasks = job.tasks(code, typed.operands().stream().skip(1).toList(), bytes);
+    Supplier<List<TaskRequest>> tasks =
+        job.tasks(code, typed.operands().stream().skip(1).toList(), bytes);
     if (options.has("test-only")) {
+      String lane = tasks.get().getFirst().lane();
       warnings.forEach(caller::say);
-      caller.say("sbatch: the job would go to lane " + tasks.getFirst().lane());
+      caller.say("sbatch: the job would go to lane " + lane);
       return 0;
     }
 
-    long id = requireNonNull(job.send(tasks).jobId());
+    JobSender.Sent sent = job.sender("sbatch").send(tasks);
+    long id = requireNonNull(sent.first().jobId());
     announce(id, options);
-    return options.has("wait") ? await(id, tasks) : 0;
+    return options.has("wait") ? await(id, sent.tasks()) : 0;
   }
 
   /**
@@ -134,8 +119,13 @@ public final class Sbatch implements SlurmProgram {
   /**
    * Started again, a job of Snakemake 7 takes its half-written output for finished, and succeeds.
    */
-  private static boolean survivesARestart(SlurmOptions options) {
-    return !options.value("wrap").orElse("").contains(" --slurm-jobstep");
+  private static boolean survivesARestart(BatchScript script) {
+    return !SNAKEMAKE_JOB.matcher(new String(script.bytes(), UTF_8)).find();
+  }
+
+  @Override
+  public void warn(String line, SlurmCaller caller) {
+    warnings.add(line);
   }
 
   private void warn(String warning) {
@@ -157,17 +147,6 @@ public final class Sbatch implements SlurmProgram {
     } catch (IOException _) {
       throw new SlurmError("Unable to open file " + typed.operands().getFirst());
     }
-  }
-
-  private List<SlurmOptions.Setting> fromVariables() {
-    List<SlurmOptions.Setting> settings = new ArrayList<>();
-    for (String entry : FROM_VARIABLES) {
-      List<String> parts = List.of(entry.split(":", -1));
-      caller
-          .variable("SBATCH_" + parts.getLast().toUpperCase(Locale.ROOT).replace('-', '_'))
-          .ifPresent(value -> settings.add(new SlurmOptions.Setting(parts.getFirst(), value)));
-    }
-    return settings;
   }
 
   /** Gives the highest exit code, where a job that was killed or never ran counts as 1. */

@@ -4,9 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
-import dev.allot.api.ApiError;
-import dev.allot.api.ApiException;
-import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
 import dev.allot.slurm.common.ArrayIndexes;
@@ -27,9 +24,9 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -77,8 +74,12 @@ final class SlurmSubmission {
                 0, Math.min(MAX_TAG_CHARS, text.codePointCount(0, text.length())))));
   }
 
-  /** The job's tasks. Each runs {@code code} in bash, with these arguments and this input. */
-  List<TaskRequest> tasks(String code, List<String> arguments, byte[] input) throws IOException {
+  /**
+   * Makes the job's tasks, under a new name each time. Each runs {@code code} in bash, with these
+   * arguments and this input.
+   */
+  Supplier<List<TaskRequest>> tasks(String code, List<String> arguments, byte[] input)
+      throws IOException {
     String lane = account();
     NodeChoice nodes = NodeChoice.of(options, size, caller.client());
     String folder = caller.folder().resolve(options.value("chdir").orElse("")).toString();
@@ -87,12 +88,11 @@ final class SlurmSubmission {
             .lastOf("requeue", "no-requeue")
             .map(last -> last.name().equals("requeue"))
             .orElse(true);
-    String prologue = JobShell.prologue(variables.remove("TMPDIR"));
+    String prologue = JobShell.prologue(caller, variables.remove("TMPDIR"));
     setVariables(lane, nodes);
     setTags(folder, nodes);
     TaskRequest.Builder task =
         TaskRequest.builder(lane)
-            .job(poolName())
             .script(prologue + code)
             .command(arguments)
             .stdinBase64(Base64.getEncoder().encodeToString(input))
@@ -117,13 +117,22 @@ final class SlurmSubmission {
                     .map(text -> SlurmTimes.momentMs(text, SlurmTimes.now(), true))
                     .orElse(null));
     options.value("signal").ifPresent(text -> addWarning(text, task));
-    new DependencyOption(
-            options.value("dependency").orElse(""), options.has("array"), this::namesakes)
-        .applyTo(task);
-    return options
-        .value("array")
-        .map(text -> elements(text, task))
-        .orElseGet(() -> List.of(task.jobSize(1).build()));
+    return () -> {
+      new DependencyOption(
+              options.value("dependency").orElse(""), options.has("array"), this::namesakes)
+          .applyTo(task);
+      String job = poolName();
+      return options
+          .value("array")
+          .map(text -> elements(text, task.job(job)))
+          .orElseGet(() -> List.of(task.job(job).key(job).jobSize(1).build()));
+    };
+  }
+
+  JobSender sender(String command) {
+    boolean singleton =
+        SlurmOptions.split(options.value("dependency").orElse("")).contains("singleton");
+    return new JobSender(caller, command, singleton ? this::namesakes : null);
   }
 
   /** Slurm's names may repeat, and a name in the pool is one job. */
@@ -137,13 +146,10 @@ final class SlurmSubmission {
   private String account() {
     List<String> lanes = SlurmCluster.accounts(caller.client());
     String asked = options.value("account").orElse("");
-    List<String> meant =
-        lanes.stream().filter(lane -> asked.isEmpty() || SlurmCluster.names(asked, lane)).toList();
-    if (meant.contains(asked)) {
-      return asked;
-    }
-    if (meant.size() == 1) {
-      return meant.getFirst();
+    String meant =
+        asked.isEmpty() && lanes.size() == 1 ? lanes.getFirst() : SlurmCluster.laneOf(asked, lanes);
+    if (lanes.contains(meant)) {
+      return meant;
     }
     throw failed(
         "Invalid account or account/partition combination specified: give --account or SBATCH_ACCOUNT one of the lanes "
@@ -173,6 +179,7 @@ final class SlurmSubmission {
             "cpus-per-task",
             "cpus-per-gpu",
             "ntasks-per-node",
+            "ntasks-per-gpu",
             "gpus",
             "gpus-per-node",
             "gpus-per-task")) {
@@ -295,37 +302,5 @@ final class SlurmSubmission {
                             .toList())
                     .build())
         .toList();
-  }
-
-  /** Answers for the first task, if the pool has stored them all. */
-  Submission send(List<TaskRequest> tasks) {
-    List<Submission> answers;
-    try {
-      answers = caller.client().submit(tasks);
-    } catch (ApiException e) {
-      throw failed(
-          e.error()
-              .message()
-              .replace("tasks[0].", "")
-              .replaceFirst("^after\\w*:", "Job dependency problem:"));
-    }
-    ApiError error =
-        answers.stream().map(Submission::error).filter(Objects::nonNull).findFirst().orElse(null);
-    if (error == null) {
-      return answers.getFirst();
-    }
-    boolean nothingStored =
-        answers.stream().allMatch(answer -> answer.status() == Submission.Status.REFUSED);
-    throw failed(error.message() + (nothingStored ? "" : withdraw(tasks.getFirst())));
-  }
-
-  /** The caller will take the job for unsent, and may send it again. */
-  private String withdraw(TaskRequest task) {
-    try {
-      var _ = caller.client().cancelJob(task.lane(), requireNonNull(task.job()));
-      return "; it is cancelled, but may have run already, so see sacct before you send it again";
-    } catch (ApiException _) {
-      return "; some of it may still run, so use `allot job cancel " + task.job() + "`";
-    }
   }
 }

@@ -3,7 +3,6 @@ package dev.allot.slurm.submit;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.allot.api.ApiException;
 import dev.allot.api.Result;
 import dev.allot.api.TaskRequest;
 import dev.allot.client.OutputSink;
@@ -16,12 +15,14 @@ import dev.allot.slurm.common.SlurmSyntax;
 import dev.allot.slurm.common.SlurmTag;
 import dev.allot.slurm.common.SlurmTimes;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Inside a job, prints the shell code that runs a step's ranks there. Elsewhere, runs that code as
@@ -29,6 +30,7 @@ import java.util.Optional;
  */
 public final class Srun implements SlurmProgram {
   private static final int KILLED = 143;
+  private static final int INPUT_NOTICE_SECONDS = 5;
 
   private final SlurmCaller caller;
 
@@ -42,13 +44,15 @@ public final class Srun implements SlurmProgram {
   }
 
   @Override
-  public int run(SlurmOptions options) throws IOException {
-    SubmitSyntax.screen(options, this::warn);
+  public int run(SlurmOptions given) throws IOException {
+    SlurmOptions options = withOnlyFiles(given);
+
     if (options.operands().isEmpty()) {
       throw new SlurmError("No command given to execute.");
     }
     if (!options.value("mpi").orElse("none").equals("none")) {
-      throw SlurmError.unsupported("--mpi", "start an MPI program with mpirun");
+      throw SlurmError.unsupported(
+          options.lastOf("mpi").orElseThrow().source(), "start an MPI program with mpirun");
     }
     if (options.operands().contains(":")) {
       throw SlurmError.unsupported("':' between programs", "give each its own srun");
@@ -56,19 +60,23 @@ public final class Srun implements SlurmProgram {
     if (!options.value("wait").orElse("0").equals("0")) {
       warn("--wait is ignored: a step lasts until its last rank ends");
     }
-    if (options.has("signal") && caller.variable("SLURM_JOB_ID").isPresent()) {
-      throw SlurmError.unsupported("--signal for a step", "give it to sbatch");
-    }
+
     Optional<String> ownJob =
         caller
-            .variable("ALLOT_SLURM_STEPS")
+            .variable(SlurmCaller.STEPS_VARIABLE)
             .filter(steps -> Files.isDirectory(Path.of(steps)))
             .flatMap(_ -> caller.variable("SLURM_JOB_ID"));
     if (options.has("jobid") && !options.value("jobid").equals(ownJob)) {
-      throw SlurmError.unsupported("--jobid", "a step starts only from inside its job");
+      throw new SlurmError(
+          "a step starts only inside its job, with that job's folder $%s; without %s, srun sends a new job"
+              .formatted(
+                  SlurmCaller.STEPS_VARIABLE, options.lastOf("jobid").orElseThrow().source()));
     }
     if (ownJob.isEmpty()) {
       return runAsJob(options);
+    }
+    if (caller.variable(SlurmCaller.SHIMS_VARIABLE).isEmpty()) {
+      throw new SlurmError("inside a job, use the srun that `allot slurm install` writes");
     }
     caller
         .out()
@@ -80,28 +88,44 @@ public final class Srun implements SlurmProgram {
     return 0;
   }
 
+  @Override
+  public void warn(String line, SlurmCaller caller) {
+    caller.say(line);
+  }
+
   private void warn(String warning) {
     caller.say("srun: warning: " + warning);
   }
 
-  private SlurmOptions withinJob(SlurmOptions typed) {
-    List<SlurmOptions.Setting> inherited = new ArrayList<>();
-    for (String option : List.of("ntasks", "cpus-per-task", "gpus-per-task", "open-mode")) {
-      boolean overridden =
-          switch (option) {
-            case "ntasks" -> typed.has("ntasks-per-node");
-            // More ranks may share the CPUs that the job asked for as one task.
-            case "cpus-per-task" -> typed.count("ntasks").orElse(1) > ofJob("SLURM_TASKS_PER_NODE");
-            default -> false;
-          };
-      caller
-          .variable("SLURM_" + option.toUpperCase(Locale.ROOT).replace('-', '_'))
-          .filter(_ -> !overridden)
-          .ifPresent(value -> inherited.add(new SlurmOptions.Setting(option, value)));
+  /** For a stream, "all" is the default, and a number chooses one rank's. */
+  private static SlurmOptions withOnlyFiles(SlurmOptions given) {
+    List<String> streams = List.of("input", "output", "error");
+    for (String stream : streams) {
+      String value = given.value(stream).orElse("");
+      if (value.matches("\\d{1,9}") && Integer.parseInt(value) < JobSize.of(given).tasks()) {
+        throw SlurmError.unsupported(
+            "--" + stream + " of one rank", "give each rank a file, with %t");
+      }
     }
-    SlurmOptions options = typed.over(inherited);
+    return given.only(
+        each ->
+            !streams.contains(each.name())
+                || !given.value(each.name()).orElseThrow().equalsIgnoreCase("all"));
+  }
+
+  private SlurmOptions withinJob(SlurmOptions given) {
+    given
+        .lastOf("begin", "dependency", "hold", "signal")
+        .ifPresent(
+            option -> {
+              throw SlurmError.unsupported(option.source() + " for a step", "give it to sbatch");
+            });
+    boolean moreRanks = JobSize.of(given).tasks() > ofJob("SLURM_TASKS_PER_NODE");
+    SlurmOptions own = given.only(each -> !each.source().equals("SLURM_CPUS_PER_TASK"));
+    // More ranks may share the CPUs that the job asked for as one task.
+    SlurmOptions options = moreRanks ? own : given;
     JobSize size = JobSize.of(options);
-    boolean asksMore = typed.has("cpus-per-task") || size.tasks() > ofJob("SLURM_TASKS_PER_NODE");
+    boolean asksMore = moreRanks || own.has("cpus-per-task");
     if (asksMore && size.cpus() > ofJob("SLURM_CPUS_ON_NODE")) {
       throw new SlurmError("Unable to create step: More processors requested than permitted");
     }
@@ -123,12 +147,17 @@ public final class Srun implements SlurmProgram {
   private String stepCode(SlurmOptions options, boolean inJob) throws IOException {
     JobSize size = JobSize.of(options);
     String settings =
-        "allot_ranks=%d allot_cpus=%d allot_gpus=%d allot_gpus_each=%d allot_overlap=%b allot_label=%b allot_stop_all=%b allot_seconds=%d\n"
+        "allot_ranks=%d allot_cpus=%d allot_gpus=%d allot_gpus_each=%d allot_ranks_per_gpu=%d allot_no_gpus=%b allot_preserve=%b allot_overlap=%b allot_label=%b allot_stop_all=%b allot_seconds=%d\n"
             .formatted(
                 size.tasks(),
                 size.cpus(),
                 size.gpus(),
                 options.has("gpus-per-task") ? size.gpus() / size.tasks() : 0,
+                options.count("ntasks-per-gpu").orElse(0),
+                size.gpus() == 0
+                    && (options.lastOf("gpus", "gpus-per-node", "gpus-per-task").isPresent()
+                        || options.value("gres").orElse("").matches("(?i)none|.*gpu.*")),
+                options.has("preserve-env"),
                 options.has("overlap"),
                 options.has("label"),
                 !options.value("kill-on-bad-exit").orElse("0").equals("0"),
@@ -140,11 +169,14 @@ public final class Srun implements SlurmProgram {
         + "allot_open_files() {\n:\n"
         + JobShell.redirections(options)
         + "}\n"
+        + "allot_open_input() {\n:\n"
+        + JobShell.input(options)
+        + "}\n"
         + JobShell.resource("step.sh");
   }
 
   private String surroundings(SlurmOptions options) {
-    var code = new StringBuilder();
+    var code = new StringBuilder(JobShell.umaskOf(caller).orElse(""));
     options
         .value("chdir")
         .ifPresent(
@@ -167,40 +199,40 @@ public final class Srun implements SlurmProgram {
     return code.toString();
   }
 
-  private int runAsJob(SlurmOptions typed) throws IOException {
-    List<SlurmOptions.Setting> defaults =
-        new ArrayList<>(List.of(new SlurmOptions.Setting("no-requeue", "")));
-    for (String option : List.of("account", "partition")) {
-      String ending = option.toUpperCase(Locale.ROOT);
-      caller
-          .variable("SLURM_" + ending)
-          .or(() -> caller.variable("SBATCH_" + ending))
-          .ifPresent(value -> defaults.add(new SlurmOptions.Setting(option, value)));
-    }
-    SlurmOptions options = typed.over(defaults);
+  private int runAsJob(SlurmOptions given) throws IOException {
+    SlurmOptions options = given.over(List.of(new SlurmOptions.Setting("no-requeue", "")));
     String program = options.operands().getFirst();
     var job = new SlurmSubmission(options, program.replaceFirst(".*/", ""), caller, this::warn);
     job.tag(SlurmTag.COMMAND, program);
-    byte[] input =
-        caller.inputIsFed().getAsBoolean()
-            ? BatchScript.read(caller.in(), "The input")
-            : new byte[0];
-    TaskRequest task = job.tasks(stepCode(options, false), options.operands(), input).getFirst();
-    var onInterrupt = new Thread(() -> cancel(task));
-    Runtime.getRuntime().addShutdownHook(onInterrupt);
+    byte[] input = caller.inputIsDevice() || options.has("input") ? new byte[0] : wholeInput();
+    Supplier<List<TaskRequest>> tasks =
+        job.tasks(stepCode(options, false), options.operands(), input);
+    JobSender sender = job.sender("srun");
+    JobSender.Sent sent =
+        sender.send(() -> List.of(tasks.get().getFirst().toBuilder().followed(true).build()));
     try {
-      String id = requireNonNull(job.send(List.of(task.toBuilder().followed(true).build())).id());
-      return follow(id, task);
-    } finally {
-      try {
-        Runtime.getRuntime().removeShutdownHook(onInterrupt);
-      } catch (IllegalStateException _) {
-        // It is that hook which has ended the job.
-      }
+      return sender.cancellingIfStopped(() -> follow(requireNonNull(sent.first().id())));
+    } catch (UncheckedIOException e) {
+      throw requireNonNull(e.getCause());
     }
   }
 
-  private int follow(String id, TaskRequest task) throws IOException {
+  /** Nothing tells a pipe whose writer is slow from one that will stay idle. */
+  private byte[] wholeInput() throws IOException {
+    var notice =
+        CompletableFuture.runAsync(
+            () ->
+                caller.say(
+                    "srun: waiting for the end of the input; if there is none, add --input=none"),
+            CompletableFuture.delayedExecutor(INPUT_NOTICE_SECONDS, TimeUnit.SECONDS));
+    try {
+      return BatchScript.read(caller.in(), "The input");
+    } finally {
+      notice.cancel(false);
+    }
+  }
+
+  private int follow(String id) {
     Result result;
     try {
       result =
@@ -209,9 +241,8 @@ public final class Srun implements SlurmProgram {
                   .client()
                   .await(id, this::print, OutputSink.everyAttempt(caller.err()))
                   .result());
-    } catch (IOException | ApiException e) {
-      cancel(task);
-      throw e;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     if (result.reason() != null) {
       caller.say("srun: error: " + result.reason());
@@ -223,14 +254,6 @@ public final class Srun implements SlurmProgram {
     caller.out().write(bytes);
     if (caller.out().checkError()) {
       throw new IOException("Broken pipe");
-    }
-  }
-
-  private void cancel(TaskRequest task) {
-    try {
-      var _ = caller.client().cancelJob(task.lane(), requireNonNull(task.job()));
-    } catch (ApiException e) {
-      caller.say("srun: error: job " + task.job() + " may still run: " + e.getMessage());
     }
   }
 }

@@ -1,9 +1,15 @@
 # shellcheck shell=bash disable=SC2034,SC2064,SC2154
 # Runs "$@" as the ranks of one step, and exits with their highest code. Srun puts the step's
-# settings before this, with the functions allot_enter and allot_open_files.
+# settings before this, with the functions allot_enter, allot_open_files and allot_open_input.
 
 set +eu
+export -n ALLOT_SLURM_BIN
 allot_enter
+
+# Slurm also looks in the working folder.
+if [[ $1 != */* && -f $1 && -x $1 ]] && ! type -P -- "$1" >/dev/null; then
+  set -- "./$1" "${@:2}"
+fi
 
 # Without Slurm's PMI, each rank of an MPI program would do all the work alone, and succeed.
 if ((allot_ranks > 1)) && command -p grep -qsaE 'libmpi(ch|_[a-z0-9_]+)?\.so' "$(type -P "$1")"; then
@@ -38,7 +44,7 @@ allot_take() {
   done
 }
 # A step inside a step would wait for its own parent.
-[[ -z $SLURM_STEP_ID && -z $SLURM_OVERLAP ]] || allot_overlap=true
+[[ -z $SLURM_STEP_ID ]] || allot_overlap=true
 exec {allot_turn}>>"$ALLOT_SLURM_STEPS/turn"
 $allot_overlap || command -p flock $allot_turn
 allot_take cpu "$allot_cpus" "$SLURM_CPUS_ON_NODE"
@@ -49,15 +55,20 @@ allot_own_gpus=()
 for allot_unit in "${allot_taken[@]}"; do allot_own_gpus+=("${allot_visible[allot_unit]}"); done
 
 # Only the ranks get SLURM_STEP_ID, as that marks the processes which a signal for steps reaches.
+# The other mark is this step's alone, and also stays on those of the steps inside it.
+allot_mark=ALLOT_SLURM_STEP_$allot_id=$ALLOT_TASK_ID.$ALLOT_ATTEMPT.$$
 allot_become_rank() {
   local IFS=,
   export SLURM_STEP_ID=$allot_id SLURM_STEPID=$allot_id SLURM_PROCID=$1 SLURM_LOCALID=$1
-  export SLURM_NTASKS=$allot_ranks SLURM_NPROCS=$allot_ranks SLURM_TASK_PID=$BASHPID
+  export SLURM_TASK_PID=$BASHPID "${allot_mark?}"
+  $allot_preserve || export SLURM_NTASKS=$allot_ranks SLURM_NPROCS=$allot_ranks
   export SLURM_STEP_NUM_TASKS=$allot_ranks SLURM_STEP_TASKS_PER_NODE=$allot_ranks
   export SLURM_STEP_NUM_NODES=1 SLURM_STEP_NODELIST=$SLURM_JOB_NODELIST SLURM_GTIDS="${allot_all[*]}"
   if ((allot_gpus_each)); then
     CUDA_VISIBLE_DEVICES="${allot_own_gpus[*]:$1*allot_gpus_each:allot_gpus_each}"
-  elif ((allot_gpus)); then
+  elif ((allot_gpus && allot_ranks_per_gpu)); then
+    CUDA_VISIBLE_DEVICES=${allot_own_gpus[$1 / allot_ranks_per_gpu % allot_gpus]}
+  elif ((allot_gpus)) || $allot_no_gpus; then
     CUDA_VISIBLE_DEVICES="${allot_own_gpus[*]}"
   fi
 }
@@ -79,43 +90,92 @@ if ((allot_ranks > 1)) && [[ ! -c /dev/stdin && ! -f /dev/stdin ]]; then
   allot_feeder=$!
 fi
 
-allot_running=() allot_labellers=()
-for allot_rank in "${allot_all[@]}"; do
+# Ranks write to pipes, as under Slurm. Given a file, one that opened /dev/stderr would empty it,
+# and the buffers of several would land inside each other's lines.
+allot_signals=(HUP INT QUIT TERM USR1 USR2 ALRM)
+allot_relay() {
+  trap '' "${allot_signals[@]}"
+  local last=$((allot_ranks - 1)) label
+  ((last)) || $allot_label || exec -c "$(command -pv cat)"
   if $allot_label; then
-    allot_last=$((allot_ranks - 1))
-    printf -v allot_prefix '%*d: ' ${#allot_last} "$allot_rank"
-    for allot_stream in 1 2; do
-      allot_pipe=$allot_dir/$allot_stream.$allot_rank
-      command -p mkfifo "$allot_pipe"
-      (trap '' TERM && command -p sed -u "s/^/$allot_prefix/" <"$allot_pipe" >&$allot_stream) &
-      allot_labellers+=($!)
-    done
+    printf -v label '%*d: ' ${#last} "$allot_rank"
+    exec < <(exec -c "$(command -pv stdbuf)" -oL "$(command -pv sed)" "s/^/$label/")
   fi
+  # This writes line by line. Unlike grep it adds no last newline, and unlike sed it sees a full disk.
+  exec -c "$(command -pv stdbuf)" -oL "$(command -pv fold)" -b -w 9999999999
+}
+
+# Each rank leads a process group. Each relay has its own, so that it outlasts a signal to srun's.
+allot_running=() allot_relays=()
+set -m
+for allot_rank in "${allot_all[@]}"; do
+  # Streams that end in one place share a pipe, which keeps their order.
+  allot_pipes=("$allot_dir/"{1,2}".$allot_rank")
+  ! (allot_become_rank "$allot_rank" && allot_open_files && [[ /dev/stdout -ef /dev/stderr ]]) || unset 'allot_pipes[1]'
+  command -p mkfifo "${allot_pipes[@]}" || exit
+  for allot_stream in "${!allot_pipes[@]}"; do
+    (
+      exec {allot_pipe}<"${allot_pipes[allot_stream]}"
+      allot_become_rank "$allot_rank"
+      allot_open_files
+      allot_relay <&$allot_pipe >&$((allot_stream + 1))
+    ) &
+    allot_relays+=($!)
+  done
   (
+    set +m
     trap - INT QUIT
     for allot_lock in "${allot_locks[@]}"; do exec {allot_lock}>&-; done
+    exec >"${allot_pipes[0]}" 2>"${allot_pipes[-1]}"
     if [[ -n $allot_feeder ]]; then
       exec <"$allot_dir/in.$allot_rank"
     elif ((allot_rank > 0)) && [[ -f /dev/stdin ]]; then
       exec </dev/stdin
     fi
-    ! $allot_label || exec >"$allot_dir/1.$allot_rank" 2>"$allot_dir/2.$allot_rank"
     allot_become_rank "$allot_rank"
-    allot_open_files
+    allot_open_input
     exec -- "$@"
   ) <&0 &
   allot_running[allot_rank]=$!
 done
+allot_groups=("${allot_running[@]}")
 
-for allot_signal in HUP INT QUIT TERM USR1 USR2 ALRM; do
-  trap "kill -$allot_signal \"\${allot_running[@]}\" 2>/dev/null" $allot_signal
+# allot_signal_all SIGNAL reaches the step's processes, and fails if there are none. Some leave
+# their rank's group, as under timeout, and others drop its variables, so both count.
+allot_signal_all() {
+  local rank groups=none file found=()
+  for rank in "${allot_all[@]}"; do
+    # If a rank has ended and its pid is in use, that is a stranger's.
+    [[ -z ${allot_running[rank]} && -e /proc/${allot_groups[rank]} ]] || groups+="|${allot_groups[rank]}"
+  done
+  while read -r file; do
+    found[${file//[^0-9]/}]=1
+  done < <(set +f && LC_ALL=C command -p grep -lszE "^$allot_mark\$|^[0-9]+ \(.*\) [^Z] [0-9]+ ($groups) " /proc/[0-9]*/{stat,environ})
+  ((${#found[@]})) && kill -"$1" "${!found[@]}"
+}
+
+# If srun is killed outright, this sees its pipe close, and ends the step.
+command -p mkfifo "$allot_dir/alive"
+(
+  trap '' "${allot_signals[@]}"
+  read -r <"$allot_dir/alive" || while allot_signal_all KILL; do command -p sleep 0.05; done
+) </dev/null &>/dev/null &
+set +m
+exec {allot_alive}>"$allot_dir/alive"
+
+for allot_signal in "${allot_signals[@]}"; do
+  trap "allot_signal_all $allot_signal 2>/dev/null" "$allot_signal"
 done
 
 # The shell's own notices of killed ranks are hidden, as srun gives its own.
 exec {allot_errors}>&2 2>/dev/null
 allot_highest=0 allot_polls=$allot_stop_all
-allot_deadline=$((SECONDS + allot_seconds)) allot_signal=TERM
+allot_deadline=$((SECONDS + allot_seconds)) allot_kill_at=
 ((allot_seconds == 0)) || allot_polls=true
+allot_stop() {
+  [[ -n $allot_kill_at ]] || allot_signal_all TERM
+  : "${allot_kill_at:=$((SECONDS + 30))}"
+}
 while ((${#allot_running[@]})); do
   for allot_rank in "${!allot_running[@]}"; do
     allot_pid=${allot_running[allot_rank]}
@@ -127,15 +187,35 @@ while ((${#allot_running[@]})); do
     ((allot_code)) || continue
     echo "srun: error: $SLURMD_NODENAME: task $allot_rank: Exited with exit code $allot_code" >&$allot_errors
     ((allot_code < allot_highest)) || allot_highest=$allot_code
-    ! $allot_stop_all || kill -TERM "${allot_running[@]}"
+    ! $allot_stop_all || allot_stop
   done
   if ((allot_seconds && SECONDS > allot_deadline && ${#allot_running[@]})); then
     echo "srun: error: *** STEP $SLURM_JOB_ID.$allot_id CANCELLED DUE TO TIME LIMIT ***" >&$allot_errors
-    kill -$allot_signal "${allot_running[@]}"
-    allot_deadline=$((SECONDS + 30)) allot_signal=KILL
+    allot_seconds=0
+    allot_stop
   fi
+  [[ -z $allot_kill_at ]] || ((SECONDS <= allot_kill_at)) || allot_signal_all KILL
   ! $allot_polls || command -p sleep 0.1
 done
 [[ -z $allot_feeder ]] || kill "$allot_feeder"
-((${#allot_labellers[@]} == 0)) || wait "${allot_labellers[@]}"
+
+# What the ranks leave behind ends with the step. It gets a moment, as it may be a filter that
+# is passing on their last lines.
+: "${allot_kill_at:=$((SECONDS + 2))}"
+while ((SECONDS <= allot_kill_at)) && allot_signal_all 0; do command -p sleep 0.05; done
+if ((SECONDS > allot_kill_at)) && allot_signal_all KILL; then
+  echo "srun: warning: killed the processes that step $SLURM_JOB_ID.$allot_id left running" >&$allot_errors
+  while allot_signal_all KILL; do command -p sleep 0.05; done
+fi
+(echo >&$allot_alive)
+
+for allot_pid in "${allot_relays[@]}"; do
+  while kill -0 "$allot_pid"; do wait "$allot_pid"; done
+  wait "$allot_pid"
+  allot_code=$?
+  # SIGPIPE only means that the reader has had enough.
+  ((allot_code && allot_code != 141)) || continue
+  echo "srun: error: some output of step $SLURM_JOB_ID.$allot_id could not be written" >&$allot_errors
+  ((allot_highest)) || allot_highest=1
+done
 exit "$allot_highest"

@@ -42,6 +42,15 @@ class SpellingsTest {
     assertThat(Instant.ofEpochMilli(atMs)).isEqualTo("2027-" + moment + "Z");
   }
 
+  @Test
+  void aDayThatHasPassedIsNextYearsForAStartAndThisYearsForAListing() {
+    var now = ZonedDateTime.parse("2027-12-30T13:00Z");
+    assertThat(Instant.ofEpochMilli(SlurmTimes.momentMs("01/02", now, true)))
+        .isEqualTo("2028-01-02T00:00:00Z");
+    assertThat(Instant.ofEpochMilli(SlurmTimes.momentMs("01/02", now, false)))
+        .isEqualTo("2027-01-02T00:00:00Z");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "6, 0:06, 00:00:06",

@@ -13,7 +13,9 @@ import dev.allot.slurm.SlurmShims;
 import dev.allot.slurm.SlurmTool;
 import dev.allot.slurm.common.ShellText;
 import dev.allot.slurm.common.SlurmCaller;
+import dev.allot.slurm.common.SlurmError;
 import java.io.BufferedOutputStream;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
@@ -46,13 +48,18 @@ public final class SlurmCommand extends Subcommand {
     SlurmTool tool =
         SlurmTool.named(name).orElseThrow(() -> usage("there is no Slurm command '" + name + "'"));
     Stdio stdio = host().stdio();
-    var out = new PrintStream(new BufferedOutputStream(stdio.out()), false, UTF_8);
+    String file = host().variable(SlurmShims.OUTPUT_VARIABLE).orElse(null);
+    var out =
+        new PrintStream(
+            new BufferedOutputStream(file == null ? stdio.out() : new FileOutputStream(file)),
+            false,
+            UTF_8);
     var caller =
         new SlurmCaller(
             host().environment(),
             Path.of("").toAbsolutePath(),
             stdio.in(),
-            stdio::inputIsFed,
+            stdio.inputIsDevice(),
             readsBothAsOne(),
             out,
             new PrintStream(stdio.err(), true, UTF_8),
@@ -66,6 +73,11 @@ public final class SlurmCommand extends Subcommand {
   }
 
   private AllotClient connect() {
+    if (host().variable(SlurmCaller.STEPS_VARIABLE).isPresent()
+        && host().variable("ALLOT_TOKEN").isEmpty()) {
+      throw new SlurmError(
+          "this job has no token for its pool; send it with ALLOT_TOKEN in --export");
+    }
     try {
       AllotClient client = new ConnectionOptions().open(host());
       // A tool that reads both streams as one would take a notice of waiting for the answer.

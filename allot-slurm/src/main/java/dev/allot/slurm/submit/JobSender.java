@@ -1,0 +1,164 @@
+package dev.allot.slurm.submit;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.Submission;
+import dev.allot.api.TaskRequest;
+import dev.allot.slurm.common.SlurmCaller;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets one job into the pool. A caller takes a failure to mean that there is no job, and may send
+ * it again. So once the pool may have any of it, this waits through an outage of any length.
+ */
+final class JobSender {
+  private static final Duration PAUSE = Duration.ofMillis(100);
+  private static final int MOST_DOUBLINGS = 7;
+
+  private final SlurmCaller caller;
+  private final String command;
+  private final @Nullable Supplier<List<Long>> namesakes;
+
+  /** A task of the job that the pool may have. */
+  private volatile @Nullable TaskRequest inPool;
+
+  record Sent(List<TaskRequest> tasks, Submission first) {}
+
+  /** {@code namesakes} lists the unfinished jobs with which a singleton must not run. */
+  JobSender(SlurmCaller caller, String command, @Nullable Supplier<List<Long>> namesakes) {
+    this.caller = caller;
+    this.command = command;
+    this.namesakes = namesakes;
+  }
+
+  Sent send(Supplier<List<TaskRequest>> tasks) {
+    return cancellingIfStopped(
+        () -> namesakes == null ? store(tasks.get()) : storeInTurn(tasks, namesakes));
+  }
+
+  /** Cancels the job if the work throws, or this process is told to end meanwhile. */
+  <T> T cancellingIfStopped(Supplier<T> work) {
+    var onSignal = new Thread(this::cancel);
+    Runtime.getRuntime().addShutdownHook(onSignal);
+    try {
+      return work.get();
+    } catch (RuntimeException e) {
+      cancel();
+      throw e;
+    } finally {
+      try {
+        Runtime.getRuntime().removeShutdownHook(onSignal);
+      } catch (IllegalStateException _) {
+        // It is that hook which has ended the job.
+      }
+    }
+  }
+
+  /**
+   * Stores the job held, and looks for namesakes again. Of two calls that overlap, at least one
+   * then sees the other's job, and gives way: it cancels its own, and sends one that waits.
+   */
+  private Sent storeInTurn(Supplier<List<TaskRequest>> job, Supplier<List<Long>> namesakes) {
+    for (int tries = 0; ; tries++) {
+      List<TaskRequest> tasks = job.get();
+      TaskRequest task = tasks.getFirst();
+      String name = requireNonNull(task.job());
+      Sent sent = store(tasks.stream().map(each -> each.toBuilder().hold(true).build()).toList());
+      List<String> awaited = requireNonNullElse(task.afterAny(), List.of());
+      if (persistently(namesakes).stream()
+          .allMatch(id -> id.equals(sent.first().jobId()) || awaited.contains("id:" + id))) {
+        if (!Boolean.TRUE.equals(task.hold())) {
+          var _ = persistently(() -> caller.client().releaseJob(task.lane(), name));
+        }
+        return sent;
+      }
+      var _ = persistently(() -> caller.client().cancelJob(task.lane(), name));
+      inPool = null;
+      LockSupport.parkNanos(
+          ThreadLocalRandom.current().nextLong(PAUSE.toNanos() << Math.min(tries, MOST_DOUBLINGS)));
+    }
+  }
+
+  /** The tasks have keys, so sending them again is safe. */
+  private Sent store(List<TaskRequest> tasks) {
+    try {
+      List<Submission> answers = sendFirst(tasks);
+      if (answers.stream().allMatch(answer -> answer.status() == Submission.Status.REFUSED)) {
+        inPool = null;
+      } else if (answers.stream().anyMatch(answer -> answer.error() != null)) {
+        return persistently(() -> whole(tasks, caller.client().submit(tasks)));
+      }
+      return whole(tasks, answers);
+    } catch (ApiException e) {
+      throw SlurmSubmission.failed(
+          e.error()
+                  .message()
+                  .replace("tasks[0].", "")
+                  .replaceFirst("^after\\w*:", "Job dependency problem:")
+              + (inPool == null
+                  ? ""
+                  : "; some of it may have run, so see sacct before you send it again"));
+    }
+  }
+
+  private List<Submission> sendFirst(List<TaskRequest> tasks) {
+    inPool = tasks.getFirst();
+    try {
+      return caller.client().submit(tasks);
+    } catch (ApiException e) {
+      // The tasks are alike, so an invalid one stops the very first request.
+      if (e.error().code() != ApiError.Code.UNAUTHORIZED) {
+        inPool = null;
+      }
+      throw e;
+    }
+  }
+
+  private static Sent whole(List<TaskRequest> tasks, List<Submission> answers) {
+    ApiError error =
+        answers.stream().map(Submission::error).filter(Objects::nonNull).findFirst().orElse(null);
+    if (error != null) {
+      throw new ApiException(error);
+    }
+    return new Sent(tasks, answers.getFirst());
+  }
+
+  private <T> T persistently(Supplier<T> call) {
+    for (boolean first = true; ; first = false) {
+      try {
+        return call.get();
+      } catch (ApiException e) {
+        if (e.error().code() != ApiError.Code.UNAVAILABLE) {
+          throw e;
+        }
+        if (first && !caller.readsBothAsOne()) {
+          caller.say(command + ": the pool may have the job already, so this waits for its answer");
+        }
+        LockSupport.parkNanos(PAUSE.toNanos());
+      }
+    }
+  }
+
+  private void cancel() {
+    TaskRequest task = inPool;
+    if (task == null) {
+      return;
+    }
+    try {
+      var _ = caller.client().cancelJob(task.lane(), requireNonNull(task.job()));
+    } catch (ApiException e) {
+      caller.say(
+          "%s: error: the job may still run, so use `allot job cancel %s`: %s"
+              .formatted(command, task.job(), e.getMessage()));
+    }
+  }
+}

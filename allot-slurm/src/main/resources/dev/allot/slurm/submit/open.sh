@@ -1,0 +1,28 @@
+# shellcheck shell=bash
+# allot_open FILE append|empty|fence opens an output file as the descriptor $allot_opened. Even an
+# emptied file is appended to, as several streams and ranks may share it.
+allot_open() {
+  local allot_file=$1 allot_how=$2 allot_kept allot_earlier
+  # Streams that are open already have output that is not this caller's to remove.
+  [[ $1 != /dev/std* && $1 != /dev/fd/* && $1 != /proc/*/fd/* ]] || allot_how=append
+  [[ -z ${allot_emptied:-} && ! $1 -ef /dev/stdout ]] || allot_how=append
+  [[ -f $1 || ! -e $1 ]] || allot_how=append
+  [[ $1 != ?*/* ]] || command -p mkdir -p -- "${1%/*}"
+
+  # An earlier attempt may write on, from a peer that was paused or cut off. So its file is moved
+  # to a hidden name, which also tells it that it has been overtaken, if it has yet to begin.
+  if [[ $allot_how == fence ]]; then
+    [[ ! -L $1 ]] || allot_file=$(command -p readlink -f -- "$1")
+    [[ $allot_file == */* ]] || allot_file=./$allot_file
+    allot_kept=${allot_file%/*}/.allot-$ALLOT_TASK_KEY.$((allot_fenced = ${allot_fenced:-0} + 1)).attempt-
+    for ((allot_earlier = ALLOT_ATTEMPT - 1; allot_earlier > 0; allot_earlier--)); do
+      command -p touch -a -- "$allot_file" && command -p mv -n -- "$allot_file" "$allot_kept$allot_earlier" || :
+    done 2>/dev/null
+  fi
+  exec {allot_opened}>>"$1" || exit
+  if [[ $allot_how == fence && -e $allot_kept$ALLOT_ATTEMPT ]]; then
+    echo "a later attempt of job $SLURM_JOB_ID has taken over $1" >&2
+    exit 1
+  fi
+  [[ $allot_how == append ]] || : >|"/dev/fd/$allot_opened"
+}

@@ -1,0 +1,121 @@
+package dev.allot.slurm;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.allot.client.AllotClient;
+import dev.allot.client.ClientConfig;
+import dev.allot.slurm.common.SlurmCaller;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Answers that a real pool gives only at moments which are hard to arrange. */
+@Timeout(120)
+class StandInPoolTest {
+  private final ByteArrayOutputStream out = new ByteArrayOutputStream();
+  private final ByteArrayOutputStream err = new ByteArrayOutputStream();
+  private HttpServer server;
+
+  @BeforeEach
+  void start() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server.start();
+    answer("/v1/lanes", _ -> "{'lanes': {'batch': {'weight': 1}}}");
+  }
+
+  @AfterEach
+  void stop() {
+    server.stop(0);
+  }
+
+  @Test
+  @Tag("sweep")
+  void sbatchOutlastsAnOutageThatSwallowsItsAnswers() throws IOException {
+    Set<String> keys = ConcurrentHashMap.newKeySet();
+    answer(
+        "/v1/tasks",
+        body -> {
+          keys.add(body.replaceFirst("(?s).*?\"key\":(\"[^\"]*).*", "$1"));
+          // It says something only once its usual patience has ended.
+          return err.size() == 0
+              ? null
+              : "{'tasks': [{'id': '1-0-0', 'key': 'k', 'status': 'duplicate', 'job_id': 7}]}";
+        });
+
+    assertThat(run(SlurmTool.SBATCH, Duration.ofSeconds(5), "--parsable", "--wrap", "true"))
+        .isEqualTo("7\n");
+    assertThat(keys).hasSize(1);
+  }
+
+  @Test
+  void aJobThatThePoolHasSuspendedStillRuns() throws IOException {
+    answer(
+        "/v1/tasks",
+        _ ->
+            """
+            {'tasks': [{'id': '1-0-0', 'key': 'k', 'lane': 'batch', 'job': 'j', 'job_id': 7, 'state': 'running',
+              'suspended': true, 'attempts': 1, 'peers': [], 'accepted_at_ms': 1}]}
+            """);
+
+    assertThat(run(SlurmTool.SACCT, ClientConfig.DEFAULT_PATIENCE, "-aXnP", "-o", "state"))
+        .isEqualTo("RUNNING\n");
+  }
+
+  /** A null answer drops the connection. */
+  private void answer(String path, Function<String, @Nullable String> json) {
+    server.createContext(
+        path,
+        exchange -> {
+          try (exchange) {
+            String text = json.apply(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            if (text != null) {
+              byte[] bytes = text.replace('\'', '"').getBytes(UTF_8);
+              exchange.getResponseHeaders().set("Content-Type", "application/json");
+              exchange.sendResponseHeaders(200, bytes.length);
+              exchange.getResponseBody().write(bytes);
+            }
+          }
+        });
+  }
+
+  private String run(SlurmTool tool, Duration patience, String... words) throws IOException {
+    var client =
+        new AllotClient(
+            new ClientConfig(
+                ClientConfig.parseUrls("127.0.0.1:" + server.getAddress().getPort()),
+                "token",
+                null,
+                patience));
+    var caller =
+        new SlurmCaller(
+            Map.of(),
+            Path.of("/"),
+            InputStream.nullInputStream(),
+            true,
+            false,
+            new PrintStream(out, true, UTF_8),
+            new PrintStream(err, true, UTF_8),
+            () -> client);
+    int exitCode = tool.run(List.of(words), caller);
+    assertThat(exitCode).as(err.toString(UTF_8)).isZero();
+    return out.toString(UTF_8);
+  }
+}
