@@ -82,7 +82,8 @@ class SlurmTestCase(unittest.TestCase):
     def until(self, condition: Callable[[], object], seconds: float = 120) -> None:
         deadline = time.monotonic() + seconds
         while not condition():
-            self.assertLess(time.monotonic(), deadline, "it never happened")
+            if time.monotonic() >= deadline:
+                self.fail("it never happened; the jobs are\n" + self.bash("sacct -aX 2>&1").stdout)
             time.sleep(0.2)
 
     def pid_of_peer(self, index: int) -> int:
