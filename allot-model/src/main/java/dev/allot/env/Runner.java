@@ -3,6 +3,7 @@ package dev.allot.env;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Sender;
 import dev.allot.api.TaskSignal;
+import dev.allot.spec.ImagePin;
 import dev.allot.spec.ProcessSpec;
 import dev.allot.spec.RunPolicy;
 import dev.allot.spec.TaskSpec;
@@ -80,6 +81,7 @@ public interface Runner {
    * @param memoryMb the limit, beyond which the task fails
    * @param speed its first, as in {@link Run#setSpeed}
    * @param jobId not positive unless its job has an id
+   * @param imagePinned whether its sender named no digest, so that the pool chose one
    */
   record Launch(
       TaskName name,
@@ -94,7 +96,8 @@ public interface Runner {
       @Nullable String account,
       long memoryMb,
       double speed,
-      long jobId) {
+      long jobId,
+      boolean imagePinned) {
     private static final String GPU = "gpu";
 
     /** At full speed. */
@@ -122,7 +125,8 @@ public interface Runner {
           account,
           memoryMb,
           1,
-          0);
+          0,
+          ImagePin.in(task.tags()) != null);
     }
 
     public Launch withSpeed(double first) {
@@ -147,7 +151,8 @@ public interface Runner {
           account,
           memoryMb,
           first,
-          job);
+          job,
+          imagePinned);
     }
 
     public String taskId() {

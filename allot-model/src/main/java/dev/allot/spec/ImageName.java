@@ -26,7 +26,15 @@ public sealed interface ImageName {
     /** It can change, if there is no digest. */
     @Override
     public String content() {
-      return host + path + (digest != null ? "@" + digest : ":" + (tag == null ? "latest" : tag));
+      return digest != null ? host + path + "@" + digest : byTag();
+    }
+
+    public String byTag() {
+      return host + path + ":" + withDefaultTag().tag;
+    }
+
+    public InRegistry withDefaultTag() {
+      return tag != null ? this : new InRegistry(host, path, "latest", digest);
     }
   }
 
@@ -34,11 +42,7 @@ public sealed interface ImageName {
   record InStore(String set, @Nullable String tag) implements ImageName {
     @Override
     public String content() {
-      return at(set);
-    }
-
-    public String at(String folder) {
-      return "oci:" + folder + (tag == null ? "" : ":" + tag);
+      return "oci:" + set + (tag == null ? "" : ":" + tag);
     }
   }
 

@@ -11,14 +11,33 @@ public final class ImageFailure extends Exception {
       Pattern.compile(
           "connection (refused|reset)|(i/o|handshake) timeout|made no progress|(:|unexpected) EOF"
               + "|no route to host|network is unreachable|server misbehaving|Temporary failure"
-              + "|toomanyrequests|[Tt]oo [Mm]any [Rr]equests|[Ss]tatus[^/]{0,25} (5\\d\\d|429)\\b");
+              + "|toomanyrequests|[Tt]oo [Mm]any [Rr]equests|[Ss]tatus[^/]{0,25} (5\\d\\d|408|429)\\b"
+              + "|transport connection broken|unmarshaling JSON at"
+              // A registry at work answers its ping, so any other status is a gateway's.
+              + "|pinging container registry.*[Ss]tatus");
+
+  private final boolean mayPass;
 
   ImageFailure(String cause) {
+    this(cause, false);
+  }
+
+  private ImageFailure(String cause, boolean mayPass) {
     super(cause, null, false, false);
+    this.mayPass = mayPass;
+  }
+
+  static ImageFailure outage(String cause) {
+    return new ImageFailure(cause, true);
+  }
+
+  /** The same words mean damage when they come from work on local files. */
+  static ImageFailure ofRegistry(String cause) {
+    return new ImageFailure(cause, OUTAGE.matcher(cause).find());
   }
 
   /** Whether the registry is down or busy, so that a later try may do better. */
   public boolean mayPass() {
-    return OUTAGE.matcher(String.valueOf(getMessage())).find();
+    return mayPass;
   }
 }

@@ -2,13 +2,14 @@ package dev.allot.exec.image;
 
 import static dev.allot.env.Room.mostMarginBytes;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.allot.exec.host.Folders;
 import dev.allot.exec.limit.DiskUse;
 import dev.allot.exec.linux.Architecture;
 import dev.allot.exec.linux.FreeSpace;
+import dev.allot.spec.ImageName;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -18,10 +19,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** One try at copying an image into a new folder, and unpacking it there. */
+/** Copies an image into a new folder, and unpacks it there. */
 final class ImagePull {
-  private static final String PLATFORM =
+  static final String PLATFORM =
       Architecture.HOST == Architecture.X86_64 ? "linux/amd64" : "linux/arm64";
   private static final Duration LONGEST_STALL = Duration.ofMinutes(2);
 
@@ -52,32 +54,74 @@ final class ImagePull {
     this.room = room;
   }
 
-  /**
-   * @param config the image's configuration, as skopeo gives it
-   * @param source the words that give {@code skopeo copy} its source
-   */
-  UnpackedImage run(byte[] config, List<String> source)
+  /** One try, which starts afresh. Returns the image's configuration. */
+  JsonNode fetch(Registries registries, ImageName.InRegistry image, String lane)
       throws IOException, ImageFailure, InterruptedException {
-    JsonNode described = new ObjectMapper().readTree(config);
-    String platform = described.path("os").asText() + "/" + described.path("architecture").asText();
-    if (!platform.equals(PLATFORM)) {
-      throw new ImageFailure(
-          "it is built for %s, and its peer is %s".formatted(platform, PLATFORM));
+    JsonNode described = suitable(registries.inspect(image, lane, "--config"));
+    begin();
+    List<String> source = new ArrayList<>(registries.sourceOf(image, lane));
+    if (image.tag() != null && Files.exists(SignaturePolicy.OF_HOST.file())) {
+      JsonNode policy = SignaturePolicy.OF_HOST.boundTo(image.byTag());
+      OciLayout.JSON.writeValue(folder.resolve("policy.json").toFile(), policy);
+      source.addFirst("--policy=policy.json");
     }
+    try {
+      copy(source);
+    } catch (ImageFailure e) {
+      throw ImageFailure.ofRegistry(requireNonNull(e.getMessage()));
+    }
+    return described;
+  }
+
+  /** Returns the image's configuration. */
+  JsonNode fetch(OciLayout sent, @Nullable String tag)
+      throws IOException, ImageFailure, InterruptedException {
+    begin();
+    SentLayout.select(sent, tag, new OciLayout(folder.resolve("sent")));
+    List<String> inspect = List.of("skopeo", "inspect", "--config", "oci:sent");
+    JsonNode described = suitable(ImageTool.run(folder, inspect, ImageTool.briefly()));
+    copy(List.of("oci:sent"));
+    return described;
+  }
+
+  private void begin() throws IOException {
     Folders.wipe(folder);
-    Path layout = Folders.create(folder, "rwx------").resolve("layout");
-    Path root = folder.resolve("root");
+    var _ = Folders.create(folder, "rwx------");
+    changedAtNanos = System.nanoTime();
+  }
+
+  private static JsonNode suitable(byte[] config) throws IOException, ImageFailure {
+    JsonNode described = OciLayout.JSON.readTree(config);
+    if (!platformOf(described).equals(PLATFORM)) {
+      throw new ImageFailure(
+          "it is built for %s, and its peer is %s".formatted(platformOf(described), PLATFORM));
+    }
+    return described;
+  }
+
+  static String platformOf(JsonNode described) {
+    return described.path("os").asText() + "/" + described.path("architecture").asText();
+  }
+
+  private void copy(List<String> source) throws IOException, ImageFailure, InterruptedException {
     // Older releases of umoci read no zstd.
     List<String> copy =
         new ArrayList<>(List.of("skopeo", "copy", "--quiet", "--dest-compress-format=gzip"));
     copy.add("--remove-signatures");
     copy.addAll(source);
-    copy.add("oci:" + layout + ":image");
-    var _ = ImageTool.run(copy, this::watch);
-    String image = "--image=" + layout + ":image";
+    copy.add("oci:layout:" + OciLayout.TAG);
+    var _ = ImageTool.run(folder, copy, this::watch);
+  }
+
+  UnpackedImage unpack(JsonNode described) throws IOException, ImageFailure, InterruptedException {
+    Path layout = folder.resolve("layout");
+    Path root = folder.resolve("root");
+    new LayerRepair(new OciLayout(layout), room, this::watch).run();
+    String image = "--image=layout:" + OciLayout.TAG;
     var _ =
         ImageTool.run(
-            List.of("umoci", "--log=error", "raw", "unpack", "--rootless", image, root.toString()),
+            folder,
+            List.of("umoci", "--log=error", "raw", "unpack", "--rootless", image, "root"),
             this::watch);
     Folders.wipe(layout);
     if (!Files.isDirectory(root, NOFOLLOW_LINKS)) {

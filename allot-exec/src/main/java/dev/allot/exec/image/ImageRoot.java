@@ -205,7 +205,9 @@ public final class ImageRoot {
     append("/etc/group", "%s:x:%d:\n".formatted(account.name(), account.gid()));
   }
 
-  private void append(String file, String line) {
+  private void append(String file, String entry) {
+    // The image's last line may lack its end.
+    String line = "\n" + entry;
     CallList.Call opened =
         list.call(
             Syscall.OPENAT,

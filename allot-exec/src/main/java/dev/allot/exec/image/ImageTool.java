@@ -29,6 +29,9 @@ final class ImageTool {
   private static final int MOST_OUTPUT_BYTES = 8 << 20;
   private static final long LOOK_MS = 20;
 
+  /** A higher one stands for a signal. */
+  private static final int LAST_EXIT_CODE = 128;
+
   /** Called often while a tool runs, which it ends by throwing, and once more if it fails. */
   interface Watch {
     void check() throws IOException, ImageFailure;
@@ -53,17 +56,24 @@ final class ImageTool {
     };
   }
 
-  /** Returns what it printed. */
-  static byte[] run(List<String> words, Watch watch)
+  /**
+   * Returns what it printed. Layouts must be named from within the folder, as both tools cut a path
+   * at its first colon.
+   */
+  static byte[] run(Path folder, List<String> words, Watch watch)
       throws IOException, ImageFailure, InterruptedException {
-    List<String> command = new ArrayList<>(List.of("nice", "setpriv", "--pdeathsig=KILL"));
+    // In the peer's own process group, Ctrl-C would end it too.
+    List<String> command =
+        new ArrayList<>(List.of("setsid", "nice", "setpriv", "--pdeathsig=KILL"));
     if (TaskUser.PEER_IS_ROOT) {
       command.add("--bounding-set=-all,+dac_override");
     }
     command.addAll(words);
-    var builder = new ProcessBuilder(command);
+    var builder = new ProcessBuilder(command).directory(folder.toFile());
     builder.environment().keySet().removeIf(name -> !PASSED.matcher(name).matches());
     builder.environment().put("HOME", "/proc/none");
+    // For a mirror, skopeo reads its default file even with --no-creds.
+    builder.environment().put("REGISTRY_AUTH_FILE", "/proc/none/auth.json");
     Process tool = builder.start();
     try {
       tool.getOutputStream().close();
@@ -74,7 +84,10 @@ final class ImageTool {
       }
       if (tool.exitValue() != 0) {
         watch.check();
-        throw new ImageFailure(causeIn(errors.get(), words.getFirst() + " was killed"));
+        if (tool.exitValue() > LAST_EXIT_CODE) {
+          throw new IOException(words.getFirst() + " was killed");
+        }
+        throw new ImageFailure(causeIn(errors.get(), words.getFirst() + " failed"));
       }
       if (output.get().length == MOST_OUTPUT_BYTES) {
         throw new ImageFailure(

@@ -3,6 +3,7 @@ package dev.allot.exec.image;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Stopwatch;
 import dev.allot.api.ApiException;
 import dev.allot.env.Runner;
 import dev.allot.exec.config.FileSupply;
@@ -16,7 +17,6 @@ import dev.allot.spec.ImageName;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,7 @@ public final class PeerImages implements AutoCloseable {
     public static final Config DEFAULT = new Config(Registries.ANONYMOUS, null);
   }
 
-  private interface Call<T> {
+  interface Call<T> {
     T make() throws IOException, ImageFailure, InterruptedException;
   }
 
@@ -66,9 +66,13 @@ public final class PeerImages implements AutoCloseable {
   public ImageLease take(Runner.Launch launch, @Nullable FileSupply files) throws IOException {
     ImageName name = requireNonNull(launch.process().image()).source();
     return switch (name) {
-      case ImageName.InRegistry image ->
-          cache.take(
-              name.content(), registries.login(launch.lane()), new Pulled(image, launch.lane()));
+      case ImageName.InRegistry named -> {
+        ImageName.InRegistry image = launch.imagePinned() ? named.withDefaultTag() : named;
+        // A signature is for one tag, so two tags of a digest do not share its copy.
+        String content = image.content() + " " + requireNonNullElse(image.tag(), "");
+        yield cache.take(
+            content, registries.login(launch.lane()), new Pulled(image, launch.lane()));
+      }
       case ImageName.InStore image -> {
         if (files == null) {
           throw new FileSupply.Away("this peer has no --file-store");
@@ -95,9 +99,8 @@ public final class PeerImages implements AutoCloseable {
     @Override
     public UnpackedImage pull(Path folder, ImagePull.Room room)
         throws IOException, ImageFailure, InterruptedException {
-      byte[] config = patiently(() -> registries.inspect("--config", image, lane));
-      return patiently(
-          () -> new ImagePull(folder, room).run(config, registries.sourceOf(image, lane)));
+      ImagePull pull = new ImagePull(folder, room);
+      return pull.unpack(patiently(() -> pull.fetch(registries, image, lane)));
     }
   }
 
@@ -114,10 +117,8 @@ public final class PeerImages implements AutoCloseable {
       Path sent = folder.resolveSibling("sent-" + UUID.randomUUID());
       try (var fetch = files.fetch(launch, FileSpec.ofSet(image.set()), peer, sent)) {
         var _ = FileWaits.inputs(fetch, files, () -> false);
-        String layout = image.at(sent.toString());
-        byte[] config =
-            ImageTool.run(List.of("skopeo", "inspect", "--config", layout), ImageTool.briefly());
-        return new ImagePull(folder, room).run(config, List.of(layout));
+        ImagePull pull = new ImagePull(folder, room);
+        return pull.unpack(pull.fetch(new OciLayout(sent), image.tag()));
       } catch (ApiException e) {
         throw new ImageFailure(e.error().message());
       }
@@ -125,13 +126,21 @@ public final class PeerImages implements AutoCloseable {
   }
 
   private <T> T patiently(Call<T> call) throws IOException, ImageFailure, InterruptedException {
-    long deadline = System.nanoTime() + LONGEST_OUTAGE.toNanos();
+    return throughOutage(call, Stopwatch.createUnstarted(), log);
+  }
+
+  /** The outage is timed from the first failure, as a sound pull may have taken longer already. */
+  static <T> T throughOutage(Call<T> call, Stopwatch outage, Log log)
+      throws IOException, ImageFailure, InterruptedException {
     for (long pauseMs = FIRST_PAUSE_MS; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
       try {
         return call.make();
       } catch (ImageFailure e) {
-        if (!e.mayPass() || System.nanoTime() - deadline > 0) {
+        if (!e.mayPass() || outage.elapsed().compareTo(LONGEST_OUTAGE) > 0) {
           throw e;
+        }
+        if (!outage.isRunning()) {
+          outage.start();
         }
         log.sayRarely("registry", "tasks wait for a registry: " + e.getMessage());
       }

@@ -70,9 +70,9 @@ class ImageCacheTest {
   @Test
   void anImagesNameDoesNotPassForAnOutage() {
     String missing = "reading manifest EOF in example.org/status-500: manifest unknown";
-    assertThat(new ImageFailure(missing).mayPass()).isFalse();
+    assertThat(ImageFailure.ofRegistry(missing).mayPass()).isFalse();
     for (String outage : Set.of("Get \"x\": EOF", "unexpected EOF", "HTTP status: 503 Busy")) {
-      assertThat(new ImageFailure(outage).mayPass()).isTrue();
+      assertThat(ImageFailure.ofRegistry(outage).mayPass()).isTrue();
     }
   }
 

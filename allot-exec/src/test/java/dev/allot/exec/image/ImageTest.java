@@ -1,6 +1,7 @@
 package dev.allot.exec.image;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.allot.api.Output;
@@ -17,6 +18,9 @@ import dev.allot.log.Log;
 import dev.allot.spec.FileSpec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,10 +31,19 @@ import java.util.function.LongFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs tasks in a tiny image, which is made of a few of the host's programs. */
 class ImageTest extends RunnerCase {
   private static final String IMAGE = "oci:" + "0".repeat(64);
+  private static final String EDIT_LAYOUT =
+      """
+        cd oci; store() { sum=$(sha256sum new | cut -c-64); size=$(wc -c <new); mv new blobs/sha256/$sum
+          blob='{"mediaType":"application/vnd.oci.image.'$1'.v1+json","digest":"sha256:'$sum'","size":'$size'}'; }
+        index() { echo '{"schemaVersion":2,"manifests":['"$1]}"; }
+        """;
 
   private final AtomicInteger fetches = new AtomicInteger();
   private PeerImages images;
@@ -182,14 +195,97 @@ class ImageTest extends RunnerCase {
   @Test
   void aHugeConfigurationIsTheTasksOwnFailure() throws IOException {
     onHost(
-        """
-        cd oci; store() { sum=$(sha256sum new | cut -c-64); size=$(wc -c <new); mv new blobs/sha256/$sum
-          blob='{"mediaType":"application/vnd.oci.image.'$1'.v1+json","digest":"sha256:'$sum'","size":'$size'}'; }
+        EDIT_LAYOUT
+            + """
         (printf '{"author":"'; head -c 2000000 /dev/zero | tr '\\0' '<'; echo '"}') >new; store config
         echo '{"schemaVersion":2,"layers":[],"config":'"$blob}" >new; store manifest
-        echo '{"schemaVersion":2,"manifests":['"$blob]}" >index.json
+        index "$blob" >index.json
         """);
     assertRefused(run("true"), "its description is larger than 8 MiB");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gnu", "pax", "ustar"})
+  void aWhiteoutDoesNotFollowALinkOfItsOwnLayer(String format) throws IOException {
+    String old = "d".repeat(98);
+    onHost(
+        """
+        old=%s; mkdir $old new; echo 1 >$old/rate; echo 2 >new/rate; touch gone
+        tar cf 1.tar $old new gone; touch $old/.wh.rate .wh.gone; mkdir up; ln -s new up/$old
+        tar cf 2.tar --format=%s -C up ./$old -C .. $old/.wh.rate .wh.gone
+        for n in 1 2; do umoci raw add-layer --image oci:x $n.tar; done
+        """
+            .formatted(old, format));
+    TestRunner.assertEnded(run("cat /" + old + "/rate; [ ! -e /gone ]"), 0, "2\n");
+  }
+
+  @Test
+  void aLayerMayHaveAGlobalHeader() throws IOException {
+    onHost(
+        """
+        echo a >a; tar cf 1.tar --format=pax --pax-option=comment=commit a
+        umoci raw add-layer --image oci:x 1.tar
+        """);
+    TestRunner.assertEnded(run("cat /a"), 0, "a\n");
+  }
+
+  @Test
+  @ExpectedToFail("contracts-12: skopeo knows zstd only by its first bytes")
+  void aLayerMayBeginWithASkippableFrame() throws IOException {
+    onHost(
+        "skopeo copy -q --dest-compress-format zstd oci:oci:x oci:zstd:x; rm -r oci; mv zstd oci\n"
+            + EDIT_LAYOUT
+            + """
+            old=$(ls -S blobs/sha256 | head -1); skopeo inspect --raw oci:.:x >manifest
+            (printf 'P*M\\030\\0\\0\\0\\0'; cat blobs/sha256/$old) >new; store layer
+            sed 's/'$old'","size":[0-9]*/'$sum'","size":'$size/ manifest >new; store manifest
+            index "$blob" >index.json
+            """);
+    TestRunner.assertEnded(run("echo ran"), 0, "ran\n");
+  }
+
+  @Test
+  void theAccountHasItsNameIfTheImagesListLacksItsLastLineEnd() throws IOException {
+    onHost(
+        """
+        mkdir etc; printf 'old:x:7:7::/:/bin/sh' >etc/passwd; printf old:x:7: >etc/group
+        tar cf 1.tar etc; umoci raw add-layer --image oci:x 1.tar
+        """);
+    assertThat(run("id -un && id -gn").code()).isZero();
+  }
+
+  @Test
+  void aLayoutsUrlIsNotFetched() throws IOException {
+    try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      onHost(
+          EDIT_LAYOUT
+              + """
+              echo {} >new; store config; rm blobs/sha256/$sum
+              blob=${blob%%?}',"URLs":["http://127.0.0.1:%d/"]}'
+              echo '{"schemaVersion":2,"layers":[],"config":'"$blob}" >new; store manifest
+              index "$blob" >index.json
+              """
+                  .formatted(server.getLocalPort()));
+      assertRefused(run("true"), "its layout lacks blobs/sha256/");
+      server.setSoTimeout(1);
+      assertThatThrownBy(server::accept).isInstanceOf(SocketTimeoutException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aPeerFindsItsPlatformInALayoutsIndexes(int nested) throws IOException {
+    onHost(
+        EDIT_LAYOUT
+            + """
+            own=$(sed 's/.*\\[{/{/; s/,"annotations.*//' index.json)
+            arch=$(skopeo inspect --format '{{.Architecture}}' oci:.:x); echo {} >new; store manifest
+            on() { echo ',"platform":{"os":"linux","architecture":"'$1'","variant":"'$2'"}}'; }
+            blob="${blob%%?}$(on s390x),${blob%%?}$(on $arch v9),$own$(on $arch v1)"
+            for n in $(seq %d); do index "$blob" >new; store index; done; index "$blob" >index.json
+            """
+                .formatted(nested));
+    TestRunner.assertEnded(run("echo ran"), 0, "ran\n");
   }
 
   private static void assertRefused(Runner.Exit exit, String cause) {
