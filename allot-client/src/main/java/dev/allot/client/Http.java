@@ -50,7 +50,7 @@ final class Http {
     if (config.caPem() != null) {
       tls = new LayeredTls(Trust.only(config.caPem()));
     } else if (config.urls().stream().anyMatch(url -> "https".equals(url.getScheme()))) {
-      tls = new LayeredTls(HttpsURLConnection.getDefaultSSLSocketFactory());
+      tls = new LayeredTls(_ -> HttpsURLConnection.getDefaultSSLSocketFactory());
     } else {
       tls = null;
     }

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
-import java.util.function.Supplier;
+import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 
 /**
@@ -12,30 +12,30 @@ import javax.net.ssl.SSLSocketFactory;
  * JVM's SOCKS proxy, even for a connection that was opened with {@code Proxy.NO_PROXY}.
  */
 final class LayeredTls extends SSLSocketFactory {
-  private final Supplier<SSLSocketFactory> tls;
-
-  LayeredTls(SSLSocketFactory tls) {
-    this(() -> tls);
+  interface ByHost {
+    SSLSocketFactory of(String host) throws IOException;
   }
 
-  LayeredTls(Supplier<SSLSocketFactory> tls) {
+  private final ByHost tls;
+
+  LayeredTls(ByHost tls) {
     this.tls = tls;
   }
 
   @Override
   public Socket createSocket(Socket plain, String host, int port, boolean autoClose)
       throws IOException {
-    return tls.get().createSocket(plain, host, port, autoClose);
+    return tls.of(host).createSocket(plain, host, port, autoClose);
   }
 
   @Override
   public String[] getDefaultCipherSuites() {
-    return tls.get().getDefaultCipherSuites();
+    return HttpsURLConnection.getDefaultSSLSocketFactory().getDefaultCipherSuites();
   }
 
   @Override
   public String[] getSupportedCipherSuites() {
-    return tls.get().getSupportedCipherSuites();
+    return HttpsURLConnection.getDefaultSSLSocketFactory().getSupportedCipherSuites();
   }
 
   @Override

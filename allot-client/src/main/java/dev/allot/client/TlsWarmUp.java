@@ -17,7 +17,7 @@ public final class TlsWarmUp {
   public static void start() {
     // Every connection asks for the default, which would parse all the public authorities.
     HttpsURLConnection.setDefaultSSLSocketFactory(
-        new LayeredTls(() -> (SSLSocketFactory) SSLSocketFactory.getDefault()));
+        new LayeredTls(_ -> (SSLSocketFactory) SSLSocketFactory.getDefault()));
     ClientExchange.inBackground(new FutureTask<>(TlsWarmUp::prepareCurve));
     ClientExchange.inBackground(new FutureTask<>(TlsWarmUp::prepareProtocol));
   }

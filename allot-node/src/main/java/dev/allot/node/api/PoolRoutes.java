@@ -65,7 +65,9 @@ final class PoolRoutes {
             in ->
                 in.pool()
                     .<Revision>json((api, reply) -> api.revision(reply.mapping(Revision::new)))),
-        Route.post("/v1/lanes/preview", Access.TEAM, PoolRoutes::previewLanes).withQuery("force"),
+        Route.post("/v1/lanes/preview", Access.TEAM, PoolRoutes::previewLanes)
+            .withQuery("force")
+            .asCostly(),
         Route.get("/v1/peers", Access.TEAM, in -> in.pool().json(PoolApi::peers, Peers::peers)),
         Route.get("/v1/targets", Access.TEAM, PoolRoutes::scrapeTargets),
         Route.get(

@@ -89,11 +89,12 @@ final class Accounts {
     /** Routes whose replies were dropped, and so are not worth calling until there is room. */
     final Set<String> routesShed = new HashSet<>();
 
+    final CallTurns turns = new CallTurns(MAX_TURNS);
+    final CallTurns costlyTurns = new CallTurns(1);
+
     private final String tokenHash;
     private final long[] heldBytes = new long[Use.values().length];
     private final SequencedSet<Channel> connections = new LinkedHashSet<>();
-    private final SequencedSet<Runnable> awaitingTurns = new LinkedHashSet<>();
-    private int turns;
 
     private Account(String tokenHash) {
       this.tokenHash = tokenHash;
@@ -116,26 +117,6 @@ final class Accounts {
         former.connections.remove(connection);
         connections.add(connection);
         former.forgetIfUnused();
-      }
-    }
-
-    /**
-     * Runs the call now or later. It must lead to one {@link #endTurn}, and not before it returns.
-     */
-    void takeTurn(Runnable call) {
-      if (turns < MAX_TURNS) {
-        turns++;
-        call.run();
-      } else {
-        awaitingTurns.add(call);
-      }
-    }
-
-    void endTurn() {
-      if (awaitingTurns.isEmpty()) {
-        turns--;
-      } else {
-        awaitingTurns.removeFirst().run();
       }
     }
 

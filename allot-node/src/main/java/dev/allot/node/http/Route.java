@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
  * @param path a segment in braces matches any one segment
  * @param query the query parameters that it takes; any other is an error
  * @param takesBytes its body is never parsed as JSON
+ * @param costly it changes nothing and can take long on the protocol loop, so a token gets one such
+ *     call at a time
  */
 public record Route(
     HttpMethod method,
@@ -17,7 +19,8 @@ public record Route(
     Access access,
     List<String> query,
     Handler handler,
-    boolean takesBytes) {
+    boolean takesBytes,
+    boolean costly) {
 
   /** Runs off the protocol loop and must not block. It may throw {@link ApiException}. */
   public interface Handler {
@@ -25,26 +28,30 @@ public record Route(
   }
 
   public static Route get(String path, Access access, Handler handler) {
-    return new Route(HttpMethod.GET, path, access, List.of(), handler, false);
+    return new Route(HttpMethod.GET, path, access, List.of(), handler, false, false);
   }
 
   public static Route post(String path, Access access, Handler handler) {
-    return new Route(HttpMethod.POST, path, access, List.of(), handler, false);
+    return new Route(HttpMethod.POST, path, access, List.of(), handler, false, false);
   }
 
   public static Route put(String path, Access access, Handler handler) {
-    return new Route(HttpMethod.PUT, path, access, List.of(), handler, false);
+    return new Route(HttpMethod.PUT, path, access, List.of(), handler, false, false);
   }
 
   public static Route delete(String path, Access access, Handler handler) {
-    return new Route(HttpMethod.DELETE, path, access, List.of(), handler, false);
+    return new Route(HttpMethod.DELETE, path, access, List.of(), handler, false, false);
   }
 
   public Route withQuery(String... names) {
-    return new Route(method, path, access, List.of(names), handler, takesBytes);
+    return new Route(method, path, access, List.of(names), handler, takesBytes, costly);
   }
 
   public Route takingBytes() {
-    return new Route(method, path, access, query, handler, true);
+    return new Route(method, path, access, query, handler, true, costly);
+  }
+
+  public Route asCostly() {
+    return new Route(method, path, access, query, handler, takesBytes, true);
   }
 }

@@ -20,12 +20,14 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,9 @@ final class ServerExchange {
   private static final int LONG_BYTES = 64 << 10;
 
   private static final int LONG_REPLY_ITEMS = 500;
+
+  private static final int REST_PARTS = 4;
+  private static final Duration LONGEST_REST = Duration.ofSeconds(2);
 
   // Estimates of memory.
   private static final int BYTES_PER_REQUEST = 2 << 10;
@@ -216,6 +221,8 @@ final class ServerExchange {
       call(match, pool, this::answer);
     } else if (!affordable()) {
       finish(encode(overloaded("requests in progress; nothing was stored")));
+    } else if (match.route().costly()) {
+      callAndRest(match, pool);
     } else if (hasBody || match.parameters().containsKey("wait")) {
       call(match, pool, this::answer);
     } else if (match.route().method().equals(HttpMethod.GET)) {
@@ -255,12 +262,31 @@ final class ServerExchange {
   private void callInTurn(
       RequestRouter.Match match, PoolCalls pool, Consumer<ApiResponse> onAnswer) {
     Accounts.Account account = tab.account();
-    Consumer<ApiResponse> endTurn = _ -> account.endTurn();
-    account.takeTurn(() -> call(match, pool, endTurn.andThen(onAnswer)));
+    Consumer<ApiResponse> endTurn = _ -> account.turns.end();
+    account.turns.take(() -> call(match, pool, endTurn.andThen(onAnswer)));
+  }
+
+  /** The rest keeps one token to a small part of the loop's time. */
+  private void callAndRest(RequestRouter.Match match, PoolCalls pool) {
+    CallTurns turns = tab.account().costlyTurns;
+    turns.take(
+        () -> {
+          long sinceNanos = System.nanoTime();
+          call(
+              match,
+              pool,
+              response -> {
+                long restNanos =
+                    Math.min(REST_PARTS * (System.nanoTime() - sinceNanos), LONGEST_REST.toNanos());
+                var _ = thread.schedule(turns::end, restNanos, TimeUnit.NANOSECONDS);
+                answer(response);
+              });
+        });
   }
 
   private void call(RequestRouter.Match match, PoolCalls pool, Consumer<ApiResponse> onAnswer) {
-    if ((unwanted.getAsBoolean() && head.method().equals(HttpMethod.GET))
+    boolean onlyAnswers = head.method().equals(HttpMethod.GET) || match.route().costly();
+    if ((unwanted.getAsBoolean() && onlyAnswers)
         || (mustShed() && tab.account().routesShed.contains(routed.label()))) {
       thread.execute(() -> onAnswer.accept(overloaded(UNREAD)));
       return;

@@ -175,7 +175,11 @@ final class CannedPool implements PoolApi {
 
   @Override
   public void previewLanes(Lanes lanes, boolean force, Reply<Lanes> reply) {
-    reply.ok(lanes);
+    if (lanes.lanes().containsKey("slow")) {
+      held.add(reply.mapping(_ -> lanes));
+    } else {
+      reply.ok(lanes);
+    }
   }
 
   @Override

@@ -111,6 +111,25 @@ class HttpLimitsTest {
   }
 
   @Test
+  void aTokensPreviewsGoOneAtATime() throws Exception {
+    String tree = "{\"lanes\": {\"slow\": {\"weight\": 1}}}";
+    for (int i = 0; i < 20; i++) {
+      open(head("POST /v1/lanes/preview", ADMIN, tree.length()) + tree);
+    }
+    Reply<Task> first = TestLoop.next(server.pool.held);
+    assertThat(
+            server
+                .send("POST", "/v1/lanes/preview", OPERATOR, tree.replace("slow", "a"))
+                .statusCode())
+        .isEqualTo(200);
+    assertThat(server.send("GET", "/v1/tasks/t", ADMIN, "").statusCode()).isEqualTo(200);
+    assertThat(server.pool.held).isEmpty();
+
+    server.test.run(() -> first.ok(CannedPool.TASK));
+    assertThat(TestLoop.next(server.pool.held)).isNotNull();
+  }
+
+  @Test
   void afterAnOverloadOnlyThatLanesLongSubmissionsAreRefusedUnread() throws Exception {
     String task = "{\"key\": \"overloaded\", \"lane\": \"a\", \"sleep_ms\": 1}";
     String flood = "{\"tasks\": [" + (task + ",").repeat(9_999) + task + "]}";
