@@ -86,6 +86,16 @@ class LargeJobTest {
     assertThat(Collections.max(sizes)).isLessThan(8 << 20);
   }
 
+  @Test
+  void soDoThoseBehindALineThatOnlySeemsLarger() {
+    String lines = "é" + "x".repeat(9_999) + "\n" + ("\1".repeat(29_000) + "\n").repeat(60);
+
+    shell.typing(lines).ok("submit --lane a --job escapes --each-line - -- echo");
+
+    assertThat(keys).hasSize(61);
+    assertThat(Collections.max(sizes)).isLessThan(8 << 20);
+  }
+
   private void admit(HttpExchange call) throws IOException {
     byte[] body = call.getRequestBody().readAllBytes();
     JsonNode request = JSON.readTree(body);

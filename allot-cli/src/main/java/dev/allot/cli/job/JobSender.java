@@ -260,7 +260,7 @@ public final class JobSender {
   }
 
   private int batchTasks() {
-    return Math.clamp(BATCH_BYTES / largestBytes, 1, BATCH_TASKS);
+    return Math.clamp(BATCH_BYTES / Math.max(largestBytes, largestSize), 1, BATCH_TASKS);
   }
 
   private void endBatch(Runnable onBatch) {
