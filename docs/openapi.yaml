@@ -120,6 +120,7 @@ paths:
       description: The answer is 409 if the task is not running. After a 503 the signal may have arrived.
       parameters:
         - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/seen"
       requestBody:
         required: true
         content:
@@ -127,6 +128,15 @@ paths:
             schema: {$ref: "#/components/schemas/TaskSignal"}
       responses:
         "200": {$ref: "#/components/responses/Task"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/tasks/{id}/revision:
+    get:
+      operationId: taskRevision
+      summary: What a signal to a running task names, so that it arrives once and in order.
+      parameters:
+        - $ref: "#/components/parameters/id"
+      responses:
+        "200": {$ref: "#/components/responses/Seen"}
         default: {$ref: "#/components/responses/Failure"}
   /v1/tasks/{id}/requeue:
     post:
@@ -251,6 +261,8 @@ paths:
       operationId: cancelJob
       summary: Cancel what is unfinished of a job.
       description: A large job's tasks may still count as waiting in the answer. They never start. Tasks with a long grace period may still count as running.
+      parameters:
+        - $ref: "#/components/parameters/seen"
       requestBody:
         required: true
         content:
@@ -271,10 +283,7 @@ paths:
       summary: Hold or release a job, or set its priority.
       description: The answer comes once the change is in force on every shard. After a 503 it may be in force on some; repeat the call.
       parameters:
-        - name: revision
-          in: query
-          description: Apply the change only to this revision of the job, and answer 412 if another change overtakes it.
-          schema: {type: integer, minimum: 0}
+        - $ref: "#/components/parameters/seen"
       requestBody:
         required: true
         content:
@@ -286,25 +295,20 @@ paths:
   /v1/jobs/revision:
     get:
       operationId: jobRevision
-      summary: A number that rises with each hold, release and change of priority of a job.
+      summary: What a change of the job names, so that a late copy undoes nothing. A name with no job has one too.
       parameters:
         - {name: lane, in: query, required: true, description: The job's own lane., schema: {type: string}}
         - {name: job, in: query, required: true, description: Its name., schema: {type: string}}
       responses:
         "200":
-          description: The job's latest revision.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [revision]
-                properties:
-                  revision: {type: integer}
+          $ref: "#/components/responses/Seen"
         default: {$ref: "#/components/responses/Failure"}
   /v1/jobs/close:
     post:
       operationId: closeJob
       summary: Say that no more tasks are to come.
+      parameters:
+        - $ref: "#/components/parameters/seen"
       requestBody:
         required: true
         content:
@@ -318,6 +322,8 @@ paths:
       operationId: rerunJob
       summary: Run some of an ended job's tasks again, as a new job.
       description: Repeat the call with `cursor` until the answer has no `next`. Any call is safe to repeat.
+      parameters:
+        - $ref: "#/components/parameters/seen"
       requestBody:
         required: true
         content:
@@ -742,6 +748,8 @@ paths:
               properties:
                 shard: {type: integer, description: Membership is meant if it is left out.}
                 confirm: {type: boolean, default: false}
+                peer: {type: string, description: The answer is 412 unless the status shows this peer.}
+                epoch: {type: integer, description: The answer is 412 unless the status shows this epoch.}
       responses:
         "200": {$ref: "#/components/responses/Notice"}
         default: {$ref: "#/components/responses/Failure"}
@@ -1023,6 +1031,14 @@ paths:
           in: query
           description: The peer is gone after this time, such as `30s`. It stops the tasks that would take longer.
           schema: {type: string}
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                peer: {type: string, description: The answer is 412 unless the status shows this peer.}
       responses:
         "200": {$ref: "#/components/responses/Notice"}
         default: {$ref: "#/components/responses/Failure"}
@@ -1057,6 +1073,11 @@ components:
     bearer: {type: http, scheme: bearer}
   parameters:
     digest: {name: digest, in: path, required: true, description: "The SHA-256 of its bytes, in small hex digits.", schema: {type: string}}
+    seen:
+      name: revision
+      in: query
+      description: The job's or task's revision. The answer is 412 if the call could undo what was done since that was read.
+      schema: {type: string}
     revision:
       name: revision
       in: query
@@ -1100,6 +1121,15 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Lanes"}
   responses:
+    Seen:
+      description: The latest revision, which is text that only the pool reads.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [revision]
+            properties:
+              revision: {type: string}
     ChangedPeers:
       description: The peers that the name stood for.
       content:

@@ -1,21 +1,28 @@
-# A late cancel ended a later rerun
+# A late cancel, release or close undid later work (record-1, record-2, record-4, calls-13)
 
-**Found by.** The model tester who [checked the promises](../checking-the-promises-for-0.7.md).
+**Found by.** The model tester who [checked the promises](../checking-the-promises-for-0.7.md), and then model testers of the record and of Python's calls.
 
-**How it showed.** A job's cancel was left with a stopped peer and repeated at another. The job was then rerun. When the first peer woke, it cancelled the rerun's 4 tasks.
+**How it showed.** A call was left with a paused peer, or with a proxy, and repeated elsewhere. When the first copy went on, it cancelled the job's rerun or its later tasks, lifted a confirmed hold, or made a half-sent job succeed.
 
-**Cause.** A cancel goes on to whichever rerun it finds, and nothing told it that this one was newer than itself.
+**Cause.** A cancel and a close named a job only by its name, and the peer read the job afresh. So the last copy to arrive always won. Rerun, signal, drain, recovery and a cancel by key had the same shape.
 
 | Option | Outcome |
 | --- | --- |
-| Read the job's revision before each try, as holds do | Not built. While the job's home is away, no cancel would reach the other shards. |
-| Derive a revision from how often the job has ended | Not built. A job that was cut short stays failed while its rerun runs, so the number would not move. |
-| Check the revision only on the way to a rerun, and name 0 first | Built. It changes no format. |
+| Drop a call whose caller has hung up | It was built first, and makes record-1 and record-2 hold. A proxy hides the hang-up, and a peer can stall after it has looked. |
+| Check a revision only on the way to a rerun | It was built, and left out of 0.7.0. It did not spare tasks that were sent under the job's own name. |
+| One counter that every request raises | Not built. A job with a live sender could never be cancelled. |
+| A counter that only changes raise | It starts at 0 again when a name is reused, and misses a hold of the rerun alone. |
+| Make the cancel a part of the control, as a hold is | Not built. It changes the key of every queue, and a full disk takes no letters. |
+| A revision of several digests, and a fence on every shard | Built. |
 
-**Fix.** A rerun raises the revision of every job in its line, in the batch that links it. A cancel that has found a rerun then reads the revision, and answers 412 unless it is the one named. Both clients and the page name 0 first, and read the true one only after a 412. The page's holds and releases now name theirs too.
+**Fix.** [The internals](../../docs/internals/jobs.md#late-copies) have the steps. The fence comes after the cancel, not before it. A shard could not otherwise tell a resend after a failover, which it must carry out, from a copy that comes after the answer.
 
-**Cost.** None for a job with no rerun. Cancelling one whose rerun is unfinished takes three requests, and the first leaves an entry of its own in the audit log.
+Clients read the revision once for all their tries. Our first design read it again after each 412, as changes of lanes do. That is linearizable, but a close that hung for 15 s would then have closed what another terminal had opened meanwhile. So that a lost answer is no failure, a stale call succeeds if it can change nothing that its caller has not seen.
 
-**Still open.** A late cancel also ends tasks that were sent under the job's own name since. To spare those, a cancel must raise the revision too, and each shard must compare it, which changes the wire format. A plain HTTP cancel that names no revision is covered only if its peer learns that the caller has hung up.
+A worker counts each attempt's signals. A drain names its peer's incarnation, and a recovery the epoch too. Clients turn a key into an id before they cancel.
 
-**Tests.** `LateJobChangeStoriesTest`, whose story for the first rerun failed before, and `ChangeTest`. Fault seeds 1 to 200 pass.
+**Cost.** One more request from the client, and for a cancel four more rounds between peers. No job can be cancelled while its home shard is away; before, the other shards' tasks were cancelled, and the answer was 503. Each cancelled job leaves a small row on its lane's shards until it expires. The fence needs level 6.
+
+**What is left.** A call that its caller gave up, and never repeated, may still touch tasks that were sent within 2 s of its read. Nothing can protect a plain HTTP call that names no revision, behind a proxy that keeps waiting.
+
+**Tests.** `LateJobChangeStoriesTest` stalls a peer at each step. `LateRequestsTest` lists every route that changes anything. `ChangeTest` and `test_late_changes.py` cover the clients. In the fault swarm, `LateRepeats` replays every try of a user's calls. With the comparisons taken out, which is the old behaviour, 4 of seeds 1 to 20 failed.

@@ -27,7 +27,7 @@ _Doomed = tuple[str, Callable[[int], None]]
 
 def wait_out(job: str, error: Exception) -> bool:
     """Pauses and returns True if the error may pass. The pool keeps its tasks through an outage."""
-    if not (isinstance(error, AllotError) and error.code in TRANSIENT):
+    if not (isinstance(error, AllotError) and error.code in (*TRANSIENT, "overtaken")):
         return False
     _log.warning("job %s waits for the pool: %s", job, error)
     time.sleep(_PAUSE_S)

@@ -18,6 +18,8 @@ _PEERS_BETWEEN_PAUSES = 3
 # Doubles with every second silent peer, so that a call gets through where all of them are slow.
 _FIRST_PROBE_LIMIT_S = 1.0
 _MOST_DOUBLINGS = 4
+# What overtakes a change this soon after its read was made at the same time, and not later.
+_SAME_TIME_S = 2.0
 
 
 class Transport:
@@ -63,10 +65,27 @@ class Transport:
                 raise reply.error
         raise attempts.failure
 
-    def change(
-        self, method: str, target: str, body: Json | None = None, revision_at: str = "/v1/revision"
+    def call_at_revision(
+        self, target: str, body: Json, revision_at: str, hold_s: float = 0
     ) -> Json:
-        """Changes lanes, tokens, cordons or a job.
+        """Changes a job or signals a task.
+
+        Every try names the same revision, so none undoes what was done while another was stalled.
+        """
+        give_up_at = time.monotonic() + self.patience_s
+        while True:
+            revision = self.call("GET", revision_at, harmless_if_late=True)["revision"]
+            read_at = time.monotonic()
+            try:
+                return self.call("POST", f"{target}?revision={revision}", body, hold_s)
+            except AllotError as error:
+                too_late = time.monotonic() > min(give_up_at, read_at + _SAME_TIME_S)
+                if error.code != "overtaken" or too_late:
+                    raise
+            time.sleep(_FIRST_PAUSE_S)
+
+    def change(self, method: str, target: str, body: Json | None = None) -> Json:
+        """Changes lanes, tokens or cordons.
 
         Each try names their revision, so one left with a stalled peer undoes nothing later.
         """
@@ -75,7 +94,7 @@ class Transport:
         attempts = Attempts(self)
         revision_in_doubt = None
         for _ in attempts:
-            reply = attempts.send(Request("GET", revision_at, None, 0, True))
+            reply = attempts.send(Request("GET", "/v1/revision", None, 0, True))
             revision = None
             if reply.error is None:
                 revision = reply.body["revision"]

@@ -142,13 +142,17 @@ class Client:
 
         A running task may take its grace period to end.
         """
+        if ":" in task_id:
+            # A key may name a later task by the time that a late copy arrives.
+            task_id = self.task(task_id).id
         task = self._ask_to_cancel(task_id)
         return task if task.result is not None else self.wait(task_id)
 
     def signal(self, task_id: str, signal: str, to: str = "main") -> Task:
         """Sends a signal such as "USR1" to a running task's "main", "all" or "env:NAME"."""
-        body = {"signal": signal, "to": to}
-        return Task.from_json(self._transport.call("POST", _task_path(task_id) + "/signal", body))
+        path, body = _task_path(task_id), {"signal": signal, "to": to}
+        reply = self._transport.call_at_revision(path + "/signal", body, path + "/revision")
+        return Task.from_json(reply)
 
     def requeue(self, task_id: str) -> Task:
         """Stops the present attempt of a `requeueable` task, which then waits to start again."""
@@ -281,12 +285,11 @@ class Client:
             time.sleep(_POLL_INTERVAL_S)
 
     def cancel_job(self, lane: str, job: str) -> list[Job]:
-        body = {"lane": lane, "job": job}
-        return _jobs(self._transport.call("POST", "/v1/jobs/cancel", body, _CANCEL_HOLD_S))
+        return _jobs(self._send_to_job("cancel", {"lane": lane, "job": job}, _CANCEL_HOLD_S))
 
     def close_job(self, lane: str, job: str) -> list[Job]:
         """Declares a job whole as it is, though its sender meant to send more."""
-        return _jobs(self._transport.call("POST", "/v1/jobs/close", {"lane": lane, "job": job}))
+        return _jobs(self._send_to_job("close", {"lane": lane, "job": job}))
 
     def hold_job(self, lane: str, job: str) -> list[Job]:
         """When this returns, the pool grants no further task of the job until it is released."""
@@ -324,9 +327,7 @@ class Client:
         body["followers"] = followers or None
         while True:
             given = {field: value for field, value in body.items() if value is not None}
-            reply = self._transport.call(
-                "POST", "/v1/jobs/rerun", given, _RERUN_HOLD_S, harmless_if_late=True
-            )
+            reply = self._send_to_job("rerun", given, _RERUN_HOLD_S)
             if reply.get("next") is None:
                 return reply["job"] if reply["tasks"] else None
             body["cursor"] = reply["next"]
@@ -492,13 +493,14 @@ class Client:
         return client
 
     def _change_job(self, lane: str, job: str, **change: int) -> list[Job]:
-        body = {"lane": lane, "job": job, **change}
-        revision_at = _target("/v1/jobs/revision", lane=lane, job=job)
-        return _jobs(self._transport.change("POST", "/v1/jobs/change", body, revision_at))
+        return _jobs(self._send_to_job("change", {"lane": lane, "job": job, **change}))
+
+    def _send_to_job(self, verb: str, body: Json, hold_s: float = 0) -> Json:
+        revision_at = _target("/v1/jobs/revision", lane=body["lane"], job=body["job"])
+        return self._transport.call_at_revision("/v1/jobs/" + verb, body, revision_at, hold_s)
 
     def _abandon_job(self, lane: str, job: str) -> None:
-        body = {"lane": lane, "job": job, "abandon": True}
-        self._transport.call("POST", "/v1/jobs/close", body, harmless_if_late=True)
+        self._send_to_job("close", {"lane": lane, "job": job, "abandon": True})
 
     def _declare_part(self, lane: str, job: str, part: str, *, last: bool) -> None:
         body = {"tasks": [], "parts": [{"lane": lane, "job": job, "part": part, "last": last}]}

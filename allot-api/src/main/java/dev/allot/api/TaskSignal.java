@@ -16,6 +16,11 @@ public record TaskSignal(String signal, @Nullable String to) {
   public static final String ALL = "all";
   public static final String BY_VARIABLE = "env:";
 
+  public static final ApiError OVERTAKEN =
+      new ApiError(
+          ApiError.Code.OVERTAKEN,
+          "revision: the task has had another signal or attempt since this call began; repeat it if it is still meant");
+
   /** In the order of Linux's numbers, from 1. */
   public static final List<String> NAMES =
       List.of(

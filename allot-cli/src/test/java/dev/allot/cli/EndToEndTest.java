@@ -126,7 +126,7 @@ class EndToEndTest {
   void aLimitedJobRunsThatManyAtOnceAndALinkFollowsIt() throws IOException {
     shell.ok("submit --lane batch --job compile --array 1,3,5-15:2%2 --time 10:00 --sleep 400ms");
     String link = shell.ok("submit --lane web --after compile -- true");
-    assertThat(shell.ok("why", link)).contains("job compile in lane batch");
+    assertThat(shell.ok("why", link)).contains("job compile (id ", ") in another lane");
 
     Result linked = JSON.readValue(shell.ok("task --wait --json", link), Task.class).result();
     List<Result> compiled =

@@ -36,7 +36,7 @@ class JobsOverLanesTest {
       shell.run("job rerun cc --all-lanes --wait");
 
       assertThat(shell.run("submit --lane a --after cc.rerun-1 --wait -- true").err())
-          .contains("cancelled", "lane b");
+          .contains("cancelled", "job cc.rerun-1 (id ", ") in another lane");
       assertThat(shell.run("job rerun cc --lane a --as cc.rerun-1").err()).contains("already");
       shell.ok("submit --lane a --job other -- true");
       assertThat(shell.run("job rerun cc --lane a --as other").err())

@@ -225,14 +225,19 @@ public final class AllotClient {
    * running task may take its grace period to end.
    */
   public Task cancel(String id) {
-    Call call = Call.idempotentPost(taskPath(id) + "/cancel", Map.of()).taking(CANCEL_HOLD);
+    // A key may name a later task by the time that a late copy arrives.
+    String meant = id.contains(":") ? task(id).id() : id;
+    Call call = Call.idempotentPost(taskPath(meant) + "/cancel", Map.of()).taking(CANCEL_HOLD);
     Task task = failover.send(call).as(Task.class);
     return task.result() != null ? task : await(id);
   }
 
-  /** Signals a running task. If a peer fails meanwhile, the signal may arrive twice. */
+  /** Signals the present attempt of a running task. */
   public Task signal(String id, TaskSignal signal) {
-    return failover.send(Call.post(taskPath(id) + "/signal", signal)).as(Task.class);
+    return failover
+        .sendAtRevision(
+            Call.post(taskPath(id) + "/signal", signal), Call.get(taskPath(id) + "/revision"))
+        .as(Task.class);
   }
 
   /** Stops the present attempt of a {@code requeueable} task, which then waits to start again. */
@@ -398,7 +403,7 @@ public final class AllotClient {
   /** Declares a job whole as it is, though its sender meant to send more. */
   public List<Job> closeJob(String lane, String job) {
     Call call = Call.post("/v1/jobs/close", Map.of("lane", lane, "job", job));
-    return failover.send(call).as(JobPage.class).jobs();
+    return sendToJob(call, lane, job).as(JobPage.class).jobs();
   }
 
   /** When this returns, the pool grants no further task of the job until it is released. */
@@ -412,9 +417,13 @@ public final class AllotClient {
   }
 
   public List<Job> changeJob(JobChange change) {
-    Call revision =
-        Call.get("/v1/jobs/revision").with("lane", change.lane()).with("job", change.job());
-    return failover.change(Call.post("/v1/jobs/change", change), revision).as(JobPage.class).jobs();
+    Call call = Call.post("/v1/jobs/change", change);
+    return sendToJob(call, change.lane(), change.job()).as(JobPage.class).jobs();
+  }
+
+  private PeerReply sendToJob(Call change, String lane, String job) {
+    return failover.sendAtRevision(
+        change, Call.get("/v1/jobs/revision").with("lane", lane).with("job", job));
   }
 
   /** Runs some of an ended job's tasks again, as a new job. It is safe to repeat. */
@@ -422,7 +431,7 @@ public final class AllotClient {
     RerunProgress progress;
     do {
       Call call = Call.idempotentPost("/v1/jobs/rerun", rerun).taking(RERUN_HOLD);
-      progress = failover.send(call).as(RerunProgress.class);
+      progress = sendToJob(call, rerun.lane(), rerun.job()).as(RerunProgress.class);
       rerun = rerun.from(progress.next());
     } while (progress.next() != null);
     return progress;
@@ -434,7 +443,7 @@ public final class AllotClient {
    */
   public List<Job> cancelJob(String lane, String job) {
     Call call = Call.post("/v1/jobs/cancel", Map.of("lane", lane, "job", job)).taking(CANCEL_HOLD);
-    return failover.send(call).as(JobPage.class).jobs();
+    return sendToJob(call, lane, job).as(JobPage.class).jobs();
   }
 
   public Lanes lanes() {

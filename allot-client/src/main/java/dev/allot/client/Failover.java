@@ -16,6 +16,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,9 @@ final class Failover {
   private static final Duration FIRST_PROBE_LIMIT = Duration.ofSeconds(1);
 
   private static final int MOST_DOUBLINGS = 4;
+
+  /** What overtakes a change this soon after its read was made at the same time, and not later. */
+  private static final Duration SAME_TIME = Duration.ofSeconds(2);
 
   private final ClientConfig config;
   private final Http http;
@@ -81,11 +85,7 @@ final class Failover {
    * left with a stalled peer cannot undo a later change.
    */
   PeerReply change(Call call) {
-    return change(call, Call.get("/v1/revision"));
-  }
-
-  /** As {@link #change(Call)}, for something that has a revision of its own. */
-  PeerReply change(Call call, Call readRevision) {
+    Call readRevision = Call.get("/v1/revision");
     Attempts attempts = new Attempts(false);
     Long revisionInDoubt = null;
     do {
@@ -109,6 +109,34 @@ final class Failover {
       }
     } while (attempts.prepareNext());
     throw revisionInDoubt == null ? attempts.lastFailure() : inDoubt(attempts.lastFailure());
+  }
+
+  /**
+   * Sends a change that names what {@code reader} has just read. Every try names the same, so none
+   * undoes what was done while an earlier one was stalled.
+   */
+  PeerReply sendAsRead(Supplier<Call> reader) {
+    Attempts rounds = new Attempts(false);
+    while (true) {
+      Call call = reader.get();
+      long readAtNs = System.nanoTime();
+      try {
+        return send(call);
+      } catch (ApiException e) {
+        if (e.error().code() != ApiError.Code.OVERTAKEN
+            || System.nanoTime() - readAtNs > SAME_TIME.toNanos()
+            || rounds.leftMs() <= 0
+            || !rounds.pause(FIRST_PAUSE_MS)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** As {@link #sendAsRead}, for something that has a revision of its own. */
+  PeerReply sendAtRevision(Call call, Call readRevision) {
+    return sendAsRead(
+        () -> call.with("revision", send(readRevision).body().path("revision").asText()));
   }
 
   private static ApiException inDoubt(ApiException last) {
@@ -237,7 +265,7 @@ final class Failover {
       }
       int peers = config.urls().size();
       moveOn();
-      long leftMs = config.patience().minusNanos(System.nanoTime() - startNs).toMillis();
+      long leftMs = leftMs();
       if (Thread.currentThread().isInterrupted()) {
         return false;
       }
@@ -255,6 +283,10 @@ final class Failover {
         return pause(leftMs);
       }
       return true;
+    }
+
+    private long leftMs() {
+      return config.patience().minusNanos(System.nanoTime() - startNs).toMillis();
     }
 
     /** What a peer said explains more than another's silence, so it comes first. */

@@ -2,6 +2,7 @@ package dev.allot.client;
 
 import dev.allot.api.Lanes;
 import dev.allot.api.Peers;
+import dev.allot.api.PoolStatus;
 import dev.allot.api.StopRequest;
 import dev.allot.api.Stops;
 import dev.allot.api.Times;
@@ -10,6 +11,7 @@ import dev.allot.api.Upgrade;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's calls: founding, tokens and repairs. They fail over as the others do. */
@@ -19,6 +21,9 @@ public final class PoolAdmin {
   private record Changed(List<Peers.Peer> peers) {}
 
   private record Keys(List<String> keys) {}
+
+  private record Recovery(
+      @Nullable Integer shard, boolean confirm, @Nullable String peer, @Nullable Long epoch) {}
 
   private record NewToken(
       String name,
@@ -107,9 +112,20 @@ public final class PoolAdmin {
    * be lost, and acts only if confirmed.
    */
   public String recover(@Nullable Integer shard, boolean confirm) {
-    Map<String, Object> body =
-        shard == null ? Map.of("confirm", confirm) : Map.of("shard", shard, "confirm", confirm);
-    return failover.send(Call.post("/v1/recover", body)).body().path("message").asText();
+    Supplier<Call> call =
+        () -> {
+          PoolStatus seen = confirm ? status() : null;
+          return Call.post(
+              "/v1/recover",
+              seen == null
+                  ? new Recovery(shard, false, null, null)
+                  : new Recovery(shard, true, seen.peer(), seen.epoch()));
+        };
+    return failover.sendAsRead(call).body().path("message").asText();
+  }
+
+  private PoolStatus status() {
+    return failover.send(Call.get("/v1/status")).as(PoolStatus.class);
   }
 
   /**
@@ -194,7 +210,7 @@ public final class PoolAdmin {
       throw new IllegalStateException("drain needs the URL of one peer, the one that is to leave");
     }
     failover.send(
-        Call.post("/v1/drain", Map.of())
+        Call.post("/v1/drain", Map.of("peer", status().peer()))
             .with("within", within == null ? null : within.toMillis() + "ms"));
   }
 }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import dev.allot.api.JobRerun;
+import dev.allot.api.TaskSignal;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -14,6 +16,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +44,20 @@ class ChangeTest {
     assertThat(clientOfPoolThatAnswers(412, 200).holdJob("a", "j")).isEmpty();
 
     assertThat(tries).containsExactly("revision=0", "revision=1");
+  }
+
+  @Test
+  void aResendAboutAJobOrASignalNamesWhatTheFirstTryDid() throws IOException {
+    AllotClient client = clientOfPoolThatAnswers(503, 200, 503, 200, 503, 200, 503, 200, 503, 200);
+
+    client.cancelJob("a", "j");
+    client.closeJob("a", "j");
+    client.releaseJob("a", "j");
+    client.rerunJob(new JobRerun("a", "j", null, null, null, null));
+    client.signal("t", new TaskSignal("HUP", null));
+
+    assertThat(tries)
+        .isEqualTo(IntStream.range(0, 10).mapToObj(n -> "revision=" + n / 2 * 2).toList());
   }
 
   @Test
@@ -74,7 +91,9 @@ class ChangeTest {
           answer(exchange, statuses[tries.size() - 1]);
         };
     server.createContext("/v1/tokens", change);
-    server.createContext("/v1/jobs/change", change);
+    server.createContext("/v1/jobs", change);
+    server.createContext("/v1/tasks/t/revision", exchange -> answer(exchange, 200));
+    server.createContext("/v1/tasks/t/signal", change);
     server.start();
     URI url = URI.create("http://localhost:" + server.getAddress().getPort());
     return new AllotClient(new ClientConfig(List.of(url), "token", null, Duration.ofMinutes(1)));

@@ -241,6 +241,7 @@ public final class Dispatcher {
       transfers.resend();
       treasury.mintIfLow(shards::containsKey);
       shards.values().forEach(owned -> owned.shard.auditRows().archived().ifPresent(propose));
+      shards.values().forEach(owned -> owned.shard.tasks().overdueClosing().ifPresent(propose));
     }
     scheduleRound();
     context.loop().afterMs(TICK_MS, this::tick);

@@ -1,12 +1,14 @@
 package dev.allot.rpc;
 
 import dev.allot.api.OutputQuery;
+import dev.allot.api.Since;
 import dev.allot.api.TaskSignal;
 import dev.allot.env.Message;
 import dev.allot.env.TaskName;
 import dev.allot.shard.result.FeedPosition;
 import dev.allot.shard.result.FeedQuery;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The messages of calls. */
 public sealed interface CallMessage extends Message {
@@ -26,8 +28,14 @@ public sealed interface CallMessage extends Message {
   /** Asks a worker for a piece of an attempt's output. */
   record ReadOutput(long id, TaskName task, OutputQuery query) implements CallMessage {}
 
-  /** Asks a worker to signal an attempt. */
-  record SignalRun(long id, String task, int attempt, TaskSignal signal) implements CallMessage {}
+  /** Asks a worker how many signals an attempt has been sent. */
+  @Since(6)
+  record CountSignals(long id, String task, int attempt) implements CallMessage {}
+
+  /** Asks a worker to signal an attempt, if that has been sent this many {@code earlier} ones. */
+  record SignalRun(
+      long id, String task, int attempt, TaskSignal signal, @Since(6) @Nullable Long earlier)
+      implements CallMessage {}
 
   /** Asks a worker to stop an attempt, so that its task waits again. */
   record RequeueRun(long id, String task, int attempt) implements CallMessage {}

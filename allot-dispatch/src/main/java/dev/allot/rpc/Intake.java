@@ -182,6 +182,11 @@ final class Intake {
   }
 
   private void admit(IntakeLine line, Call call) {
+    if (call.shard().tasks().anyLaneIsClosing(call.tasks())) {
+      end(call);
+      call.reply().accept(new Response.NotServed("the lane is being removed"));
+      return;
+    }
     Target target = requireNonNull(targets.get(call.shard()));
     rate.spend(call.cost());
     line.admitted(call);

@@ -7,9 +7,13 @@ import dev.allot.shard.Shard;
 import dev.allot.shard.ShardJobs;
 import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
+import dev.allot.shard.record.JobRecord;
+import dev.allot.shard.record.JobRevision;
 import dev.allot.shard.record.Opening;
 import dev.allot.shard.record.Settlement;
+import dev.allot.view.View;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -92,7 +96,14 @@ final class JobServer {
   }
 
   static Response close(ShardJobs jobs, Request.CloseJob close) {
-    if (close.part() == null && jobs.home.records.rowNamed(close.name()) != null) {
+    JobRecord record = jobs.home.records.named(close.name());
+    JobRevision expected = close.expected();
+    if (expected != null
+        && !JobRevision.of(record == null ? List.of() : List.of(record))
+            .allowsClose(close.abandon(), expected)) {
+      return new Response.Overtaken(Map.of());
+    }
+    if (close.part() == null && record != null && !record.isClosed(close.abandon())) {
       jobs.auditRows.add(
           close.stamp(),
           AuditAction.JOB_CLOSE,
@@ -104,11 +115,51 @@ final class JobServer {
     return new Response.Noted();
   }
 
-  static Response setControl(ShardJobs jobs, LaneTree lanes, Request.SetControl set) {
+  static void cancel(
+      Shard shard, LaneTree lanes, Request.CancelJob cancel, Consumer<Response> reply) {
+    ShardJobs jobs = shard.jobs();
+    JobRef name = JobRef.named(lanes.get(cancel.lane()), cancel.job());
+    Map<Long, Long> found = jobs.cancellable(name);
+    Map<Long, Long> allowed = cancel.versions();
+    if (allowed != null
+        && found.entrySet().stream()
+            .anyMatch(job -> job.getValue() > allowed.getOrDefault(job.getKey(), -1L))) {
+      jobs.afterCommit(() -> reply.accept(new Response.Overtaken(found)));
+      return;
+    }
+    // Each shard that it changes notes the cancel, as it may be the only one to get it.
+    if (!found.isEmpty()) {
+      jobs.auditRows.add(cancel.stamp(), AuditAction.JOB_CANCEL, name.lane(), name.job(), "");
+    }
+    jobs.home.registry.cancel(name);
+    shard
+        .tasks()
+        .cancelJob(
+            name.lane(),
+            name.job(),
+            () ->
+                jobs.counts.count(
+                    List.of(name.lane()),
+                    name.job(),
+                    "",
+                    counted -> reply.accept(new Response.Jobs(counted))));
+  }
+
+  static Response setControl(ShardJobs jobs, View view, Request.SetControl set) {
     JobRef job = set.job();
-    JobControl control = jobs.home.setControl(job, set.expected(), set.next());
+    JobRecord before = jobs.home.records.named(job);
+    JobControl control = jobs.home.setControl(job, set.expected(), set.next(), view.level());
+    if (before != null && control != null && !control.equals(before.control())) {
+      audit(jobs, before, set);
+    }
+    return new Response.Controlled(
+        control, jobs.home.shardsOf(job), view.poolConfig().lanes().version());
+  }
+
+  private static void audit(ShardJobs jobs, JobRecord before, Request.SetControl set) {
+    JobRef job = set.job();
     JobChange asked = set.asked();
-    if (set.next().equals(control) && asked.held() != null) {
+    if (asked.held() != null && (asked.held() ? !before.control().held() : before.mayHoldTasks())) {
       jobs.auditRows.add(
           set.stamp(),
           asked.held() ? AuditAction.JOB_HOLD : AuditAction.JOB_RELEASE,
@@ -116,7 +167,7 @@ final class JobServer {
           job.job(),
           "");
     }
-    if (set.next().equals(control) && asked.priority() != null) {
+    if (asked.priority() != null && !asked.priority().equals(before.control().priority())) {
       jobs.auditRows.add(
           set.stamp().plus(1),
           AuditAction.JOB_PRIORITY,
@@ -124,7 +175,6 @@ final class JobServer {
           job.job(),
           "to " + asked.priority());
     }
-    return new Response.Controlled(control, jobs.home.shardsOf(job), lanes.version());
   }
 
   static Response applyControl(ShardJobs jobs, Request.ApplyControl apply) {

@@ -2,6 +2,7 @@ package dev.allot.rpc;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.allot.api.JobChange;
+import dev.allot.api.Since;
 import dev.allot.api.TaskQuery;
 import dev.allot.ledger.Counter;
 import dev.allot.shard.audit.AuditFilter;
@@ -11,6 +12,7 @@ import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.LaneKey;
 import dev.allot.shard.model.Letter;
 import dev.allot.shard.model.NewTask;
+import dev.allot.shard.record.JobRevision;
 import dev.allot.shard.record.Opening;
 import dev.allot.shard.record.Settlement;
 import dev.allot.shard.result.Bookmark;
@@ -19,6 +21,7 @@ import dev.allot.shard.usage.WaitGrain;
 import dev.allot.task.TaskRef;
 import dev.allot.view.AuditStamp;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What can be asked of a shard. Each is harmless to repeat. */
@@ -54,8 +57,14 @@ public sealed interface Request {
   /** Answered with {@link Response.Jobs}. */
   record CountJobs(List<Integer> lanes, @Nullable String job, String from) implements Request {}
 
-  /** Answered with {@link Response.Jobs}. */
-  record CancelJob(int lane, String job, AuditStamp stamp) implements Request {}
+  /**
+   * Answered with {@link Response.Jobs} or {@link Response.Overtaken}.
+   *
+   * @param versions by id, the jobs of the name that it may cancel, with their latest controls
+   */
+  record CancelJob(
+      int lane, String job, AuditStamp stamp, @Since(6) @Nullable Map<Long, Long> versions)
+      implements Request {}
 
   /** Answered with {@link Response.JobPermits}. */
   record ReportPermits(JobPermitReport report) implements Request {}
@@ -63,8 +72,13 @@ public sealed interface Request {
   /** Asks for a {@link ReportPermits} to this shard. Answered with {@link Response.Reminded}. */
   record RemindOfPermits(int issuer) implements Request {}
 
-  /** Answered with {@link Response.Counted}. */
-  record CountUnfinished(List<Integer> lanes) implements Request {}
+  /**
+   * Answered with {@link Response.Counted}.
+   *
+   * @param closingAt the lanes take no task while the pool is at this revision, so the counts hold
+   */
+  record CountUnfinished(List<Integer> lanes, @Since(6) @Nullable Long closingAt)
+      implements Request {}
 
   /** Answered with {@link Response.Retired}, by an owner that knows this version of the tree. */
   record Retire(long laneVersion, List<Integer> lanes) implements Request {}
@@ -127,9 +141,18 @@ public sealed interface Request {
   /** Answered with {@link Response.Noted}. */
   record SettleJobs(long request, List<Settlement> jobs) implements Request {}
 
-  /** Answered with {@link Response.Noted}. */
+  /**
+   * Answered with {@link Response.Noted} or {@link Response.Overtaken}.
+   *
+   * @param expected the revision that the job must have, apart from its reruns
+   */
   record CloseJob(
-      long laneVersion, JobRef name, @Nullable String part, boolean abandon, AuditStamp stamp)
+      long laneVersion,
+      JobRef name,
+      @Nullable String part,
+      boolean abandon,
+      AuditStamp stamp,
+      @Since(6) @Nullable JobRevision expected)
       implements Request {}
 
   /** To the job's home. Answered with {@link Response.Controlled}. */

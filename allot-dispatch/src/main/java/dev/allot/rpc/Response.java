@@ -6,6 +6,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.Charges;
 import dev.allot.api.Explanation;
 import dev.allot.api.PoolStatus;
+import dev.allot.api.Since;
 import dev.allot.api.Task;
 import dev.allot.dispatch.SilentShard;
 import dev.allot.env.Runner;
@@ -32,6 +33,7 @@ import dev.allot.shard.usage.LaneWaits;
 import dev.allot.shard.usage.StepWaits;
 import dev.allot.view.AgreedView;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The answers to calls. */
@@ -108,6 +110,14 @@ public sealed interface Response {
 
   record Noted() implements Response {}
 
+  /**
+   * The call did nothing, as the job is past what it names.
+   *
+   * @param versions by id, the controls that the shard has of jobs of that name
+   */
+  @Since(6)
+  record Overtaken(Map<Long, Long> versions) implements Response {}
+
   record AuditRead(AuditRows.Part part) implements Response {}
 
   /** Null if the snapshot is gone. */
@@ -172,6 +182,10 @@ public sealed interface Response {
 
   /** Null if the worker has done what it was asked. */
   record RunTold(@Nullable ApiError refusal) implements Response {}
+
+  /** How many signals users have sent the attempt. */
+  @Since(6)
+  record SignalsCounted(long signals) implements Response {}
 
   /** Null if the worker has no such output. */
   record Printed(Runner.@Nullable Output output) implements Response {}

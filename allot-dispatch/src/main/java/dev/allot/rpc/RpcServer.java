@@ -18,7 +18,6 @@ import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.NewTask;
 import dev.allot.task.TaskRef;
 import dev.allot.view.AgreedView;
-import dev.allot.view.AuditStamp;
 import dev.allot.view.View;
 import java.util.HashMap;
 import java.util.List;
@@ -163,6 +162,8 @@ public final class RpcServer {
       case Request.ReadCharges read -> read.laneVersion() <= lanes.version();
       case Request.CountJobs count -> count.lanes().stream().allMatch(lane -> lane < known);
       case Request.CancelJob cancel -> cancel.lane() < known;
+      case Request.CountUnfinished count ->
+          count.closingAt() == null || count.closingAt() <= router.view().poolConfig().revision();
 
       default -> true;
     };
@@ -223,20 +224,13 @@ public final class RpcServer {
               count.job(),
               count.from(),
               counted -> reply.accept(new Response.Jobs(counted)));
-      case Request.CancelJob(int lane, String job, AuditStamp stamp) -> {
-        jobs.beginCancel(JobRef.named(router.view().poolConfig().lanes().get(lane), job), stamp);
-        tasks.cancelJob(
-            lane,
-            job,
-            () ->
-                jobs.counts.count(
-                    List.of(lane), job, "", counted -> reply.accept(new Response.Jobs(counted))));
-      }
+      case Request.CancelJob cancel ->
+          JobServer.cancel(shard, router.view().poolConfig().lanes(), cancel, reply);
       case Request.OpenJobs open -> JobServer.open(jobs, open, reply);
       case Request.SettleJobs settle -> JobServer.settle(jobs, settle, reply);
       case Request.CloseJob close -> onceCommitted.accept(JobServer.close(jobs, close));
       case Request.SetControl set ->
-          onceCommitted.accept(JobServer.setControl(jobs, router.view().poolConfig().lanes(), set));
+          onceCommitted.accept(JobServer.setControl(jobs, router.view(), set));
       case Request.ApplyControl apply -> onceCommitted.accept(JobServer.applyControl(jobs, apply));
       case Request.ReadSuccessors read ->
           onceCommitted.accept(JobServer.readSuccessors(jobs, read));
@@ -254,7 +248,8 @@ public final class RpcServer {
         reply.accept(new Response.Reminded());
       }
       case Request.CountUnfinished count ->
-          tasks.countUnfinished(count.lanes(), lanes -> reply.accept(new Response.Counted(lanes)));
+          tasks.countUnfinished(
+              count.lanes(), count.closingAt(), lanes -> reply.accept(new Response.Counted(lanes)));
       case Request.Retire retire ->
           tasks.retire(retire.lanes(), gone -> reply.accept(new Response.Retired(gone)));
       case Request.FindLane find ->

@@ -77,6 +77,7 @@ import dev.allot.routing.Router;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.Shard;
 import dev.allot.shard.audit.AuditFilter;
+import dev.allot.shard.record.JobRevision;
 import dev.allot.view.PoolConfig;
 import dev.allot.view.View;
 import java.util.List;
@@ -138,7 +139,7 @@ public final class Gateway {
     tasks = new TaskCalls(context.loop(), router, rpc);
     feed = new FeedReader(context.loop(), router, rpc, fresh);
     output = new OutputReader(whole, rpc, tasks);
-    runs = new RunCalls(rpc, tasks);
+    runs = new RunCalls(router, rpc, tasks);
     lister = new TaskLister(context.loop(), router, rpc, fresh);
     charges = new ChargeReader(context.loop(), router, rpc, fresh);
     jobs = new JobCalls(context.loop(), router, rpc, fresh, stamps);
@@ -150,7 +151,7 @@ public final class Gateway {
             router,
             jobs,
             new Rerunner(context.loop(), jobs, lister, submitter, conflicts));
-    changer = new JobChanger(rpc, jobs);
+    changer = new JobChanger(context.loop(), router, rpc, jobs);
     auditor = new Auditor(context.loop(), router, rpc, fresh);
     usage = new UsageReader(context.loop(), router, rpc);
     demand = new DemandReader(context.loop(), router, rpc);
@@ -202,9 +203,17 @@ public final class Gateway {
     tasks.cancel(id, stamps.next(condition), reply);
   }
 
-  public void signal(String id, TaskSignal signal, Precondition condition, Reply<Task> reply) {
-    condition.check(router.view().poolConfig());
-    runs.signal(id, signal, reply);
+  public void signalRevision(String id, Reply<String> reply) {
+    runs.revision(id, reply);
+  }
+
+  public void signal(
+      String id,
+      TaskSignal signal,
+      @Nullable String revision,
+      Precondition condition,
+      Reply<Task> reply) {
+    runs.signal(id, signal, revision, recheck(condition), reply);
   }
 
   public void requeue(String id, int attempt, Precondition condition, Reply<Task> reply) {
@@ -282,32 +291,42 @@ public final class Gateway {
             job -> forecasts.addTo(List.of(job), all -> reply.ok(all.getFirst())), reply::fail));
   }
 
-  public void cancelJob(String lane, String job, Precondition condition, Reply<List<Job>> reply) {
+  public void cancelJob(
+      String lane,
+      String job,
+      @Nullable String revision,
+      Precondition condition,
+      Reply<List<Job>> reply) {
     inLatestView(
-        condition,
-        reply,
-        () -> jobs.cancel(lane, job, recheck(condition), stamps.next(condition), reply));
+        condition, reply, () -> changer.cancel(lane, job, terms(revision, condition), reply));
   }
 
-  public void jobRevision(String lane, String job, Precondition condition, Reply<Long> reply) {
+  public void jobRevision(String lane, String job, Precondition condition, Reply<String> reply) {
     inLatestView(condition, reply, () -> changer.revision(lane, job, reply));
   }
 
   public void changeJob(
-      JobChange change, @Nullable Long revision, Precondition condition, Reply<List<Job>> reply) {
-    inLatestView(
-        condition,
-        reply,
-        () -> changer.change(change, revision, recheck(condition), stamps.next(condition), reply));
+      JobChange change, @Nullable String revision, Precondition condition, Reply<List<Job>> reply) {
+    inLatestView(condition, reply, () -> changer.change(change, terms(revision, condition), reply));
   }
 
-  public void closeJob(JobClose close, Precondition condition, Reply<List<Job>> reply) {
-    inLatestView(condition, reply, () -> jobs.close(close, stamps.next(condition), reply));
+  public void closeJob(
+      JobClose close, @Nullable String revision, Precondition condition, Reply<List<Job>> reply) {
+    inLatestView(condition, reply, () -> changer.close(close, terms(revision, condition), reply));
   }
 
   public void rerunJob(
-      JobRerun rerun, @Nullable Sender caller, Precondition condition, Reply<RerunProgress> reply) {
-    inLatestView(condition, reply, () -> rerunner.rerun(rerun, caller, condition, reply));
+      JobRerun rerun,
+      @Nullable String revision,
+      @Nullable Sender caller,
+      Precondition condition,
+      Reply<RerunProgress> reply) {
+    JobRevision seen = revision == null ? null : JobRevision.parse(revision);
+    inLatestView(condition, reply, () -> rerunner.rerun(rerun, seen, caller, condition, reply));
+  }
+
+  private JobChanger.Terms terms(@Nullable String revision, Precondition condition) {
+    return new JobChanger.Terms(revision, recheck(condition), stamps.next(condition));
   }
 
   private Recheck recheck(Precondition condition) {

@@ -66,8 +66,14 @@ public interface PoolApi {
 
   void cancel(String id, Reply<Task> reply);
 
-  /** Answers with the task as it was, once its worker has taken the signal. */
-  void signal(String id, TaskSignal signal, Reply<Task> reply);
+  /** Changes with each attempt of a running task, and with each signal to it. */
+  void signalRevision(String id, Reply<String> reply);
+
+  /**
+   * Answers with the task as it was, once its worker has taken the signal. Here and below, a call
+   * that names a revision fails as overtaken if it could undo what was done since that was read.
+   */
+  void signal(String id, TaskSignal signal, @Nullable String revision, Reply<Task> reply);
 
   /** Answers with the task as it was, once that attempt is being stopped. */
   void requeue(String id, int attempt, Reply<Task> reply);
@@ -111,24 +117,36 @@ public interface PoolApi {
   /**
    * Cancels what is unfinished of a job, and answers with its counts; with none if it has no tasks.
    */
-  void cancelJob(String lane, String job, Reply<List<Job>> reply);
+  void cancelJob(String lane, String job, @Nullable String revision, Reply<List<Job>> reply);
+
+  default void cancelJob(String lane, String job, Reply<List<Job>> reply) {
+    cancelJob(lane, job, null, reply);
+  }
 
   void job(long id, Reply<Job> reply);
 
   /** Answers with the job; with none if there is no such job. */
-  void closeJob(JobClose close, Reply<List<Job>> reply);
+  void closeJob(JobClose close, @Nullable String revision, Reply<List<Job>> reply);
 
-  /** A number that rises with each hold, release and change of priority of the job. */
-  void jobRevision(String lane, String job, Reply<Long> reply);
+  default void closeJob(JobClose close, Reply<List<Job>> reply) {
+    closeJob(close, null, reply);
+  }
 
-  /**
-   * Answers with the job, once the change is in force on every shard.
-   *
-   * @param revision the one that the job must be at; null for any
-   */
-  void changeJob(JobChange change, @Nullable Long revision, Reply<List<Job>> reply);
+  /** Changes with all that is done to the job or its reruns. */
+  void jobRevision(String lane, String job, Reply<String> reply);
 
-  void rerunJob(JobRerun rerun, @Nullable Sender caller, Reply<RerunProgress> reply);
+  /** Answers with the job, once the change is in force on every shard. */
+  void changeJob(JobChange change, @Nullable String revision, Reply<List<Job>> reply);
+
+  void rerunJob(
+      JobRerun rerun,
+      @Nullable String revision,
+      @Nullable Sender caller,
+      Reply<RerunProgress> reply);
+
+  default void rerunJob(JobRerun rerun, @Nullable Sender caller, Reply<RerunProgress> reply) {
+    rerunJob(rerun, null, caller, reply);
+  }
 
   void usage(long sinceMs, int steps, Reply<Usage> reply);
 

@@ -130,9 +130,14 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
-  public void signal(String id, TaskSignal signal, Reply<Task> reply) {
+  public void signalRevision(String id, Reply<String> reply) {
+    ifOwn(id, reply, _ -> pool.signalRevision(id, reply));
+  }
+
+  @Override
+  public void signal(String id, TaskSignal signal, @Nullable String revision, Reply<Task> reply) {
     if (mayChange(reply)) {
-      ifOwn(id, reply, _ -> pool.signal(id, signal, reply));
+      ifOwn(id, reply, _ -> pool.signal(id, signal, revision, reply));
     }
   }
 
@@ -207,9 +212,10 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
-  public void cancelJob(String lane, String job, Reply<List<Job>> reply) {
+  public void cancelJob(
+      String lane, String job, @Nullable String revision, Reply<List<Job>> reply) {
     if (mayChange(reply) && allowed(lane, "lane", reply)) {
-      pool.cancelJob(lane, job, reply);
+      pool.cancelJob(lane, job, revision, reply);
     }
   }
 
@@ -228,30 +234,34 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
-  public void jobRevision(String lane, String job, Reply<Long> reply) {
+  public void jobRevision(String lane, String job, Reply<String> reply) {
     if (allowed(lane, "lane", reply)) {
       pool.jobRevision(lane, job, reply);
     }
   }
 
   @Override
-  public void changeJob(JobChange change, @Nullable Long revision, Reply<List<Job>> reply) {
+  public void changeJob(JobChange change, @Nullable String revision, Reply<List<Job>> reply) {
     if (mayChange(reply) && allowed(change.lane(), "lane", reply)) {
       pool.changeJob(change, revision, reply);
     }
   }
 
   @Override
-  public void closeJob(JobClose close, Reply<List<Job>> reply) {
+  public void closeJob(JobClose close, @Nullable String revision, Reply<List<Job>> reply) {
     if (mayChange(reply) && allowed(close.lane(), "lane", reply)) {
-      pool.closeJob(close, reply);
+      pool.closeJob(close, revision, reply);
     }
   }
 
   @Override
-  public void rerunJob(JobRerun rerun, @Nullable Sender caller, Reply<RerunProgress> reply) {
+  public void rerunJob(
+      JobRerun rerun,
+      @Nullable String revision,
+      @Nullable Sender caller,
+      Reply<RerunProgress> reply) {
     if (mayChange(reply) && allowed(rerun.lane(), "lane", reply)) {
-      pool.rerunJob(rerun, sender, reply);
+      pool.rerunJob(rerun, revision, sender, reply);
     }
   }
 

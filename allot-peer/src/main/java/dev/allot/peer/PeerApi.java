@@ -136,8 +136,13 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
-  public void signal(String id, TaskSignal signal, Reply<Task> reply) {
-    serve(reply, (gateway, once) -> gateway.signal(id, signal, condition, once));
+  public void signalRevision(String id, Reply<String> reply) {
+    serve(reply, (gateway, once) -> gateway.signalRevision(id, once));
+  }
+
+  @Override
+  public void signal(String id, TaskSignal signal, @Nullable String revision, Reply<Task> reply) {
+    serve(reply, (gateway, once) -> gateway.signal(id, signal, revision, condition, once));
   }
 
   @Override
@@ -208,8 +213,9 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
-  public void cancelJob(String lane, String job, Reply<List<Job>> reply) {
-    serve(reply, (gateway, once) -> gateway.cancelJob(lane, job, condition, once));
+  public void cancelJob(
+      String lane, String job, @Nullable String revision, Reply<List<Job>> reply) {
+    serve(reply, (gateway, once) -> gateway.cancelJob(lane, job, revision, condition, once));
   }
 
   @Override
@@ -218,23 +224,27 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
-  public void jobRevision(String lane, String job, Reply<Long> reply) {
+  public void jobRevision(String lane, String job, Reply<String> reply) {
     serve(reply, (gateway, once) -> gateway.jobRevision(lane, job, condition, once));
   }
 
   @Override
-  public void changeJob(JobChange change, @Nullable Long revision, Reply<List<Job>> reply) {
+  public void changeJob(JobChange change, @Nullable String revision, Reply<List<Job>> reply) {
     serve(reply, (gateway, once) -> gateway.changeJob(change, revision, condition, once));
   }
 
   @Override
-  public void closeJob(JobClose close, Reply<List<Job>> reply) {
-    serve(reply, (gateway, once) -> gateway.closeJob(close, condition, once));
+  public void closeJob(JobClose close, @Nullable String revision, Reply<List<Job>> reply) {
+    serve(reply, (gateway, once) -> gateway.closeJob(close, revision, condition, once));
   }
 
   @Override
-  public void rerunJob(JobRerun rerun, @Nullable Sender caller, Reply<RerunProgress> reply) {
-    serve(reply, (gateway, once) -> gateway.rerunJob(rerun, caller, condition, once));
+  public void rerunJob(
+      JobRerun rerun,
+      @Nullable String revision,
+      @Nullable Sender caller,
+      Reply<RerunProgress> reply) {
+    serve(reply, (gateway, once) -> gateway.rerunJob(rerun, revision, caller, condition, once));
   }
 
   @Override

@@ -47,6 +47,8 @@ final class Execution implements Tenant {
   /** It has asked for its first allowance, and so may be lost in a crash. */
   boolean asked;
 
+  RunControls.@Nullable Sent lastSignal;
+
   private final Context context;
   private final Runner runner;
   private final Shape shape;

@@ -13,15 +13,33 @@ public final class RunControls {
 
   private final ShardLinks links;
 
+  /** A signal, and its place among those to its attempt. */
+  record Sent(long number, TaskSignal signal) {}
+
   RunControls(ShardLinks links) {
     this.links = links;
   }
 
-  public @Nullable ApiError signal(String task, int attempt, TaskSignal signal) {
+  public long signalsTo(String task, int attempt) {
+    Execution execution = find(task, attempt);
+    Sent last = execution == null ? null : execution.lastSignal;
+    return last == null ? 0 : last.number();
+  }
+
+  /** {@code earlier} is how many signals its sender knows of, so that a late copy does nothing. */
+  public @Nullable ApiError signal(
+      String task, int attempt, TaskSignal signal, @Nullable Long earlier) {
     Execution execution = find(task, attempt);
     if (execution == null) {
       return NOT_HERE;
     }
+    long sent = signalsTo(task, attempt);
+    if (earlier != null && earlier != sent) {
+      return new Sent(earlier + 1, signal).equals(execution.lastSignal)
+          ? null
+          : TaskSignal.OVERTAKEN;
+    }
+    execution.lastSignal = new Sent(sent + 1, signal);
     execution.run().signal(signal);
     return null;
   }

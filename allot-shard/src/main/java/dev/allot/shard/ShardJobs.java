@@ -1,6 +1,7 @@
 package dev.allot.shard;
 
-import dev.allot.api.AuditAction;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.allot.env.Context;
 import dev.allot.env.Room;
 import dev.allot.lane.Lane;
@@ -14,13 +15,16 @@ import dev.allot.shard.job.ItemWaits;
 import dev.allot.shard.job.ItemWatches;
 import dev.allot.shard.job.JobMail;
 import dev.allot.shard.job.JobReports;
+import dev.allot.shard.model.Claim;
 import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.JobTally;
 import dev.allot.shard.model.Letter;
+import dev.allot.shard.model.QueueRow;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.record.JobCounts;
 import dev.allot.shard.record.JobHome;
+import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.RecordRow;
 import dev.allot.shard.record.RestoreChecks;
 import dev.allot.shard.result.Results;
@@ -30,9 +34,10 @@ import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.shard.upgrade.OldRows;
-import dev.allot.view.AuditStamp;
 import dev.allot.view.PoolConfig;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -167,13 +172,28 @@ public final class ShardJobs {
     return !mark.toImport().contains(lane) && !restoreChecks.awaited(lane);
   }
 
-  /** Each shard that has any of the job notes the cancel, as it may be the only one to get it. */
-  public void beginCancel(JobRef name, AuditStamp stamp) {
-    if (home.records.rowNamed(name) != null
-        || !rows.of(List.of(name.lane()), name.job()).nextPage().isEmpty()) {
-      auditRows.add(stamp, AuditAction.JOB_CANCEL, name.lane(), name.job(), "");
+  /**
+   * By id, the versions of the controls of the jobs of this name that a cancel would change here.
+   * It leaves out what is being cancelled already.
+   */
+  public Map<Long, Long> cancellable(JobRef name) {
+    Multiset<Long> stopping = HashMultiset.create();
+    state.claims.values().stream()
+        .filter(claim -> claim.state() == Claim.State.CANCELLING)
+        .forEach(claim -> stopping.add(claim.task().queue()));
+    Map<Long, Long> versions = new TreeMap<>();
+    for (QueueRow queue : rows.of(List.of(name.lane()), name.job()).nextPage()) {
+      long spared = queue.cancelling() ? queue.running() : queue.unfinished();
+      if (spared > Math.min(queue.running(), stopping.count(queue.id()))) {
+        versions.computeIfAbsent(
+            queue.key().jobId(), id -> JobRows.control(batch, name.withId(id)).version());
+      }
     }
-    home.registry.cancel(name);
+    JobRecord record = home.records.named(name);
+    if (record != null && record.awaitsTasks()) {
+      versions.merge(record.ref.id(), record.control().version(), Math::max);
+    }
+    return versions;
   }
 
   /** The opening of a new job may not have been committed, and have gone with the last owner. */

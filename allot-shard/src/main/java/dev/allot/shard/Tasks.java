@@ -35,6 +35,7 @@ import dev.allot.shard.store.CommitWindow;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.task.TaskRef;
+import dev.allot.view.Amendment;
 import dev.allot.view.AuditStamp;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -43,6 +44,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -182,12 +184,16 @@ public final class Tasks {
     if (task != null && task.result() == null) {
       new Watcher(ref, Cancellations.WORKER_PATIENCE_MS, reply).watch();
       parking.load(ref.queue());
-      jobs.auditRows.add(
-          stamp,
-          AuditAction.TASK_CANCEL,
-          state.queueOf(ref).key().lane(),
-          task.id(),
-          task.job() == null ? "" : "of job " + task.job());
+      Claim claim = state.claims.get(ref);
+      boolean claimed = claim != null && claim.state() != Claim.State.WAITING;
+      if (!(claimed ? requireNonNull(claim).stopAsked() : state.queueOf(ref).cancelling)) {
+        jobs.auditRows.add(
+            stamp,
+            AuditAction.TASK_CANCEL,
+            state.queueOf(ref).key().lane(),
+            task.id(),
+            task.job() == null ? "" : "of job " + task.job());
+      }
       cancellations.cancel(backlog.load(ref));
     } else {
       batch.afterCommit(() -> reply.accept(task));
@@ -259,7 +265,22 @@ public final class Tasks {
     retirement.retire(lanes, reply);
   }
 
-  public void countUnfinished(List<Integer> lanes, Consumer<List<Unfinished>> reply) {
+  /** Whether one of the tasks' lanes is about to be removed, as it was found to be empty. */
+  public boolean anyLaneIsClosing(List<NewTask> tasks) {
+    return state.closings.any() && tasks.stream().anyMatch(task -> state.closings.has(task.lane()));
+  }
+
+  /** See {@link Closings#overdue}. */
+  public Optional<Amendment> overdueClosing() {
+    return state.closings.overdue();
+  }
+
+  public void countUnfinished(
+      List<Integer> lanes, @Nullable Long closingAt, Consumer<List<Unfinished>> reply) {
+    if (closingAt != null) {
+      state.closings.add(lanes, closingAt);
+      batch.use();
+    }
     List<Unfinished> counts =
         lanes.stream()
             .map(state.laneParts::get)

@@ -20,7 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Makes calls about many jobs, each to its home. */
 public final class Homes {
@@ -129,6 +131,31 @@ public final class Homes {
         some -> new Request.FindJobs(lanes.version(), some, List.of()),
         Response.Records.class,
         reply.mapping(Homes::recordsIn));
+  }
+
+  /** Answers with the job of this name, its rerun, that one's rerun and so on. */
+  public void findLine(LaneTree lanes, JobRef name, Reply<List<JobRecord>> reply) {
+    findLine(lanes, name, 2, reply);
+  }
+
+  /** They share a home and their names are known, so one call reads them at one moment. */
+  private void findLine(LaneTree lanes, JobRef first, int most, Reply<List<JobRecord>> reply) {
+    Consumer<Map<JobRef, JobRecord>> onFound =
+        found -> {
+          List<JobRecord> line = new ArrayList<>();
+          for (JobRecord job = found.get(first); job != null; ) {
+            line.add(job);
+            JobRecord next = found.get(job.ref.nameOfRerun());
+            job = next != null && next.ref.equals(job.ownRerun()) ? next : null;
+          }
+          if (line.size() == most && line.getLast().ownRerun() != null) {
+            findLine(lanes, first, 8 * most, reply);
+          } else {
+            reply.ok(line);
+          }
+        };
+    List<JobRef> names = Stream.iterate(first, JobRef::nameOfRerun).limit(most).toList();
+    find(lanes, names, Reply.of(onFound, reply::fail));
   }
 
   private static Map<JobRef, JobRecord> recordsIn(Map<?, Response.Records> answers) {

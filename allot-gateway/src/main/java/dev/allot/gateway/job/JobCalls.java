@@ -7,7 +7,6 @@ import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
-import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
 import dev.allot.api.Outage;
 import dev.allot.api.Reply;
@@ -26,9 +25,7 @@ import dev.allot.shard.model.JobRange;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.record.JobCounts;
 import dev.allot.shard.record.JobRecord;
-import dev.allot.shard.record.RecordRow;
 import dev.allot.task.TaskRules;
-import dev.allot.view.AuditStamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,9 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads, closes and cancels jobs. */
 public final class JobCalls {
-  private static final long CANCEL_HOLD_MS = 20_000;
-  private static final long RECOUNT_PATIENCE_MS = 3_000;
-  private static final long LOOK_AGAIN_MS = 20;
+
   private static final int BYTES_PER_JOB = 300;
 
   private final Loop loop;
@@ -158,71 +153,6 @@ public final class JobCalls {
               : "lane: '" + lane + "' is a group; name the job's own lane");
     }
     return JobRef.named(leaf, job);
-  }
-
-  /** The caller must have seen the latest view. */
-  public void close(JobClose close, AuditStamp stamp, Reply<List<Job>> reply) {
-    TaskRules.checkName("part", close.part());
-    JobRef name = nameOf(close.lane(), close.job());
-    rpc.call(
-        name.homeIn(lanes()),
-        new Request.CloseJob(
-            lanes().version(), name, close.part(), Boolean.TRUE.equals(close.abandon()), stamp),
-        0,
-        Response.Noted.class,
-        _ -> awaitRecount(name, loop.nowMs() + RECOUNT_PATIENCE_MS, reply),
-        failure -> reply.fail(failure.toError()));
-  }
-
-  /** So that a closed job reads as whole, unless a shard is away. */
-  private void awaitRecount(JobRef name, long untilMs, Reply<List<Job>> reply) {
-    Consumer<Map<JobRef, JobRecord>> onFound =
-        found -> {
-          if (loop.nowMs() < untilMs && found.values().stream().anyMatch(JobRecord::recounting)) {
-            loop.afterMs(LOOK_AGAIN_MS, () -> awaitRecount(name, untilMs, reply));
-          } else {
-            countOne(name, reply);
-          }
-        };
-    homes.find(lanes(), List.of(name), Reply.of(onFound, reply::fail));
-  }
-
-  /** The caller must have seen the latest view. */
-  public void cancel(
-      String lane, String job, Recheck recheck, AuditStamp stamp, Reply<List<Job>> reply) {
-    cancel(nameOf(lane, job), recheck, stamp, reply);
-  }
-
-  private void cancel(JobRef name, Recheck recheck, AuditStamp stamp, Reply<List<Job>> reply) {
-    Request request = new Request.CancelJob(name.lane(), name.job(), stamp);
-    List<JobRef> reruns = new ArrayList<>();
-    JobSums sums = new JobSums(lanes(), JobRange.ALL);
-    Consumer<Response.Jobs> onAnswer =
-        answer -> {
-          sums.add(answer.counted());
-          // The rerun may no longer stand for the job, as the cancel itself can add failures.
-          answer.counted().records().stream()
-              .map(RecordRow::mend)
-              .filter(mend -> mend != null && !mend.state().ended())
-              .forEach(mend -> reruns.add(requireNonNull(mend).rerun()));
-        };
-    new Gather<>(rpc, Response.Jobs.class, onAnswer)
-        .atOnce(
-            lanes().get(name.lane()).shards().stream()
-                .map(shard -> new Gather.Question(shard, request))
-                .toList(),
-            CANCEL_HOLD_MS,
-            away -> {
-              if (reruns.isEmpty() || !away.isEmpty()) {
-                answer(sums, away, reply.mapping(JobPage::jobs));
-              } else if (recheck.passes(reply::fail)) {
-                cancel(
-                    reruns.getFirst(),
-                    recheck,
-                    stamp.plus(1),
-                    Reply.of(_ -> countOne(name, reply), reply::fail));
-              }
-            });
   }
 
   /** Adds what holds up these jobs, which a task waits for, to its explanation. */

@@ -1,185 +1,218 @@
 package dev.allot.gateway.job;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
+import dev.allot.api.JobClose;
 import dev.allot.api.Outage;
 import dev.allot.api.Reply;
+import dev.allot.env.Countdown;
+import dev.allot.env.Loop;
 import dev.allot.gateway.call.Gather;
+import dev.allot.routing.Router;
 import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.record.JobRecord;
+import dev.allot.shard.record.JobRevision;
+import dev.allot.task.TaskRules;
 import dev.allot.view.AuditStamp;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds, releases and reorders jobs. A change is made at the job's home, which posts it to the
- * shards. It is answered only once each of them has committed it too, so no owner, present or
- * later, grants a task without it.
+ * Holds, releases, reorders, cancels and closes jobs. A call reads the job with its reruns,
+ * compares them with what its caller saw, and has the shards apply the change only to what it has
+ * read. It then raises their controls' versions at their home, and is answered once every shard has
+ * committed those. So no owner grants a task without a hold, and no late copy of any step changes
+ * anything.
+ *
+ * <p>Its callers must have seen the latest view.
  */
 public final class JobChanger {
+  public static final ApiError OVERTAKEN =
+      new ApiError(
+          ApiError.Code.OVERTAKEN,
+          "revision: the job has changed since this call began, so it was not carried out; repeat it if it is still meant");
 
   private static final int MOST_TRIES = 10;
+  private static final long CANCEL_HOLD_MS = 20_000;
+  private static final long RECOUNT_PATIENCE_MS = 3_000;
+  private static final long LOOK_AGAIN_MS = 20;
 
+  private final Loop loop;
+  private final Router router;
   private final RpcClient rpc;
   private final JobCalls jobs;
 
-  public JobChanger(RpcClient rpc, JobCalls jobs) {
+  /**
+   * Who asks for a change, and on what terms.
+   *
+   * @param revision the text of what the caller has seen; null to take the job as it is found
+   */
+  public record Terms(@Nullable String revision, Recheck recheck, AuditStamp stamp) {}
+
+  public JobChanger(Loop loop, Router router, RpcClient rpc, JobCalls jobs) {
+    this.loop = loop;
+    this.router = router;
     this.rpc = rpc;
     this.jobs = jobs;
   }
 
-  /** The caller must have seen the latest view. */
-  public void revision(String lane, String job, Reply<Long> reply) {
-    JobRef name = jobs.nameOf(lane, job);
-    Consumer<Map<JobRef, JobRecord>> onFound =
-        found -> {
-          JobRecord record = found.get(name);
-          if (record == null) {
-            reply.fail(notFound(lane, job));
-          } else {
-            reply.ok(record.control().version());
-          }
-        };
-    jobs.homes.find(jobs.lanes(), List.of(name), Reply.of(onFound, reply::fail));
+  /** A name that no job has also has a revision. */
+  public void revision(String lane, String job, Reply<String> reply) {
+    jobs.homes.findLine(
+        jobs.lanes(), jobs.nameOf(lane, job), reply.mapping(line -> JobRevision.of(line).text()));
   }
 
-  /** The caller must have seen the latest view. */
-  public void change(
-      JobChange change,
-      @Nullable Long revision,
-      Recheck recheck,
-      AuditStamp stamp,
-      Reply<List<Job>> reply) {
+  public void change(JobChange change, Terms terms, Reply<List<Job>> reply) {
     if (change.held() == null && change.priority() == null) {
       throw ApiException.invalid("held: give this, or priority, or both");
     }
-    JobRef name = jobs.nameOf(change.lane(), change.job());
-    Guard guard = new Guard(name, revision, recheck);
-    new Call(change, guard, stamp, name, () -> jobs.countOne(name, reply), reply::fail).read();
+    new Control(change, terms, reply).read();
   }
 
-  private static ApiError notFound(String lane, String job) {
-    return new ApiError(
-        ApiError.Code.NOT_FOUND, "job: there is no job '%s' in lane %s".formatted(job, lane));
+  public void cancel(String lane, String job, Terms terms, Reply<List<Job>> reply) {
+    new Cancel(lane, job, terms, reply).read();
   }
 
-  /**
-   * Keeps a call that a stalled peer comes to late from undoing a later one. A job's reruns share
-   * its home, so they are read together with it, and its revision guards them too.
-   */
-  private static final class Guard {
-    private final JobRef job;
-    private final Recheck recheck;
-    private @Nullable Long revision;
-
-    Guard(JobRef job, @Nullable Long revision, Recheck recheck) {
-      this.job = job;
-      this.revision = revision;
-      this.recheck = recheck;
-    }
-
-    boolean allows(Map<JobRef, JobRecord> found, Consumer<ApiError> otherwise) {
-      JobRecord record = found.get(job);
-      if (revision != null && record != null && record.control().version() != revision) {
-        otherwise.accept(
-            new ApiError(
-                ApiError.Code.OVERTAKEN,
-                "revision: another change has taken the job to " + record.control().version()));
-        return false;
-      }
-      return recheck.passes(otherwise);
-    }
-
-    void changed(JobRef name, JobControl control) {
-      if (revision != null && name.equals(job)) {
-        revision = control.version();
-      }
+  public void close(JobClose close, Terms terms, Reply<List<Job>> reply) {
+    TaskRules.checkName("part", close.part());
+    Close call = new Close(close, terms, reply);
+    if (close.part() == null || call.abandon || terms.revision() != null) {
+      call.read();
+    } else {
+      // A closed part never opens again, so a late copy is harmless.
+      call.send(null, call::answer);
     }
   }
 
-  private final class Call {
-    private final JobChange change;
-    private final Guard guard;
-    private final AuditStamp stamp;
-    private final JobRef name;
-    private final Runnable then;
-    private final Consumer<ApiError> onError;
+  private <T> @Nullable T ifShardsCompare(T condition) {
+    return router.view().level() >= 6 ? condition : null;
+  }
+
+  private abstract class Call {
+    final JobChange change;
+    final JobRef name;
+    final Terms terms;
+    final Reply<List<Job>> reply;
+
+    /** By id, the highest version that was seen. A home that was restored may be behind a shard. */
+    final Map<Long, Long> versions = new TreeMap<>();
+
+    /** Whether the present step has found the job to be past what was read. */
+    boolean overtaken;
+
+    @Nullable ApiError error;
+
+    private final @Nullable JobRevision seen;
     private int tries;
 
-    /** The highest version that a shard has shown. A home that was restored may be behind it. */
-    private long floor;
-
-    Call(
-        JobChange change,
-        Guard guard,
-        AuditStamp stamp,
-        JobRef name,
-        Runnable then,
-        Consumer<ApiError> onError) {
+    Call(JobChange change, Terms terms, Reply<List<Job>> reply) {
       this.change = change;
-      this.guard = guard;
-      this.stamp = stamp;
-      this.name = name;
-      this.then = then;
-      this.onError = onError;
+      this.terms = terms;
+      this.reply = reply;
+      name = jobs.nameOf(change.lane(), change.job());
+      seen = terms.revision() == null ? null : JobRevision.parse(terms.revision());
     }
 
-    void read() {
+    /** Whether the change undoes nothing that its caller has not seen. */
+    abstract boolean isSafe(List<JobRecord> line, JobRevision now, JobRevision then);
+
+    /** Does what comes before the new controls. */
+    abstract void act(List<JobRecord> line, Runnable then);
+
+    /** Another change has got in first. That keeps late copies out just as well. */
+    void controlOvertaken() {}
+
+    void answer() {
+      jobs.countOne(name, reply);
+    }
+
+    final void read() {
+      overtaken = false;
+      error = null;
       if (++tries > MOST_TRIES) {
-        onError.accept(
+        reply.fail(
             new ApiError(ApiError.Code.UNAVAILABLE, "others are changing the job; try again"));
-        return;
+      } else {
+        jobs.homes.findLine(jobs.lanes(), name, Reply.of(this::compare, reply::fail));
       }
-      Consumer<Map<JobRef, JobRecord>> onFound =
-          found -> {
-            if (guard.allows(found, onError)) {
-              set(found.get(name));
-            }
-          };
-      List<JobRef> names = Stream.of(guard.job, name).distinct().toList();
-      jobs.homes.find(jobs.lanes(), names, Reply.of(onFound, onError));
     }
 
-    private void set(@Nullable JobRecord record) {
-      if (record == null || !name.livesIn(jobs.lanes())) {
-        onError.accept(notFound(change.lane(), name.job()));
-        return;
+    /** A caller that still waits after the read has done nothing since, so it needs no revision. */
+    private void compare(List<JobRecord> line) {
+      if (seen != null && !isSafe(line, JobRevision.of(line), seen)) {
+        reply.fail(OVERTAKEN);
+      } else if (terms.recheck().passes(reply::fail)) {
+        line.forEach(job -> noteVersion(job.ref.id(), job.control().version()));
+        goOn(() -> act(line, () -> forEach(line, this::setControl, this::answer)));
       }
-      JobControl next = record.control().with(change, floor);
+    }
+
+    final void noteVersion(long id, long version) {
+      versions.merge(id, version, Math::max);
+    }
+
+    /** Takes a step for all these jobs at once. */
+    final <T> void forEach(List<T> line, Step<T> step, Runnable then) {
+      Countdown ends = new Countdown(line.size(), () -> goOn(then));
+      for (int i = 0; i < line.size(); i++) {
+        step.take(line.get(i), terms.stamp().plus(2 * i % AuditStamp.IDS_PER_CALL), ends::done);
+      }
+    }
+
+    final void goOn(Runnable then) {
+      if (!name.livesIn(jobs.lanes())) {
+        reply.ok(List.of());
+      } else if (overtaken) {
+        read();
+      } else if (error != null) {
+        reply.fail(error);
+      } else {
+        then.run();
+      }
+    }
+
+    private void setControl(JobRecord job, AuditStamp stamp, Runnable done) {
+      JobControl next = job.control().with(change, requireNonNull(versions.get(job.ref.id())));
       rpc.call(
           name.homeIn(jobs.lanes()),
           new Request.SetControl(
-              jobs.lanes().version(), record.ref, record.control().version(), next, change, stamp),
+              jobs.lanes().version(), job.ref, job.control().version(), next, change, stamp),
           0,
           Response.Controlled.class,
           answer -> {
-            if (next.equals(answer.control())) {
-              guard.changed(name, next);
-              spread(record, next, answer);
+            if (!next.equals(answer.control())) {
+              controlOvertaken();
+            }
+            if (overtaken || answer.control() == null) {
+              done.run();
             } else {
-              read();
+              spread(job.ref, answer.control(), answer, done);
             }
           },
-          failure -> onError.accept(failure.toError()));
+          failure -> {
+            error = failure.toError();
+            done.run();
+          });
     }
 
-    private void spread(JobRecord record, JobControl control, Response.Controlled atHome) {
-      Request request = new Request.ApplyControl(atHome.laneVersion(), record.ref, control);
-      List<JobControl> others = new ArrayList<>();
+    private void spread(JobRef job, JobControl control, Response.Controlled atHome, Runnable done) {
+      Request request = new Request.ApplyControl(atHome.laneVersion(), job, control);
       Consumer<Response.Controlled> onAnswer =
           answer -> {
             if (answer.control() != null && !control.equals(answer.control())) {
-              others.add(answer.control());
+              noteVersion(job.id(), answer.control().version());
+              controlOvertaken();
             }
           };
       new Gather<>(rpc, Response.Controlled.class, onAnswer)
@@ -187,37 +220,150 @@ public final class JobChanger {
               atHome.shards().stream().map(shard -> new Gather.Question(shard, request)).toList(),
               0,
               away -> {
-                if (!others.isEmpty()) {
-                  others.forEach(other -> floor = Math.max(floor, other.version()));
-                  read();
-                } else if (!away.isEmpty()) {
-                  onError.accept(
+                if (!away.isEmpty()) {
+                  error =
                       new ApiError(
                           ApiError.Code.UNAVAILABLE,
                           "the change stands, but may not be in force everywhere yet: "
-                              + Outage.ofShards(away)));
-                } else {
-                  goOnToRerun(record);
+                              + Outage.ofShards(away));
                 }
+                done.run();
               });
     }
+  }
 
-    private void goOnToRerun(JobRecord record) {
-      JobRef rerun = record.rerun();
-      if (rerun == null || record.state() == Job.State.SUCCEEDED) {
-        then.run();
-        return;
+  private interface Step<T> {
+    void take(T job, AuditStamp stamp, Runnable done);
+  }
+
+  private final class Control extends Call {
+    Control(JobChange change, Terms terms, Reply<List<Job>> reply) {
+      super(change, terms, reply);
+    }
+
+    @Override
+    boolean isSafe(List<JobRecord> line, JobRevision now, JobRevision then) {
+      // A release would also lift the holds of tasks that were sent since.
+      boolean mayLiftMore =
+          Boolean.FALSE.equals(change.held())
+              && !now.gainedNothingSince(then)
+              && line.stream().anyMatch(JobRecord::mayHoldTasks);
+      return now.standsSince(then)
+          || (!mayLiftMore && line.stream().allMatch(job -> job.control().has(change)));
+    }
+
+    @Override
+    void act(List<JobRecord> line, Runnable then) {
+      if (line.isEmpty()) {
+        error =
+            new ApiError(
+                ApiError.Code.NOT_FOUND,
+                "job: there is no job '%s' in lane %s".formatted(change.job(), change.lane()));
       }
-      // A rerun that has failed passes its hold on to the next, unless it has expired.
-      Consumer<ApiError> unlessExpired =
-          error -> {
-            if (error.code() == ApiError.Code.NOT_FOUND && record.state().ended()) {
-              then.run();
-            } else {
-              onError.accept(error);
+      goOn(then);
+    }
+
+    @Override
+    void controlOvertaken() {
+      overtaken = true;
+    }
+  }
+
+  private final class Cancel extends Call {
+    Cancel(String lane, String job, Terms terms, Reply<List<Job>> reply) {
+      super(new JobChange(lane, job, null, null), terms, reply);
+    }
+
+    @Override
+    boolean isSafe(List<JobRecord> line, JobRevision now, JobRevision then) {
+      return now.standsSince(then) || now.gainedNothingSince(then);
+    }
+
+    @Override
+    void act(List<JobRecord> line, Runnable then) {
+      // A job whose record was lost may still have tasks.
+      List<JobRef> names =
+          line.isEmpty() ? List.of(name) : line.stream().map(job -> job.ref).toList();
+      forEach(names, this::cancel, then);
+    }
+
+    private void cancel(JobRef job, AuditStamp stamp, Runnable done) {
+      Request request =
+          new Request.CancelJob(
+              job.lane(), job.job(), stamp, ifShardsCompare(new TreeMap<>(versions)));
+      Consumer<Response> onAnswer =
+          answer -> {
+            if (answer instanceof Response.Overtaken later) {
+              later.versions().forEach(this::noteVersion);
+              overtaken = true;
             }
           };
-      new Call(change, guard, stamp.plus(2), rerun.name(), then, unlessExpired).read();
+      new Gather<>(rpc, Response.class, onAnswer)
+          .atOnce(
+              jobs.lanes().get(job.lane()).shards().stream()
+                  .map(shard -> new Gather.Question(shard, request))
+                  .toList(),
+              CANCEL_HOLD_MS,
+              away -> {
+                if (!away.isEmpty()) {
+                  error = new ApiError(ApiError.Code.UNAVAILABLE, Outage.ofShards(away));
+                }
+                done.run();
+              });
+    }
+  }
+
+  private final class Close extends Call {
+    final boolean abandon;
+    private final @Nullable String part;
+
+    Close(JobClose close, Terms terms, Reply<List<Job>> reply) {
+      super(new JobChange(close.lane(), close.job(), null, null), terms, reply);
+      abandon = Boolean.TRUE.equals(close.abandon());
+      part = close.part();
+    }
+
+    @Override
+    boolean isSafe(List<JobRecord> line, JobRevision now, JobRevision then) {
+      return now.allowsClose(abandon, then)
+          || (!line.isEmpty() && line.getFirst().isClosed(abandon));
+    }
+
+    @Override
+    void act(List<JobRecord> line, Runnable then) {
+      send(ifShardsCompare(JobRevision.of(line.stream().limit(1).toList())), then);
+    }
+
+    void send(@Nullable JobRevision expected, Runnable then) {
+      rpc.call(
+          name.homeIn(jobs.lanes()),
+          new Request.CloseJob(
+              jobs.lanes().version(), name, part, abandon, terms.stamp(), expected),
+          0,
+          Response.class,
+          answer -> {
+            overtaken = answer instanceof Response.Overtaken;
+            goOn(then);
+          },
+          failure -> reply.fail(failure.toError()));
+    }
+
+    @Override
+    void answer() {
+      awaitRecount(loop.nowMs() + RECOUNT_PATIENCE_MS);
+    }
+
+    /** So that a closed job reads as whole, unless a shard is away. */
+    private void awaitRecount(long untilMs) {
+      Consumer<Map<JobRef, JobRecord>> onFound =
+          found -> {
+            if (loop.nowMs() < untilMs && found.values().stream().anyMatch(JobRecord::recounting)) {
+              loop.afterMs(LOOK_AGAIN_MS, () -> awaitRecount(untilMs));
+            } else {
+              super.answer();
+            }
+          };
+      jobs.homes.find(jobs.lanes(), List.of(name), Reply.of(onFound, reply::fail));
     }
   }
 }

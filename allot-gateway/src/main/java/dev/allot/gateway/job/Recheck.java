@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  */
 public record Recheck(Runnable precondition) {
 
-  boolean passes(Consumer<ApiError> otherwise) {
+  public boolean passes(Consumer<ApiError> otherwise) {
     try {
       precondition.run();
       return true;

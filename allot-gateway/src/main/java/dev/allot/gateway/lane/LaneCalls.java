@@ -44,7 +44,7 @@ public final class LaneCalls {
     LaneTree.validate(lanes);
     Reply<PoolConfig> changed = reply.mapping(PoolConfig::toLanes);
     editor.change(
-        condition.guard((poolConfig, revision) -> draft(poolConfig, lanes, force, revision)),
+        condition.guard((poolConfig, revision) -> draft(poolConfig, lanes, force, true, revision)),
         // Only force can end tokens.
         force ? watch.holding(changed) : changed);
   }
@@ -58,22 +58,40 @@ public final class LaneCalls {
                 view.poolConfig(),
                 lanes,
                 force,
+                false,
                 reply.mapping(parts -> view.poolConfig().revise(0, parts).toLanes())));
   }
 
-  private void draft(PoolConfig poolConfig, Lanes lanes, boolean force, Reply<Revision> reply) {
+  private void draft(
+      PoolConfig poolConfig, Lanes lanes, boolean force, boolean forReal, Reply<Revision> reply) {
     NewOptions.require(lanes, poolConfig.level());
     Revision parts = poolConfig.revisionTo(lanes, random, router::inReach);
     if (force) {
       reply.ok(parts);
       return;
     }
-    new LanesInUse(poolConfig, poolConfig.revise(0, parts))
+    PoolConfig next = poolConfig.revise(0, parts);
+    Runnable agree = () -> reply.ok(parts);
+    // The first count holds up no lane that is plainly in use.
+    unlessInUse(
+        poolConfig,
+        next,
+        false,
+        reply,
+        forReal && poolConfig.level() >= 6
+            ? () -> unlessInUse(poolConfig, next, true, reply, agree)
+            : agree);
+  }
+
+  private void unlessInUse(
+      PoolConfig before, PoolConfig after, boolean closing, Reply<?> reply, Runnable then) {
+    new LanesInUse(before, after)
         .describe(
             rpc,
+            closing,
             inUse -> {
               if (inUse == null) {
-                reply.ok(parts);
+                then.run();
               } else {
                 reply.fail(new ApiError(ApiError.Code.CONFLICT, inUse));
               }

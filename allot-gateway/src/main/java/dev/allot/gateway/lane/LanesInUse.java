@@ -36,17 +36,22 @@ final class LanesInUse {
     this.after = after.lanes();
   }
 
-  /** Answers with the reason to refuse the revision, or with null if there is none. */
-  void describe(RpcClient rpc, Consumer<@Nullable String> answer) {
+  /**
+   * Answers with the reason to refuse the revision, or with null if there is none. With {@code
+   * closing}, the lanes take no task until the next revision, so the answer holds.
+   */
+  void describe(RpcClient rpc, boolean closing, Consumer<@Nullable String> answer) {
     List<Lane> leaves =
         before.lanes().leavesWithin("").stream()
             .filter(leaf -> removed(leaf.path()) || strands(leaf))
             .toList();
+    Long closingAt = closing ? Long.valueOf(before.revision()) : null;
     List<Gather.Question> questions = new ArrayList<>();
     Gather.byShard(leaves)
         .forEach(
             (shard, ids) ->
-                questions.add(new Gather.Question(shard, new Request.CountUnfinished(ids))));
+                questions.add(
+                    new Gather.Question(shard, new Request.CountUnfinished(ids, closingAt))));
     new Gather<>(rpc, Response.Counted.class, this::add)
         .atOnce(
             questions,

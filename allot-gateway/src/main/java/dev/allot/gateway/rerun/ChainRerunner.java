@@ -15,6 +15,7 @@ import dev.allot.gateway.submit.Senders;
 import dev.allot.routing.Router;
 import dev.allot.shard.job.Gates;
 import dev.allot.shard.model.JobRef;
+import dev.allot.shard.record.JobRevision;
 import dev.allot.task.Reruns;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -54,11 +55,12 @@ public final class ChainRerunner {
   /** The caller must have seen the latest view. */
   public void rerun(
       JobRerun request,
+      @Nullable JobRevision seen,
       @Nullable Sender caller,
       Precondition condition,
       Reply<RerunProgress> reply) {
     if (!Boolean.TRUE.equals(request.followers())) {
-      rerunner.rerun(request, caller, condition, reply);
+      rerunner.rerun(request, seen, caller, condition, reply);
       return;
     }
     JobRef first = jobs.nameOf(request.lane(), request.job());
@@ -70,13 +72,14 @@ public final class ChainRerunner {
             ? new Cursor(null, null, null)
             : Rerunner.parse(request.cursor(), Cursor.class);
     String visible = Senders.visibleTo(caller, request.lane(), router.view().poolConfig());
-    Call call = new Call(first, visible, at, caller, condition, reply);
+    Call call = new Call(first, seen, visible, at, caller, condition, reply);
     if (at.tasks() != null) {
       call.plan(at.tasks());
       return;
     }
     rerunner.rerun(
         request.from(at.rerun()),
+        seen,
         caller,
         condition,
         Reply.of(
@@ -97,6 +100,7 @@ public final class ChainRerunner {
 
   private final class Call {
     private final JobRef first;
+    private final @Nullable JobRevision seen;
     private final String visible;
     private final Cursor resumed;
     private final @Nullable Sender caller;
@@ -110,12 +114,14 @@ public final class ChainRerunner {
 
     Call(
         JobRef first,
+        @Nullable JobRevision seen,
         String visible,
         Cursor resumed,
         @Nullable Sender caller,
         Precondition condition,
         Reply<RerunProgress> reply) {
       this.first = first;
+      this.seen = seen;
       this.visible = visible;
       this.resumed = resumed;
       this.caller = caller;
@@ -153,7 +159,7 @@ public final class ChainRerunner {
       } else if (due.isEmpty()) {
         plan(tasks);
       } else {
-        awaitEnd(due.removeFirst(), 0);
+        rerunner.unlessOvertaken(first, seen, reply, _ -> awaitEnd(due.removeFirst(), 0));
       }
     }
 
@@ -190,6 +196,7 @@ public final class ChainRerunner {
       try {
         rerunner.rerun(
             new JobRerun(job.lane(), job.job(), Set.of(Task.State.CANCELLED), null, null, cursor),
+            null,
             ChainRerunner::isStranded,
             true,
             caller,

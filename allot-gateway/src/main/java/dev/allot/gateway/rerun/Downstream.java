@@ -21,7 +21,6 @@ import dev.allot.shard.model.JobRef;
 import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.Successors;
 import dev.allot.spec.WaitKind;
-import dev.allot.task.Reruns;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -99,11 +98,7 @@ final class Downstream {
     successors.putAll(record.ref, node.successors());
     node.successors().forEach(one -> links.put(record.ref, one.job()));
     dependentsOf(record.ref).forEach(job -> next.add(job.name()));
-    next.add(nameOfRerun(record.ref));
-  }
-
-  private static JobRef nameOfRerun(JobRef job) {
-    return new JobRef(job.lane(), job.serial(), Reruns.nameAfter(job.job()), JobRef.UNNUMBERED);
+    next.add(record.ref.nameOfRerun());
   }
 
   /** A job that its rerun mends succeeds only after that. */
@@ -144,7 +139,7 @@ final class Downstream {
   }
 
   private @Nullable JobRecord wholeRerunOf(JobRecord job) {
-    JobRecord rerun = records.get(nameOfRerun(job.ref));
+    JobRecord rerun = records.get(job.ref.nameOfRerun());
     return rerun != null && job.ref.equals(rerun.origin()) && rerun.whole() ? rerun : null;
   }
 

@@ -24,6 +24,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.codec.Codec;
 import dev.allot.env.Loop;
 import dev.allot.gateway.job.JobCalls;
+import dev.allot.gateway.job.JobChanger;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.submit.KeyConflicts;
 import dev.allot.gateway.submit.Submitter;
@@ -32,6 +33,7 @@ import dev.allot.lane.Lane;
 import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.record.JobRecord;
+import dev.allot.shard.record.JobRevision;
 import dev.allot.shard.record.Opening;
 import dev.allot.task.Reruns;
 import dev.allot.task.TaskRules;
@@ -84,10 +86,25 @@ public final class Rerunner {
   /** The caller must have seen the latest view. */
   public void rerun(
       JobRerun request,
+      @Nullable JobRevision seen,
       @Nullable Sender caller,
       Precondition condition,
       Reply<RerunProgress> reply) {
-    rerun(request, _ -> true, false, caller, condition, reply);
+    rerun(request, seen, _ -> true, false, caller, condition, reply);
+  }
+
+  /** Goes on with the job and its reruns, unless they have changed since the caller saw them. */
+  void unlessOvertaken(
+      JobRef job, @Nullable JobRevision seen, Reply<?> reply, Consumer<List<JobRecord>> then) {
+    Consumer<List<JobRecord>> compare =
+        line -> {
+          if (seen == null || JobRevision.of(line).wasOnlyRerunSince(seen)) {
+            then.accept(line);
+          } else {
+            reply.fail(JobChanger.OVERTAKEN);
+          }
+        };
+    jobs.homes.findLine(jobs.lanes(), job, Reply.of(compare, reply::fail));
   }
 
   /**
@@ -96,6 +113,7 @@ public final class Rerunner {
    */
   void rerun(
       JobRerun request,
+      @Nullable JobRevision seen,
       Predicate<Task> choice,
       boolean keepsHolds,
       @Nullable Sender caller,
@@ -117,6 +135,7 @@ public final class Rerunner {
     TaskRules.checkName("as", requireNonNullElse(request.as(), Reruns.nameAfter(request.job())));
     Cursor cursor = request.cursor() == null ? null : parse(request.cursor(), Cursor.class);
     Call call = new Call(request, states, choice, caller, condition, reply);
+    call.revision = seen;
     JobRef rerun = jobs.nameOf(request.lane(), call.name);
     jobs.countOne(
         origin,
@@ -127,7 +146,7 @@ public final class Rerunner {
                     List.of(origin, rerun),
                     Reply.of(
                         found -> {
-                          call.sentBefore = found.containsKey(rerun);
+                          call.sentBefore = found.get(rerun);
                           JobRecord record = found.get(origin);
                           call.holds = keepsHolds && record != null ? record.control() : null;
                           call.begin(counted, record, cursor);
@@ -169,7 +188,8 @@ public final class Rerunner {
     private final Set<Task.State> present = EnumSet.noneOf(Task.State.class);
     private Opening.@Nullable Rerun link;
     private long unsuccessful;
-    private boolean sentBefore;
+    private @Nullable JobRevision revision;
+    private @Nullable JobRecord sentBefore;
     private @Nullable JobControl holds;
 
     Call(
@@ -258,7 +278,7 @@ public final class Rerunner {
               .toList();
       List<Task> taken = tasks.stream().filter(choice).toList();
       Runnable take = () -> take(at, page, tasks.size(), taken);
-      if (at.sending() || !sentBefore) {
+      if (at.sending() || sentBefore == null) {
         take.run();
         return;
       }
@@ -289,13 +309,42 @@ public final class Rerunner {
       } else if (last && chosen == 0) {
         reply.ok(new RerunProgress(name, 0, null));
       } else if (at.sending() || (last && at.listing() == null)) {
-        send(taken, new Cursor(true, page.next(), seen, at.wanted(), chosen));
+        Cursor next = new Cursor(true, page.next(), seen, at.wanted(), chosen);
+        // The check follows the listing, so that these are tasks which the caller has seen.
+        unlessOvertaken(
+            requireNonNull(link).origin().name(),
+            revision,
+            reply,
+            _ -> sendUnlessStored(taken, next));
       } else {
         goOn(
             last
                 ? new Cursor(true, null, 0, at.wanted(), chosen)
                 : new Cursor(false, page.next(), seen, at.wanted(), chosen));
       }
+    }
+
+    /** A repeated call opens nothing, and so leaves no entry in the audit log. */
+    private void sendUnlessStored(List<Task> tasks, Cursor next) {
+      if (sentBefore == null || !sentBefore.whole()) {
+        send(tasks, next);
+        return;
+      }
+      Consumer<Set<String>> onStored =
+          stored -> {
+            if (stored.size() < tasks.size()) {
+              send(tasks, next);
+            } else if (next.listing() == null) {
+              send(List.of(), next);
+            } else {
+              goOn(next);
+            }
+          };
+      conflicts.stored(
+          jobs.lanes(),
+          sentBefore.ref.lane(),
+          tasks.stream().map(task -> Reruns.keyOf(name, task.id())).toList(),
+          Reply.of(onStored, reply::fail));
     }
 
     private void send(List<Task> tasks, Cursor next) {

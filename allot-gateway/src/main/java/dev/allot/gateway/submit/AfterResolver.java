@@ -48,6 +48,9 @@ final class AfterResolver {
   private final Map<Long, JobRef> byId = new HashMap<>();
   private final Map<JobRef, List<JobRef>> meanings = new HashMap<>();
 
+  /** All the lanes of a job give its name one meaning, which is worked out once. */
+  private final Map<List<JobRef>, List<JobRef>> families = new HashMap<>();
+
   AfterResolver(
       Homes homes, LaneTree lanes, int shardCount, String visible, Map<JobRef, List<JobRef>> sent) {
     this.homes = homes;
@@ -63,7 +66,10 @@ final class AfterResolver {
         names,
         () ->
             names.stream()
-                .flatMap(name -> meaningOf(name).stream())
+                .map(this::meaningOf)
+                .distinct()
+                .flatMap(List::stream)
+                .distinct()
                 .filter(records::containsKey)
                 .flatMap(job -> recordOf(job).newSiblings().stream())
                 .filter(
@@ -77,8 +83,8 @@ final class AfterResolver {
   private ApiError unopened(JobRef sibling) {
     return new ApiError(
         ApiError.Code.UNAVAILABLE,
-        "after: %s has yet to be opened; if its sender has stopped, send that job again or close it"
-            .formatted(sibling.describe(lanes)));
+        "after: job %s has yet to be opened in one of its lanes; if its sender has stopped, send that job again or close it"
+            .formatted(sibling.job()));
   }
 
   private void learnAll(Set<JobRef> names, Runnable then, Consumer<ApiError> onError) {
@@ -205,14 +211,18 @@ final class AfterResolver {
     return meanings.computeIfAbsent(
         name,
         _ -> {
-          List<JobRef> roots =
+          Stream<JobRef> roots =
               exists(name)
-                  ? List.of(name)
-                  : inAll(lanes.leavesWithin(visible), name.job()).toList();
-          return Streams.stream(Traverser.forGraph(this::siblingsOf).breadthFirst(roots))
-              .filter(this::exists)
-              .toList();
+                  ? Stream.concat(Stream.of(name), siblingsOf(name).stream())
+                  : inAll(lanes.leavesWithin(visible), name.job());
+          return families.computeIfAbsent(roots.sorted(JobRef.ORDER).toList(), this::withSiblings);
         });
+  }
+
+  private List<JobRef> withSiblings(List<JobRef> roots) {
+    return Streams.stream(Traverser.forGraph(this::siblingsOf).breadthFirst(roots))
+        .filter(this::exists)
+        .toList();
   }
 
   /**

@@ -30,6 +30,7 @@ final class JobEntry {
   final Map<Integer, JobTally> tallies = new TreeMap<>();
   List<JobRef> siblings = List.of();
   long size;
+  boolean anyHeld;
 
   /** Null until its home has answered. */
   Opening.@Nullable Answer opened;
@@ -54,8 +55,16 @@ final class JobEntry {
     return mayBeOpen || job().id() != JobRef.UNRECORDED;
   }
 
-  Opening opening(Opening.@Nullable Rerun rerun) {
-    return new Opening(name, declared(), size, parts, siblings, List.copyOf(awaited), rerun);
+  Opening opening(Opening.@Nullable Rerun rerun, int level) {
+    return new Opening(
+        name,
+        declared(),
+        size,
+        parts,
+        siblings,
+        List.copyOf(awaited),
+        rerun,
+        level >= 6 ? Boolean.valueOf(anyHeld) : null);
   }
 
   private List<DeclaredTask> declared() {

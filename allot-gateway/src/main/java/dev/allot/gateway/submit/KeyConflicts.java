@@ -1,10 +1,14 @@
 package dev.allot.gateway.submit;
 
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.MultimapBuilder;
+import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
 import dev.allot.api.Sender;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.Countdown;
 import dev.allot.gateway.call.FreshViews;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -16,9 +20,11 @@ import dev.allot.task.TaskRules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +91,36 @@ public final class KeyConflicts {
             Lists.partition(items, MAX_KEYS_PER_PIECE)
                 .forEach(piece -> pieces.add(new Piece(shard, piece))));
     askNext(pieces, new ArrayList<>(), reply);
+  }
+
+  /** Answers with those of the keys that the lane has. */
+  public void stored(LaneTree lanes, int lane, List<String> keys, Reply<Set<String>> reply) {
+    ListMultimap<Integer, LaneKey> byShard = MultimapBuilder.treeKeys().arrayListValues().build();
+    for (String key : keys) {
+      lanes.get(lane).shardsOf(key).forEach(shard -> byShard.put(shard, new LaneKey(lane, key)));
+    }
+    Set<String> found = new HashSet<>();
+    List<ApiError> errors = new ArrayList<>();
+    Countdown answers =
+        new Countdown(
+            byShard.keySet().size(),
+            () -> errors.stream().findFirst().ifPresentOrElse(reply::fail, () -> reply.ok(found)));
+    for (int shard : byShard.keySet()) {
+      List<LaneKey> asked = List.copyOf(byShard.get(shard));
+      rpc.call(
+          shard,
+          new Request.FindKeys(lanes.version(), asked, List.of()),
+          0,
+          Response.KeysFound.class,
+          answer -> {
+            answer.places().forEach(place -> found.add(asked.get(place).key()));
+            answers.done();
+          },
+          failure -> {
+            errors.add(failure.toError());
+            answers.done();
+          });
+    }
   }
 
   private void askNext(Deque<Piece> left, List<Integer> found, Reply<List<Integer>> reply) {

@@ -68,10 +68,16 @@ public final class RequestJobs {
   private static final int SETTLE_TRIES = 5;
   private static final long SETTLE_AGAIN_MS = 2_000;
 
+  // A name stands for a job in each of its lanes, and every wait is sent and stored with its task.
+  private static final int MOST_WAITS_OF_A_TASK = 10_000;
+  private static final int MOST_WAITS_BEYOND_NAMES = 1_000_000;
+  private static final int WAITS_PER_STEP = 10_000;
+
   private final Loop loop;
   private final RpcClient rpc;
   private final Homes homes;
   private final LaneTree lanes;
+  private final int level;
   private final long number;
   private final Opening.@Nullable Rerun rerun;
   private final List<Member> members = new ArrayList<>();
@@ -83,6 +89,7 @@ public final class RequestJobs {
   private final Map<JobRef, JobRef> awaitedElsewhere = new HashMap<>();
   private final Map<JobRef, Integer> siblingsKnown = new HashMap<>();
   private Set<JobRef> stuck = Set.of();
+  private long waitsBeyondNames;
 
   /** One of the request's tasks. Its jobs are names until they are opened. */
   private static final class Member {
@@ -108,10 +115,16 @@ public final class RequestJobs {
 
   /** {@code number} tells the request from all others. */
   public RequestJobs(
-      Loop loop, RpcClient rpc, LaneTree lanes, long number, Opening.@Nullable Rerun rerun) {
+      Loop loop,
+      RpcClient rpc,
+      LaneTree lanes,
+      int level,
+      long number,
+      Opening.@Nullable Rerun rerun) {
     this.loop = loop;
     this.rpc = rpc;
     this.lanes = lanes;
+    this.level = level;
     this.number = number;
     this.rerun = rerun;
     homes = new Homes(rpc);
@@ -124,6 +137,7 @@ public final class RequestJobs {
       JobEntry entry = entryOf(member.lane, task.job().name());
       entry.tasks.put(members.size(), new DeclaredTask(task.key(), TaskDigest.of(task)));
       entry.size = Math.max(entry.size, requireNonNullElse(jobSize, 0));
+      entry.anyHeld |= task.job().sentHeld();
       member.entry = entry;
     }
     members.add(member);
@@ -156,16 +170,42 @@ public final class RequestJobs {
             Maps.transformValues(entries, entry -> entry.siblings));
     Set<JobRef> names = new LinkedHashSet<>();
     members.forEach(member -> names.addAll(member.named(member.spec.job().awaited())));
-    resolver.resolve(
-        names,
-        () -> {
-          members.forEach(member -> findWaits(member, resolver));
-          SetMultimap<JobRef, JobRef> waits = LinkedHashMultimap.create();
-          entries.forEach((name, entry) -> waits.putAll(name, entry.awaited));
-          stuck = Cycles.stuckIn(waits);
-          unlessInvalid(() -> openRecords(then, onError), onError);
-        },
-        onError);
+    resolver.resolve(names, () -> findWaitsFrom(0, resolver, then, onError), onError);
+  }
+
+  private void findWaitsFrom(
+      int from, AfterResolver resolver, Runnable then, Consumer<ApiError> onError) {
+    int next = from;
+    for (int work = 0; next < members.size() && work < WAITS_PER_STEP; next++) {
+      Member member = members.get(next);
+      List<JobRef> names = member.named(member.spec.job().awaited());
+      int meant = names.stream().mapToInt(name -> resolver.meaningOf(name).size()).sum();
+      waitsBeyondNames += meant - names.size();
+      if (meant > MOST_WAITS_OF_A_TASK || waitsBeyondNames > MOST_WAITS_BEYOND_NAMES) {
+        onError.accept(
+            new ApiError(
+                ApiError.Code.INVALID,
+                "tasks[%d].after: a job counts once for each of its lanes, and a task may wait for %d and a request for %d; send fewer tasks at once, or have them follow one task that waits for those jobs"
+                    .formatted(next, MOST_WAITS_OF_A_TASK, MOST_WAITS_BEYOND_NAMES)));
+        return;
+      }
+      findWaits(member, resolver);
+      work += meant;
+    }
+    if (next < members.size()) {
+      int rest = next;
+      loop.afterMicros(0, () -> findWaitsFrom(rest, resolver, then, onError));
+      return;
+    }
+    SetMultimap<JobRef, JobRef> waits = LinkedHashMultimap.create();
+    entries.forEach((name, entry) -> waits.putAll(name, entry.awaited));
+    stuck = Cycles.stuckIn(waits);
+    unlessInvalid(() -> openRecords(then, onError), onError);
+  }
+
+  /** What the task's waits add to {@link NewTask#cost(TaskSpec)}. */
+  public int costOfWaits(int place) {
+    return NewTask.costOfWaits(members.get(place).waits.size());
   }
 
   private void findWaits(Member member, AfterResolver resolver) {
@@ -283,7 +323,7 @@ public final class RequestJobs {
                 new Request.OpenJobs(
                     lanes.version(),
                     number,
-                    some.stream().map(entry -> entry.opening(rerun)).toList(),
+                    some.stream().map(entry -> entry.opening(rerun, level)).toList(),
                     isLocal()),
             Response.JobsOpened.class,
             (some, answer) ->

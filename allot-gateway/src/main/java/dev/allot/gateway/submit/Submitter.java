@@ -98,6 +98,7 @@ public final class Submitter {
     private final TaskBatch batch;
     private final List<TaskRequest> tasks;
     private final List<Optional<Sender>> senders;
+    private final @Nullable Sender caller;
     private final List<OpenPart> parts;
     private final Opening.@Nullable Rerun rerun;
     private final String visible;
@@ -127,6 +128,7 @@ public final class Submitter {
       this.condition = condition;
       this.rerun = rerun;
       this.batch = batch;
+      this.caller = caller;
       tasks = batch.tasks();
       senders = Senders.of(tasks, caller, poolConfig);
       parts = batch.partsOrDefault();
@@ -189,9 +191,9 @@ public final class Submitter {
         reply.fail(new ApiError(ApiError.Code.INVALID, problem));
         return;
       }
-      jobs = new RequestJobs(context.loop(), rpc, lanes, firstOrigin, rerun);
+      jobs = new RequestJobs(context.loop(), rpc, lanes, router.view().level(), firstOrigin, rerun);
       parts.forEach(jobs::add);
-      enter(0);
+      UnsignedReruns.refuse(rpc, lanes, tasks, caller, () -> enter(0), this::failUnsent);
     }
 
     private RequestJobs jobs() {
@@ -306,7 +308,7 @@ public final class Submitter {
           refuse(item.index(), obstacle);
           refused++;
         }
-        cost += item.cost();
+        cost += item.cost() + jobs().costOfWaits(item.index());
       }
       if (next < places.size()) {
         int rest = next;
@@ -350,7 +352,7 @@ public final class Submitter {
     private void add(Map<Integer, Piece> unsent, int shard, Item item) {
       Piece piece = unsent.computeIfAbsent(shard, _ -> new Piece());
       piece.items.add(item);
-      piece.cost += item.cost();
+      piece.cost += item.cost() + jobs().costOfWaits(item.index());
       if (piece.cost >= COST_PER_PIECE) {
         unsent.remove(shard);
         call(shard, piece);

@@ -3,41 +3,120 @@ package dev.allot.gateway.task;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
 import dev.allot.api.Task;
 import dev.allot.api.TaskSignal;
 import dev.allot.env.PeerId;
+import dev.allot.gateway.job.Recheck;
+import dev.allot.routing.Router;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.task.TaskRules;
 import java.util.HexFormat;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The calls that go to the worker of a running attempt. Its shard stores nothing of them. */
 public final class RunCalls {
   private static final long TIMEOUT_MS = 2_000;
 
+  private final Router router;
   private final RpcClient rpc;
   private final TaskCalls tasks;
 
-  public RunCalls(RpcClient rpc, TaskCalls tasks) {
+  /**
+   * What a sender of a signal has seen of a task.
+   *
+   * @param signals how many the attempt has been sent; null while workers do not count them
+   */
+  private record Seen(String task, int attempt, @Nullable Long signals) {
+    private static final Pattern TEXT = Pattern.compile("([^.]+)\\.(\\d{1,9})(?:\\.(\\d{1,18}))?");
+
+    static Seen parse(String text) {
+      Matcher parts = TEXT.matcher(text);
+      if (!parts.matches()) {
+        throw ApiException.invalid("revision: must be as GET /v1/tasks/{id}/revision gives it");
+      }
+      return new Seen(
+          parts.group(1),
+          Integer.parseInt(parts.group(2)),
+          parts.group(3) == null ? null : Long.valueOf(parts.group(3)));
+    }
+
+    String text() {
+      return task + "." + attempt + (signals == null ? "" : "." + signals);
+    }
+  }
+
+  public RunCalls(Router router, RpcClient rpc, TaskCalls tasks) {
+    this.router = router;
     this.rpc = rpc;
     this.tasks = tasks;
   }
 
-  public void signal(String id, TaskSignal signal, Reply<Task> reply) {
+  public void revision(String id, Reply<String> reply) {
+    look(id, reply.mapping(Seen::text));
+  }
+
+  private void look(String id, Reply<Seen> reply) {
+    Consumer<Task> count =
+        task -> {
+          if (router.view().level() < 6) {
+            reply.ok(new Seen(task.id(), task.attempts(), null));
+            return;
+          }
+          ask(
+              task,
+              call -> new CallMessage.CountSignals(call, task.id(), task.attempts()),
+              Response.SignalsCounted.class,
+              reply.mapping(counted -> new Seen(task.id(), task.attempts(), counted.signals())));
+        };
+    tasks.read(id, 0, Reply.of(count, reply::fail));
+  }
+
+  /** With no revision it reads one, as a caller that still waits then has sent no later signal. */
+  public void signal(
+      String id, TaskSignal signal, @Nullable String revision, Recheck recheck, Reply<Task> reply) {
     TaskRules.check(signal);
-    tasks.read(
+    if (revision != null) {
+      send(id, signal, Seen.parse(revision), recheck, reply);
+      return;
+    }
+    Consumer<ApiError> againIfOvertaken =
+        error -> {
+          if (error.code() == ApiError.Code.OVERTAKEN) {
+            signal(id, signal, null, recheck, reply);
+          } else {
+            reply.fail(error);
+          }
+        };
+    look(
         id,
-        0,
         Reply.of(
-            task ->
-                tell(
-                    task,
-                    call -> new CallMessage.SignalRun(call, task.id(), task.attempts(), signal),
-                    reply),
+            seen -> send(id, signal, seen, recheck, Reply.of(reply::ok, againIfOvertaken)),
             reply::fail));
+  }
+
+  private void send(String id, TaskSignal signal, Seen seen, Recheck recheck, Reply<Task> reply) {
+    Consumer<Task> compare =
+        task -> {
+          if (!task.id().equals(seen.task()) || task.attempts() != seen.attempt()) {
+            reply.fail(TaskSignal.OVERTAKEN);
+          } else if (recheck.passes(reply::fail)) {
+            tell(
+                task,
+                call ->
+                    new CallMessage.SignalRun(
+                        call, task.id(), seen.attempt(), signal, seen.signals()),
+                reply);
+          }
+        };
+    tasks.read(id, 0, Reply.of(compare, reply::fail));
   }
 
   /** An attempt that has ended is left as it is, so a repeated call stops no later one. */
@@ -60,6 +139,19 @@ public final class RunCalls {
   }
 
   private void tell(Task task, LongFunction<CallMessage> message, Reply<Task> reply) {
+    Consumer<Response.RunTold> onAnswer =
+        told -> {
+          if (told.refusal() != null) {
+            reply.fail(told.refusal());
+          } else {
+            reply.ok(task);
+          }
+        };
+    ask(task, message, Response.RunTold.class, Reply.of(onAnswer, reply::fail));
+  }
+
+  private <R extends Response> void ask(
+      Task task, LongFunction<CallMessage> message, Class<R> type, Reply<R> reply) {
     if (task.state() != Task.State.RUNNING) {
       reply.fail(conflict("id: task " + task.id() + " is not running"));
       return;
@@ -70,15 +162,13 @@ public final class RunCalls {
         message,
         TIMEOUT_MS,
         response -> {
-          if (!(response instanceof Response.RunTold told)) {
+          if (!type.isInstance(response)) {
             reply.fail(
                 new ApiError(
                     ApiError.Code.UNAVAILABLE,
                     "peer " + worker + ", which runs the task, did not answer"));
-          } else if (told.refusal() != null) {
-            reply.fail(told.refusal());
           } else {
-            reply.ok(task);
+            reply.ok(type.cast(response));
           }
         });
   }

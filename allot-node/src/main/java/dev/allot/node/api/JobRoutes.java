@@ -32,12 +32,13 @@ final class JobRoutes {
     return List.of(
         Route.get("/v1/jobs", Access.TEAM, JobRoutes::jobs)
             .withQuery("lane", "job", "paged", "after"),
-        Route.post("/v1/jobs/cancel", Access.TEAM, JobRoutes::cancel),
+        Route.post("/v1/jobs/cancel", Access.TEAM, JobRoutes::cancel)
+            .withQuery(Revisions.PARAMETER),
         Route.post("/v1/jobs/change", Access.TEAM, JobRoutes::change)
             .withQuery(Revisions.PARAMETER),
         Route.get("/v1/jobs/revision", Access.TEAM, JobRoutes::revision).withQuery("lane", "job"),
-        Route.post("/v1/jobs/close", Access.TEAM, JobRoutes::close),
-        Route.post("/v1/jobs/rerun", Access.TEAM, JobRoutes::rerun),
+        Route.post("/v1/jobs/close", Access.TEAM, JobRoutes::close).withQuery(Revisions.PARAMETER),
+        Route.post("/v1/jobs/rerun", Access.TEAM, JobRoutes::rerun).withQuery(Revisions.PARAMETER),
         Route.get("/v1/jobs/{id}", Access.TEAM, JobRoutes::job));
   }
 
@@ -62,16 +63,17 @@ final class JobRoutes {
     JobName name = request.json(JobName.class);
     String lane = ApiRequest.required(name.lane(), "lane");
     String job = ApiRequest.required(name.job(), "job");
+    String revision = request.query(Revisions.PARAMETER);
     return list(
         Revisions.whileCallerWaits(request),
-        (api, reply) -> api.cancelJob(lane, job, asOnlyPage(reply)));
+        (api, reply) -> api.cancelJob(lane, job, revision, asOnlyPage(reply)));
   }
 
   private static CompletableFuture<ApiResponse> change(ApiRequest request) {
     JobChange change = request.json(JobChange.class);
     ApiRequest.required(change.lane(), "lane");
     ApiRequest.required(change.job(), "job");
-    Long revision = Revisions.numberIn(request);
+    String revision = request.query(Revisions.PARAMETER);
     return list(
         Revisions.whileCallerWaits(request),
         (api, reply) -> api.changeJob(change, revision, asOnlyPage(reply)));
@@ -89,16 +91,19 @@ final class JobRoutes {
     JobClose close = request.json(JobClose.class);
     ApiRequest.required(close.lane(), "lane");
     ApiRequest.required(close.job(), "job");
-    return list(request.pool(), (api, reply) -> api.closeJob(close, asOnlyPage(reply)));
+    String revision = request.query(Revisions.PARAMETER);
+    return list(
+        Revisions.whileCallerWaits(request),
+        (api, reply) -> api.closeJob(close, revision, asOnlyPage(reply)));
   }
 
   private static CompletableFuture<ApiResponse> rerun(ApiRequest request) {
     JobRerun rerun = request.json(JobRerun.class);
     ApiRequest.required(rerun.lane(), "lane");
     ApiRequest.required(rerun.job(), "job");
-    return request
-        .pool()
-        .<RerunProgress>json((api, reply) -> api.rerunJob(rerun, Sender.ADMIN, reply));
+    String revision = request.query(Revisions.PARAMETER);
+    return Revisions.whileCallerWaits(request)
+        .<RerunProgress>json((api, reply) -> api.rerunJob(rerun, revision, Sender.ADMIN, reply));
   }
 
   private static Reply<List<Job>> asOnlyPage(Reply<JobPage> reply) {

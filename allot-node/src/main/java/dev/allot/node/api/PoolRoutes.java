@@ -7,6 +7,7 @@ import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
+import dev.allot.api.Reply;
 import dev.allot.api.StopRequest;
 import dev.allot.api.Stops;
 import dev.allot.api.Upgrade;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +37,10 @@ final class PoolRoutes {
 
   private record Founded(String token) {}
 
-  private record Recovery(@Nullable Integer shard, boolean confirm) {}
+  private record Recovery(
+      @Nullable Integer shard, boolean confirm, @Nullable String peer, @Nullable Long epoch) {}
+
+  private record Drain(@Nullable String peer) {}
 
   private record Named(String peer) {}
 
@@ -170,10 +175,11 @@ final class PoolRoutes {
 
   private static CompletableFuture<ApiResponse> recover(ApiRequest request) {
     Recovery recovery = request.json(Recovery.class);
-    return request
-        .pool()
-        .<String>change(
-            (api, reply) -> api.forceRecovery(recovery.shard(), recovery.confirm(), reply))
+    return Revisions.ifStatusShows(request, recovery.peer(), recovery.epoch())
+        .thenCompose(
+            pool ->
+                pool.<String>change(
+                    (api, reply) -> api.forceRecovery(recovery.shard(), recovery.confirm(), reply)))
         .thenApply(message -> ApiResponse.json(new Notice(message)));
   }
 
@@ -215,12 +221,12 @@ final class PoolRoutes {
     var notice =
         new Notice(
             "draining; the peer exits once its tasks have finished. GET /v1/tasks?state=running&host=HOST lists them");
-    return request
-        .pool()
-        .change(
-            (_, reply) -> {
-              drain.accept(within);
-              reply.ok(ApiResponse.json(notice));
-            });
+    String peer = request.bodyBytes() == 0 ? null : request.json(Drain.class).peer();
+    BiConsumer<PoolApi, Reply<ApiResponse>> begin =
+        (_, reply) -> {
+          drain.accept(within);
+          reply.ok(ApiResponse.json(notice));
+        };
+    return Revisions.ifStatusShows(request, peer, null).thenCompose(pool -> pool.change(begin));
   }
 }

@@ -27,6 +27,11 @@ final class TaskNames {
         : CompletableFuture.completedFuture(name);
   }
 
+  /** An id names one task for ever, while a key may come to name a later one. */
+  static PoolCalls poolToChange(ApiRequest request) {
+    return request.path("id").contains(":") ? Revisions.whileCallerWaits(request) : request.pool();
+  }
+
   private static CompletableFuture<String> search(
       PoolCalls pool, String key, @Nullable String after, List<Task> earlier) {
     return pool.<TaskPage>call(

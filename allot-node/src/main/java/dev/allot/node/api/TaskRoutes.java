@@ -23,6 +23,7 @@ import dev.allot.gateway.task.PageResults;
 import dev.allot.node.http.Access;
 import dev.allot.node.http.ApiRequest;
 import dev.allot.node.http.ApiResponse;
+import dev.allot.node.http.PoolCalls;
 import dev.allot.node.http.Route;
 import dev.allot.task.TaskRules;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -74,7 +75,9 @@ final class TaskRoutes {
             .withQuery("lane", "job", "after", "wait"),
         Route.get("/v1/tasks/{id}", Access.TEAM, this::task).withQuery("wait"),
         Route.post("/v1/tasks/{id}/cancel", Access.TEAM, this::cancel),
-        Route.post("/v1/tasks/{id}/signal", Access.TEAM, this::signal),
+        Route.post("/v1/tasks/{id}/signal", Access.TEAM, this::signal)
+            .withQuery(Revisions.PARAMETER),
+        Route.get("/v1/tasks/{id}/revision", Access.TEAM, TaskRoutes::revision),
         Route.post("/v1/tasks/{id}/requeue", Access.TEAM, this::requeue),
         Route.get("/v1/tasks/{id}/why", Access.TEAM, TaskRoutes::why),
         Route.get("/v1/tasks/{id}/output", Access.TEAM, this::output)
@@ -166,19 +169,32 @@ final class TaskRoutes {
   private CompletableFuture<ApiResponse> task(ApiRequest request) {
     long waitMs = waitMs(request);
     return TaskNames.idIn(request)
-        .thenCompose(id -> show(request, (api, reply) -> api.task(id, waitMs, reply)));
+        .thenCompose(id -> show(request.pool(), (api, reply) -> api.task(id, waitMs, reply)));
   }
 
   private CompletableFuture<ApiResponse> cancel(ApiRequest request) {
     return TaskNames.idIn(request)
-        .thenCompose(id -> show(request, (api, reply) -> api.cancel(id, reply)));
+        .thenCompose(
+            id -> show(TaskNames.poolToChange(request), (api, reply) -> api.cancel(id, reply)));
   }
 
   private CompletableFuture<ApiResponse> signal(ApiRequest request) {
     TaskSignal signal = request.json(TaskSignal.class);
     ApiRequest.required(signal.signal(), "signal");
+    String revision = request.query(Revisions.PARAMETER);
     return TaskNames.idIn(request)
-        .thenCompose(id -> show(request, (api, reply) -> api.signal(id, signal, reply)));
+        .thenCompose(
+            id ->
+                show(
+                    Revisions.whileCallerWaits(request),
+                    (api, reply) -> api.signal(id, signal, revision, reply)));
+  }
+
+  private static CompletableFuture<ApiResponse> revision(ApiRequest request) {
+    return TaskNames.idIn(request)
+        .thenCompose(
+            id -> request.pool().<String>call((api, reply) -> api.signalRevision(id, reply)))
+        .thenApply(revision -> ApiResponse.json(new Revisions.Revision(revision)));
   }
 
   private CompletableFuture<ApiResponse> requeue(ApiRequest request) {
@@ -187,12 +203,16 @@ final class TaskRoutes {
       throw ApiException.invalid("attempt: must be at least 1");
     }
     return TaskNames.idIn(request)
-        .thenCompose(id -> show(request, (api, reply) -> api.requeue(id, attempt, reply)));
+        .thenCompose(
+            id ->
+                show(
+                    TaskNames.poolToChange(request),
+                    (api, reply) -> api.requeue(id, attempt, reply)));
   }
 
   private CompletableFuture<ApiResponse> show(
-      ApiRequest request, BiConsumer<PoolApi, Reply<Task>> call) {
-    return request.pool().call(call).thenApply(task -> ApiResponse.json(secrets.seal(task)));
+      PoolCalls pool, BiConsumer<PoolApi, Reply<Task>> call) {
+    return pool.call(call).thenApply(task -> ApiResponse.json(secrets.seal(task)));
   }
 
   private static CompletableFuture<ApiResponse> why(ApiRequest request) {

@@ -1,6 +1,6 @@
 // What a token that may change things can do to a job or a task.
 
-import { post } from "./api.js";
+import { get, post } from "./api.js";
 import { counted, few } from "./format.js";
 import { unfinished, unsuccessful } from "./job-list.js";
 import { jobLink, link } from "./parts.js";
@@ -17,6 +17,18 @@ function mayChange(sources) {
 }
 
 /**
+ * Names the job's revision, so that a copy which comes late undoes nothing.
+ *
+ * @param {string} verb
+ * @param {{lane: string, job: string, [field: string]: unknown}} body
+ */
+async function changeJob(verb, body) {
+  const name = new URLSearchParams({ lane: body.lane, job: body.job });
+  const { revision } = await get(`jobs/revision?${name}`);
+  return post(`jobs/${verb}?revision=${revision}`, body);
+}
+
+/**
  * @param {Sources} sources
  * @param {Job} job
  */
@@ -30,13 +42,13 @@ export function jobActions(sources, job) {
     job.waiting > held && {
       title: "Hold",
       run: () =>
-        post("jobs/change", { ...name, held: true }).then(
+        changeJob("change", { ...name, held: true }).then(
           () => "The job is held. Tasks that have started go on.",
         ),
     },
     held > 0 && {
       title: "Release",
-      run: () => post("jobs/change", { ...name, held: false }).then(() => "The job is released."),
+      run: () => changeJob("change", { ...name, held: false }).then(() => "The job is released."),
     },
     mendable && rerun(job, false),
     mendable && rerun(job, true),
@@ -46,7 +58,7 @@ export function jobActions(sources, job) {
         `Cancel the job ${job.job} in lane ${job.lane}, with its ` +
         `${counted(unfinished(job), "unfinished task")}? Jobs that need it to succeed are ` +
         "cancelled too. This cannot be undone.",
-      run: () => post("jobs/cancel", name).then(() => "The cancel is recorded."),
+      run: () => changeJob("cancel", name).then(() => "The cancel is recorded."),
     },
   ];
   return mayChange(sources) ? actions : [];
@@ -67,9 +79,9 @@ function rerun(job, followers) {
       `did not succeed${followers ? ", and the tasks that were cancelled behind it" : ""}?`,
     async run() {
       /** @type {{job: string, tasks: number, next?: string, followers?: {job: string}[]}} */
-      let progress = await post("jobs/rerun", wanted);
+      let progress = await changeJob("rerun", wanted);
       while (progress.next) {
-        progress = await post("jobs/rerun", { ...wanted, cursor: progress.next });
+        progress = await changeJob("rerun", { ...wanted, cursor: progress.next });
       }
       const others = progress.followers?.map((each) => each.job) ?? [];
       return [

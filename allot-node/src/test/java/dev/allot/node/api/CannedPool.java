@@ -57,6 +57,8 @@ import java.util.stream.LongStream;
 
 /** A protocol that gives fixed answers and keeps what it was asked. */
 final class CannedPool implements PoolApi {
+  final BlockingQueue<String> revisions = new LinkedBlockingQueue<>();
+
   /** How far its date is from this machine's. */
   volatile long aheadMs;
 
@@ -256,7 +258,13 @@ final class CannedPool implements PoolApi {
   }
 
   @Override
-  public void signal(String id, TaskSignal signal, Reply<Task> reply) {
+  public void signalRevision(String id, Reply<String> reply) {
+    reply.ok("7");
+  }
+
+  @Override
+  public void signal(String id, TaskSignal signal, String revision, Reply<Task> reply) {
+    revisions.add(String.valueOf(revision));
     reply.ok(TASK);
   }
 
@@ -326,30 +334,32 @@ final class CannedPool implements PoolApi {
   }
 
   @Override
-  public void jobRevision(String lane, String job, Reply<Long> reply) {
-    reply.ok(7L);
+  public void jobRevision(String lane, String job, Reply<String> reply) {
+    reply.ok("7");
   }
 
   @Override
-  public void changeJob(JobChange change, Long revision, Reply<List<Job>> reply) {
-    asked.add("revision " + revision);
-    cancelJob(change.lane(), change.job(), reply);
+  public void changeJob(JobChange change, String revision, Reply<List<Job>> reply) {
+    cancelJob(change.lane(), change.job(), revision, reply);
   }
 
   @Override
-  public void closeJob(JobClose close, Reply<List<Job>> reply) {
+  public void closeJob(JobClose close, String revision, Reply<List<Job>> reply) {
+    revisions.add(String.valueOf(revision));
     asked.add(close);
     reply.ok(List.of());
   }
 
   @Override
-  public void rerunJob(JobRerun rerun, Sender caller, Reply<RerunProgress> reply) {
+  public void rerunJob(JobRerun rerun, String revision, Sender caller, Reply<RerunProgress> reply) {
+    revisions.add(String.valueOf(revision));
     asked.add(rerun);
     reply.ok(new RerunProgress("j.rerun-1", 1, "next"));
   }
 
   @Override
-  public void cancelJob(String lane, String job, Reply<List<Job>> reply) {
+  public void cancelJob(String lane, String job, String revision, Reply<List<Job>> reply) {
+    revisions.add(String.valueOf(revision));
     jobs(lane, job, reply);
   }
 

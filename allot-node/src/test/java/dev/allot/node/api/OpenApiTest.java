@@ -136,7 +136,9 @@ class OpenApiTest {
               .replaceAll("\\{\\w+}", "1");
       path += path.startsWith("/v1/files") ? "?lane=a" : "";
       path += path.equals("/v1/jobs/revision") ? "?lane=a&job=j" : "";
-      String body = BODIES.getOrDefault(operation.get("operationId").asText(), "");
+      String body =
+          BODIES.getOrDefault(
+              operation.get("operationId").asText(), path.equals("/v1/drain") ? "{}" : "");
       if (operation.has("requestBody")
           && !operation.at("/requestBody/content").has("application/octet-stream")) {
         assertFits(operation.get("requestBody"), body);

@@ -97,7 +97,7 @@ public final class Gates {
     queue.gate = queue.gate.passing(all.indexOf(asked.on()), verdict, spansLanes);
     if (verdict.failure() != null) {
       unfollow(queue);
-      String job = asked.on().ref().describe(state.lanes);
+      String job = asked.on().ref().describeTo(queue.key().lane(), state.lanes);
       decide(queue, WAS_TO_FOLLOW + job + ", " + verdict.failure());
     } else if (!awaitedBy(queue.row()).isEmpty()) {
       state.changed(queue);
@@ -127,7 +127,7 @@ public final class Gates {
       if (on.kind() != WaitKind.FAILURE) {
         return Task.SKIPPED
             + WAS_TO_FOLLOW
-            + on.ref().describe(state.lanes)
+            + on.ref().describeTo(queue.key().lane(), state.lanes)
             + ", which was skipped";
       }
       // A job that spans lanes has failed if it has in any of them.
@@ -155,7 +155,7 @@ public final class Gates {
       List<String> names =
           awaitedBy(queue.row()).stream()
               .filter(job -> job.kind() == kind)
-              .map(job -> job.ref().describe(state.lanes))
+              .map(job -> job.ref().describeTo(queue.key().lane(), state.lanes))
               .toList();
       if (!names.isEmpty()) {
         conditions.add(conditionOf(kind, names));

@@ -156,6 +156,6 @@ public final class ItemWaits {
     return "item "
         + task.spec().item()
         + " of "
-        + sourcesOf(queue).getFirst().describe(state.lanes);
+        + sourcesOf(queue).getFirst().describeTo(queue.key().lane(), state.lanes);
   }
 }

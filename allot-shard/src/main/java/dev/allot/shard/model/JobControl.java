@@ -26,6 +26,12 @@ public record JobControl(long version, boolean held, long releasedIn, @Nullable 
         change.priority() != null ? change.priority() : priority);
   }
 
+  /** Whether it has the settings that the change asks for. */
+  public boolean has(JobChange change) {
+    return (change.held() == null || change.held() == held)
+        && (change.priority() == null || change.priority().equals(priority));
+  }
+
   /** A release lifts only the holds that were asked for before it. */
   public boolean holds(QueueKey queue) {
     return holdsSentIn(queue.heldIn());

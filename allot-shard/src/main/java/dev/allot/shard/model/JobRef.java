@@ -37,6 +37,11 @@ public record JobRef(int lane, long serial, String job, long id) {
     return withId(UNNUMBERED);
   }
 
+  /** The default name of its rerun. */
+  public JobRef nameOfRerun() {
+    return new JobRef(lane, serial, Reruns.nameAfter(job), UNNUMBERED);
+  }
+
   /** Whether its lane is in this tree. */
   public boolean livesIn(LaneTree lanes) {
     return lane < lanes.size() && lanes.get(lane).serial() == serial && lanes.get(lane).leaf();
@@ -55,7 +60,11 @@ public record JobRef(int lane, long serial, String job, long id) {
     return shards.get(KeyPlaces.of(Reruns.firstOf(job), shards.size()));
   }
 
-  public String describe(LaneTree lanes) {
+  /** For those who can read that lane. They may not be allowed to know of any other. */
+  public String describeTo(int readersLane, LaneTree lanes) {
+    if (lane != readersLane) {
+      return "job " + job + (id > 0 ? " (id " + id + ")" : "") + " in another lane";
+    }
     return "job " + job + (livesIn(lanes) ? " in lane " + lanes.get(lane).path() : "");
   }
 }

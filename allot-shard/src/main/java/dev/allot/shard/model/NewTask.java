@@ -29,6 +29,11 @@ public record NewTask(
     @Nullable ApiError refusalIfNew,
     @Nullable JobControl control) {
   private static final int CHARS_PER_UNIT = 1_024;
+  private static final int WAITS_PER_UNIT = 32;
+
+  public static int costOfWaits(int waits) {
+    return waits / WAITS_PER_UNIT;
+  }
 
   /** The work of storing a task, in units of a small one's. */
   public static int cost(TaskSpec task) {
@@ -36,7 +41,9 @@ public record NewTask(
   }
 
   public static int cost(List<NewTask> tasks) {
-    return tasks.stream().mapToInt(task -> cost(task.spec())).sum();
+    return tasks.stream()
+        .mapToInt(task -> cost(task.spec()) + costOfWaits(task.after().size()))
+        .sum();
   }
 
   /** Null unless it is of a job that has a record. */

@@ -2,6 +2,7 @@ package dev.allot.shard.model;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Since;
 import dev.allot.env.PeerId;
 import dev.allot.ledger.Counter;
 import dev.allot.ledger.Currency;
@@ -45,7 +46,12 @@ public record ShardRecord(
     long firstOpenQueue,
     List<PeerId> replicas,
     ResultBlock.Mark lastExpired,
-    long wholeEra) {
+    long wholeEra,
+    @Since(6) @Nullable Closing closing) {
+
+  /** The lanes that take no task while the pool is at this revision. */
+  @Since(6)
+  public record Closing(long revision, List<Integer> lanes) {}
 
   /** Data format 1 has no retired lanes, and those before 4 no replicas or marks. */
   public ShardRecord {
@@ -83,7 +89,8 @@ public record ShardRecord(
         firstOpenQueue,
         replicas,
         lastExpired,
-        wholeEra);
+        wholeEra,
+        closing);
   }
 
   /**

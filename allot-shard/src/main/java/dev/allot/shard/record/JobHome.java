@@ -109,10 +109,11 @@ public final class JobHome {
    * Sets a job's control if it is still at that version, so a late copy of the call changes
    * nothing. Answers with the one that it then has, or null if the job is gone.
    */
-  public @Nullable JobControl setControl(JobRef job, long expected, JobControl next) {
+  public @Nullable JobControl setControl(JobRef job, long expected, JobControl next, int level) {
     JobRecord record = job.livesIn(state.lanes) ? records.find(job) : null;
     if (record != null && record.control.version() == expected) {
       record.control = next;
+      record.noneSentHeld |= level >= 6 && next.releasedIn() == next.version();
       records.save(record);
       spreadControl(record);
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.allot.api.Job;
 import dev.allot.api.OpenPart;
@@ -103,6 +104,9 @@ public final class JobRecord {
   /** Whether a queue has waited for it to be whole, in order to ask for its items. */
   boolean followedByItem;
 
+  /** Whether no task can have been sent held since its last release. */
+  boolean noneSentHeld;
+
   /** As it was read; null if it is new. */
   final @Nullable RecordRow stored;
 
@@ -139,6 +143,7 @@ public final class JobRecord {
     census = row.census();
     recount = row.recount();
     followedByItem = row.followedByItem();
+    noneSentHeld = Boolean.TRUE.equals(row.noneSentHeld());
     control = requireNonNullElse(row.control(), JobControl.NONE);
   }
 
@@ -172,7 +177,8 @@ public final class JobRecord {
             .toList(),
         new LinkedHashMap<>(Maps.filterKeys(owedDigests, openParts::containsKey)),
         recount,
-        List.copyOf(Maps.filterKeys(jointRequests, siblings::contains).values()));
+        List.copyOf(Maps.filterKeys(jointRequests, siblings::contains).values()),
+        noneSentHeld ? true : null);
   }
 
   public List<JobRef> siblings() {
@@ -181,6 +187,35 @@ public final class JobRecord {
 
   public JobControl control() {
     return control;
+  }
+
+  /** A digest of all that senders have stored or declared. */
+  public long contents() {
+    Hasher digest = Hashing.murmur3_128().newHasher();
+    digest.putLong(id).putLong(total().tasks()).putLong(size).putLong(unlisted);
+    gaps.keySet().forEach(digest::putLong);
+    openParts.keySet().forEach(part -> digest.putLong(hash(part)));
+    return digest.hash().asLong();
+  }
+
+  /** Whether closing it by hand, or abandoning it, would change nothing. */
+  public boolean isClosed(boolean asAbandoned) {
+    return asAbandoned ? abandoned : !abandoned && whole() && tasksCounted() - doubtful >= size;
+  }
+
+  /** Whether a release may let any task start. */
+  public boolean mayHoldTasks() {
+    return control.held() || !noneSentHeld;
+  }
+
+  /** Whether a cancel would end its wait for tasks that were never sent. */
+  public boolean awaitsTasks() {
+    return !whole() && !cutShort();
+  }
+
+  /** Its rerun under the default name, however many of its tasks that repeats. */
+  public @Nullable JobRef ownRerun() {
+    return mend == null ? null : mend.rerun();
   }
 
   /** If one of these has no record, that is yet to come. Any other sibling's has expired. */

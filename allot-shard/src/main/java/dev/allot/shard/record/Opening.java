@@ -2,6 +2,7 @@ package dev.allot.shard.record;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.OpenPart;
+import dev.allot.api.Since;
 import dev.allot.shard.model.DeclaredTask;
 import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param size its {@code job_size}, or 0
  * @param siblings the request's jobs of the same name in other lanes
  * @param awaited the jobs that its tasks wait for, by name
+ * @param anyHeld whether some of its tasks are sent held; null if that is not known
  */
 public record Opening(
     JobRef name,
@@ -25,7 +27,8 @@ public record Opening(
     List<OpenPart> parts,
     List<JobRef> siblings,
     List<JobRef> awaited,
-    @Nullable Rerun rerun) {
+    @Nullable Rerun rerun,
+    @Since(6) @Nullable Boolean anyHeld) {
 
   /**
    * Says that the tasks repeat another job's.

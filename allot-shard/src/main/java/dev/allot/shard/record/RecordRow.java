@@ -1,6 +1,7 @@
 package dev.allot.shard.record;
 
 import dev.allot.api.Job;
+import dev.allot.api.Since;
 import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.JobTally;
@@ -35,7 +36,8 @@ public record RecordRow(
     List<NewSibling> newSiblings,
     Map<String, Long> owedDigests,
     @Nullable Census recount,
-    List<JointRequests> jointRequests) {
+    List<JointRequests> jointRequests,
+    @Since(6) @Nullable Boolean noneSentHeld) {
 
   /**
    * The requests that have named both this job and a sibling. The sibling's record has the same

@@ -93,7 +93,7 @@ public final class RecordStore {
     return job == null || !job.livesIn(state.lanes) ? null : rowNamed(job);
   }
 
-  @Nullable JobRecord named(JobRef name) {
+  public @Nullable JobRecord named(JobRef name) {
     RecordRow row = rowNamed(name);
     return row == null ? null : new JobRecord(row);
   }

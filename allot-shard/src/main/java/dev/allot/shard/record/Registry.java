@@ -86,6 +86,8 @@ public final class Registry {
         opening.parts().stream().map(OpenPart::part).filter(record.openParts::containsKey).toList();
     record.sentAtAgeMs = state.ageMs;
     record.discountIfExpired();
+    record.noneSentHeld =
+        (known == null || record.noneSentHeld) && Boolean.FALSE.equals(opening.anyHeld());
     opening.siblings().forEach(job -> record.addSibling(job, request));
     if (!opening.siblings().isEmpty()) {
       record.openParts.remove(RecordImport.OTHER_LANES);

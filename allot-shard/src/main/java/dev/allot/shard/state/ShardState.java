@@ -50,6 +50,7 @@ public final class ShardState {
 
   public final ShardLedgers ledgers;
   public final JobLimits limits;
+  public final Closings closings;
   public final Map<Integer, LanePart> laneParts = new LinkedHashMap<>();
   public final Map<Long, TaskQueue> queues = new LinkedHashMap<>();
   public final Map<QueueKey, TaskQueue> queuesByKey = new HashMap<>();
@@ -105,6 +106,7 @@ public final class ShardState {
     this.lanes = lanes;
     ledgers = new ShardLedgers(shard);
     limits = new JobLimits(shard, term, () -> era, cache.batch, loop);
+    closings = new Closings(loop);
     isNew = journal.isEmpty();
     restore(journal);
     nextClaim = Math.max(nextClaim, term << CLAIM_BITS_IN_TERM);
@@ -112,6 +114,7 @@ public final class ShardState {
 
   public void follow(PoolConfig poolConfig) {
     ledgers.follow(poolConfig);
+    closings.follow(poolConfig);
     ShardRestore restore = poolConfig.restoreOf(shard);
     restoredInEra = restore == null ? 0 : restore.era();
     if (poolConfig.lanes().version() != lanes.version()) {
@@ -328,6 +331,7 @@ public final class ShardState {
 
   public boolean hasChanges() {
     return wholeEraUnsaved
+        || closings.unsaved()
         || !changedQueues.isEmpty()
         || !changedLaneParts.isEmpty()
         || !shelvedQueues.isEmpty()
@@ -349,6 +353,7 @@ public final class ShardState {
     ShardRecord changes =
         toRecord(sequence, changedQueues, open, closed, changedLaneParts, ledgers.takeChanges());
     wholeEraUnsaved = false;
+    closings.saved();
     changedQueues.clear();
     changedClaims.clear();
     changedLaneParts.clear();
@@ -394,7 +399,8 @@ public final class ShardState {
         firstOpenQueue,
         requireNonNullElse(replicas, List.of()),
         lastExpired,
-        wholeEra);
+        wholeEra,
+        closings.row());
   }
 
   private void count(TaskQueue queue, Claim claim, int sign) {
@@ -434,6 +440,7 @@ public final class ShardState {
       lastExpired = entry.lastExpired();
       era = entry.era();
       wholeEra = entry.wholeEra();
+      closings.restore(entry.closing());
       firstOpenQueue = entry.firstOpenQueue();
       replicas = entry.replicas();
       fencedEpoch = entry.fencedEpoch();

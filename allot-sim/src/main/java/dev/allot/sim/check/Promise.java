@@ -25,6 +25,8 @@ public enum Promise {
   JOB_LIMIT,
   /** No task of a job is granted between the answer to its hold and its release. */
   JOB_HOLD,
+  /** A call that comes late undoes nothing that was done after it was answered. */
+  ORDER_OF_CHANGES,
   /** Every member speaks the agreed level, and no format or stamp is ahead of it. */
   LEVEL,
   /** Once the faults end, so does all the work. */

@@ -99,6 +99,7 @@ public final class Trial {
   private final Operator operator;
   private final Admin admin;
   private final Teams teams;
+  private final LateRepeats repeats;
 
   /** How much a trial tells of itself. */
   public enum Detail {
@@ -147,6 +148,13 @@ public final class Trial {
             faults,
             operator,
             new Dice(new SplittableRandom(~Long.reverse(seed))));
+    repeats =
+        new LateRepeats(
+            pool,
+            views,
+            scenario.lanes(),
+            tasks,
+            new Dice(new SplittableRandom(~Long.reverseBytes(seed))));
     Dice fleetDice = new Dice(new SplittableRandom(Long.reverse(seed)));
     fleet =
         fleetDice.chance(POOLS_WITH_WORKERS)
@@ -217,6 +225,7 @@ public final class Trial {
     teams.act();
     for (int storm = 0; storm < scenario.storms(); storm++) {
       teams.setWorking(true);
+      repeats.joinStorm();
       weatherAStorm();
       demandEveryResult();
     }
@@ -407,6 +416,7 @@ public final class Trial {
   /** The last part also covers the tasks that their senders have given up, as their lanes went. */
   private boolean everyTaskHasEnded() {
     return teams.allAccepted()
+        && repeats.allEnded()
         && tasks.unfinished().isEmpty()
         && commits.unmatched(tasks.outcomes()).isEmpty();
   }

@@ -85,7 +85,8 @@ class AfterStoriesTest {
 
     assertThat(stage.jobs("link")).map(Job::cancelled).containsExactly(1_000L);
     assertThat(resultOf(stage.task(links.getLast())).reason()).contains("job compile in lane a");
-    assertThat(resultOf(stage.task(test)).reason()).contains("job link in lane a");
+    assertThat(resultOf(stage.task(test)).reason())
+        .contains("job link (id %d) in another lane".formatted(stage.jobs("link").getFirst().id()));
     String late = submit(link("a", "compile"));
     stage.world.runForMs(1_000);
     assertThat(stage.task(late).state()).isEqualTo(Task.State.CANCELLED);
@@ -154,7 +155,9 @@ class AfterStoriesTest {
     String inOwnLane = stage.submit(link).getFirst();
     stage.world.runForMs(2_000);
     assertThat(stage.task(inOwnLane).state()).isEqualTo(Task.State.SUCCEEDED);
-    assertThat(why(acrossLanes)).contains("job compile in lane b");
+    assertThat(why(acrossLanes))
+        .contains(
+            "job compile (id %d) in another lane".formatted(stage.jobs("compile").getLast().id()));
   }
 
   @Test

@@ -7,30 +7,45 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
+import dev.allot.api.AuditPage;
+import dev.allot.api.AuditQuery;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
+import dev.allot.api.JobClose;
+import dev.allot.api.JobRerun;
+import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
+import dev.allot.api.RerunProgress;
+import dev.allot.api.Sender;
+import dev.allot.api.Task;
+import dev.allot.api.TaskSignal;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Request;
+import dev.allot.shard.audit.AuditFilter;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A peer stalls in a call about a job. Its caller repeats that elsewhere, and goes on. */
 class LateJobChangeStoriesTest {
   private static final JobChange HOLD = new JobChange("a", "j", true, null);
   private static final JobChange RELEASE = new JobChange("a", "j", false, null);
+
+  private static final JobClose CLOSE = new JobClose("a", "j", null, null);
 
   private final Stage stage = PipelineStage.open();
   private SimulatedHost stalled;
@@ -57,12 +72,12 @@ class LateJobChangeStoriesTest {
   void aReleaseThatNamesItsRevisionUndoesNoLaterHold(Class<?> step) {
     cancel(stage, "j");
     stage.rerun("a", "j");
-    long revision = revision();
+    String revision = revision();
     stallAt(step, (api, reply) -> api.changeJob(RELEASE, revision, reply));
 
     change(RELEASE);
     change(HOLD);
-    long held = revision();
+    String held = revision();
     wake();
 
     assertThat(job(stage, "j.rerun-1").held()).isEqualTo(20);
@@ -84,18 +99,171 @@ class LateJobChangeStoriesTest {
 
   @Test
   void aCancelWhoseCallerHasHungUpSparesALaterRerun() {
-    assertThat(leftOfARerunAfterALateCancel(callerWaits())).isEqualTo(20);
+    assertThat(leftOfARerunAfterALateCancel(Request.CancelJob.class, callerWaits(), null))
+        .isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {Request.FindJobs.class, Request.CancelJob.class, Request.SetControl.class})
+  void soDoesOneWhosePeerNeverLearnsOfThat(Class<?> step) {
+    assertThat(leftOfARerunAfterALateCancel(step, Precondition.NONE, revision())).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {Request.FindJobs.class, Request.CancelJob.class})
+  void aLateCancelSparesTasksThatWereSentSince(Class<?> step) {
+    stallAt(step, (api, reply) -> api.onlyIf(callerWaits()).cancelJob("a", "j", reply));
+
+    cancel(stage, "j");
+    stage.submit(20, sleep("j", 1_000).needs(List.of("absent")).build());
+    wake();
+
+    assertThat(job(stage, "j").waiting()).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {Request.FindJobs.class, Request.CancelJob.class})
+  void andAJobThatDidNotExistYet(Class<?> step) {
+    stallAt(step, (api, reply) -> api.onlyIf(callerWaits()).cancelJob("a", "new", reply));
+
+    cancel(stage, "new");
+    stage.submit(20, sleep("new", 1_000).needs(List.of("absent")).build());
+    wake();
+
+    assertThat(job(stage, "new").waiting()).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {Request.FindJobs.class, Request.CloseJob.class})
+  void aLateCloseLeavesALaterPartOpen(Class<?> step) {
+    stallAt(step, (api, reply) -> api.onlyIf(callerWaits()).closeJob(CLOSE, reply));
+
+    stage.close("a", "j", null);
+    stage.send(List.of(), new OpenPart("a", "j", "later", 5L, false));
+    wake();
+
+    assertThat(job(stage, "j").openParts()).containsExactly("later");
   }
 
   @Test
-  @ExpectedToFail("a cancel names no revision")
-  void soDoesOneWhosePeerNeverLearnsOfThat() {
-    assertThat(leftOfARerunAfterALateCancel(Precondition.NONE)).isEqualTo(20);
+  void noCallThatWasGivenUpTouchesWhatCameLater() {
+    cancel(stage, "j");
+    String revision = revision();
+    stage.world.runForMs(3_000);
+    stage.send(
+        List.of(sleep("j", 1).hold(true).build()), new OpenPart("a", "j", "later", 5L, false));
+    Job before = job(stage, "j");
+
+    assertOvertaken((api, reply) -> api.cancelJob("a", "j", revision, reply));
+    assertOvertaken((api, reply) -> api.changeJob(RELEASE, revision, reply));
+    assertOvertaken((api, reply) -> api.closeJob(CLOSE, revision, reply));
+    assertOvertaken(
+        (api, reply) -> api.closeJob(new JobClose("a", "j", null, true), revision, reply));
+    assertThat(job(stage, "j")).isEqualTo(before);
+
+    cancel(stage, "j");
+    stage.close("a", "j", null);
+    JobRerun rerun = new JobRerun("a", "j", Set.of(Task.State.CANCELLED), null, null, null);
+    Stage.assertFails(
+        () ->
+            stage.<RerunProgress>call(
+                (api, reply) -> api.rerunJob(rerun, revision, Sender.ADMIN, reply)),
+        ApiError.Code.OVERTAKEN);
+    assertThat(stage.jobs("j.rerun-1")).isEmpty();
   }
 
-  private long leftOfARerunAfterALateCancel(Precondition condition) {
-    stallAt(
-        Request.CancelJob.class, (api, reply) -> api.onlyIf(condition).cancelJob("a", "j", reply));
+  @Test
+  void aLateReleaseLeavesAHoldOfTheRerunAlone() {
+    cancel(stage, "j");
+    stage.rerun("a", "j");
+    String revision = revision();
+    stage.<List<Job>>call(
+        (api, reply) -> api.changeJob(new JobChange("a", "j.rerun-1", true, null), null, reply));
+
+    assertOvertaken((api, reply) -> api.changeJob(RELEASE, revision, reply));
+  }
+
+  @Test
+  void aResendWhoseFirstTryWasCarriedOutSucceedsAndIsLoggedOnce() {
+    stage.send(List.of(), new OpenPart("a", "j", "rest", 5L, false));
+    JobRerun rerun = new JobRerun("a", "j", Set.of(Task.State.CANCELLED), null, null, null);
+
+    thrice(
+        revision ->
+            (api, reply) -> api.changeJob(new JobChange("a", "j", true, 2), revision, reply));
+    thrice(revision -> (api, reply) -> api.changeJob(RELEASE, revision, reply));
+    thrice(revision -> (api, reply) -> api.cancelJob("a", "j", revision, reply));
+    thrice(revision -> (api, reply) -> api.closeJob(CLOSE, revision, reply));
+    thrice(
+        revision ->
+            (api, reply) ->
+                api.rerunJob(rerun, revision, Sender.ADMIN, reply.mapping(_ -> List.of())));
+
+    assertThat(logged())
+        .containsExactly(
+            "job.hold", "job.priority", "job.release", "job.cancel", "job.close", "job.rerun");
+  }
+
+  @Test
+  void soIsTheCancelOfATaskThatIsStillStopping() {
+    String id = stage.submit(1, sleep("long", 60_000).build()).getFirst();
+    stage.world.runForMs(1_000);
+
+    stage
+        .pool
+        .host(0)
+        .<Task>call((api, reply) -> api.cancel(id, reply), Reply.of(_ -> {}, _ -> {}));
+    stage.<Task>call((api, reply) -> api.cancel(id, reply));
+
+    assertThat(logged()).containsExactly("task.cancel");
+  }
+
+  @Test
+  void aLateSignalDoesNotFollowALaterOne() {
+    String id = stage.submit(1, sleep("long", 60_000).requeueable(true).build()).getFirst();
+    stage.world.runForMs(1_000);
+    Supplier<String> read = () -> stage.call((api, reply) -> api.signalRevision(id, reply));
+    BiConsumer<String, String> signal =
+        (name, revision) ->
+            stage.<Task>call(
+                (api, reply) -> api.signal(id, new TaskSignal(name, null), revision, reply));
+    String first = read.get();
+
+    signal.accept("WINCH", first);
+    signal.accept("WINCH", first);
+    assertThat(read.get()).isEqualTo(id + ".1.1");
+    signal.accept("URG", read.get());
+    Stage.assertFails(() -> signal.accept("WINCH", first), ApiError.Code.OVERTAKEN);
+
+    stage.<Task>call((api, reply) -> api.requeue(id, 1, reply));
+    stage.world.runForMs(5_000);
+    assertThat(read.get()).isEqualTo(id + ".2.0");
+    Stage.assertFails(() -> signal.accept("WINCH", first), ApiError.Code.OVERTAKEN);
+  }
+
+  private void thrice(Function<@Nullable String, BiConsumer<PoolApi, Reply<List<Job>>>> call) {
+    String revision = revision();
+    stage.call(call.apply(revision));
+    stage.call(call.apply(revision));
+    stage.call(call.apply(null));
+  }
+
+  private List<String> logged() {
+    AuditPage page =
+        stage.call(
+            (api, reply) ->
+                api.audit(new AuditFilter(AuditQuery.ALL, 0, Long.MAX_VALUE, false), null, reply));
+    return page.entries().stream().map(AuditPage.Entry::action).toList();
+  }
+
+  private void assertOvertaken(BiConsumer<PoolApi, Reply<List<Job>>> call) {
+    Stage.assertFails(() -> stage.call(call), ApiError.Code.OVERTAKEN);
+  }
+
+  private long leftOfARerunAfterALateCancel(
+      Class<?> step, Precondition condition, @Nullable String revision) {
+    stallAt(step, (api, reply) -> api.onlyIf(condition).cancelJob("a", "j", revision, reply));
     cancel(stage, "j");
     stage.rerun("a", "j");
     wake();
@@ -134,12 +302,12 @@ class LateJobChangeStoriesTest {
     stage.world.runForMs(25_000);
   }
 
-  private long revision() {
-    return stage.<Long>call((api, reply) -> api.jobRevision("a", "j", reply));
+  private String revision() {
+    return stage.<String>call((api, reply) -> api.jobRevision("a", "j", reply));
   }
 
   private void change(JobChange change) {
-    long revision = revision();
+    String revision = revision();
     stage.<List<Job>>call((api, reply) -> api.changeJob(change, revision, reply));
   }
 }

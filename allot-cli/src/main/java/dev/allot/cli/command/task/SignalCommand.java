@@ -4,6 +4,7 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskSignal;
 import dev.allot.cli.command.ReportCommand;
 import dev.allot.client.AllotClient;
+import dev.allot.task.TaskRules;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -26,6 +27,7 @@ public final class SignalCommand extends ReportCommand<Task> {
   @Override
   public Task fetch(AllotClient client) {
     var sent = new TaskSignal(TaskSignal.nameOf(signal), to);
+    TaskRules.check(sent);
     return NamedTask.call(client, id, "tasks", task -> client.signal(task, sent));
   }
 
