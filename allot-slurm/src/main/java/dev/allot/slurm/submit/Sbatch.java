@@ -91,7 +91,7 @@ public final class Sbatch implements SlurmProgram {
       return 0;
     }
 
-    JobSender.Sent sent = job.sender("sbatch").send(tasks);
+    SlurmSender.Sent sent = job.sender("sbatch").send(tasks);
     long id = requireNonNull(sent.first().jobId());
     announce(id, options);
     return options.has("wait") ? await(id, sent.tasks()) : 0;

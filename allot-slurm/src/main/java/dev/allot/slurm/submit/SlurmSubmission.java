@@ -129,10 +129,10 @@ final class SlurmSubmission {
     };
   }
 
-  JobSender sender(String command) {
+  SlurmSender sender(String command) {
     boolean singleton =
         SlurmOptions.split(options.value("dependency").orElse("")).contains("singleton");
-    return new JobSender(caller, command, singleton ? this::namesakes : null);
+    return new SlurmSender(caller, command, singleton ? this::namesakes : null);
   }
 
   /** Slurm's names may repeat, and a name in the pool is one job. */

@@ -207,8 +207,8 @@ public final class Srun implements SlurmProgram {
     byte[] input = caller.inputIsDevice() || options.has("input") ? new byte[0] : wholeInput();
     Supplier<List<TaskRequest>> tasks =
         job.tasks(stepCode(options, false), options.operands(), input);
-    JobSender sender = job.sender("srun");
-    JobSender.Sent sent =
+    SlurmSender sender = job.sender("srun");
+    SlurmSender.Sent sent =
         sender.send(() -> List.of(tasks.get().getFirst().toBuilder().followed(true).build()));
     try {
       return sender.cancellingIfStopped(() -> follow(requireNonNull(sent.first().id())));

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Gets one job into the pool. A caller takes a failure to mean that there is no job, and may send
  * it again. So once the pool may have any of it, this waits through an outage of any length.
  */
-final class JobSender {
+final class SlurmSender {
   private static final Duration PAUSE = Duration.ofMillis(100);
   private static final int MOST_DOUBLINGS = 7;
 
@@ -34,7 +34,7 @@ final class JobSender {
   record Sent(List<TaskRequest> tasks, Submission first) {}
 
   /** {@code namesakes} lists the unfinished jobs with which a singleton must not run. */
-  JobSender(SlurmCaller caller, String command, @Nullable Supplier<List<Long>> namesakes) {
+  SlurmSender(SlurmCaller caller, String command, @Nullable Supplier<List<Long>> namesakes) {
     this.caller = caller;
     this.command = command;
     this.namesakes = namesakes;
