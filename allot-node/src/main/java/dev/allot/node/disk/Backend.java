@@ -36,6 +36,7 @@ final class Backend {
   private final Reserve reserve;
   private final RedoLog redo;
   private final long sequenceFound;
+ private final long sequenceSynced;
   private final WriteBehind behind = new WriteBehind();
   private final Compactor compactor;
 
@@ -67,7 +68,8 @@ final class Backend {
     redo = new RedoLog(folder);
     List<Mutation> reserved = reserve.read();
     RedoLog.Lap lap = redo.read();
-    boolean fresh = reserved.isEmpty() && lap.writes().isEmpty() && SyncMark.read(folder) == 0;
+    sequenceSynced = SyncMark.read(folder);
+ boolean fresh = reserved.isEmpty() && lap.writes().isEmpty() && sequenceSynced == 0;
     database =
         fresh ? Database.openToWrite(folder, diskBytes) : Database.openToRead(folder, diskBytes);
     writable = fresh;
@@ -84,9 +86,7 @@ final class Backend {
 
   /** Says how its log ends early, or is null if it holds every write that was synced. */
   @Nullable String tear() {
-    long synced = SyncMark.read(folder);
-    return sequenceFound < synced
-        ? "its log ends at write %d, but %d were synced".formatted(sequenceFound, synced)
+    return sequenceFound < sequenceSynced ? "its log ends at write %d, but %d were synced".formatted(sequenceFound, sequenceSynced)
         : null;
   }
 

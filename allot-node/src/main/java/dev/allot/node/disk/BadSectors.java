@@ -1,5 +1,8 @@
 package dev.allot.node.disk;
 
+import static java.util.Objects.requireNonNull;
+import dev.allot.node.log.Failures;
+import dev.allot.env.DiskException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -18,6 +21,12 @@ final class BadSectors {
   private static final int READS = 2;
 
   private BadSectors() {}
+
+  /** Every file of a store or of the membership state reports its errors through this. */
+  static DiskException failure(String verb, Path file, IOException cause) {
+    String error = "cannot %s %s: %s".formatted(verb, file, Failures.reason(cause));
+    return new DiskException(error, explain(error, requireNonNull(file.getParent())), cause);
+  }
 
   /** Whether the error names a file of the folder that stays unreadable while the disk works. */
   static boolean explain(String error, Path folder) {

@@ -172,6 +172,6 @@ final class RedoLog {
   }
 
   private DiskException failure(IOException cause) {
-    return new DiskException("cannot use " + path + ": " + Failures.reason(cause), false, cause);
+    return BadSectors.failure("use", path, cause);
   }
 }

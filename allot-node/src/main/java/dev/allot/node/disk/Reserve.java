@@ -209,6 +209,6 @@ final class Reserve {
   }
 
   private DiskException failure(IOException cause) {
-    return new DiskException("cannot use " + path + ": " + Failures.reason(cause), false, cause);
+    return BadSectors.failure("use", path, cause);
   }
 }

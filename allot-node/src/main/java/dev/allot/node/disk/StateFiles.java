@@ -52,8 +52,7 @@ public final class StateFiles implements StateFile, AutoCloseable {
     } catch (NoSuchFileException e) {
       return null;
     } catch (IOException e) {
-      String error = "cannot read " + file + ": " + Failures.reason(e);
-      throw new DiskException(error, BadSectors.explain(error, folder), e);
+      throw BadSectors.failure("read", file, e);
     }
     ByteBuffer header = ByteBuffer.wrap(bytes);
     int length = bytes.length < HEADER_BYTES ? -1 : header.getInt(Integer.BYTES);

@@ -33,7 +33,7 @@ final class SyncMark implements AutoCloseable {
       byte[] bytes = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
       return bytes.length < Long.BYTES ? 0 : ByteBuffer.wrap(bytes).getLong();
     } catch (IOException e) {
-      throw new DiskException("cannot read " + path + ": " + Failures.reason(e), false, e);
+      throw BadSectors.failure("read", path, e);
     }
   }
 
