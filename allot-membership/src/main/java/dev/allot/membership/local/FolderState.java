@@ -37,6 +37,8 @@ public record FolderState(
     List<Long> refoundedFrom) {
   public static final String FILE = "membership";
 
+ private static final long FAMILY_BITS = -1L << Integer.SIZE;
+
   /** Data formats before 4 store no ancestry, and those before 5 no node or earlier pools. */
   public FolderState {
     formerPool = ancestry == null ? pool : formerPool;
@@ -58,14 +60,26 @@ public record FolderState(
   }
 
   /**
-   * As {@link #moved}, into a pool that only copies from the same pool, under this name, are in.
+   * As {@link #moved}, into a pool that only copies from the same pool, under this name, are in. The
+   * new id rests only on a part of the old that no refounding changes. So it is the same for folders
+   * that joined at different times, and for one that was first given a wrong name.
    */
   public FolderState refounded(String name) {
-    long first = refoundedFrom.isEmpty() ? pool : refoundedFrom.getFirst();
-    long next = Hashing.sha256().newHasher().putLong(first).putUnencodedChars(name).hash().asLong();
+    long next = poolNamed(name);
     return next == pool
         ? this
         : released(next, Stream.concat(refoundedFrom.stream(), Stream.of(pool)).toList());
+  }
+
+  /** Whether a peer has run on it since it got this name, which thus makes no new pool. */
+  public boolean hasRunAs(String name) {
+    return node != null && (pool == poolNamed(name) || refoundedFrom.contains(poolNamed(name)));
+  }
+
+  private long poolNamed(String name) {
+    long family = pool & FAMILY_BITS;
+    long hash = Hashing.sha256().newHasher().putLong(family).putUnencodedChars(name).hash().asLong();
+    return family | (hash & ~FAMILY_BITS);
   }
 
   private FolderState released(long into, List<Long> from) {

@@ -188,6 +188,26 @@ class CopiedFolderStoriesTest {
     Stage.assertFails(() -> stage.states(List.of(later)), ApiError.Code.NOT_FOUND);
   }
 
+  @Test
+  void aRefoundedPoolThatHasGrownIsRefoundedAsOne() {
+    form(1, 3);
+    tell(live, state -> state.refounded("first"));
+    List.of(3, 4).forEach(_ -> stage.pool.add(peers(1, 1)));
+    List<SimulatedHost> all = stage.pool.hosts();
+    start(all, live, 20_000);
+    List<String> tasks = stage.submit(20, sleep("a", 1));
+
+    tell(all, state -> {
+      assertThat(state.hasRunAs("first")).isTrue();
+      assertThat(state.hasRunAs("second")).isFalse();
+      assertThat(state.refounded("second").hasRunAs("second")).isFalse();
+      return state.refounded("second");
+    });
+    start(all, live, 20_000);
+    assertThat(all).allMatch(SimulatedHost::ready);
+    assertThat(stage.states(tasks)).containsOnly(Task.State.SUCCEEDED);
+  }
+
   /** The copies call the addresses that they remember, and an empty folder knows no pool id. */
   @ParameterizedTest
   @CsvSource({"5, false", "3, false", "3, true"})

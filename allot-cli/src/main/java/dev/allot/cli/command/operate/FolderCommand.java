@@ -78,6 +78,9 @@ public final class FolderCommand extends Subcommand {
       if (folders.stream().anyMatch(folder -> folder.state().pool() == 0)) {
         throw usage("one of the folders has never been in a pool; leave it out, and empty it");
       }
+      if (folders.stream().anyMatch(folder -> folder.state().hasRunAs(as))) {
+        throw usage("the pool has had that name before; refound all the copies under a new one");
+      }
       if (folders.stream().map(folder -> folder.state().refounded(as).pool()).distinct().count()
           > 1) {
         throw usage("the folders are of different pools");
