@@ -1512,7 +1512,7 @@ components:
         troubles: {type: array, items: {$ref: "#/components/schemas/PoolStatus.Trouble"}}
         slots_open: {type: integer, description: Those of the peers that take new tasks. Left out if this peer is cut off.}
         upgrade: {type: string, description: What is left to do of an unfinished upgrade.}
-        risks: {type: array, items: {type: string}, description: "The zones whose loss would stop the pool, and what to add."}
+        risks: {type: array, items: {type: string}, description: "The zones whose loss would stop the pool, the votes that stopped peers keep, and what to do about them."}
         unavailable:
           type: array
           items: {$ref: "#/components/schemas/Peers.Peer"}

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param borrowers who holds the slots that one of these lanes waits for, most first
  * @param slotsOpen those of the peers that take new tasks; null if this peer cannot tell
  * @param unavailable the members that take no new tasks, and the peers that died in the last day
- * @param risks the zones whose loss would stop the pool, and what to add, in sentences
+ * @param risks the losses that would stop the pool, and what to do about them, in sentences
  * @param upgrade what is left to do of an unfinished upgrade, in sentences
  */
 public record PoolStatus(

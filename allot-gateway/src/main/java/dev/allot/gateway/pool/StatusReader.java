@@ -17,7 +17,7 @@ import dev.allot.rpc.RpcClient;
 import dev.allot.view.Member;
 import dev.allot.view.ShardOverview;
 import dev.allot.view.View;
-import dev.allot.view.ZoneRisks;
+import dev.allot.membership.rules.PoolRisks;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -123,7 +123,7 @@ public final class StatusReader {
   private static List<String> risksOf(View view) {
     return view.isExcerpt()
         ? List.of()
-        : ZoneRisks.of(view.roster().stable(), view.voters(), view.shards());
+        : PoolRisks.of(view.roster().stable(), view.voters(), view.shards());
   }
 
   private void hear(Consumer<Response.Loads> then) {

@@ -1,5 +1,6 @@
 package dev.allot.membership.rules;
 
+import dev.allot.view.View;
 import dev.allot.env.PeerId;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Member;
@@ -36,18 +37,16 @@ public record LeaveRules(AgreedView view) {
 
   /** Whether the pool cannot work without the members that are stopping, or have just stopped. */
   public boolean halting() {
+ return halting(view);
+}
+
+ public static boolean halting(View view) {
     return halting(view.roster().stable(), view.voters().size());
   }
 
   static boolean halting(List<Member> members, int voters) {
-    int stopping = 0;
-    int working = 0;
-    for (Member member : members) {
-      stopping += member.stopping() ? 1 : 0;
-      working += member.stopping() || member.state() == State.SUSPECT ? 0 : 1;
-    }
-    int seats = Math.clamp(members.size() - stopping, Quorums.seatsToKeep(voters), Quorums.MAX);
-    return stopping > 0 && working < Math.max(ReplicaSet.COPIES, Quorums.majority(seats));
+    return members.stream().anyMatch(Member::stopping)
+        && !Headcount.afterStopOf(Member::stopping, members, voters).works();
   }
 
   /** Whether that incarnation was let go after a drain, so that its disk is not needed. */

@@ -35,10 +35,12 @@ public final class Quorums {
 
   /** Whether the seats of suspects are all that keeps the pool from sparing one more voter. */
   public static boolean strainedBySuspects(AgreedView view) {
-    List<Member> seated =
-        view.voters().subList(0, view.voters().size() - view.stoppedVoters().size());
-    long running = seated.stream().filter(voter -> voter.state() != State.SUSPECT).count();
-    return running > majority((int) running) && running <= majority(seated.size());
+    Headcount now = Headcount.afterFailureOf(_ -> false, view.roster().stable(), view.voters());
+    int stopped =
+        (int) view.voters().stream().filter(voter -> voter.stopping() && !view.trusts(voter.id())).count();
+    Headcount later =
+        Headcount.afterRedraw(now.votes(), now.votes() + stoppedSeats(now.votes(), stopped));
+    return later.less(1).hasMajority() && !now.less(1).hasMajority();
   }
 
   /** How many voters must answer if restarted ones are among them. */

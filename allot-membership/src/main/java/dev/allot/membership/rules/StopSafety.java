@@ -83,8 +83,8 @@ public final class StopSafety {
         zones.size() < ZONES_TO_SPARE_ONE
             ? 0
             : zones.stream().mapToInt(votes::count).max().orElse(0);
-    return votes.size() - Math.max(SPARE_VOTERS, largestZone)
-        >= Quorums.majority(Math.min(Quorums.MAX, stable.size() + away.size()));
+    int claims = Math.max(view.voters().size(), stable.size() + away.size());
+    return Headcount.afterRedraw(votes.size(), claims).less(Math.max(SPARE_VOTERS, largestZone)).works();
   }
 
   private Optional<String> objectionToGoingAlone(Member peer) {
@@ -106,8 +106,17 @@ public final class StopSafety {
             gone ->
                 "fewer than 3 stable peers would run; add one, start %s, or run `allot forget %s`"
                     .formatted(gone.name(), Member.diskName(gone.disk())))
-        .or(this::tooFew)
+        .or(this::tooFew).or(() -> outvotedWithout(peer))
         .or(() -> copying(view.shards().sets()));
+  }
+
+  private Optional<String> outvotedWithout(Member peer) {
+    int seats = view.voters().size();
+    return Headcount.afterStopOf(each -> each.id().equals(peer.id()), stable, seats).hasMajority()
+        ? Optional.empty()
+        : Optional.of(
+            "stopped peers keep their votes, and so %d stable peers must run; %s"
+                .formatted(Quorums.majority(seats), PoolRisks.howToEndSeatsOf(view.stoppedVoters())));
   }
 
   private static String troubleOf(Member peer) {

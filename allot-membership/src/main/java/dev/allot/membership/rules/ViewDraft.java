@@ -1,5 +1,6 @@
 package dev.allot.membership.rules;
 
+import java.util.Comparator;
 import com.google.common.collect.Iterables;
 import dev.allot.api.AuditAction;
 import dev.allot.api.Lanes;
@@ -168,7 +169,7 @@ public final class ViewDraft {
     if (member == null
         || !member.equals(base.member(id))
         || !new LeaveRules(base).mayGo(member)
-        || trusted - going < Quorums.majority(Math.min(size - going, Quorums.MAX))) {
+        || !Headcount.afterRedraw(trusted - going, size - going).hasMajority()) {
       return;
     }
     if (member.stopping() || base.voterOn(member.disk()) == null) {
@@ -323,7 +324,7 @@ public final class ViewDraft {
       }
     }
     Roster roster = roster();
-    List<PeerId> voters = sameMembers() ? base.voterIds() : drawVoters(roster, sitting);
+    List<PeerId> voters = sameMembers() ? base.voterIds() : nextVoters(roster, sitting);
     List<Member> cordons = presentCordons(poolConfig, roster);
     if (!cordons.equals(poolConfig.cordons())) {
       ofConfig.add(new ConfigAmendment.CordonsMoved(cordons));
@@ -398,6 +399,24 @@ public final class ViewDraft {
 
   boolean sameMembers() {
     return changed.isEmpty() && removed.isEmpty() && unseated.isEmpty();
+  }
+
+  /**
+   * A newcomer takes the seat of a member that is stopping, if one more seat would outlast that
+   * member. Otherwise a pool of three would need three votes of four for a day after a replacement.
+   */
+  private List<PeerId> nextVoters(Roster roster, List<Member> sitting) {
+    List<PeerId> voters = drawVoters(roster, sitting);
+    int grown = voters.size() - sitting.size();
+    if (Quorums.seatsToKeep(voters.size()) <= Quorums.seatsToKeep(sitting.size())) {
+      return voters;
+    }
+    roster.stable().stream()
+        .filter(member -> member.stopping() && voters.contains(member.id()))
+        .sorted(Comparator.comparing(member -> member.state() != State.SUSPECT))
+        .limit(grown)
+        .forEach(member -> unseat(member.id()));
+    return drawVoters(roster, sitting);
   }
 
   private List<PeerId> drawVoters(Roster roster, List<Member> sitting) {

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A peer that has no zone, or is alone in one, is a <em>stray</em>. It shares a zone with
  * nobody, but that earns it no more than an even share of the seats, or a few strays would hold
- * every shard.
+ * every shard. It takes more only to keep a third seat from a zone that the pool could do without.
  */
 public final class ReplicaPlacement {
   /** By the level of the zone. To share one with one replica is worse than the next with all. */
@@ -45,6 +45,9 @@ public final class ReplicaPlacement {
   private static final int SAME_ZONE = IntStream.of(SAME_LEVEL).sum();
   private static final int SAME_MACHINE = SAME_ZONE * ReplicaSet.MOST_SEATS;
   private static final int BUSY_STRAY = SAME_ZONE * (ReplicaSet.USUAL_SEATS - 1);
+
+  /** More than any second seat in a zone, and less than any third. */
+  private static final int BUSY_STRAY_THAT_SPARES_A_ZONE = SAME_ZONE + 1;
 
   /** Up to this size, a seat in every shard is at most twice an even share. */
   private static final int SMALL_POOL = 2 * ReplicaSet.USUAL_SEATS;
@@ -62,6 +65,7 @@ public final class ReplicaPlacement {
   private final int[] zoneCounts;
   private final int leastMachineLoad;
   private final int evenShare;
+ private final int busyStray;
 
   /** The replicas on one machine. */
   private static final class Machine {
@@ -77,20 +81,24 @@ public final class ReplicaPlacement {
     final int[] zone;
 
     final boolean stray;
-    final boolean fit;
-    int load;
+    final boolean sidelined;
+ final boolean hasRoom;
+ final boolean fit;
+ int load;
 
     /** The part of its load whose history it has yet to copy. */
     int copying;
 
     final BitSet shards = new BitSet();
 
-    Node(Member member, Machine machine, int[] zone, boolean stray, boolean fit) {
+    Node(Member member, Machine machine, int[] zone, boolean stray, boolean sidelined, Room room) {
       this.member = member;
       this.machine = machine;
       this.zone = zone;
       this.stray = stray;
-      this.fit = fit;
+      this.sidelined = sidelined;
+ hasRoom = room.atLeast(Room.LOW);
+ fit = member.state() == Member.State.UP && !sidelined;
     }
   }
 
@@ -126,14 +134,14 @@ public final class ReplicaPlacement {
                   .computeIfAbsent(
                       stray ? member.id() : Zones.at(member.zone(), outer + level),
                       _ -> zones.get(level).size()));
-      boolean isFit = member.state() == Member.State.UP && !sidelined.contains(member.id());
-      Node node = new Node(member, machine, zone, stray, isFit);
+      Room room = rooms.getOrDefault(member.id(), Room.AMPLE);
+ Node node = new Node(member, machine, zone, stray, sidelined.contains(member.id()), room);
       nodes.put(member.id(), node);
       reachable.add(node);
-      if (isFit) {
+      if (node.fit) {
         fit.add(node);
       }
-      if (mayInherit(member, rooms.getOrDefault(member.id(), Room.AMPLE))) {
+      if (mayInherit(member, room)) {
         heirs.add(node);
       }
     }
@@ -144,6 +152,9 @@ public final class ReplicaPlacement {
     leastMachineLoad = fit.stream().mapToInt(node -> node.machine.load).min().orElse(0);
     width = SetWidth.of(members, fit.stream().map(node -> node.member).toList(), zoneOf);
     evenShare = Math.ceilDiv(shardCount * width, Math.max(1, fit.size()));
+    boolean outlivesAnyZone =
+        zoneSizes.entrySet().stream().allMatch(zone -> zone.getElement().isEmpty() || 2 * zone.getCount() < members.size());
+    busyStray = outlivesAnyZone ? BUSY_STRAY_THAT_SPARES_A_ZONE : BUSY_STRAY;
   }
 
   public static boolean mayInherit(Member member, Room room) {
@@ -249,8 +260,8 @@ public final class ReplicaPlacement {
     List<Node> unfit =
         kept.reversed().stream()
             .filter(node -> !node.fit)
-            .filter(node -> node.member.state() == Member.State.UP || draft.base().whole())
-            .sorted(Comparator.comparing(heirs::contains))
+            .filter(node -> node.sidelined || draft.base().whole())
+            .sorted(Comparator.comparing((Node node) -> node.hasRoom).thenComparing(heirs::contains))
             .toList();
     for (Node node : unfit) {
       List<Node> takers = node.member.state() == Member.State.UP ? List.of() : heirs;
@@ -267,8 +278,7 @@ public final class ReplicaPlacement {
 
   /** Without it the shard would be closed until its history had been copied from that very peer. */
   private boolean aloneWhole(SetDraft draft, Node node, List<Node> kept) {
-    return heirs.contains(node)
-        && kept.stream().allMatch(other -> heldWhole(draft, other) == other.equals(node));
+    return node.hasRoom && kept.stream().allMatch(other -> heldWhole(draft, other) == other.equals(node));
   }
 
   /** Only a fit peer is worth a seat beyond the third. */
@@ -365,7 +375,7 @@ public final class ReplicaPlacement {
   }
 
   private int crowding(Node node, List<Node> rest) {
-    int crowding = node.stray && node.load >= evenShare ? BUSY_STRAY : 0;
+    int crowding = node.stray && node.load >= evenShare ? busyStray : 0;
     for (int i = 0; i < rest.size(); i++) {
       crowding += rest.get(i).machine == node.machine ? SAME_MACHINE : 0;
       for (int level = 0; level < Zones.LEVELS; level++) {

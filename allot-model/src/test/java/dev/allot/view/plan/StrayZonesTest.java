@@ -1,5 +1,10 @@
 package dev.allot.view.plan;
 
+import dev.allot.view.ShardTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -37,7 +42,7 @@ class StrayZonesTest {
     "a=100 b=100 c=2, 3",
     "a=4 b=1 c=1, 3",
     "a=4 b=4 c=4 =1, 3",
-    "a=6 b=6 c=1, 2"
+    "a=6 b=6 c=1, 2", "v=1 w=1 x=1 y=1 z=1 a=4, 3"
   })
   void smallZonesStillKeepAnyZoneFromHoldingThreeSeats(String pool, int leastZones) {
     ZonedPool settled = new ZonedPool(pool);
@@ -49,5 +54,27 @@ class StrayZonesTest {
                   .hasSizeGreaterThanOrEqualTo(leastZones)
                   .allMatch(zone -> zone.getCount() <= 2);
             });
+  }
+
+  @Test
+  void noZoneWithUnderHalfOfThePeersHoldsThreeSeats() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int layout = 0; layout < Integer.getInteger("layouts", 100); layout++) {
+      int peers = random.nextInt(9, 16);
+      List<String> zones = new ArrayList<>();
+      for (int left = peers; left > 0; ) {
+        int size = Math.min(left, random.nextInt(3) > 0 ? 1 : random.nextInt(2, (peers + 1) / 2));
+        zones.add("z" + left + "=" + size);
+        left -= size;
+      }
+      ZonedPool pool = new ZonedPool(String.join(" ", zones));
+      assertThat(pool.table.sets().stream().flatMap(set -> pool.zonesOf(set, 0).entrySet().stream()))
+          .as("%s", zones)
+          .allMatch(zone -> zone.getCount() <= 2);
+      ShardTable founded = ShardPlanner.founding(ZonedPool.SHARDS, pool.members, 1);
+      assertThat(founded.sets().stream().flatMap(set -> pool.zonesOf(set, 0).entrySet().stream()))
+          .as("%s, founded at once", zones)
+          .allMatch(zone -> zone.getCount() <= 2);
+    }
   }
 }

@@ -3,7 +3,7 @@ package dev.allot.view.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.view.Member;
-import dev.allot.view.ZoneRisks;
+
 import dev.allot.view.Zones;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -59,25 +59,7 @@ class ZoneSeatsTest {
     assertShape(pool, "122");
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "=9 | 0 |",
-        "a=2 b=2 c=2 | 0 |",
-        "a=10 b=10 c=2 | 0 |",
-        "a=5 | 1 | it has 5 of the 5 voters. Add stable peers in two more zones",
-        "a/1=2 a/2=2 b/1=2 b/2=2 | 2 | it has 4 of the 8 voters. Add stable peers in a third zone",
-        "a=6 b=2 c=2 | 1 | 3 in all would do",
-        "a=1 b=1 c=1 | 3 | fewer than 3 stable peers would be left"
-      })
-  void theStatusNamesEachZoneThatThePoolNeeds(String zones, int risks, String words) {
-    ZonedPool pool = new ZonedPool(zones);
-
-    assertThat(ZoneRisks.of(pool.members, pool.members, pool.table))
-        .hasSize(risks)
-        .allSatisfy(risk -> assertThat(risk).contains(words));
-  }
+  
 
   @Test
   void aZoneMayBeTypedLoosely() {

@@ -1,5 +1,10 @@
-package dev.allot.view;
+package dev.allot.membership.rules;
 
+import java.util.Optional;
+import dev.allot.view.Zones;
+import dev.allot.view.ShardTable;
+import dev.allot.view.ReplicaSet;
+import dev.allot.view.Member;
 import dev.allot.env.PeerId;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,12 +13,38 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** Says which zones the pool could not go on without, and what to add. */
-public final class ZoneRisks {
-  private ZoneRisks() {}
+/** Says what the pool could not go on without, and what to do about that. */
+public final class PoolRisks {
+  private PoolRisks() {}
 
-  /** One sentence for each such zone. A pool that names no zone has none. */
+  /** In sentences for an operator. */
   public static List<String> of(List<Member> stable, List<Member> voters, ShardTable shards) {
+    List<String> sentences = ofZones(stable, voters, shards);
+    Set<PeerId> members = stable.stream().map(Member::id).collect(Collectors.toSet());
+    List<Member> stopped = voters.stream().filter(voter -> !members.contains(voter.id())).toList();
+    if (!stopped.isEmpty()) {
+      boolean spare = Headcount.afterFailureOf(_ -> false, stable, voters).less(1).hasMajority();
+      sentences.add(
+          "Stopped peers keep their votes for up to a day, so %d stable peers must run%s. To end that, %s."
+              .formatted(
+                  Quorums.majority(voters.size()),
+                  spare ? "" : ", and the loss of one more peer would stop the pool",
+                  howToEndSeatsOf(stopped)));
+    }
+    return sentences;
+  }
+
+  static String howToEndSeatsOf(List<Member> stopped) {
+    return "add a peer, or start %s, or for one that is gone for good run %s"
+        .formatted(
+            stopped.stream().map(Member::name).collect(Collectors.joining(", ")),
+            stopped.stream()
+                .map(peer -> "`allot forget %s` (%s)".formatted(Member.diskName(peer.disk()), peer.host()))
+                .collect(Collectors.joining(", ")));
+  }
+
+  /** A pool that names no zone has none. */
+  private static List<String> ofZones(List<Member> stable, List<Member> voters, ShardTable shards) {
     int level = Zones.partingLevel(stable);
     Map<String, Set<PeerId>> zones =
         stable.stream()
@@ -34,11 +65,15 @@ public final class ZoneRisks {
                           set.replicas().stream().filter(peers::contains).count()
                               >= ReplicaSet.COPIES)
                   .count();
-          int others = stable.size() - peers.size();
+          Headcount left = Headcount.afterFailureOf(peer -> peers.contains(peer.id()), stable, voters);
+          String advice = advice(stable, zones.size(), peers.size());
           String cause;
-          if (2 * votes >= voters.size()) {
+          if (!left.hasMajority() && left.votes() + votes < voters.size()) {
+            cause = "only %d of the %d voters would run".formatted(left.votes(), voters.size());
+            advice = "Bring back the peers that have stopped or do not answer.";
+          } else if (!left.hasMajority()) {
             cause = "it has %d of the %d voters".formatted(votes, voters.size());
-          } else if (others < ReplicaSet.COPIES) {
+          } else if (!left.works()) {
             cause = "fewer than 3 stable peers would be left";
           } else if (held > 0) {
             cause = "it has three copies of %d of the %d shards".formatted(held, shards.count());
@@ -47,7 +82,7 @@ public final class ZoneRisks {
           }
           sentences.add(
               "The loss of zone %s would stop the pool, as %s. %s"
-                  .formatted(zone, cause, advice(stable, zones.size(), peers.size())));
+                  .formatted(zone, cause, advice));
         });
     return sentences;
   }
