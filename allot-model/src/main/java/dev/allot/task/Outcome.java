@@ -53,7 +53,7 @@ public record Outcome(
      * The worker failed before the command began, so even a task that runs at most once can move.
      */
     NOT_LAUNCHED,
-    /** The worker is sound, but found as it began that it cannot have the task's account. */
+    /** Nothing is at fault: the worker cannot have the task's account, or was about to stop. */
     DECLINED,
     /** The worker is sound, but the command was killed for what others use. */
     EVICTED,
@@ -97,7 +97,34 @@ public record Outcome(
     if (cause() == Cause.CANCELLED) {
       return Task.State.CANCELLED;
     }
+    if (cause() == Cause.PEER_STOPPED) {
+      return Task.State.LOST;
+    }
     return kind == Kind.RAN && exitCode == 0 ? Task.State.SUCCEEDED : Task.State.FAILED;
+  }
+
+  /**
+   * A run that was ended for a stop, as it is reported if the peer stays after all. As at the
+   * peer's removal, it costs nothing, and the task runs again if it may.
+   */
+  public Outcome interrupted(boolean atMostOnce) {
+    return new Outcome(
+        task,
+        claim,
+        atMostOnce ? Kind.PEER_FAULT : Kind.DECLINED,
+        exitCode,
+        output,
+        reason,
+        startedAtMs,
+        finishedAtMs,
+        meteredMs,
+        errors,
+        suspendedMs,
+        cpuMs,
+        peakMemoryMb,
+        slowing,
+        obstacle,
+        files);
   }
 
   public static Outcome peerFault(TaskRef task, long claim, String reason) {

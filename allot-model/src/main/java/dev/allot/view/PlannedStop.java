@@ -74,6 +74,26 @@ public record PlannedStop(Stage stage, long epoch, long sinceMs, @Nullable Terms
     return new PlannedStop(next, epoch, wallMs, terms);
   }
 
+  /** Whether a request on these terms has anything to change. */
+  public boolean changesWith(Terms asked) {
+    if (terms == null || !granted()) {
+      return !asked.equals(terms) && (asked.kind() == Kind.POOL || !is(Kind.POOL));
+    }
+    return !poolStopped()
+        && asked.taskWaitMs() != null
+        && !asked.taskWaitMs().equals(terms.taskWaitMs());
+  }
+
+  /** A turn is kept. A peer with a grant may exit at any moment, so only its wait can change. */
+  public PlannedStop under(Terms asked, long newEpoch, long wallMs) {
+    if (terms != null && granted()) {
+      return new PlannedStop(
+          stage, newEpoch, sinceMs, new Terms(terms.kind(), terms.percent(), asked.taskWaitMs()));
+    }
+    Stage next = asked.kind() == Kind.POOL || hasTurn() ? Stage.FINISHING : Stage.QUEUED;
+    return new PlannedStop(next, newEpoch, wallMs, asked);
+  }
+
   public boolean requested() {
     return stage != Stage.NONE;
   }

@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Stops;
 import dev.allot.env.Environment;
-import dev.allot.env.PeerId;
 import dev.allot.gateway.pool.StopList;
 import dev.allot.membership.rules.LeaveRules;
-import dev.allot.view.AgreedView;
 import dev.allot.view.Member;
 import dev.allot.view.PlannedStop;
 import dev.allot.view.PlannedStop.Kind;
@@ -43,9 +41,6 @@ final class StopReconciler {
 
   /** The incarnation that {@link #stop} is of. */
   private @Nullable Member holder;
-
-  /** The one that has stopped its tasks. They run again only when it is gone. */
-  private @Nullable PeerId abandonedBy;
 
   /** A request that the view has lost, and this process must make again. */
   private PlannedStop.@Nullable Terms owed;
@@ -100,12 +95,14 @@ final class StopReconciler {
     boolean rejoined = holder != null && !holder.id().equals(self.id());
     if (stop.requested()) {
       owed = null;
-    } else if (self.id().equals(abandonedBy) && before.terms() != null) {
-      owed = new PlannedStop.Terms(Kind.RESTART, before.terms().percent(), 0L);
+
     } else if (rejoined && before.requested() && !before.failing() && !before.is(Kind.POOL)) {
       owed = before.terms();
     }
     holder = self;
+    if (!stop.granted() && (before.granted() || before.epoch() != stop.epoch())) {
+      requireNonNull(present.get().duties()).worker.keepTasks();
+    }
     if (stop.hasTurn() && (!before.hasTurn() || before.epoch() != stop.epoch())) {
       turnAtMs = world.loop().nowMs();
       world.trace().log("it is this peer's turn to stop: finishing tasks");
@@ -159,7 +156,7 @@ final class StopReconciler {
     boolean overdue = limitMs != null && waitedMs >= limitMs;
     boolean ready = worker.idle() && (overdue || !world.runner().outputAwaited());
     if (overdue && stop.is(Kind.POOL)) {
-      abandonTasks(worker);
+      worker.interruptTasks(graceMs);
     } else if (overdue) {
       // They may as well run until the pool can spare this peer.
       ready = true;
@@ -170,13 +167,13 @@ final class StopReconciler {
   }
 
   private void handOver(Incarnation life, Duties duties) {
-    abandonTasks(duties.worker);
+    duties.worker.interruptTasks(graceMs);
     if (!duties.worker.idle()) {
       return;
     }
     life.membership.resign();
     // A pool of three has nobody to hand over to.
-    if (new LeaveRules((AgreedView) duties.router.view()).halting()
+    if (LeaveRules.halting(duties.router.view())
         && (idleWatch.hasCome() || waitedEnoughForIdle())) {
       depart();
     }
@@ -188,13 +185,5 @@ final class StopReconciler {
   private boolean waitedEnoughForIdle() {
     Long limitMs = requireNonNull(stop.terms()).taskWaitMs();
     return limitMs != null && world.loop().nowMs() - grantedAtMs >= Math.max(limitMs, graceMs);
-  }
-
-  private void abandonTasks(Worker worker) {
-    PeerId self = present.get().context.self();
-    if (!worker.idle() && !self.equals(abandonedBy)) {
-      abandonedBy = self;
-      worker.abandonTasks(graceMs);
-    }
   }
 }

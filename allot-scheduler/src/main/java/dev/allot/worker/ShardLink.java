@@ -75,6 +75,7 @@ final class ShardLink {
 
   void ended(Outcome outcome, long nowMs) {
     executions.remove(outcome.claim());
+    abandoned.remove(outcome.claim());
     unrecorded.put(outcome.claim(), new Unrecorded(outcome, nowMs));
     outcomes.add(outcome);
   }

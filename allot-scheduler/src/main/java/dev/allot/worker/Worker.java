@@ -50,6 +50,7 @@ public final class Worker {
   private final Offers offers;
   private final Reservations reservations;
   private final LaunchHealth health;
+  private final Interruptions interruptions;
   private final FailingJobs failures = new FailingJobs();
 
   private long lenderRefusedUntilMs = Long.MIN_VALUE;
@@ -78,6 +79,11 @@ public final class Worker {
     preparations = new Preparations(context, runner, slots);
     reservations = new Reservations(context.loop(), links, slots, this::giveBack);
     health = new LaunchHealth(context, runner.canSlow());
+    interruptions =
+        new Interruptions(
+            context.loop(),
+            links,
+            (execution, graceMs) -> stop(execution, Outcome.Cause.PEER_STOPPED, "", graceMs));
     offers = new Offers(context, router, room, held, health, this::takesWork, runner, slots);
     reviewLater();
   }
@@ -204,26 +210,20 @@ public final class Worker {
     return links.idle();
   }
 
-  /**
-   * Lets each task run for as long as still leaves it its grace period within this time. Those that
-   * it then stops are not reported, so that they run again once this peer is removed.
-   */
+  /** As {@link #interruptTasks}, for good. */
   public void abandonTasks(long withinMs) {
     drain();
-    for (Execution execution : links.executions()) {
-      long graceMs = Math.min(withinMs, execution.assignment.spec().policy().graceMsOrDefault());
-      if (graceMs == withinMs) {
-        abandon(execution, graceMs);
-      } else {
-        context.loop().afterMs(withinMs - graceMs, () -> abandon(execution, graceMs));
-      }
-    }
+    interruptions.beginForGood(withinMs);
   }
 
-  private void abandon(Execution execution, long graceMs) {
-    if (execution.started()) {
-      stop(execution, Outcome.Cause.PEER_STOPPED, "", graceMs);
-    }
+  /** Ends its tasks within this time. They run again once this peer is removed. */
+  public void interruptTasks(long withinMs) {
+    interruptions.begin(withinMs);
+  }
+
+  /** Undoes {@link #interruptTasks}, as the peer stays after all. */
+  public void keepTasks() {
+    interruptions.callOff();
   }
 
   private void reviewLater() {
@@ -446,7 +446,8 @@ public final class Worker {
     room.remove(execution);
     ShardLink link = links.to(execution.shard);
     if (outcome.cause() == Outcome.Cause.PEER_STOPPED) {
-      link.abandon(outcome.claim());
+      interruptions.ended(link, outcome.interrupted(execution.atMostOnce()));
+      offers.settleSoon();
       return;
     }
     // A task that runs at most once holds up the next such task until its outcome is recorded.

@@ -141,6 +141,9 @@ public final class StopCalls {
                   .filter(named::contains)
                   .toList();
           if (left.isEmpty()) {
+            if (terms == null) {
+              refuseIfGranted(view, named);
+            }
             reply.ok(listOf(view).stops());
             return;
           }
@@ -157,7 +160,21 @@ public final class StopCalls {
         });
   }
 
+  private static void refuseIfGranted(View view, Set<PeerId> named) {
+    List<Member> going =
+        view.members().stream()
+            .filter(peer -> named.contains(peer.id()) && peer.plannedStop().granted())
+            .toList();
+    if (!going.isEmpty()) {
+      throw new ApiException(
+          ApiError.Code.CONFLICT,
+          "it is too late to call off the stop of %s, which is granted; any others are called off. If such a peer waits for the pool's tasks, ask for its stop or restart again with --task-wait 0s"
+              .formatted(StopList.names(going)));
+    }
+  }
+
   private static boolean lacks(PlannedStop stop, long epoch, PlannedStop.@Nullable Terms terms) {
-    return stop.epoch() <= epoch && !stop.granted() && !Objects.equals(stop.terms(), terms);
+    return stop.epoch() <= epoch
+        && (terms == null ? stop.requested() && !stop.granted() : stop.changesWith(terms));
   }
 }

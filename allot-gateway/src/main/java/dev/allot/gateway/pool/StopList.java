@@ -1,6 +1,7 @@
 package dev.allot.gateway.pool;
 
 import dev.allot.api.Stops;
+import dev.allot.membership.rules.LeaveRules;
 import dev.allot.membership.rules.StopGrants;
 import dev.allot.membership.rules.StopSafety;
 import dev.allot.view.Member;
@@ -100,8 +101,13 @@ public record StopList(View view, long wallMs) {
           "The stop of %s has waited over an hour for tasks, which `allot queue --host HOST` lists. To end them, ask again with --task-wait."
               .formatted(names(busy)));
     }
+    List<Member> halting = longAt(Stage.GRANTED, LONG_HELD_MS);
     List<Member> handing = longAt(Stage.GRANTED, LONG_HANDOVER_MS);
-    if (!handing.isEmpty()) {
+    if (!halting.isEmpty() && LeaveRules.halting(view)) {
+      reasons.add(
+          "The pool cannot work without %s, so it starts no task, and that peer exits once all running tasks have ended. To have it go sooner, ask for its stop or restart again with --task-wait 0s."
+              .formatted(names(halting)));
+    } else if (!handing.isEmpty()) {
       reasons.add(
           "The stop of %s has waited over 10 minutes for its shards to be copied to other peers."
               .formatted(names(handing)));
@@ -147,7 +153,7 @@ public record StopList(View view, long wallMs) {
         overdue);
   }
 
-  private static String names(List<Member> peers) {
+  static String names(List<Member> peers) {
     String named =
         peers.stream().limit(MOST_NAMED).map(Member::name).collect(Collectors.joining(", "));
     return peers.size() > MOST_NAMED

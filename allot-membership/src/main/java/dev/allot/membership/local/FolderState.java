@@ -37,7 +37,7 @@ public record FolderState(
     List<Long> refoundedFrom) {
   public static final String FILE = "membership";
 
- private static final long FAMILY_BITS = -1L << Integer.SIZE;
+  private static final long FAMILY_BITS = -1L << Integer.SIZE;
 
   /** Data formats before 4 store no ancestry, and those before 5 no node or earlier pools. */
   public FolderState {
@@ -60,9 +60,9 @@ public record FolderState(
   }
 
   /**
-   * As {@link #moved}, into a pool that only copies from the same pool, under this name, are in. The
-   * new id rests only on a part of the old that no refounding changes. So it is the same for folders
-   * that joined at different times, and for one that was first given a wrong name.
+   * As {@link #moved}, into a pool that only copies from the same pool, under this name, are in.
+   * The new id rests only on a part of the old that no refounding changes. So it is the same for
+   * folders that joined at different times, and for one that was first given a wrong name.
    */
   public FolderState refounded(String name) {
     long next = poolNamed(name);
@@ -78,7 +78,8 @@ public record FolderState(
 
   private long poolNamed(String name) {
     long family = pool & FAMILY_BITS;
-    long hash = Hashing.sha256().newHasher().putLong(family).putUnencodedChars(name).hash().asLong();
+    long hash =
+        Hashing.sha256().newHasher().putLong(family).putUnencodedChars(name).hash().asLong();
     return family | (hash & ~FAMILY_BITS);
   }
 

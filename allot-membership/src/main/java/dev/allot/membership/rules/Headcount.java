@@ -1,12 +1,12 @@
 package dev.allot.membership.rules;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import dev.allot.env.PeerId;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Decides whether the pool would work without some of its peers, for every grant and every warning.
@@ -25,7 +25,9 @@ record Headcount(int peers, int votes, int seats) {
     return new Headcount(left.size(), votes, voters.size());
   }
 
-  /** These stop in good order, and keep only the seats that {@link Quorums} leaves to such peers. */
+  /**
+   * These stop in good order, and keep only the seats that {@link Quorums} leaves to such peers.
+   */
   static Headcount afterStopOf(Predicate<Member> stopping, List<Member> stable, int seats) {
     int staying = (int) stable.stream().filter(stopping.negate()).count();
     return afterRedraw(

@@ -1,11 +1,11 @@
 package dev.allot.membership.rules;
 
-import dev.allot.view.View;
 import dev.allot.env.PeerId;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Member;
 import dev.allot.view.Member.State;
 import dev.allot.view.ReplicaSet;
+import dev.allot.view.View;
 import dev.allot.view.plan.ReplicaPlacement;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,10 +37,10 @@ public record LeaveRules(AgreedView view) {
 
   /** Whether the pool cannot work without the members that are stopping, or have just stopped. */
   public boolean halting() {
- return halting(view);
-}
+    return halting(view);
+  }
 
- public static boolean halting(View view) {
+  public static boolean halting(View view) {
     return halting(view.roster().stable(), view.voters().size());
   }
 

@@ -1,11 +1,10 @@
 package dev.allot.membership.rules;
 
-import java.util.Optional;
-import dev.allot.view.Zones;
-import dev.allot.view.ShardTable;
-import dev.allot.view.ReplicaSet;
-import dev.allot.view.Member;
 import dev.allot.env.PeerId;
+import dev.allot.view.Member;
+import dev.allot.view.ReplicaSet;
+import dev.allot.view.ShardTable;
+import dev.allot.view.Zones;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +38,10 @@ public final class PoolRisks {
         .formatted(
             stopped.stream().map(Member::name).collect(Collectors.joining(", ")),
             stopped.stream()
-                .map(peer -> "`allot forget %s` (%s)".formatted(Member.diskName(peer.disk()), peer.host()))
+                .map(
+                    peer ->
+                        "`allot forget %s` (%s)"
+                            .formatted(Member.diskName(peer.disk()), peer.host()))
                 .collect(Collectors.joining(", ")));
   }
 
@@ -65,7 +67,8 @@ public final class PoolRisks {
                           set.replicas().stream().filter(peers::contains).count()
                               >= ReplicaSet.COPIES)
                   .count();
-          Headcount left = Headcount.afterFailureOf(peer -> peers.contains(peer.id()), stable, voters);
+          Headcount left =
+              Headcount.afterFailureOf(peer -> peers.contains(peer.id()), stable, voters);
           String advice = advice(stable, zones.size(), peers.size());
           String cause;
           if (!left.hasMajority() && left.votes() + votes < voters.size()) {
@@ -81,8 +84,7 @@ public final class PoolRisks {
             return;
           }
           sentences.add(
-              "The loss of zone %s would stop the pool, as %s. %s"
-                  .formatted(zone, cause, advice));
+              "The loss of zone %s would stop the pool, as %s. %s".formatted(zone, cause, advice));
         });
     return sentences;
   }

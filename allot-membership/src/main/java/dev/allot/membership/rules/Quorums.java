@@ -37,7 +37,10 @@ public final class Quorums {
   public static boolean strainedBySuspects(AgreedView view) {
     Headcount now = Headcount.afterFailureOf(_ -> false, view.roster().stable(), view.voters());
     int stopped =
-        (int) view.voters().stream().filter(voter -> voter.stopping() && !view.trusts(voter.id())).count();
+        (int)
+            view.voters().stream()
+                .filter(voter -> voter.stopping() && !view.trusts(voter.id()))
+                .count();
     Headcount later =
         Headcount.afterRedraw(now.votes(), now.votes() + stoppedSeats(now.votes(), stopped));
     return later.less(1).hasMajority() && !now.less(1).hasMajority();

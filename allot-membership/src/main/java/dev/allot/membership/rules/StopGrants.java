@@ -90,21 +90,20 @@ public final class StopGrants {
     return ids.stream()
         .map(draft::member)
         .filter(Objects::nonNull)
-        .filter(peer -> peer.plannedStop().epoch() <= knownEpoch && !peer.plannedStop().granted());
+        .filter(peer -> peer.plannedStop().epoch() <= knownEpoch);
   }
 
-  /** A member that has its turn keeps it under the new terms. */
   private void ask(Member peer, PlannedStop.Terms terms) {
-    PlannedStop before = peer.plannedStop();
-    boolean ofPool = terms.kind() == Kind.POOL;
-    if (!terms.equals(before.terms()) && (ofPool || !before.is(Kind.POOL))) {
-      Stage stage = ofPool || before.hasTurn() ? Stage.FINISHING : Stage.QUEUED;
-      draft.change(peer.planning(new PlannedStop(stage, epoch, wallMs, terms)));
+    if (peer.plannedStop().changesWith(terms)) {
+      draft.change(peer.planning(peer.plannedStop().under(terms, epoch, wallMs)));
     }
   }
 
   private void cancel(StopAmendment.CancelLeave cancel) {
-    List<Member> named = unchangedSince(cancel.epoch(), cancel.peers()).toList();
+    List<Member> named =
+        unchangedSince(cancel.epoch(), cancel.peers())
+            .filter(peer -> !peer.plannedStop().granted())
+            .toList();
     if (named.stream().anyMatch(peer -> peer.plannedStop().is(Kind.POOL))) {
       endPoolStop();
     }

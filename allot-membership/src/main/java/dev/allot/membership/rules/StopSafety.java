@@ -84,7 +84,9 @@ public final class StopSafety {
             ? 0
             : zones.stream().mapToInt(votes::count).max().orElse(0);
     int claims = Math.max(view.voters().size(), stable.size() + away.size());
-    return Headcount.afterRedraw(votes.size(), claims).less(Math.max(SPARE_VOTERS, largestZone)).works();
+    return Headcount.afterRedraw(votes.size(), claims)
+        .less(Math.max(SPARE_VOTERS, largestZone))
+        .works();
   }
 
   private Optional<String> objectionToGoingAlone(Member peer) {
@@ -106,7 +108,8 @@ public final class StopSafety {
             gone ->
                 "fewer than 3 stable peers would run; add one, start %s, or run `allot forget %s`"
                     .formatted(gone.name(), Member.diskName(gone.disk())))
-        .or(this::tooFew).or(() -> outvotedWithout(peer))
+        .or(this::tooFew)
+        .or(() -> outvotedWithout(peer))
         .or(() -> copying(view.shards().sets()));
   }
 
@@ -116,7 +119,8 @@ public final class StopSafety {
         ? Optional.empty()
         : Optional.of(
             "stopped peers keep their votes, and so %d stable peers must run; %s"
-                .formatted(Quorums.majority(seats), PoolRisks.howToEndSeatsOf(view.stoppedVoters())));
+                .formatted(
+                    Quorums.majority(seats), PoolRisks.howToEndSeatsOf(view.stoppedVoters())));
   }
 
   private static String troubleOf(Member peer) {

@@ -1,6 +1,5 @@
 package dev.allot.membership.rules;
 
-import java.util.Comparator;
 import com.google.common.collect.Iterables;
 import dev.allot.api.AuditAction;
 import dev.allot.api.Lanes;
@@ -27,6 +26,7 @@ import dev.allot.view.ShardTable;
 import dev.allot.view.StopAmendment;
 import dev.allot.view.plan.ShardPlanner;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

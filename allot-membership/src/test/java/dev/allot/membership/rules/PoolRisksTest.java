@@ -1,16 +1,16 @@
 package dev.allot.membership.rules;
 
-import org.junit.jupiter.api.Test;
-import dev.allot.view.plan.ShardPlanner;
-import dev.allot.view.ShardTable;
-import dev.allot.view.Member;
-import dev.allot.env.Address;
-import dev.allot.env.PeerId;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.env.Address;
+import dev.allot.env.PeerId;
+import dev.allot.view.Member;
+import dev.allot.view.ShardTable;
+import dev.allot.view.plan.ShardPlanner;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -52,7 +52,8 @@ class PoolRisksTest {
       for (String zone : Collections.nCopies(Integer.parseInt(parts[1]), parts[0])) {
         int n = members.size();
         members.add(
-            new Member(new PeerId(n), new Address("m" + n, 1), n, 8, List.of(), zone, Member.State.UP));
+            new Member(
+                new PeerId(n), new Address("m" + n, 1), n, 8, List.of(), zone, Member.State.UP));
       }
     }
     return members;

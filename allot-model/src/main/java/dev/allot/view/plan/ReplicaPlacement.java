@@ -65,7 +65,7 @@ public final class ReplicaPlacement {
   private final int[] zoneCounts;
   private final int leastMachineLoad;
   private final int evenShare;
- private final int busyStray;
+  private final int busyStray;
 
   /** The replicas on one machine. */
   private static final class Machine {
@@ -82,9 +82,9 @@ public final class ReplicaPlacement {
 
     final boolean stray;
     final boolean sidelined;
- final boolean hasRoom;
- final boolean fit;
- int load;
+    final boolean hasRoom;
+    final boolean fit;
+    int load;
 
     /** The part of its load whose history it has yet to copy. */
     int copying;
@@ -97,8 +97,8 @@ public final class ReplicaPlacement {
       this.zone = zone;
       this.stray = stray;
       this.sidelined = sidelined;
- hasRoom = room.atLeast(Room.LOW);
- fit = member.state() == Member.State.UP && !sidelined;
+      hasRoom = room.atLeast(Room.LOW);
+      fit = member.state() == Member.State.UP && !sidelined;
     }
   }
 
@@ -135,7 +135,7 @@ public final class ReplicaPlacement {
                       stray ? member.id() : Zones.at(member.zone(), outer + level),
                       _ -> zones.get(level).size()));
       Room room = rooms.getOrDefault(member.id(), Room.AMPLE);
- Node node = new Node(member, machine, zone, stray, sidelined.contains(member.id()), room);
+      Node node = new Node(member, machine, zone, stray, sidelined.contains(member.id()), room);
       nodes.put(member.id(), node);
       reachable.add(node);
       if (node.fit) {
@@ -153,7 +153,8 @@ public final class ReplicaPlacement {
     width = SetWidth.of(members, fit.stream().map(node -> node.member).toList(), zoneOf);
     evenShare = Math.ceilDiv(shardCount * width, Math.max(1, fit.size()));
     boolean outlivesAnyZone =
-        zoneSizes.entrySet().stream().allMatch(zone -> zone.getElement().isEmpty() || 2 * zone.getCount() < members.size());
+        zoneSizes.entrySet().stream()
+            .allMatch(zone -> zone.getElement().isEmpty() || 2 * zone.getCount() < members.size());
     busyStray = outlivesAnyZone ? BUSY_STRAY_THAT_SPARES_A_ZONE : BUSY_STRAY;
   }
 
@@ -261,7 +262,8 @@ public final class ReplicaPlacement {
         kept.reversed().stream()
             .filter(node -> !node.fit)
             .filter(node -> node.sidelined || draft.base().whole())
-            .sorted(Comparator.comparing((Node node) -> node.hasRoom).thenComparing(heirs::contains))
+            .sorted(
+                Comparator.comparing((Node node) -> node.hasRoom).thenComparing(heirs::contains))
             .toList();
     for (Node node : unfit) {
       List<Node> takers = node.member.state() == Member.State.UP ? List.of() : heirs;
@@ -278,7 +280,8 @@ public final class ReplicaPlacement {
 
   /** Without it the shard would be closed until its history had been copied from that very peer. */
   private boolean aloneWhole(SetDraft draft, Node node, List<Node> kept) {
-    return node.hasRoom && kept.stream().allMatch(other -> heldWhole(draft, other) == other.equals(node));
+    return node.hasRoom
+        && kept.stream().allMatch(other -> heldWhole(draft, other) == other.equals(node));
   }
 
   /** Only a fit peer is worth a seat beyond the third. */

@@ -1,15 +1,15 @@
 package dev.allot.view.plan;
 
-import dev.allot.view.ShardTable;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.allot.env.PeerId;
+import dev.allot.view.ShardTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,7 +42,8 @@ class StrayZonesTest {
     "a=100 b=100 c=2, 3",
     "a=4 b=1 c=1, 3",
     "a=4 b=4 c=4 =1, 3",
-    "a=6 b=6 c=1, 2", "v=1 w=1 x=1 y=1 z=1 a=4, 3"
+    "a=6 b=6 c=1, 2",
+    "v=1 w=1 x=1 y=1 z=1 a=4, 3"
   })
   void smallZonesStillKeepAnyZoneFromHoldingThreeSeats(String pool, int leastZones) {
     ZonedPool settled = new ZonedPool(pool);
@@ -68,7 +69,8 @@ class StrayZonesTest {
         left -= size;
       }
       ZonedPool pool = new ZonedPool(String.join(" ", zones));
-      assertThat(pool.table.sets().stream().flatMap(set -> pool.zonesOf(set, 0).entrySet().stream()))
+      assertThat(
+              pool.table.sets().stream().flatMap(set -> pool.zonesOf(set, 0).entrySet().stream()))
           .as("%s", zones)
           .allMatch(zone -> zone.getCount() <= 2);
       ShardTable founded = ShardPlanner.founding(ZonedPool.SHARDS, pool.members, 1);

@@ -3,7 +3,6 @@ package dev.allot.view.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.view.Member;
-
 import dev.allot.view.Zones;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -58,8 +57,6 @@ class ZoneSeatsTest {
 
     assertShape(pool, "122");
   }
-
-  
 
   @Test
   void aZoneMayBeTypedLoosely() {

@@ -36,7 +36,7 @@ final class Backend {
   private final Reserve reserve;
   private final RedoLog redo;
   private final long sequenceFound;
- private final long sequenceSynced;
+  private final long sequenceSynced;
   private final WriteBehind behind = new WriteBehind();
   private final Compactor compactor;
 
@@ -69,7 +69,7 @@ final class Backend {
     List<Mutation> reserved = reserve.read();
     RedoLog.Lap lap = redo.read();
     sequenceSynced = SyncMark.read(folder);
- boolean fresh = reserved.isEmpty() && lap.writes().isEmpty() && sequenceSynced == 0;
+    boolean fresh = reserved.isEmpty() && lap.writes().isEmpty() && sequenceSynced == 0;
     database =
         fresh ? Database.openToWrite(folder, diskBytes) : Database.openToRead(folder, diskBytes);
     writable = fresh;
@@ -86,7 +86,8 @@ final class Backend {
 
   /** Says how its log ends early, or is null if it holds every write that was synced. */
   @Nullable String tear() {
-    return sequenceFound < sequenceSynced ? "its log ends at write %d, but %d were synced".formatted(sequenceFound, sequenceSynced)
+    return sequenceFound < sequenceSynced
+        ? "its log ends at write %d, but %d were synced".formatted(sequenceFound, sequenceSynced)
         : null;
   }
 

@@ -1,8 +1,9 @@
 package dev.allot.node.disk;
 
 import static java.util.Objects.requireNonNull;
-import dev.allot.node.log.Failures;
+
 import dev.allot.env.DiskException;
+import dev.allot.node.log.Failures;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -9,7 +9,6 @@ import dev.allot.codec.Codec;
 import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
 import dev.allot.env.Room;
-import dev.allot.node.log.Failures;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;

@@ -1,7 +1,5 @@
 package dev.allot.node.disk;
 
-import dev.allot.env.DiskException;
-import dev.allot.node.log.Failures;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

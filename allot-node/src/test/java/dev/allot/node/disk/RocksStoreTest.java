@@ -606,7 +606,7 @@ class RocksStoreTest {
     assertThatThrownBy(() -> test.call(() -> store.get(END)))
         .as("while nothing can be written either")
         .hasMessageContaining("Input/output error")
-.isInstanceOfSatisfying(DiskException.class, e -> assertThat(e.damaged()).isFalse());
+        .isInstanceOfSatisfying(DiskException.class, e -> assertThat(e.damaged()).isFalse());
 
     Files.delete(inTheWay);
     reopen();

@@ -444,7 +444,9 @@ public final class Claims {
     Outcome.Slowing slowing = outcome.slowing();
     boolean measured = outcome.cpuMs() > 0 || outcome.peakMemoryMb() > 0;
     return new Result(
-        outcome.ending() == Task.State.CANCELLED ? null : Integer.valueOf(outcome.exitCode()),
+        outcome.ending() == Task.State.CANCELLED || outcome.ending() == Task.State.LOST
+            ? null
+            : Integer.valueOf(outcome.exitCode()),
         outcome.output(),
         String.valueOf(claim.worker()),
         claim.attempts().size(),

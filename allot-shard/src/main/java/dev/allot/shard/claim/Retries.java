@@ -124,7 +124,14 @@ public final class Retries {
     List<PeerId> latest = tried.subList(Math.max(0, tried.size() - fittingPeers + 1), tried.size());
     return latest.contains(worker)
         && justPreempted(waiting.ends()) == null
+        && !justInterrupted(waiting.ends())
         && Math.abs(nowMs - waiting.grantedAtMs()) < pauseMs(waiting.failures()) + ELSEWHERE_MS;
+  }
+
+  private static boolean justInterrupted(@Nullable List<Attempt> ends) {
+    return ends != null
+        && !ends.isEmpty()
+        && Outcome.Cause.PEER_STOPPED.reason.equals(ends.getLast().reason());
   }
 
   private static @Nullable Claim afterPeerFault(Claim claim) {

@@ -197,12 +197,14 @@ class CopiedFolderStoriesTest {
     start(all, live, 20_000);
     List<String> tasks = stage.submit(20, sleep("a", 1));
 
-    tell(all, state -> {
-      assertThat(state.hasRunAs("first")).isTrue();
-      assertThat(state.hasRunAs("second")).isFalse();
-      assertThat(state.refounded("second").hasRunAs("second")).isFalse();
-      return state.refounded("second");
-    });
+    tell(
+        all,
+        state -> {
+          assertThat(state.hasRunAs("first")).isTrue();
+          assertThat(state.hasRunAs("second")).isFalse();
+          assertThat(state.refounded("second").hasRunAs("second")).isFalse();
+          return state.refounded("second");
+        });
     start(all, live, 20_000);
     assertThat(all).allMatch(SimulatedHost::ready);
     assertThat(stage.states(tasks)).containsOnly(Task.State.SUCCEEDED);

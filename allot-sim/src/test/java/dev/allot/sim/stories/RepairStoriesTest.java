@@ -1,19 +1,19 @@
 package dev.allot.sim.stories;
 
-import dev.allot.api.Task;
-import dev.allot.env.Room;
-import dev.allot.gateway.PoolApi;
-import dev.allot.view.Member;
-import dev.allot.peer.Peer;
-import dev.allot.api.Stops;
-import dev.allot.api.StopRequest;
-import dev.allot.workload.format.Workload;
-import dev.allot.sim.pool.SimulatedHost;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.sleep;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.StopRequest;
+import dev.allot.api.Stops;
+import dev.allot.api.Task;
+import dev.allot.env.Room;
+import dev.allot.gateway.PoolApi;
+import dev.allot.peer.Peer;
+import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.view.Member;
+import dev.allot.workload.format.Workload;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -44,7 +44,7 @@ class RepairStoriesTest {
 
     assertThat(stage.view().voters()).hasSize(size);
 
- stage.pool.retire(stage.pool.host(2));
+    stage.pool.retire(stage.pool.host(2));
     addPeer(stage);
     stage.world.runForMs(30_000);
     assertWorks(stage);
@@ -142,8 +142,8 @@ class RepairStoriesTest {
   }
 
   private static void assertWorks(Stage stage) {
-      List<String> ids = stage.submit(10, sleep("a", 1));
-      stage.world.runForMs(2_000);
-      assertThat(ids).map(id -> stage.task(id).state()).containsOnly(Task.State.SUCCEEDED);
+    List<String> ids = stage.submit(10, sleep("a", 1));
+    stage.world.runForMs(2_000);
+    assertThat(ids).map(id -> stage.task(id).state()).containsOnly(Task.State.SUCCEEDED);
   }
 }

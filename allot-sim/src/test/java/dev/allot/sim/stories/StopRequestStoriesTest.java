@@ -1,0 +1,105 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static dev.allot.sim.stories.Stage.sleep;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.allot.api.StopRequest;
+import dev.allot.api.StopRequest.Action;
+import dev.allot.api.Stops;
+import dev.allot.api.Task;
+import dev.allot.peer.Peer;
+import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.workload.format.Workload;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the pool answers to a stop, a restart or a cancel is what then happens. */
+class StopRequestStoriesTest {
+  private static final long HOUR_MS = 3_600_000;
+
+  private Stage stage;
+
+  @Test
+  void aTaskWaitEndsTheHaltOfAPoolOfThreeAndACancelSaysThatItCannot() {
+    form(peers(2, 1, "driver"), peers(1, 1));
+    stage.submit(1, sleep("a", HOUR_MS, 0, 1, "driver"));
+    plan(Action.RESTART, StopRequest.of("m2"));
+    stage.world.runForMs(60_000);
+    String step = stage.submit(1, sleep("a", 1)).getFirst();
+
+    assertThatThrownBy(() -> plan(Action.CANCEL, StopRequest.ALL))
+        .hasMessageContainingAll("too late", "m2", "--task-wait");
+    assertThat(stage.waitingFor(stage.pool.host(0))).contains("--task-wait");
+    plan(Action.RESTART, StopRequest.of("m2").withTaskWait(Duration.ZERO));
+    stage.world.runForMs(30_000);
+
+    assertThat(stage.task(step).state()).isEqualTo(Task.State.SUCCEEDED);
+    assertThat(stage.runs(_ -> true)).as("the driver has run on").hasSize(2);
+  }
+
+  /** The pool could not spare a peer for a restart, as a fourth has died. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void peersThatHaveEndedTheirTasksWorkAgainWhenTheStopIsCalledOff(boolean atMostOnce) {
+    form(peers(3, 1), peers(1, 0));
+    stage.pool.retire(stage.pool.host(3));
+    stage.world.runForMs(30_000);
+    List<String> ids =
+        stage.submit(3, sleep("a", 40_000).toBuilder().atMostOnce(atMostOnce).build());
+    stage.world.runForMs(1_000);
+    List<Peer> before = processes();
+
+    // A worker that does not answer keeps the stop from being granted.
+    SimulatedHost late = stage.pool.add(peers(1, 0).asWorkerOnly());
+    stage.pool.start(late);
+    stage.world.runForMs(3_000);
+    late.machine().pause();
+    plan(Action.STOP, StopRequest.ALL.withTaskWait(Duration.ofMillis(4)));
+    assertThat(stage.pool.await(() -> stage.running().isEmpty(), 12_000)).isTrue();
+    plan(Action.CANCEL, StopRequest.ALL);
+    stage.pool.retire(late);
+    List<String> later = stage.submit(3, sleep("a", 1));
+    stage.world.runForMs(60_000);
+
+    assertThat(stage.states(ids)).containsOnly(atMostOnce ? Task.State.LOST : Task.State.SUCCEEDED);
+    assertThat(stage.states(later)).containsOnly(Task.State.SUCCEEDED);
+    assertThat(stage.runs(run -> ids.contains(run.id()))).hasSize(atMostOnce ? 3 : 6);
+    assertThat(processes()).isEqualTo(before);
+  }
+
+  @Test
+  void tasksThatWereAboutToBeEndedRunOnWhenTheStopIsCalledOff() {
+    form(peers(4, 1));
+    List<String> ids = stage.submit(4, sleep("a", 30_000).toBuilder().graceMs(1_000L).build());
+    stage.world.runForMs(1_000);
+    List<Peer> before = processes();
+
+    plan(Action.STOP, StopRequest.ALL.withTaskWait(Duration.ZERO));
+    stage.world.runForMs(2_000);
+    plan(Action.CANCEL, StopRequest.ALL);
+    stage.world.runForMs(40_000);
+
+    assertThat(processes()).isEqualTo(before);
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+    assertThat(stage.runs(_ -> true)).hasSameSizeAs(ids);
+  }
+
+  private void form(Workload.Group... groups) {
+    stage = new Stage(4, Map.of("a", lane(1)), groups);
+  }
+
+  private Stops plan(Action action, StopRequest request) {
+    return stage.call((api, reply) -> api.planStops(action, request, reply));
+  }
+
+  private List<Peer> processes() {
+    return stage.pool.hosts().stream().map(SimulatedHost::peer).toList();
+  }
+}
