@@ -130,7 +130,10 @@ public final class ViewCheck implements Observer {
     }
   }
 
-  /** A pool of few voters may need an operator, so it must not have fewer than it could. */
+  /**
+   * A pool of few voters may need an operator, so no suspect loses its vote, unless it is stopping
+   * and another peer gets that vote.
+   */
   private void requireSeats(AgreedView view) {
     if (view.voters().size() == Quorums.MAX) {
       return;
@@ -140,7 +143,8 @@ public final class ViewCheck implements Observer {
       boolean keepsSeat =
           member.state() == Member.State.SUSPECT
               && before != null
-              && before.voterIds().contains(member.id());
+              && before.voterIds().contains(member.id())
+              && !(member.stopping() && view.voters().size() >= before.voters().size());
       Promise.PROGRESS.require(
           view.voterIds().contains(member.id())
               || !(member.state() == Member.State.UP || keepsSeat),
