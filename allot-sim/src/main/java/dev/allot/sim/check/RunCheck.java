@@ -9,9 +9,13 @@ import static java.util.Objects.requireNonNullElse;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
+import dev.allot.membership.message.MembershipFact;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
+import dev.allot.view.AgreedView;
+import dev.allot.view.Member;
+import dev.allot.view.PlannedStop;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.history.RunLog;
 import java.util.HashMap;
@@ -49,6 +53,17 @@ public final class RunCheck implements Observer {
     this.pool = pool;
     this.tasks = tasks;
     this.views = views;
+  }
+
+  @Override
+  public void fact(Machine machine, PeerId peer, Record fact) {
+    if (fact instanceof MembershipFact.ViewInstalled(AgreedView view)
+        && view.member(peer) instanceof Member self
+        && self.plannedStop().terms() instanceof PlannedStop.Terms terms
+        && terms.taskWaitMs() != null
+        && (self.plannedStop().granted() || terms.kind() == PlannedStop.Kind.POOL)) {
+      running.values().forEach(run -> run.underTaskWait |= run.peer.equals(peer));
+    }
   }
 
   @Override
@@ -181,7 +196,8 @@ public final class RunCheck implements Observer {
     if (request.retries() != null && earlier.endMicros >= 0) {
       return true;
     }
-    return !Boolean.TRUE.equals(request.atMostOnce()) && gone(earlier.peer);
+    return !Boolean.TRUE.equals(request.atMostOnce())
+        && (gone(earlier.peer) || (earlier.stopped && earlier.underTaskWait));
   }
 
   @Override

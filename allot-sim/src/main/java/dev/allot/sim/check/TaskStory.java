@@ -101,6 +101,9 @@ public final class TaskStory {
     /** It was told to end before it had ended by itself. */
     boolean stopped;
 
+    /** While it ran, an operator's task wait allowed its peer to end it. */
+    boolean underTaskWait;
+
     /** It was repeated, and only an eviction can excuse that. */
     boolean takenForEvicted;
 
