@@ -1464,6 +1464,7 @@ components:
         devices: {type: object, additionalProperties: {type: integer}, description: How many it has of each kind.}
         zone: {type: string}
         worker_only: {type: boolean, description: It holds no shard and no vote.}
+        restarted_at_ms: {type: integer, format: int64, description: "When it joined, if it is a new process that followed a request to stop or restart."}
     LedgerReport:
       type: object
       required: [minted_ms, spent_ms, held_ms, lanes, holders]
@@ -1768,7 +1769,7 @@ components:
         disk: {type: string}
         host: {type: string}
         address: {type: string}
-        stage: {type: string, enum: [queued, finishing, ready, granted, away, failing]}
+        stage: {type: string, enum: [queued, finishing, ready, granted, away, failing, silent]}
         restart: {type: boolean, description: Its service manager is to start it again.}
         since_ms: {type: integer, format: int64, description: When it reached that stage.}
         overdue: {type: boolean, description: "It is away, and should have been back."}

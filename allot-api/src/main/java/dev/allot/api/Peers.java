@@ -39,6 +39,7 @@ public record Peers(long epoch, List<Peer> peers, List<Peer> gone) {
    * @param sinceMs when it fell silent, began to drain, or left, if that is known
    * @param disk the id of its data folder, which outlasts the incarnation
    * @param workerOnly it holds no shard and no vote
+   * @param restartedAtMs when it joined, if it is a new process that followed a request to stop
    */
   public record Peer(
       String id,
@@ -53,7 +54,8 @@ public record Peers(long epoch, List<Peer> peers, List<Peer> gone) {
       boolean cordoned,
       @Nullable Long sinceMs,
       String disk,
-      boolean workerOnly) {
+      boolean workerOnly,
+      @Nullable Long restartedAtMs) {
 
     public Peer {
       devices = requireNonNullElse(devices, Map.of());
@@ -63,7 +65,7 @@ public record Peers(long epoch, List<Peer> peers, List<Peer> gone) {
     /** For a peer that has no machine of its own. */
     public Peer(
         String id, String address, int slots, String state, List<String> labels, String zone) {
-      this(id, address, slots, state, labels, zone, "", "", Map.of(), false, null, "", false);
+      this(id, address, slots, state, labels, zone, "", "", Map.of(), false, null, "", false, null);
     }
 
     public boolean takesTasks() {

@@ -25,7 +25,7 @@ public record Stops(long epoch, String pool, List<Stop> stops, List<String> held
   /**
    * One peer's stop.
    *
-   * @param stage queued, finishing, ready, granted, away or failing
+   * @param stage queued, finishing, ready, granted, away, failing or silent
    * @param restart whether its service manager is to start it again
    * @param sinceMs when it reached that stage
    * @param overdue it is away or failing, and should have been back and well
@@ -41,6 +41,11 @@ public record Stops(long epoch, String pool, List<Stop> stops, List<String> held
       boolean overdue) {
     public boolean hasLeft() {
       return stage.equals("away");
+    }
+
+    /** It was removed before it could stop, and may still run. */
+    public boolean fellSilent() {
+      return stage.equals("silent");
     }
   }
 }

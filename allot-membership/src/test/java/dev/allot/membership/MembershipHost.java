@@ -50,7 +50,7 @@ final class MembershipHost implements Network.Listener, Membership.Listener {
             config,
             0,
             this);
-    keeper.start(member, false);
+    keeper.start(member, false, 0);
   }
 
   PeerId id() {

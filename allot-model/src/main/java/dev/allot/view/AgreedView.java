@@ -181,7 +181,7 @@ public final class AgreedView implements View {
             removalsAfter(decree),
             shardsAfter(decree),
             amended,
-            goneAfter(decree),
+            goneAfter(decree, members),
             voters.stream()
                 .filter(voter -> members.get(voter.id()) == null && nextVoters.contains(voter.id()))
                 .toList(),
@@ -199,7 +199,7 @@ public final class AgreedView implements View {
   }
 
   /** Peers that applied a decree of data format 2 listed nobody for it. */
-  private List<Member> goneAfter(Decree decree) {
+  private List<Member> goneAfter(Decree decree, Roster next) {
     List<Member> admitted =
         decree.members().stream().filter(member -> roster.get(member.id()) == null).toList();
     Stream<Member> going =
@@ -209,7 +209,11 @@ public final class AgreedView implements View {
             .map(removed -> asGone(removed, decree.wallMs()));
     Multiset<Member.State> seen = EnumMultiset.create(Member.State.class);
     return Stream.concat(going, gone.stream())
-        .map(member -> expectedBack(member, decree) ? member : member.planning(PlannedStop.none(0)))
+        .map(
+            member ->
+                expectedBack(member, decree) || mayYetStop(member, decree, next)
+                    ? member
+                    : member.planning(PlannedStop.none(0)))
         .filter(member -> member.plannedStop().requested() || !member.workerOnly())
         .filter(member -> admitted.stream().noneMatch(newcomer -> newcomer.succeeds(member)))
         .filter(member -> !decree.forgets(member.disk()))
@@ -226,6 +230,19 @@ public final class AgreedView implements View {
         && !decree.excused().contains(peer.id())
         && (decree.wallMs() - peer.sinceMs() < EXPECTED_BACK_MS
             || members().stream().anyMatch(member -> member.plannedStop().requested()));
+  }
+
+  private boolean mayYetStop(Member peer, Decree decree, Roster next) {
+    PlannedStop stop = peer.plannedStop();
+    return level() >= PlannedStop.KEPT_FROM_LEVEL
+        && stop.requested()
+        && !stop.failing()
+        && peer.state() == Member.State.SUSPECT
+        && !decree.excused().contains(peer.id())
+        && decree.wallMs() - peer.sinceMs() < EXPECTED_BACK_MS
+        && (!stop.is(PlannedStop.Kind.POOL)
+            || next.stable().stream()
+                .anyMatch(member -> member.plannedStop().is(PlannedStop.Kind.POOL)));
   }
 
   private static Member asGone(Member member, long wallMs) {

@@ -235,6 +235,18 @@ public record Member(
     return stopping ? plannedStop.hasTurn() : plannedStop.failing() && state == State.SUSPECT;
   }
 
+  /** It leaves for good, which only its own process can call off. */
+  public boolean drains() {
+    return state == State.DRAINING && !stopping;
+  }
+
+  /**
+   * Whether a request on these terms has anything to change. A drain gives way only to the pool's.
+   */
+  public boolean stopChangesWith(PlannedStop.Terms terms) {
+    return plannedStop.changesWith(terms) && (!drains() || terms.kind() == PlannedStop.Kind.POOL);
+  }
+
   public Member planning(PlannedStop stop) {
     return with(state, cordoned, sinceMs, refusedAccounts, stopping, probation, stop);
   }

@@ -14,6 +14,11 @@ public record PlannedStop(Stage stage, long epoch, long sinceMs, @Nullable Terms
   public static final long TRIAL_MS = 60_000;
 
   /**
+   * From this level, a request outlasts a removal for silence, and a cancel always leaves a mark.
+   */
+  public static final int KEPT_FROM_LEVEL = 6;
+
+  /**
    * The stages from {@link #QUEUED} on follow in this order. Only a grant can be taken back, to
    * {@link #READY}.
    */
@@ -72,6 +77,23 @@ public record PlannedStop(Stage stage, long epoch, long sinceMs, @Nullable Terms
 
   public PlannedStop at(Stage next, long wallMs) {
     return new PlannedStop(next, epoch, wallMs, terms);
+  }
+
+  /** A request from before this epoch no longer applies. */
+  public PlannedStop calledOffIn(long newEpoch) {
+    return new PlannedStop(Stage.NONE, newEpoch, requested() ? 0 : sinceMs, null);
+  }
+
+  /**
+   * Whether a cancel has anything to change. Its mark keeps out a request that is still under way.
+   */
+  public boolean changesWithCancel(int level) {
+    return !granted() && (requested() || level >= KEPT_FROM_LEVEL);
+  }
+
+  /** When it came back from a stop that was asked for, or null. */
+  public @Nullable Long backAtMs() {
+    return requested() || sinceMs == 0 ? null : sinceMs;
   }
 
   /** Whether a request on these terms has anything to change. */

@@ -57,6 +57,14 @@ public interface View {
    * Those that stopped in their turns and are expected back, workers too. They are among the gone.
    */
   default List<Member> away() {
+    return goneWithStops().stream().filter(Member::keepsTurnIfRemoved).toList();
+  }
+
+  /**
+   * Those that are away, and those that were removed for silence while they were to stop. The
+   * latter may still run, so their requests wait for them.
+   */
+  default List<Member> goneWithStops() {
     return gone().stream().filter(peer -> peer.plannedStop().requested()).toList();
   }
 

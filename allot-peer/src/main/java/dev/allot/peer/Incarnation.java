@@ -38,6 +38,9 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
   /** What it says of its own stop, once it has left. */
   @Nullable Stops farewell;
 
+  /** The pool's, or 0 until a view admits it. */
+  int level;
+
   final AuditStamps stamps;
 
   final PeerConfig config;
@@ -119,6 +122,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
     if (duties == null) {
       duties = new Duties(context, clock, runner, membership, view, config, replies, stamps);
     }
+    level = view.level();
     // Shards that this view takes away are closed before anything acts on it.
     duties.router.viewChanged(view);
     replication.viewChanged(view);

@@ -29,6 +29,7 @@ public final class Peer implements Network.Listener {
   private @Nullable IdleWatch idleWatch;
   private Consumer<Exit> onExit = _ -> {};
   private boolean over;
+  private int formerLevel;
 
   /** How a peer that was asked to go came to its end. */
   public enum Exit {
@@ -61,7 +62,7 @@ public final class Peer implements Network.Listener {
   }
 
   public void start() {
-    present.membership.start(null, false);
+    present.membership.start(null, false, 0);
     world.loop().everyMs(DISK_TEST_MS, this::testDisk);
   }
 
@@ -216,9 +217,10 @@ public final class Peer implements Network.Listener {
       return;
     }
     Address member = present.membership.dismissedBy();
+    formerLevel = present.level == 0 ? formerLevel : present.level;
     boolean steppedDown = present.membership.steppingDown();
     present = new Incarnation(config, world, plannedStop::viewChanged, this::ended);
-    present.membership.start(member, steppedDown);
+    present.membership.start(member, steppedDown, formerLevel);
     if (draining) {
       prepareToLeave(present);
     }

@@ -42,7 +42,7 @@ final class StopReconciler {
   /** The incarnation that {@link #stop} is of. */
   private @Nullable Member holder;
 
-  /** A request that the view has lost, and this process must make again. */
+  /** Before level 6, a process that missed its grant is taken to be back, and must ask again. */
   private PlannedStop.@Nullable Terms owed;
 
   StopReconciler(
@@ -93,11 +93,10 @@ final class StopReconciler {
     PlannedStop before = stop;
     stop = self.plannedStop();
     boolean rejoined = holder != null && !holder.id().equals(self.id());
-    if (stop.requested()) {
-      owed = null;
-
-    } else if (rejoined && before.requested() && !before.failing() && !before.is(Kind.POOL)) {
+    if (rejoined && stop.backAtMs() != null && before.hasTurn() && !before.is(Kind.POOL)) {
       owed = before.terms();
+    } else if (!stop.equals(before)) {
+      owed = null;
     }
     holder = self;
     if (!stop.granted() && (before.granted() || before.epoch() != stop.epoch())) {

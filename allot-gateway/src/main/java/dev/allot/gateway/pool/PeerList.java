@@ -31,7 +31,9 @@ public record PeerList(View view, Membership.@Nullable Outlook outlook, long wal
         .filter(Member::cordoned)
         .forEach(member -> cordons.removeIf(member::samePeerAs));
     for (Member peer : view.gone()) {
-      if (cordons.removeIf(peer::samePeerAs) || wallMs - peer.sinceMs() < GONE_LISTED_MS) {
+      if (cordons.removeIf(peer::samePeerAs)
+          || wallMs - peer.sinceMs() < GONE_LISTED_MS
+          || peer.plannedStop().requested()) {
         gone.add(gone(peer));
       }
     }
@@ -69,12 +71,13 @@ public record PeerList(View view, Membership.@Nullable Outlook outlook, long wal
         peer.cordoned(),
         peer.sinceMs(),
         peer.disk(),
-        peer.workerOnly());
+        peer.workerOnly(),
+        peer.restartedAtMs());
   }
 
   /** However long ago they went. */
   public List<PeerReadings.Gone> gone() {
-    return view.gone().stream()
+    return missed()
         .map(peer -> new PeerReadings.Gone(gone(peer), peer.stopping() && !died(peer)))
         .toList();
   }
@@ -84,10 +87,15 @@ public record PeerList(View view, Membership.@Nullable Outlook outlook, long wal
             view.members().stream()
                 .filter(peer -> !peer.takesTasks() || silentMs(peer) != null)
                 .map(this::member),
-            view.gone().stream()
+            missed()
                 .filter(peer -> died(peer) && wallMs - peer.sinceMs() < DEATH_IS_NEWS_MS)
                 .map(this::gone))
         .toList();
+  }
+
+  /** Workers vanish all the time, and a request to stop does not make that news. */
+  private Stream<Member> missed() {
+    return view.gone().stream().filter(peer -> !peer.workerOnly() || peer.keepsTurnIfRemoved());
   }
 
   /** Null if it is cut off. */
@@ -149,6 +157,7 @@ public record PeerList(View view, Membership.@Nullable Outlook outlook, long wal
         cordoned,
         sinceMs == 0 ? null : sinceMs,
         Member.diskName(peer.disk()),
-        peer.workerOnly());
+        peer.workerOnly(),
+        peer.plannedStop().backAtMs());
   }
 }

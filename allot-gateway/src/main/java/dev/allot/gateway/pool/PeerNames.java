@@ -47,6 +47,7 @@ public final class PeerNames {
    * its own cordon is on a host of the very name.
    */
   public static List<Peers.Peer> peersOf(String typed, Peers pool) {
+
     Set<String> taken = pool.peers().stream().map(Peers.Peer::address).collect(toSet());
     List<Peers.Peer> present =
         Stream.concat(
@@ -59,6 +60,12 @@ public final class PeerNames {
                                     && peer.host().equalsIgnoreCase(cleaned(typed)))))
             .toList();
     return onOneHost(typed, search(typed, present).isEmpty() ? pool.withGone() : present);
+  }
+
+  /** As {@link #peersOf}, but any of the wanted that have the name come before all others. */
+  static List<Peers.Peer> among(Predicate<Peers.Peer> wanted, String typed, Peers pool) {
+    List<Peers.Peer> found = find(typed, pool.withGone()).stream().filter(wanted).toList();
+    return found.isEmpty() ? peersOf(typed, pool) : onOneHost(typed, found);
   }
 
   /** A host's name stands for all the peers that it runs. */

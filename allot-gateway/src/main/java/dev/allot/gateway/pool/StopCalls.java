@@ -11,14 +11,12 @@ import dev.allot.api.StopRequest.Action;
 import dev.allot.api.Stops;
 import dev.allot.api.Times;
 import dev.allot.env.Loop;
-import dev.allot.env.PeerId;
 import dev.allot.gateway.call.FreshViews;
 import dev.allot.gateway.call.WholeViews;
 import dev.allot.gateway.lane.AuditStamps;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.membership.Membership;
 import dev.allot.view.AuditStamp;
-import dev.allot.view.Member;
 import dev.allot.view.PlannedStop;
 import dev.allot.view.PlannedStop.Kind;
 import dev.allot.view.StopAmendment;
@@ -28,8 +26,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the voters for leave to stop on behalf of peers, and answers once the view has the request.
@@ -82,13 +78,12 @@ public final class StopCalls {
                   }
                   long epoch =
                       Math.min(view.epoch(), requireNonNullElse(request.epoch(), Long.MAX_VALUE));
-                  insist(
-                      epoch,
-                      named(view, request),
-                      terms,
-                      stamps.next(condition),
-                      loop.nowMs() + DEADLINE_MS,
-                      reply);
+                  StopOrder order =
+                      new StopOrder(epoch, named(view, request, terms == null), terms);
+                  if (terms != null) {
+                    order.requirePossible(view);
+                  }
+                  insist(order, stamps.next(condition), loop.nowMs() + DEADLINE_MS, reply);
                 }));
   }
 
@@ -108,42 +103,26 @@ public final class StopCalls {
         wait == null ? null : wait.toMillis());
   }
 
-  private Set<PeerId> named(View view, StopRequest request) {
+  private List<Peers.Peer> named(View view, StopRequest request, boolean toCancel) {
     Peers pool = new PeerList(view, null, loop.wallMs()).peers();
-    Set<String> ids =
-        request.peers().stream()
-            .flatMap(name -> PeerNames.peersOf(name, pool).stream())
-            .map(Peers.Peer::id)
-            .collect(Collectors.toSet());
-    return Stream.concat(view.members().stream(), view.away().stream())
-        .map(Member::id)
-        .filter(id -> request.all() || ids.contains(id.toString()))
-        .collect(Collectors.toSet());
+    Set<String> listed =
+        listOf(view).stops().stops().stream().map(Stops.Stop::id).collect(Collectors.toSet());
+    return request.peers().stream()
+        .flatMap(
+            name ->
+                PeerNames.among(peer -> toCancel && listed.contains(peer.id()), name, pool)
+                    .stream())
+        .toList();
   }
 
-  /** Repeats the request until no peer is left that it would change. No terms cancel a stop. */
-  private void insist(
-      long epoch,
-      Set<PeerId> named,
-      PlannedStop.@Nullable Terms terms,
-      AuditStamp stamp,
-      long deadlineMs,
-      Reply<Stops> reply) {
+  /** Repeats the order until no peer is left that it would change. */
+  private void insist(StopOrder order, AuditStamp stamp, long deadlineMs, Reply<Stops> reply) {
     whole.then(
         reply,
         view -> {
-          List<PeerId> left =
-              Stream.concat(
-                      view.members().stream()
-                          .filter(peer -> lacks(peer.plannedStop(), epoch, terms)),
-                      view.away().stream().filter(_ -> terms == null))
-                  .map(Member::id)
-                  .filter(named::contains)
-                  .toList();
-          if (left.isEmpty()) {
-            if (terms == null) {
-              refuseIfGranted(view, named);
-            }
+          StopAmendment left = order.leftToDo(view, stamp);
+          if (left == null) {
+            order.requirePossible(view);
             reply.ok(listOf(view).stops());
             return;
           }
@@ -152,29 +131,8 @@ public final class StopCalls {
                 ApiError.Code.UNAVAILABLE,
                 "the pool did not agree in time; the request may yet apply");
           }
-          membership.propose(
-              terms == null
-                  ? new StopAmendment.CancelLeave(epoch, left, stamp)
-                  : new StopAmendment.AskLeave(epoch, left, terms, stamp));
-          loop.afterMs(REPEAT_MS, () -> insist(epoch, named, terms, stamp, deadlineMs, reply));
+          membership.propose(left);
+          loop.afterMs(REPEAT_MS, () -> insist(order, stamp, deadlineMs, reply));
         });
-  }
-
-  private static void refuseIfGranted(View view, Set<PeerId> named) {
-    List<Member> going =
-        view.members().stream()
-            .filter(peer -> named.contains(peer.id()) && peer.plannedStop().granted())
-            .toList();
-    if (!going.isEmpty()) {
-      throw new ApiException(
-          ApiError.Code.CONFLICT,
-          "it is too late to call off the stop of %s, which is granted; any others are called off. If such a peer waits for the pool's tasks, ask for its stop or restart again with --task-wait 0s"
-              .formatted(StopList.names(going)));
-    }
-  }
-
-  private static boolean lacks(PlannedStop stop, long epoch, PlannedStop.@Nullable Terms terms) {
-    return stop.epoch() <= epoch
-        && (terms == null ? stop.requested() && !stop.granted() : stop.changesWith(terms));
   }
 }

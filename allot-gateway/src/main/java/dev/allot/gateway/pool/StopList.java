@@ -52,7 +52,12 @@ public record StopList(View view, long wallMs) {
                         peer.plannedStop().sinceMs(),
                         keepsFailing(peer)));
     Stream<Stops.Stop> absent =
-        away.stream().map(peer -> describe(peer, "away", peer.sinceMs(), overdue(peer)));
+        view.goneWithStops().stream()
+            .map(
+                peer ->
+                    peer.keepsTurnIfRemoved()
+                        ? describe(peer, "away", peer.sinceMs(), overdue(peer))
+                        : describe(peer, "silent", peer.sinceMs(), false));
     List<Member> failing = asking.stream().filter(peer -> peer.plannedStop().failing()).toList();
     boolean stuck =
         !(away.isEmpty() && failing.isEmpty())

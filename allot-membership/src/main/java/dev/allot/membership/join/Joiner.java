@@ -20,6 +20,7 @@ import dev.allot.membership.message.MembershipMessage.Sighting;
 import dev.allot.membership.message.Petition.Application;
 import dev.allot.membership.rules.Quorums;
 import dev.allot.view.Member;
+import dev.allot.view.PlannedStop;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -60,6 +61,7 @@ public final class Joiner {
   private @Nullable Address contact;
   private @Nullable Address beckoner;
   private long contactUntilMs;
+  private @Nullable Boolean rejoins;
   private boolean knocking;
   private boolean answered;
   private int failures;
@@ -83,7 +85,8 @@ public final class Joiner {
     startedAtMs = self.nowMs();
   }
 
-  public void start(@Nullable Address member) {
+  public void start(@Nullable Address member, int formerLevel) {
+    rejoins = formerLevel >= PlannedStop.KEPT_FROM_LEVEL ? true : null;
     if (member != null) {
       contact = member;
       contactUntilMs = self.nowMs() + MIN_WAIT_MS;
@@ -320,7 +323,8 @@ public final class Joiner {
         sinceEpoch,
         incumbents.ended(),
         incumbents.silent(),
-        health.starved(self.nowMs()));
+        health.starved(self.nowMs()),
+        rejoins);
   }
 
   public String waitingFor() {

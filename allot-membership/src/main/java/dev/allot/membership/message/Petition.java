@@ -1,11 +1,13 @@
 package dev.allot.membership.message;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.allot.api.Since;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.view.Amendment;
 import dev.allot.view.Member;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A request for a change of view. It is soft state: whoever wants the change keeps asking. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
@@ -46,10 +48,21 @@ public sealed interface Petition {
    * @param silent those at whose addresses nothing answers. That it knows of them all proves that
    *     it is their successor, and not a dead incarnation's late request.
    * @param starved as in a {@link Plea}
+   * @param rejoins true if its process has been a member before, and so has not restarted
    */
   record Application(
-      Member member, long sinceEpoch, List<PeerId> ended, List<PeerId> silent, boolean starved)
+      Member member,
+      long sinceEpoch,
+      List<PeerId> ended,
+      List<PeerId> silent,
+      boolean starved,
+      @Since(6) @Nullable Boolean rejoins)
       implements Petition {
+    public Application(
+        Member member, long sinceEpoch, List<PeerId> ended, List<PeerId> silent, boolean starved) {
+      this(member, sinceEpoch, ended, silent, starved, null);
+    }
+
     public boolean knowsOf(PeerId incumbent) {
       return ended.contains(incumbent) || silent.contains(incumbent);
     }

@@ -51,9 +51,7 @@ public record LeaveRules(AgreedView view) {
 
   /** Whether that incarnation was let go after a drain, so that its disk is not needed. */
   public boolean drained(PeerId id) {
-    return view.gone().stream()
-        .anyMatch(
-            gone -> gone.id().equals(id) && gone.state() == State.DRAINING && !gone.stopping());
+    return view.gone().stream().anyMatch(gone -> gone.id().equals(id) && gone.drains());
   }
 
   /** What holds up the members that want to go, in sentences for an operator. */
@@ -63,10 +61,7 @@ public record LeaveRules(AgreedView view) {
       reasons.add(
           "The pool cannot work without the peers that are stopping, or have stopped, so all its peers are cordoned. A stopping peer exits once the running tasks have ended, or its grace has. Start it again, or add a peer.");
     }
-    List<Member> draining =
-        view.roster().stable().stream()
-            .filter(member -> member.state() == State.DRAINING && !member.stopping())
-            .toList();
+    List<Member> draining = view.roster().stable().stream().filter(Member::drains).toList();
     List<Member> holding =
         draining.stream().filter(member -> holdings(member).findAny().isPresent()).toList();
     if (!draining.isEmpty() && staying().count() < ReplicaSet.COPIES) {

@@ -94,7 +94,7 @@ public final class StopGrants {
   }
 
   private void ask(Member peer, PlannedStop.Terms terms) {
-    if (peer.plannedStop().changesWith(terms)) {
+    if (peer.stopChangesWith(terms)) {
       draft.change(peer.planning(peer.plannedStop().under(terms, epoch, wallMs)));
     }
   }
@@ -102,14 +102,17 @@ public final class StopGrants {
   private void cancel(StopAmendment.CancelLeave cancel) {
     List<Member> named =
         unchangedSince(cancel.epoch(), cancel.peers())
-            .filter(peer -> !peer.plannedStop().granted())
+            .filter(peer -> peer.plannedStop().changesWithCancel(base.level()))
             .toList();
     if (named.stream().anyMatch(peer -> peer.plannedStop().is(Kind.POOL))) {
       endPoolStop();
     }
-    named.stream().filter(peer -> peer.plannedStop().requested()).forEach(this::callOff);
+    named.forEach(this::callOff);
     Set<PeerId> ids = Set.copyOf(cancel.peers());
-    List<Member> away = base.away().stream().filter(peer -> ids.contains(peer.id())).toList();
+    List<Member> away =
+        base.goneWithStops().stream()
+            .filter(peer -> ids.contains(peer.id()) && peer.plannedStop().epoch() <= cancel.epoch())
+            .toList();
     away.forEach(peer -> excused.add(peer.id()));
     note(
         cancel.stamp(),
@@ -123,15 +126,22 @@ public final class StopGrants {
   }
 
   private void callOff(Member peer) {
-    draft.change(peer.planning(PlannedStop.none(epoch)));
+    draft.change(peer.planning(peer.plannedStop().calledOffIn(epoch)));
   }
 
   /** Hands out the turns and grants that the draft allows. */
   void advance(boolean afterRestart) {
+    base.goneWithStops().stream()
+        .filter(draft::admitsNamesakeOf)
+        .forEach(peer -> excused.add(peer.id()));
     if (draft.roster().all().stream().noneMatch(peer -> peer.plannedStop().requested())) {
       return;
     }
     noteFailures();
+    // A drain overtakes a request, which could never get its turn.
+    select(draft.roster(), stop -> stop.requested() && !stop.is(Kind.POOL)).stream()
+        .filter(Member::drains)
+        .forEach(this::callOff);
     Roster roster = draft.roster();
     followGrants(roster);
     List<Member> ofPool = select(roster, stop -> stop.is(Kind.POOL));

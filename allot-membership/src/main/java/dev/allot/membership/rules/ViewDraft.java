@@ -16,6 +16,8 @@ import dev.allot.view.Decree;
 import dev.allot.view.Member;
 import dev.allot.view.Member.State;
 import dev.allot.view.PlannedStop;
+import dev.allot.view.PlannedStop.Kind;
+import dev.allot.view.PlannedStop.Stage;
 import dev.allot.view.PoolConfig;
 import dev.allot.view.ProbationChange;
 import dev.allot.view.ReplicaSet;
@@ -137,6 +139,18 @@ public final class ViewDraft {
     return disksTaken.contains(peer.disk()) || nodesTaken.contains(peer.node());
   }
 
+  /** Whether a peer with other ids joins under that one's name, as after a new installation. */
+  boolean admitsNamesakeOf(Member peer) {
+    return !disksTaken.isEmpty()
+        && !admitsSuccessorOf(peer)
+        && changed.values().stream()
+            .anyMatch(
+                now ->
+                    now.address().equals(peer.address())
+                        && now.host().equals(peer.host())
+                        && base.member(now.id()) == null);
+  }
+
   public void markStopping(PeerId id) {
     Member member = member(id);
     if (member != null && !member.stopping()) {
@@ -213,12 +227,12 @@ public final class ViewDraft {
         && size - replaced.stream().mapToInt(ViewDraft::count).sum() + count(newcomer)
             >= MIN_TRUSTED) {
       replaced.forEach(this::drop);
-      add(warmingUp(newcomer).planning(stopOf(newcomer, replaced)));
+      add(warmingUp(newcomer).planning(stopOf(application, replaced)));
     }
   }
 
   /** A service manager may start a crashing peer again before anybody suspects it. */
-  private PlannedStop stopOf(Member newcomer, List<Member> replaced) {
+  private PlannedStop stopOf(Application application, List<Member> replaced) {
     long epoch = base.epoch() + 1;
     for (Member life : replaced) {
       PlannedStop stop = life.plannedStop();
@@ -226,8 +240,17 @@ public final class ViewDraft {
         return stop.failedIn(epoch);
       }
     }
-    return base.away().stream().anyMatch(newcomer::succeeds)
-            || replaced.stream().anyMatch(life -> life.plannedStop().hasTurn())
+    for (Member gone : base.goneWithStops()) {
+      PlannedStop stop = gone.plannedStop();
+      if (application.member().succeeds(gone) && !stop.is(Kind.POOL)) {
+        return Boolean.TRUE.equals(application.rejoins()) && !stop.failing()
+            ? stop.at(gone.keepsTurnIfRemoved() ? Stage.FINISHING : Stage.QUEUED, wallMs)
+            : PlannedStop.back(epoch, wallMs);
+      }
+    }
+    return replaced.stream()
+            .map(Member::plannedStop)
+            .anyMatch(stop -> stop.requested() && !stop.failing())
         ? PlannedStop.back(epoch, wallMs)
         : PlannedStop.none(epoch);
   }

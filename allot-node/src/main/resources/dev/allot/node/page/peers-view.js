@@ -41,6 +41,7 @@ const STATES = [
 
 /** @type {Record<string, string>} those of a stop, from the last to the first */
 const STAGES = {
+  silent: "removed for silence, and may still run",
   away: "away",
   granted: "has leave to stop",
   ready: "waits for leave to stop",

@@ -93,7 +93,8 @@ final class CannedPool implements PoolApi {
                   true,
                   5L,
                   "d",
-                  true)));
+                  true,
+                  6L)));
 
   final BlockingQueue<Object> asked = new LinkedBlockingQueue<>();
   final BlockingQueue<Reply<Task>> held = new LinkedBlockingQueue<>();

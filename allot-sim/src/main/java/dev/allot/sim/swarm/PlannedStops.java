@@ -103,7 +103,7 @@ record PlannedStops(
 
   private boolean anyPlanned() {
     View view = views.latest();
-    return !view.away().isEmpty()
+    return !view.goneWithStops().isEmpty()
         || view.members().stream().anyMatch(member -> member.plannedStop().requested());
   }
 

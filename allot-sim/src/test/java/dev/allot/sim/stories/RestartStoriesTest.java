@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Peers stop when the pool grants them leave, so that no task is killed and none is refused. */
 class RestartStoriesTest {
@@ -270,7 +269,6 @@ class RestartStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("the request leaves the view with a member that never heard of it")
   void aPeerThatWasCutOffFromTheRequestRestartsToo() {
     Stage stage = poolOf(5, 0, 0);
     SimulatedHost cutOff = stage.pool.host(4);

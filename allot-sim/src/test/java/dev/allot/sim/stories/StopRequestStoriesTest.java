@@ -3,13 +3,20 @@ package dev.allot.sim.stories;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.sleep;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.allot.api.ApiError;
+import dev.allot.api.Peers;
 import dev.allot.api.StopRequest;
 import dev.allot.api.StopRequest.Action;
 import dev.allot.api.Stops;
 import dev.allot.api.Task;
+import dev.allot.env.NodeId;
+import dev.allot.env.PeerId;
+import dev.allot.gateway.PoolApi;
+import dev.allot.gateway.pool.PeerNames;
 import dev.allot.peer.Peer;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.workload.format.Workload;
@@ -18,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the pool answers to a stop, a restart or a cancel is what then happens. */
@@ -91,6 +100,118 @@ class StopRequestStoriesTest {
     assertThat(stage.runs(_ -> true)).hasSameSizeAs(ids);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aStopWaitsForAPeerThatIsCutOffUnlessItIsCalledOff(boolean workerOnly, boolean cancelled) {
+    SimulatedHost host = formWithLast(workerOnly);
+    stage.submit(1, sleep("a", 10_000, 0, 1, "last"));
+    stage.world.runForMs(1_000);
+    plan(Action.STOP, StopRequest.of("m4"));
+    stage.world.runForMs(2_000);
+    cutOffUntilRemoved(host);
+    assertThat(stages()).containsExactly("silent");
+
+    if (cancelled) {
+      assertThat(plan(Action.CANCEL, StopRequest.of("m4")).stops()).isEmpty();
+    }
+    stage.world.network().heal();
+    stage.world.runForMs(60_000);
+    assertThat(host.machine().running()).isEqualTo(cancelled);
+  }
+
+  @Test
+  void aPeerThatMissedItsGrantStartsNothingWhenItIsBackInTouch() {
+    SimulatedHost host = formWithLast(true);
+    PeerId id = requireNonNull(host.peer()).id();
+    plan(Action.STOP, StopRequest.of("m4"));
+    stage.world.runForMs(2_000);
+    stage.world.network().setViewLagMs(host.machine(), HOUR_MS);
+    assertThat(
+            stage.world.runUntil(
+                () -> requireNonNull(stage.view().member(id)).plannedStop().granted(), 10_000))
+        .isTrue();
+    cutOffUntilRemoved(host);
+    assertThat(stages()).containsExactly("away");
+    assertThat(host.machine().running()).isTrue();
+
+    stage.submit(50, sleep("a", 10_000));
+    stage.world.network().setViewLagMs(host.machine(), 0);
+    stage.world.network().heal();
+    stage.world.runForMs(60_000);
+    assertThat(host.machine().running()).isFalse();
+    assertThat(stage.runs(run -> run.machine().equals(host.machine()))).isEmpty();
+  }
+
+  @Test
+  void onlyANewProcessCountsAsRestarted() {
+    SimulatedHost host = formWithLast(false);
+    plan(Action.RESTART, StopRequest.of("m4"));
+    cutOffUntilRemoved(host);
+    plan(Action.CANCEL, StopRequest.ALL);
+    stage.world.network().heal();
+    stage.world.runForMs(30_000);
+    assertThat(listed(host).restartedAtMs()).isNull();
+
+    plan(Action.RESTART, StopRequest.of("m4"));
+    stage.world.runForMs(30_000);
+    assertThat(listed(host).restartedAtMs()).isNotNull();
+  }
+
+  @Test
+  void aRequestThatArrivesAfterItsCancelDoesNothing() {
+    SimulatedHost host = formWithLast(false);
+    StopRequest stalled = StopRequest.of("m4").asOf(stage.view().epoch());
+    plan(Action.CANCEL, StopRequest.of("m4"));
+    plan(Action.STOP, stalled);
+    stage.world.runForMs(20_000);
+    assertThat(host.machine().running()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STOP", "RESTART"})
+  void aPeerThatWasRemovedCannotBeAsked(Action action) {
+    cutOffUntilRemoved(formWithLast(false));
+    assertThatThrownBy(() -> plan(action, StopRequest.of("m3", "m4")))
+        .hasMessageContainingAll("m4", "may still run");
+    assertThat(stages()).isEmpty();
+  }
+
+  @Test
+  void nothingWaitsBehindADrainThatCannotEnd() {
+    form(peers(3, 1));
+    plan(Action.RESTART, StopRequest.of("m2"));
+    stage.pool.host(2).leave(() -> {});
+    stage.world.runForMs(2_000);
+
+    for (StopRequest request :
+        List.of(StopRequest.of("m2"), StopRequest.of("m1"), StopRequest.ALL)) {
+      assertThatThrownBy(() -> plan(Action.RESTART, request))
+          .hasMessageContainingAll("m2", "systemctl restart");
+    }
+    Stage.assertFails(() -> plan(Action.STOP, StopRequest.of("m2")), ApiError.Code.CONFLICT);
+    assertThat(stages()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMachineThatIsInstalledAnewHoldsUpNoOther(boolean renamed) {
+    SimulatedHost host = formWithLast(true);
+    plan(Action.STOP, StopRequest.of("m4"));
+    stage.world.runForMs(20_000);
+    host.machine().disk().wipe();
+    host.takeNodeId(new NodeId(99));
+    if (renamed) {
+      host.takeOwnName();
+    }
+    stage.pool.start(host);
+    stage.world.runForMs(5_000);
+    if (renamed) {
+      assertThat(stages()).containsExactly("away");
+      plan(Action.CANCEL, StopRequest.of(host.machine().address().toString()));
+    }
+    assertThat(stages()).isEmpty();
+  }
+
   private void form(Workload.Group... groups) {
     stage = new Stage(4, Map.of("a", lane(1)), groups);
   }
@@ -101,5 +222,25 @@ class StopRequestStoriesTest {
 
   private List<Peer> processes() {
     return stage.pool.hosts().stream().map(SimulatedHost::peer).toList();
+  }
+
+  private List<String> stages() {
+    return stage.call(PoolApi::stops).stops().stream().map(Stops.Stop::stage).toList();
+  }
+
+  private void cutOffUntilRemoved(SimulatedHost host) {
+    PeerId id = requireNonNull(host.peer()).id();
+    stage.world.network().split(List.of(host.machine()));
+    assertThat(stage.pool.await(() -> stage.view().member(id) == null, 60_000)).isTrue();
+  }
+
+  private SimulatedHost formWithLast(boolean workerOnly) {
+    Workload.Group last = peers(1, 1, "last");
+    form(peers(4, 1), workerOnly ? last.asWorkerOnly() : last);
+    return stage.pool.host(4);
+  }
+
+  private Peers.Peer listed(SimulatedHost host) {
+    return PeerNames.only(host.name(), stage.call(PoolApi::peers));
   }
 }

@@ -13,8 +13,10 @@ import dev.allot.client.PoolAdmin;
 import dev.allot.gateway.pool.PeerNames;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +46,12 @@ abstract class PlannedStopCommand extends Subcommand {
   @Mixin final ConnectionOptions connection = new ConnectionOptions();
   @Mixin final OperatorKey key = new OperatorKey();
 
-  /** What has become of the named peers. */
-  record Progress(Stops pool, List<Stops.Stop> named) {}
+  /**
+   * What has become of the named peers.
+   *
+   * @param lastSeen by disk, also of those that the pool lists no more
+   */
+  record Progress(Stops pool, List<Stops.Stop> named, Map<String, Stops.Stop> lastSeen) {}
 
   abstract StopRequest whom();
 
@@ -84,13 +90,17 @@ abstract class PlannedStopCommand extends Subcommand {
       throws InterruptedException {
     Set<String> disks = asked.stream().map(Peers.Peer::disk).collect(Collectors.toSet());
     Set<String> told = new HashSet<>();
+    Map<String, Stops.Stop> lastSeen = new HashMap<>();
     try (var line = new StatusLine(err())) {
       for (Stops stops = first;
           ;
           stops = disks.size() == 1 ? admin.stopOf(asked.getFirst().disk()) : admin.stops()) {
         var progress =
             new Progress(
-                stops, stops.stops().stream().filter(stop -> disks.contains(stop.disk())).toList());
+                stops,
+                stops.stops().stream().filter(stop -> disks.contains(stop.disk())).toList(),
+                lastSeen);
+        progress.named().forEach(stop -> lastSeen.put(stop.disk(), stop));
         for (String reason : stops.heldBy()) {
           if (told.add(reason)) {
             line.erase();
@@ -104,5 +114,14 @@ abstract class PlannedStopCommand extends Subcommand {
         Thread.sleep(POLL);
       }
     }
+  }
+
+  /** Prints them, and gives the exit code. */
+  int report(List<StopVerdict> verdicts) {
+    verdicts.stream()
+        .map(StopVerdict::remark)
+        .filter(remark -> !remark.isEmpty())
+        .forEach(err()::println);
+    return verdicts.stream().anyMatch(StopVerdict::failed) ? FAILED : OK;
   }
 }

@@ -1,16 +1,16 @@
 package dev.allot.cli.command.operate;
 
+import com.google.common.collect.Maps;
 import dev.allot.api.Peers;
 import dev.allot.api.StopRequest;
 import dev.allot.api.Stops;
 import dev.allot.cli.command.CommandException;
-import dev.allot.cli.output.PeerText;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import dev.allot.client.PoolAdmin;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -40,32 +40,26 @@ public final class RestartCommand extends PlannedStopCommand {
 
   @Override
   boolean isOver(Progress progress) {
-    return progress.named().isEmpty() || progress.pool().stuck();
+    return progress.named().stream().allMatch(Stops.Stop::fellSilent) || progress.pool().stuck();
   }
 
   @Override
   int conclude(Progress last, List<Peers.Peer> asked, AllotClient client) {
-    if (!last.named().isEmpty()) {
+    if (!last.named().stream().allMatch(Stops.Stop::fellSilent)) {
       throw new CommandException(
           "the restarts are held up, with %s. They go on by themselves once that is mended; see `allot stops`"
               .formatted(StopsCommand.summary(last.named())));
     }
-    Map<String, String> idsByDisk =
-        client.peers().peers().stream().collect(Collectors.toMap(Peers.Peer::disk, Peers.Peer::id));
-    int restarted = 0;
-    int exitCode = OK;
-    for (Peers.Peer peer : asked) {
-      String id = idsByDisk.get(peer.disk());
-      if (id == null) {
-        err().println(PeerText.name(peer) + " is no longer a member.");
-        exitCode = peer.workerOnly() ? exitCode : FAILED;
-      } else if (id.equals(peer.id())) {
-        err().println("The restart of " + PeerText.name(peer) + " was called off.");
-        exitCode = FAILED;
-      } else {
-        restarted++;
-      }
-    }
+    Map<String, Peers.Peer> members = Maps.uniqueIndex(client.peers().peers(), Peers.Peer::disk);
+    List<StopVerdict> verdicts =
+        asked.stream()
+            .map(
+                peer ->
+                    StopVerdict.ofRestart(
+                        peer, last.lastSeen().get(peer.disk()), members.get(peer.disk()), all))
+            .toList();
+    int exitCode = report(verdicts);
+    int restarted = Collections.frequency(verdicts, StopVerdict.DONE);
     err().println("Restarted " + Text.count(restarted, "peer") + ".");
     return exitCode;
   }

@@ -1,16 +1,15 @@
 package dev.allot.cli.command.operate;
 
+import com.google.common.collect.Maps;
 import dev.allot.api.Peers;
 import dev.allot.api.StopRequest;
 import dev.allot.api.Stops;
 import dev.allot.cli.command.CommandException;
-import dev.allot.cli.output.PeerText;
 import dev.allot.client.AllotClient;
 import dev.allot.client.PoolAdmin;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -49,32 +48,32 @@ public final class StopCommand extends PlannedStopCommand {
     return all
         ? !progress.pool().pool().equals("stopping")
         : progress.named().stream()
-            .allMatch(stop -> stop.hasLeft() && (!stop.restart() || stop.overdue()));
+            .allMatch(
+                stop ->
+                    stop.fellSilent() || (stop.hasLeft() && (!stop.restart() || stop.overdue())));
   }
 
   @Override
   int conclude(Progress last, List<Peers.Peer> asked, AllotClient client)
       throws InterruptedException {
-    if (all) {
-      if (!last.pool().pool().equals("stopped")) {
-        throw new CommandException("the stop was called off, and the pool goes on");
-      }
-      Thread.sleep(EXIT_TIME);
-      err().println("The pool has stopped. To bring it back, start its peers in any order.");
-      return OK;
+    if (all && !last.pool().pool().equals("stopped")) {
+      throw new CommandException("the stop was called off, and the pool goes on");
     }
-    Set<String> left = last.named().stream().map(Stops.Stop::disk).collect(Collectors.toSet());
-    for (Peers.Peer peer : asked) {
-      if (!left.contains(peer.disk())
-          && client.peers().peers().stream()
-              .anyMatch(member -> member.disk().equals(peer.disk()))) {
-        throw new CommandException(
-            PeerText.name(peer) + " still runs, as its stop was called off or it was restarted");
-      }
-    }
+    Map<String, Stops.Stop> listed = Maps.uniqueIndex(last.named(), Stops.Stop::disk);
     Thread.sleep(EXIT_TIME);
-    asked.forEach(
-        peer -> err().println(PeerText.name(peer) + " is out of the pool. Keep its data folder."));
-    return OK;
+    if (all) {
+      err().println("The pool has stopped. To bring it back, start its peers in any order.");
+    }
+    return report(
+        asked.stream()
+            .map(
+                peer ->
+                    all
+                        ? StopVerdict.ofPoolStop(peer, listed.get(peer.disk()))
+                        : StopVerdict.ofStop(
+                            peer,
+                            listed.get(peer.disk()),
+                            last.lastSeen().containsKey(peer.disk())))
+            .toList());
   }
 }
