@@ -64,12 +64,14 @@ def version_of(status: os.stat_result) -> object:
 class PackedSet:
     """A set whose digest is known, and which can be stored any number of times."""
 
-    def __init__(self, contents: Mapping[str, Content]) -> None:
+    def __init__(self, contents: Mapping[str, Content], with_times: bool = False) -> None:
         found: list[Json] = []
         placed: list[tuple[Json, _Piece]] = []
         stamps: dict[Path, object] = {}
         for name, content in contents.items():
             for entry, source in _walk(name, content, stamps):
+                if not with_times:
+                    entry.pop("mtime_ms", None)
                 found.append(entry)
                 size = entry.get("size", 0)
                 placed += [
@@ -87,7 +89,8 @@ class PackedSet:
             self.pieces[digest] = piece
         entries: dict[str, Json] = {}
         for entry in found:
-            if entries.setdefault(entry["path"], entry) != entry:
+            other = entries.setdefault(entry["path"], entry)
+            if other | {"mtime_ms": 0} != entry | {"mtime_ms": 0}:
                 raise _clash(entry["path"])
         listing = {"entries": [entries[path] for path in sorted(entries)]}
         self.listing = json.dumps(listing, separators=(",", ":")).encode()
@@ -128,19 +131,19 @@ class LaneFiles:
         folder = Path(layout)
         if not (folder / "index.json").is_file():
             raise AllotError("invalid", f"'{folder}' is not an OCI layout, as it has no index.json")
-        return "oci:" + self.send_as({entry.name: entry for entry in folder.iterdir()})
+        return "oci:" + self._store(PackedSet({entry.name: entry for entry in folder.iterdir()}))
 
     def send_as(self, contents: Mapping[str, Content]) -> str:
         """As `send`, under names of your choice. Bytes stand for a file that holds them."""
-        return self._store(PackedSet(contents))
+        return self._store(PackedSet(contents, self.usage().get("keeps_times", False)))
 
     def get(self, digest: str, folder: str | os.PathLike[str]) -> list[Path]:
         """Fetches one set, such as a result's `files`, and returns the paths of its files."""
-        return self._unpack(self._entries(digest), Path(folder))
+        return self._unpack(self._set(digest)["entries"], Path(folder))
 
     def read(self, digest: str, path: str) -> bytes:
         """The content of one file of a set."""
-        for entry in self._entries(digest):
+        for entry in self._set(digest)["entries"]:
             if entry["path"] == path and "size" in entry:
                 pieces = entry.get("pieces", [])
                 return b"".join(_in_parallel(lambda each: self._fetch("pieces", each), pieces))
@@ -160,11 +163,11 @@ class LaneFiles:
             for task, label in zip(tasks, labels, strict=True)
             if task.result and task.result.files
         ]
-        listed = _in_parallel(lambda each: self._entries(each[1]), sets)
+        listed = _in_parallel(lambda each: self._set(each[1]), sets)
         entries = [
-            entry | {"path": f"{label}/{entry['path']}"}
+            entry | {"path": f"{_spell(label, of_task)}/{entry['path']}"}
             for (label, _), of_task in zip(sets, listed, strict=True)
-            for entry in of_task
+            for entry in of_task["entries"]
         ]
         files = self._unpack(entries, Path(folder))
         if expired:
@@ -216,12 +219,12 @@ class LaneFiles:
         _in_parallel(put, self._call("PUT", f"/sets/{packed.digest}", packed.listing)["missing"])
         return packed.digest
 
-    def _entries(self, digest: str) -> list[Json]:
-        entries: list[Json] = json.loads(self._fetch("sets", digest))["entries"]
-        for entry in entries:
+    def _set(self, digest: str) -> Json:
+        listing: Json = json.loads(self._fetch("sets", digest))
+        for entry in listing["entries"]:
             if not _stays_inside(entry["path"], entry.get("link") or "."):
                 raise AllotError("invalid", f"{entry['path']!r} may lead out of the folder")
-        return entries
+        return listing
 
     def _unpack(self, entries: Sequence[Json], root: Path) -> list[Path]:
         """Files are replaced only once all have arrived, and no link is followed."""
@@ -250,7 +253,11 @@ class LaneFiles:
                     draft.touch(0o777 if entry.get("executable") else 0o666, exist_ok=False)
                 pieces += [(draft, *each) for each in enumerate(entry.get("pieces", []))]
             _in_parallel(write, pieces)
+            now_ms = time.time_ns() // 1_000_000
             for draft, entry in drafts.items():
+                if "size" in entry:
+                    changed_ns = entry.get("mtime_ms", now_ms) * 1_000_000
+                    os.utime(draft, ns=(now_ms * 1_000_000, changed_ns))
                 draft.replace(root / entry["path"])
         finally:
             for draft in drafts:
@@ -281,12 +288,19 @@ def _walk(
     elif stat.S_ISREG(status.st_mode):
         stamps[content] = version_of(status)
         mode = {"executable": True} if status.st_mode & stat.S_IXUSR else {}
-        yield {"path": name, "size": status.st_size, **mode, "pieces": []}, content
+        entry = {"path": name, "size": status.st_size, **mode, "pieces": []}
+        yield entry | {"mtime_ms": status.st_mtime_ns // 1_000_000}, content
     elif stat.S_ISDIR(status.st_mode):
         if name != ".":
             yield {"path": name}, content
         for child in content.iterdir():
             yield from _walk(child.name if name == "." else f"{name}/{child.name}", child, stamps)
+
+
+def _spell(folder: str, listing: Json) -> str:
+    """The name of a task's folder, with the zeros that its item had."""
+    item: str = listing.get("item", folder)
+    return item if item == folder.zfill(len(item)) else folder
 
 
 def _stays_inside(path: str, link: str) -> bool:

@@ -151,6 +151,26 @@ os.write(os.open("in", os.O_WRONLY), bytes([7]))
 print(links, seen[0])"""
         self.assertEqual(self.shell("python3", stdin=program, send=[sent]).output, "1 7\n")
 
+    def test_a_file_keeps_its_time_on_every_way(self) -> None:
+        (file := self.here / "old").touch()
+        os.utime(file, (0, 1234.5))
+        copy = "cp -p old copy"
+        self.cli("submit --lane batch --job timed --send old --collect copy --wait -- sh -c", copy)
+        script = "stat -c %.1Y old timed/*/copy"
+        result = self.shell(script, send=[self.files.send(file)], input_from=["timed"])
+        self.assertEqual(result.output, "1234.5\n1234.5\n")
+        self.cli("job get timed java")
+        self.files.get_job("timed", self.here / "python")
+        self.assertEqual([got.stat().st_mtime for got in self.here.glob("*/*/copy")], [1234.5] * 2)
+
+    def test_an_items_folder_keeps_its_leading_zeros(self) -> None:
+        submit = "submit --lane batch --array 009-010 --wait --job"
+        self.cli(f"{submit} padded --collect part -- touch part")
+        self.cli(f"{submit} next --after-each padded --input-from padded -- cat padded/{{}}/part")
+        self.cli("job get padded java")
+        self.files.get_job("padded", self.here / "python")
+        self.assertEqual(len(list(self.here.glob("*/0[01][09]/part"))), 4)
+
     def test_two_files_never_get_one_name(self) -> None:
         (self.here / "a").write_text("one")
         with self.assertRaisesRegex(AllotError, "d/a: two different files"):

@@ -21,6 +21,11 @@ public final class FileRules {
     return text != null && DIGEST.matcher(text).matches();
   }
 
+  /** Whether it is a number with leading zeros. */
+  public static boolean isPadded(@Nullable String item) {
+    return item != null && item.matches("0[0-9]{1,254}");
+  }
+
   /** Throws {@link ApiException} unless every path and link stays within the set's folder. */
   public static FileSet check(FileSet set) {
     if (set.entries() == null) {
@@ -31,6 +36,9 @@ public final class FileRules {
         throw ApiException.invalid("entries: each needs a path");
       }
       check(entry);
+    }
+    if (set.item() != null && !isPadded(set.item())) {
+      throw ApiException.invalid("item: must be up to 255 digits, with a leading zero");
     }
     FileSet.Entry previous = null;
     for (FileSet.Entry entry : set.inTreeOrder()) {

@@ -11,40 +11,52 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lists files that travel together. It is stored as JSON, under the SHA-256 of that text, and each
  * piece of a file under its own.
+ *
+ * @param item that of the task which collected it, if it was spelled with leading zeros
  */
-public record FileSet(List<Entry> entries) {
+public record FileSet(List<Entry> entries, @Since(6) @Nullable String item) {
   /** Of every piece of a file but its last. */
   public static final int PIECE_BYTES = 4 << 20;
 
   /** Of the JSON. */
   public static final int MAX_BYTES = 16 << 20;
 
+  public FileSet(List<Entry> entries) {
+    this(entries, null);
+  }
+
   /**
    * A file if it has a size, a symbolic link if it has a target, and otherwise a folder.
    *
    * @param path relative, with slashes
    * @param pieces the digests of its content
+   * @param mtimeMs when a file was last changed
    */
   public record Entry(
       String path,
       @Nullable Long size,
       @Nullable Boolean executable,
       @Nullable List<String> pieces,
-      @Nullable String link) {
+      @Nullable String link,
+      @Since(6) @Nullable Long mtimeMs) {
     public static Entry file(String path, long size, boolean executable, List<String> pieces) {
-      return new Entry(path, size, executable ? true : null, pieces, null);
+      return new Entry(path, size, executable ? true : null, pieces, null, null);
     }
 
     public static Entry folder(String path) {
-      return new Entry(path, null, null, null, null);
+      return new Entry(path, null, null, null, null, null);
     }
 
     public static Entry link(String path, String target) {
-      return new Entry(path, null, null, null, target);
+      return new Entry(path, null, null, null, target, null);
     }
 
     public Entry under(String folder) {
-      return new Entry(folder + "/" + path, size, executable, pieces, link);
+      return new Entry(folder + "/" + path, size, executable, pieces, link, mtimeMs);
+    }
+
+    public Entry changedAt(@Nullable Long atMs) {
+      return new Entry(path, size, executable, pieces, link, atMs);
     }
 
     public boolean namesFolder() {
@@ -87,6 +99,16 @@ public record FileSet(List<Entry> entries) {
 
   public long bytes() {
     return entries.stream().mapToLong(Entry::bytes).sum();
+  }
+
+  /** Whether it has none of the parts of level 6. */
+  public boolean suitsLevel5() {
+    return item == null && entries.stream().allMatch(entry -> entry.mtimeMs() == null);
+  }
+
+  /** The name of its task's folder, with the zeros that the task's item had. */
+  public String spell(String folder) {
+    return item != null && item.replaceFirst("^0+(?=.)", "").equals(folder) ? item : folder;
   }
 
   public FileSet under(String folder) {

@@ -121,9 +121,10 @@ public final class LaneFiles {
     Queue<FileSet.Entry> entries = new ConcurrentLinkedQueue<>();
     Parallel.forEach(
         Collected.byFolder(tasks),
-        each ->
-            entries.addAll(
-                FileSets.read(depot.set(each.getValue())).under(prefix + each.getKey()).entries()));
+        each -> {
+          FileSet own = FileSets.read(depot.set(each.getValue()));
+          entries.addAll(own.under(prefix + own.spell(each.getKey())).entries());
+        });
     FileSet set = FileSets.of(entries.stream());
     Unpacker.unpack(set, folder, depot, progress);
     if (expired > 0) {

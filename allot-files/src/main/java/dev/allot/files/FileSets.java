@@ -97,7 +97,7 @@ public final class FileSets {
     entries.forEach(
         entry -> {
           FileSet.Entry earlier = byPath.put(entry.path(), entry);
-          if (earlier != null && !earlier.equals(entry)) {
+          if (earlier != null && !earlier.changedAt(null).equals(entry.changedAt(null))) {
             throw clash(entry.path());
           }
         });

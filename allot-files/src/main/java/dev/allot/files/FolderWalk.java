@@ -86,7 +86,8 @@ final class FolderWalk extends SimpleFileVisitor<Path> {
     }
     var mode = Files.getPosixFilePermissions(file, NOFOLLOW_LINKS);
     return FileSet.Entry.file(
-        name, kind.size(), mode.contains(PosixFilePermission.OWNER_EXECUTE), List.of());
+            name, kind.size(), mode.contains(PosixFilePermission.OWNER_EXECUTE), List.of())
+        .changedAt(kind.lastModifiedTime().toMillis());
   }
 
   @Override

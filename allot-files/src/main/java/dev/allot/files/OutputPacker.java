@@ -71,6 +71,12 @@ public final class OutputPacker {
     this.growth = growth;
   }
 
+  /** A result has its item only as a number, so the set keeps any leading zeros. */
+  public OutputPacker ofItem(@Nullable String item) {
+    packer.setItem(FileRules.isPadded(item) ? item : null);
+    return this;
+  }
+
   /** Adds what matches, and all that the links among that lead to. */
   public OutputPacker addMatches(List<String> globs) throws IOException {
     globs.forEach(glob -> unmatched.put(glob, new Globs(List.of(glob))));

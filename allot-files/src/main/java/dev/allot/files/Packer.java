@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers local files into a set, and stores those pieces of it that a depot lacks. */
 public final class Packer {
@@ -59,6 +60,8 @@ public final class Packer {
   private final Map<Piece, String> digests = new ConcurrentHashMap<>();
   private final SetLimits limits = new SetLimits();
   private long listBytes = "{'entries':[]}".length();
+  private boolean withTimes = true;
+  private @Nullable String item;
 
   private final FolderWalk.Listener allOrNothing =
       new FolderWalk.Listener() {
@@ -92,10 +95,18 @@ public final class Packer {
     return this;
   }
 
-  /** Adds all that is in a folder, and follows no link. */
+  /**
+   * Adds all that is in a folder, and follows no link. The set then has no times, so that its
+   * digest depends on nothing else.
+   */
   public Packer addContent(Path folder) throws IOException {
+    withTimes = false;
     new FolderWalk(folder, folder, "", Globs.ALL, allOrNothing).run();
     return this;
+  }
+
+  void setItem(@Nullable String spelling) {
+    item = spelling;
   }
 
   boolean isEmpty() {
@@ -157,8 +168,9 @@ public final class Packer {
     Parallel.forEach(
         found.stream().filter(each -> each.entry().size() != null).toList(),
         each -> each.file().requireUnchanged());
-    byte[] json =
-        FileSets.write(FileSets.of(found.stream().map(file -> withDigests(file, digests))));
+    boolean timed = withTimes && depot.keepsTimes();
+    FileSet set = FileSets.of(found.stream().map(file -> withDigests(file, timed)));
+    byte[] json = FileSets.write(new FileSet(set.entries(), timed ? item : null));
     Map<String, Piece> pieces = new HashMap<>();
     digests.forEach((piece, digest) -> pieces.put(digest, piece));
     String digest = FileSets.digest(json);
@@ -174,15 +186,16 @@ public final class Packer {
         "the file store does not keep what it is given; do all peers have the same one?");
   }
 
-  private static FileSet.Entry withDigests(Found file, Map<Piece, String> digests) {
+  private FileSet.Entry withDigests(Found file, boolean timed) {
     FileSet.Entry entry = file.entry();
     return entry.size() == null
         ? entry
         : FileSet.Entry.file(
-            entry.path(),
-            entry.bytes(),
-            entry.mayRun(),
-            file.pieces().stream().map(piece -> requireNonNull(digests.get(piece))).toList());
+                entry.path(),
+                entry.bytes(),
+                entry.mayRun(),
+                file.pieces().stream().map(piece -> requireNonNull(digests.get(piece))).toList())
+            .changedAt(timed ? entry.mtimeMs() : null);
   }
 
   private static void put(

@@ -14,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -56,6 +57,9 @@ public final class Unpacker {
   private final Throttle throttle;
   private final Packer.Progress progress;
   private final Made onMade;
+
+  /** All files that have no time get this one, so that their order is not left to chance. */
+  private final FileTime began = FileTime.from(Instant.now());
 
   public Unpacker(Source source, Throttle throttle, Packer.Progress progress, Made onMade) {
     this.source = source;
@@ -210,6 +214,11 @@ public final class Unpacker {
           progress.at(done.addAndGet(piece.bytes()), total);
         });
     for (var file : files.entrySet()) {
+      Long mtimeMs = file.getValue().mtimeMs();
+      if (file.getValue().link() == null) {
+        Files.getFileAttributeView(file.getKey(), BasicFileAttributeView.class, NOFOLLOW_LINKS)
+            .setTimes(mtimeMs == null ? began : FileTime.fromMillis(mtimeMs), began, null);
+      }
       onMade.accept(file.getKey(), file.getValue());
     }
   }

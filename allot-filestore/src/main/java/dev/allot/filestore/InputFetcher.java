@@ -38,8 +38,8 @@ final class InputFetcher {
   /** A name takes an inode, of which ext4 has one for so many bytes. */
   private static final long BYTES_PER_NAME = 16 << 10;
 
-  /** What is wanted of a set, and where it goes. The folder of one that was sent is null. */
-  private record Source(@Nullable String folder, String digest, Globs wanted) {}
+  /** What is wanted of a set, and where it goes. One that was sent is in no job's folder. */
+  private record Source(@Nullable String job, String task, String digest, Globs wanted) {}
 
   private final FileCache cache;
   private final HeapBudget heap;
@@ -61,7 +61,7 @@ final class InputFetcher {
   }
 
   void addSet(String digest) throws IOException {
-    add(List.of(new Source(null, digest, Globs.ALL)));
+    add(List.of(new Source(null, "", digest, Globs.ALL)));
   }
 
   void addJob(JobInput input, List<Collected> tasks) throws IOException {
@@ -72,7 +72,7 @@ final class InputFetcher {
     add(
         Lists.transform(
             Collected.byFolder(tasks),
-            each -> new Source(folder + "/" + each.getKey(), each.getValue(), wanted)));
+            each -> new Source(folder, each.getKey(), each.getValue(), wanted)));
   }
 
   private void add(List<Source> group) throws IOException {
@@ -80,10 +80,10 @@ final class InputFetcher {
     groups.add(group);
   }
 
-  private void count(Source source, FileSet set) {
+  private void count(@Nullable String folder, FileSet set) {
     SetLimits size = SetLimits.check(set);
     bytes.addAndGet(size.bytes());
-    if (names.addAndGet(size.names() + (source.folder() == null ? 0 : 1)) > MOST_NAMES) {
+    if (names.addAndGet(size.names() + (folder == null ? 0 : 1)) > MOST_NAMES) {
       throw ApiException.invalid(
           "a task takes at most %,d files and folders; pick some with a glob, or pack them in archives"
               .formatted(MOST_NAMES));
@@ -107,14 +107,12 @@ final class InputFetcher {
     unpacker.add(new FileSet(foldersOfJobs), root);
     for (List<Source> group : groups) {
       forEachSet(
-          group,
-          (source, set) ->
-              unpacker.add(source.folder() == null ? set : set.under(source.folder()), root));
+          group, (folder, set) -> unpacker.add(folder == null ? set : set.under(folder), root));
     }
   }
 
   private interface Use {
-    void of(Source source, FileSet set) throws IOException;
+    void of(@Nullable String folder, FileSet set) throws IOException;
   }
 
   private void forEachSet(List<Source> group, Use use) throws IOException {
@@ -125,7 +123,9 @@ final class InputFetcher {
           long listBytes = cached != null ? cached : depot.sizeOfSet(source.digest());
           try (var _ = heap.take(lane.identity(), listBytes)) {
             FileSet whole = FileSets.read(cache.get(lane, source.digest(), depot::set));
-            use.of(source, FileSets.matching(whole, source.wanted()));
+            String folder =
+                source.job() == null ? null : source.job() + "/" + whole.spell(source.task());
+            use.of(folder, FileSets.matching(whole, source.wanted()));
           }
         });
   }

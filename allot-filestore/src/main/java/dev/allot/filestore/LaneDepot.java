@@ -30,12 +30,19 @@ public final class LaneDepot implements Depot {
   private final HeapBudget heap;
   private final FileLane lane;
   private final ObjectKeys keys;
+  private final boolean keepsTimes;
 
   /** The start of the keys of the task that keeps the sets which are put here. */
   private final @Nullable String collector;
 
-  LaneDepot(WatchedStore store, Quotas quotas, SafeKeys safe, HeapBudget heap, FileLane lane) {
-    this(store, quotas, safe, heap, lane, null);
+  LaneDepot(
+      WatchedStore store,
+      Quotas quotas,
+      SafeKeys safe,
+      HeapBudget heap,
+      FileLane lane,
+      boolean keepsTimes) {
+    this(store, quotas, safe, heap, lane, keepsTimes, null);
   }
 
   private LaneDepot(
@@ -44,7 +51,9 @@ public final class LaneDepot implements Depot {
       SafeKeys safe,
       HeapBudget heap,
       FileLane lane,
+      boolean keepsTimes,
       @Nullable String collector) {
+    this.keepsTimes = keepsTimes;
     this.collector = collector;
     this.store = store;
     this.quotas = quotas;
@@ -61,15 +70,21 @@ public final class LaneDepot implements Depot {
   LaneDepot collectingFor(String taskId, long acceptedAtMs) {
     return lane.retentionMs() >= LaneSweep.LONGEST_GRACE_MS
         ? this
-        : new LaneDepot(store, quotas, safe, heap, lane, keys.outputs(taskId, acceptedAtMs));
+        : new LaneDepot(
+            store, quotas, safe, heap, lane, keepsTimes, keys.outputs(taskId, acceptedAtMs));
   }
 
   public FileUsage usage() throws IOException {
     try {
-      return new FileUsage(lane.path(), quotas.usedBytes(lane), lane.quotaBytes());
+      return new FileUsage(lane.path(), quotas.usedBytes(lane), lane.quotaBytes(), keepsTimes);
     } catch (FileSupply.Away _) {
-      return new FileUsage(lane.path(), null, lane.quotaBytes());
+      return new FileUsage(lane.path(), null, lane.quotaBytes(), keepsTimes);
     }
+  }
+
+  @Override
+  public boolean keepsTimes() {
+    return keepsTimes;
   }
 
   @Override
@@ -87,6 +102,10 @@ public final class LaneDepot implements Depot {
       throws IOException {
     FileSet set = FileSets.read(json);
     SetLimits.check(set);
+    if (!keepsTimes && !set.suitsLevel5()) {
+      throw new IOException(
+          "mtime_ms and item need level 6, which this peer has not seen the pool reach");
+    }
     Map<String, Integer> pieces = set.pieces();
     if (collector != null) {
       store.put(collector + ObjectKeys.COLLECTED + digest, new byte[1]);

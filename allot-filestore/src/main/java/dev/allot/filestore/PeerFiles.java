@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -91,7 +92,7 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
   }
 
   public LaneDepot depot(FileLane lane) {
-    return new LaneDepot(store, quotas, safe, heapOfCalls, lane);
+    return new LaneDepot(store, quotas, safe, heapOfCalls, lane, pool.isAt(6));
   }
 
   /**
@@ -204,6 +205,9 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
           try (var share = heapOfTasks.take(launch.laneId(), 0)) {
             OutputPacker found =
                 new OutputPacker(folder, seenAs, share::growTo)
+                    .ofItem(
+                        requireNonNullElse(launch.process().env(), Map.<String, String>of())
+                            .get("ALLOT_ITEM"))
                     .addMatches(requireNonNull(launch.process().files()).globs());
             share.resize(found.listBytes());
             String set = found.isEmpty() ? null : storePatiently(launch, found, onWait);

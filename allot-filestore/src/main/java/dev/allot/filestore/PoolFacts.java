@@ -31,6 +31,21 @@ public interface PoolFacts {
   /** True of one peer, or for a moment of two. */
   boolean sweeps();
 
+  /** Whether the pool has reached that level. */
+  default boolean isAt(int level) {
+    View view = view();
+    return view != null && view.level() >= level;
+  }
+
+  /** Whether some store has had the pool's mark. A pool knows that from level 6 on. */
+  default boolean hasFileStore() {
+    View view = view();
+    return view != null && view.poolConfig().hasFileStore() != null;
+  }
+
+  /** Asks the pool to remember that, which may fail in silence. */
+  void noteFileStore();
+
   long dateMs();
 
   List<Job> jobs(String lane, String job);

@@ -54,10 +54,14 @@ final class Sweeper {
       return;
     }
     long periodMs = view.poolConfig().retentionMs() / PERIODS_PER_RETENTION;
-    if (nowMs() - countedAtMs < Math.min(periodMs, Math.max(restMs, LONGEST_COUNT_PERIOD_MS))) {
-      return;
-    }
     try {
+      if (pool.isAt(6) && !pool.hasFileStore()) {
+        findStore();
+        pool.noteFileStore();
+      }
+      if (nowMs() - countedAtMs < Math.min(periodMs, Math.max(restMs, LONGEST_COUNT_PERIOD_MS))) {
+        return;
+      }
       long beganAtMs = nowMs();
       visitAll(view, Math.min(periodMs, LONGEST_SWEEP_PERIOD_MS));
       countedAtMs = nowMs();
@@ -70,8 +74,17 @@ final class Sweeper {
     }
   }
 
+  /** Throws unless this peer has the pool's store. Only a pool that has none takes an empty one. */
+  void findStore() throws IOException {
+    if (pool.hasFileStore()) {
+      watched.recognize();
+    } else {
+      watched.claim();
+    }
+  }
+
   private void visitAll(View view, long sweepPeriodMs) throws IOException {
-    watched.claim();
+    findStore();
     List<String> folders = store.folders(ObjectKeys.LANES);
     if (folders.isEmpty() && lastClockMs != 0) {
       return;

@@ -1,6 +1,7 @@
 package dev.allot.filestore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.exec.config.FileSupply;
 import dev.allot.log.Log;
@@ -77,7 +78,12 @@ final class WatchedStore implements ObjectStore {
     }
   }
 
-  /** As {@link #confirm}, but takes a store that no pool has used. */
+  /** As {@link #confirm}, but it asks even while the store is away. */
+  void recognize() throws IOException {
+    watched(this::findMark);
+  }
+
+  /** As {@link #recognize}, but takes a store that no pool has used. */
   void claim() throws IOException {
     watched(
         () -> {
@@ -103,9 +109,8 @@ final class WatchedStore implements ObjectStore {
     byte[] mark = store.get(MARK);
     if (mark == null) {
       throw new IOException(
-          "it lacks the object `"
-              + MARK
-              + "`, so it is new, not mounted, or not the one that the other peers have");
+          "it lacks the object `%s`, so it is new, not mounted, or not the one that the other peers have; to move the pool to it without its files, put %s in that object"
+              .formatted(MARK, requireNonNullElse(pool.get(), "the pool's id")));
     }
     // The owner's sweeps would delete what another pool stores.
     String owner = new String(mark, UTF_8).strip();

@@ -43,6 +43,7 @@ abstract class StoreCase {
   final List<Job> jobs = new ArrayList<>();
   Runnable duringListing = () -> {};
   WatchedStore store;
+  int level = 6;
   final PoolFacts pool =
       new PoolFacts() {
         @Override
@@ -59,6 +60,19 @@ abstract class StoreCase {
         public boolean sweeps() {
           return true;
         }
+
+        @Override
+        public boolean isAt(int wanted) {
+          return level >= wanted;
+        }
+
+        @Override
+        public boolean hasFileStore() {
+          return level >= 6;
+        }
+
+        @Override
+        public void noteFileStore() {}
 
         @Override
         public long dateMs() {
@@ -86,13 +100,16 @@ abstract class StoreCase {
 
   /** Each is that of a peer which remembers nothing. */
   LaneDepot depot(FileLane lane) {
-    return new LaneDepot(store, new Quotas(store), new SafeKeys(), HeapBudget.partOfHeap(1), lane);
+    return new LaneDepot(
+        store, new Quotas(store), new SafeKeys(), HeapBudget.partOfHeap(1), lane, pool.isAt(6));
   }
 
   String send(String text) {
     try {
       return new Packer()
-          .add(Files.writeString(local.resolve("file"), text))
+          .add(
+              Files.setLastModifiedTime(
+                  Files.writeString(local.resolve("file"), text), FileTime.fromMillis(0)))
           .store(depot(LANE), Packer.Progress.NONE);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -66,6 +66,14 @@ class SweepFaultsTest extends StoreCase {
   }
 
   @Test
+  void aPeerWithAnotherStoreDoesNotBeginToUseIt() {
+    var other = new WatchedStore(new FolderStore(local), () -> "pool", log);
+    assertThatThrownBy(new Sweeper(other, pool, new JobOutputs(other, pool), log)::findStore)
+        .hasMessageContaining("lacks the object");
+    assertThat(local).isEmptyDirectory();
+  }
+
+  @Test
   void aNeededSetThatIsListedButSeemsAbsentStopsTheSweep() throws IOException {
     tasks.add(succeeded("1", send("output")));
     age();

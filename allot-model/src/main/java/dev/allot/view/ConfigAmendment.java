@@ -1,6 +1,7 @@
 package dev.allot.view;
 
 import dev.allot.api.Lanes;
+import dev.allot.api.Since;
 import dev.allot.ledger.Mint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,10 @@ public sealed interface ConfigAmendment extends Amendment {
 
   /** A shard has committed these records, so the configuration need not keep them. */
   record AuditArchived(List<AuditStamp> stamps) implements ConfigAmendment {}
+
+  /** A store has the pool's mark, so no peer may give it to another. */
+  @Since(6)
+  record FileStoreTaken() implements ConfigAmendment {}
 
   /** A round as 0.3.0 stored it. Nothing proposes one; see {@link StoredInputs}. */
   record MintRound(long round, List<Long> needs) implements ConfigAmendment {}

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Lanes;
+import dev.allot.api.Since;
 import dev.allot.api.Times;
 import dev.allot.env.Release;
 import dev.allot.lane.LaneTree;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param level of the formats that peers may send and store; see {@link Release}
  * @param audit the latest records of the audit log, which a shard may not have yet
  * @param restores the last restore of each shard that has had one
+ * @param hasFileStore true once a peer has found or made the pool's mark in a file store
  */
 public record PoolConfig(
     LaneTree lanes,
@@ -39,7 +41,8 @@ public record PoolConfig(
     List<Member> cordons,
     int level,
     List<AuditRecord> audit,
-    List<ShardRestore> restores) {
+    List<ShardRestore> restores,
+    @Since(6) @Nullable Boolean hasFileStore) {
   private static final int CHANGES_REMEMBERED = 64;
   private static final int MOST_AUDIT_RECORDS = 1_000;
   private static final long DEFAULT_RETENTION_MS = Lanes.DEFAULT_RETENTION.toMillis();
@@ -92,7 +95,8 @@ public record PoolConfig(
         List.of(),
         level,
         List.of(),
-        List.of());
+        List.of(),
+        null);
   }
 
   /** This configuration for another pool, in which nothing has been minted or restored yet. */
@@ -109,7 +113,8 @@ public record PoolConfig(
         cordons,
         Math.max(level, lowestLevel),
         audit,
-        List.of());
+        List.of(),
+        hasFileStore);
   }
 
   public @Nullable ShardRestore restoreOf(int shard) {
@@ -178,12 +183,29 @@ public record PoolConfig(
         Set<AuditStamp> archived = Set.copyOf(stamps);
         yield withAudit(audit.stream().filter(entry -> !archived.contains(entry.stamp())).toList());
       }
+      case ConfigAmendment.FileStoreTaken _ when hasFileStore == null -> withFileStore();
       case ConfigAmendment.Leap(int steps) -> withLanes(lanes.leap(steps), steps);
       case ConfigAmendment.Recovered(long epoch) -> withLanes(lanes.recoveredIn(epoch), 1);
       case ConfigAmendment.MintRound old -> amend(StoredInputs.outcome(old, mint, slots), slots);
       case ConfigAmendment.Revise old -> amend(StoredInputs.outcome(old, this), slots);
       default -> this;
     };
+  }
+
+  private PoolConfig withFileStore() {
+    return new PoolConfig(
+        lanes,
+        mint,
+        adminTokenHash,
+        tokens,
+        revision,
+        recentChanges,
+        retentionMs,
+        cordons,
+        level,
+        audit,
+        restores,
+        true);
   }
 
   private PoolConfig withAudit(List<AuditRecord> next) {
@@ -213,7 +235,8 @@ public record PoolConfig(
         cordoned,
         level,
         records,
-        restores);
+        restores,
+        hasFileStore);
   }
 
   /** The next revision. The id is that of the change. */
@@ -231,6 +254,7 @@ public record PoolConfig(
         requireNonNullElse(parts.cordons(), cordons),
         requireNonNullElse(parts.level(), level),
         auditWith(parts.audit()),
-        restore == null ? restores : restore.shards());
+        restore == null ? restores : restore.shards(),
+        hasFileStore);
   }
 }

@@ -166,7 +166,8 @@ public final class Node implements AutoCloseable {
                   config.files(),
                   config.execConfig().folder().resolve("files"),
                   config.workerOnly(),
-                  new OwnPoolFacts(snapshot, pool),
+                  new OwnPoolFacts(
+                      snapshot, pool, change -> loop.execute(() -> peer.propose(change))),
                   log));
     }
     runner.useFileStore(files == null ? new NoFileStore() : files);

@@ -8,14 +8,18 @@ import dev.allot.api.TaskQuery;
 import dev.allot.filestore.PoolFacts;
 import dev.allot.gateway.PoolApi;
 import dev.allot.node.http.PoolCalls;
+import dev.allot.view.Amendment;
+import dev.allot.view.ConfigAmendment;
 import dev.allot.view.View;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the file store's questions through this peer's own gateway. */
-record OwnPoolFacts(PeerSnapshot snapshot, PoolCalls pool) implements PoolFacts {
+record OwnPoolFacts(PeerSnapshot snapshot, PoolCalls pool, Consumer<Amendment> proposer)
+    implements PoolFacts {
   @Override
   public @Nullable View view() {
     return snapshot.view();
@@ -24,6 +28,11 @@ record OwnPoolFacts(PeerSnapshot snapshot, PoolCalls pool) implements PoolFacts 
   @Override
   public boolean sweeps() {
     return snapshot.ownsFirstShard();
+  }
+
+  @Override
+  public void noteFileStore() {
+    proposer.accept(new ConfigAmendment.FileStoreTaken());
   }
 
   @Override

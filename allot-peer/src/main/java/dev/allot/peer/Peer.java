@@ -7,6 +7,7 @@ import dev.allot.env.Network;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.gateway.PoolApi;
+import dev.allot.view.Amendment;
 import dev.allot.view.View;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,13 @@ public final class Peer implements Network.Listener {
 
   public PoolApi api() {
     return api;
+  }
+
+  /** It may be lost, so the caller repeats it until the view shows it. */
+  public void propose(Amendment amendment) {
+    if (present.duties() != null) {
+      present.membership.propose(amendment);
+    }
   }
 
   public PeerId id() {

@@ -1,5 +1,6 @@
 package dev.allot.node.api;
 
+import com.google.common.base.Defaults;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -78,7 +79,7 @@ class OpenApiTest {
             new PeerFiles.Config(new FolderStore(store), null),
             store.resolve("cache"),
             false,
-            Reflection.newProxy(PoolFacts.class, (_, _, _) -> null),
+            Reflection.newProxy(PoolFacts.class, (_, method, _) -> Defaults.defaultValue(method.getReturnType())),
             new Log(_ -> {}));
     server = new TestServer("127.0.0.1", files);
   }
