@@ -178,7 +178,9 @@ class Client:
         offset = 0
         while True:
             piece = self._piece(task_id, attempt, stream, offset)
-            attempt, offset = piece.attempt, piece.offset + len(piece.data)
+            offset = piece.offset + len(piece.data)
+            # An attempt that has printed nothing may yet be given back unstarted.
+            attempt = piece.attempt if offset else attempt
             if piece.data:
                 yield piece
             if piece.ended or not (piece.data or follow):

@@ -32,6 +32,10 @@ public record OutputQuery(
     return new OutputQuery(number, stream, offset, newWaitMs, reader, ahead);
   }
 
+  public OutputQuery waiting(long newWaitMs) {
+    return new OutputQuery(attempt, stream, offset, newWaitMs, reader, ahead);
+  }
+
   public OutputQuery asOnlooker() {
     return new OutputQuery(attempt, stream, offset, waitMs, false);
   }

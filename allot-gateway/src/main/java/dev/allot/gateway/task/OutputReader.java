@@ -63,30 +63,37 @@ public final class OutputReader {
               } else if (toCome) {
                 long nextMs =
                     Math.min(query.waitMs(), Math.clamp(2 * holdMs, FIRST_LOOK_MS, LAST_LOOK_MS));
-                read(text, query.ofAttempt(wanted, query.waitMs() - nextMs), nextMs, reply);
+                read(text, query.waiting(query.waitMs() - nextMs), nextMs, reply);
               } else if (wanted < 1 || wanted > task.attempts()) {
                 reply.fail(
                     new ApiError(
                         ApiError.Code.NOT_FOUND,
                         "attempt: task " + text + " has had " + task.attempts() + " attempts"));
               } else {
-                String file =
-                    query.stream() == Output.Stream.STDOUT ? task.stdoutFile() : task.stderrFile();
                 fetch(
                     task,
                     wanted,
                     query,
-                    reply.mapping(
-                        piece ->
-                            new Output(
-                                piece.attempt(),
-                                piece.offset(),
-                                piece.bytes(),
-                                piece.ended(),
-                                file)));
+                    Reply.of(piece -> answer(text, task, query, piece, reply), reply::fail));
               }
             },
             reply::fail));
+  }
+
+  private void answer(
+      String text, Task task, OutputQuery query, Output piece, Reply<Output> reply) {
+    boolean over =
+        task.result() != null
+            || piece.attempt() < task.attempts()
+            || (query.attempt() != null && task.state() == Task.State.WAITING);
+    // A run that ends with no bytes may never have begun, and another then takes its place.
+    boolean ended = piece.ended() && (over || piece.end() > 0);
+    if (piece.ended() && !ended && query.waitMs() > 0) {
+      read(text, query.waiting(0), Math.min(query.waitMs(), LAST_LOOK_MS), reply);
+      return;
+    }
+    String file = query.stream() == Output.Stream.STDOUT ? task.stdoutFile() : task.stderrFile();
+    reply.ok(new Output(piece.attempt(), piece.offset(), piece.bytes(), ended, file));
   }
 
   private void fetch(Task task, int attempt, OutputQuery query, Reply<Output> reply) {

@@ -68,6 +68,17 @@ class OutputStoriesTest {
   }
 
   @Test
+  void theOutputOfARunThatNeverBeganDoesNotEndTheTasks() {
+    worker.machine().setLaunchesFail(true);
+    String id = submit(sleep(1));
+    stage.world.runForMs(1_000);
+
+    assertThat(stage.task(id).attempts()).isPositive();
+    OutputQuery latest = OutputQuery.of(null, Output.Stream.STDOUT, 0);
+    assertThat(stage.<Output>call((api, reply) -> api.output(id, latest, reply)).ended()).isFalse();
+  }
+
+  @Test
   void aReaderOfATaskThatWaitsIsHeldUntilItsWaitEnds() {
     submit(sleep(600));
     String waiting = submit(sleep(600));
