@@ -112,6 +112,7 @@ public final class LaneFiles {
       List<Collected> found =
           client
               .allTasks(TaskQuery.ALL.inLane(lane).ofJob(each.job()).inStates(states))
+              .filter(task -> Collected.isOf(task, each))
               .map(Collected::of)
               .distinct()
               .toList();

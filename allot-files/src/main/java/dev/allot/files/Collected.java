@@ -23,6 +23,18 @@ public record Collected(String task, @Nullable Long item, @Nullable String set) 
     return new Collected(finished.id(), finished.item(), requireNonNull(finished.result()).files());
   }
 
+  /** A listing by lane and name also has the jobs of that name in the lanes under it. */
+  public static boolean isOf(Task listed, Job job) {
+    return listed.jobId() != null && job.id() > 0
+        ? listed.jobId() == job.id()
+        : depth(listed.lane()) == depth(job.lane());
+  }
+
+  /** A removed lane's path may change, but not this. */
+  private static long depth(String lane) {
+    return lane.chars().filter(c -> c == '/').count();
+  }
+
   /** A job, and then each rerun that repeats what did not succeed in the one before. */
   public static List<Job> withReruns(String job, Function<String, Optional<Job>> byName) {
     List<Job> chain = new ArrayList<>();

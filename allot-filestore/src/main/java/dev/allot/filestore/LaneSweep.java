@@ -85,6 +85,10 @@ final class LaneSweep {
     pool.forEachTask(all, this::note);
     // A rerun may have taken over a set from a result that expired during that pass.
     pool.forEachTask(all.inStates(UNFINISHED), this::note);
+    // Tasks are listed by path, and a removed lane loses its path to a new one for good.
+    if (!pool.latestLane(lane.identity()).path().equals(lane.path())) {
+      throw new IOException("its name has passed to another lane");
+    }
     store.forEach(keys.outputs(), this::markOutput);
     mark(youngFromMs);
     List<String> doomed = new ArrayList<>();

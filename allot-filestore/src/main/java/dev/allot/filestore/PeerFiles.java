@@ -123,7 +123,9 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
               reserved.written();
               return inputs.diskBytes();
             });
-    var ended = CompletableFuture.runAsync(work, threads);
+    // A task that only collects is not given back for an outage that began after it was taken.
+    boolean quick = wanted.sets().isEmpty() && wanted.inputs().isEmpty() && store.wasConfirmed();
+    var ended = CompletableFuture.runAsync(work, quick ? Runnable::run : threads);
     return new Fetch() {
       @Override
       public Future<Long> bytes() {

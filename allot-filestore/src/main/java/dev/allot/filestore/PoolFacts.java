@@ -28,6 +28,9 @@ public interface PoolFacts {
     return view == null ? null : HexFormat.of().toHexDigits(view.pool());
   }
 
+  /** This peer's incarnation, as tasks name it. */
+  String self();
+
   /** True of one peer, or for a moment of two. */
   boolean sweeps();
 
@@ -54,7 +57,10 @@ public interface PoolFacts {
 
   /** A task can arrive before the view that has its lane. */
   default FileLane lane(long identity) throws FileSupply.Away {
-    View view = view();
+    return laneIn(view(), identity);
+  }
+
+  static FileLane laneIn(@Nullable View view, long identity) throws FileSupply.Away {
     if (view != null) {
       PoolConfig poolConfig = view.poolConfig();
       for (Lane lane : poolConfig.lanes().all()) {
@@ -65,6 +71,9 @@ public interface PoolFacts {
     }
     throw new FileSupply.Away("this peer has not heard of the lane yet");
   }
+
+  /** The same, by a view that is no older than this call. */
+  FileLane latestLane(long identity) throws FileSupply.Away;
 
   /** Throws if a shard is out of reach. A task that finishes meanwhile may come twice. */
   default void forEachTask(TaskQuery query, Parallel.Step<Task> action) throws IOException {

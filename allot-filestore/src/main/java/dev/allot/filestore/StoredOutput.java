@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Iterables;
 import dev.allot.api.ApiException;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
+import dev.allot.api.Result;
+import dev.allot.api.Since;
 import dev.allot.api.Task;
 import dev.allot.codec.Codec;
 import dev.allot.env.Runner;
@@ -42,10 +45,35 @@ public final class StoredOutput {
   private static final int DIGEST_CHARS = 64;
 
   /** An object is the digest of this record, and then the record. */
-  record Copy(List<Runner.Output> pieces) {}
+  record Copy(List<Runner.Output> pieces, @Since(6) @Nullable String peer) {
+    /**
+     * A restored pool gives out attempts again, so the copy may be of a run that it has forgotten.
+     */
+    boolean isOf(Task task, int attempt, Output.Stream stream) {
+      Result result = attempt == task.attempts() ? task.result() : null;
+      List<String> peers = requireNonNullElse(task.peers(), List.of());
+      String ranOn =
+          result != null ? result.peer() : Iterables.get(peers, Math.max(0, attempt - 1), null);
+      if (peer != null && ranOn != null && !peer.equals(ranOn)) {
+        return false;
+      }
+      Output tail = result == null || result.exitCode() == null ? null : result.output(stream, 0);
+      return attempt <= task.attempts() && (tail == null || pieces.isEmpty() || endsWith(tail));
+    }
+
+    private boolean endsWith(Output tail) {
+      byte[] own = pieces.getLast().bytes();
+      byte[] other = tail.bytes();
+      int shared = Math.min(own.length, other.length);
+      return pieces.getLast().offset() + own.length == tail.end()
+          && Arrays.equals(
+              own, own.length - shared, own.length, other, other.length - shared, other.length);
+    }
+  }
 
   /** The lane is looked up late, as this peer may not have heard of it yet. */
-  private record Owed(long identity, String key, LongFunction<Runner.@Nullable Output> from) {}
+  private record Owed(
+      long identity, String key, String peer, LongFunction<Runner.@Nullable Output> from) {}
 
   private final WatchedStore store;
   private final Quotas quotas;
@@ -75,6 +103,7 @@ public final class StoredOutput {
             launch.laneId(),
             keyOf(
                 launch.laneId(), launch.taskId(), launch.acceptedAtMs(), launch.attempt(), stream),
+            pool.self(),
             from);
     try {
       threads.submit(() -> write(copy)).get(WAIT_SECONDS, TimeUnit.SECONDS);
@@ -106,7 +135,7 @@ public final class StoredOutput {
         pieces.add(piece);
         piece = piece.ended() ? null : copy.from().apply(piece.offset() + piece.bytes().length);
       }
-      byte[] record = Codec.PLAIN.encode(new Copy(pieces));
+      byte[] record = Codec.PLAIN.encode(new Copy(pieces, pool.isAt(6) ? copy.peer() : null));
       quotas.charge(lane, copy.key(), record.length);
       store.put(
           copy.key(),
@@ -128,8 +157,13 @@ public final class StoredOutput {
   public @Nullable Output read(FileLane lane, Task task, OutputQuery query) throws IOException {
     int attempt = requireNonNullElse(query.attempt(), task.attempts());
     String file = query.stream() == Output.Stream.STDOUT ? task.stdoutFile() : task.stderrFile();
-    for (Runner.Output piece :
-        piecesOf(keyOf(lane.identity(), task.id(), task.acceptedAtMs(), attempt, query.stream()))) {
+    String key = keyOf(lane.identity(), task.id(), task.acceptedAtMs(), attempt, query.stream());
+    Copy copy = copyAt(key);
+    if (copy == null || !copy.isOf(task, attempt, query.stream())) {
+      lately.invalidate(key);
+      return null;
+    }
+    for (Runner.Output piece : copy.pieces()) {
       int from = Math.clamp(query.offset() - piece.offset(), 0, piece.bytes().length);
       if (from < piece.bytes().length || piece.ended()) {
         return new Output(
@@ -143,7 +177,7 @@ public final class StoredOutput {
     return null;
   }
 
-  private List<Runner.Output> piecesOf(String key) throws IOException {
+  private @Nullable Copy copyAt(String key) throws IOException {
     Copy copy = lately.getIfPresent(key);
     byte[] stored = copy == null ? store.get(key) : null;
     if (stored != null && stored.length > DIGEST_CHARS) {
@@ -153,7 +187,7 @@ public final class StoredOutput {
         lately.put(key, copy);
       }
     }
-    return copy == null ? List.of() : copy.pieces();
+    return copy;
   }
 
   private static String keyOf(

@@ -102,7 +102,13 @@ final class WatchedStore implements ObjectStore {
 
   /** As {@link #confirm}, but it asks only until that has worked once. */
   void confirmOnce() throws IOException {
-    call(() -> true);
+    if (!marked) {
+      confirm();
+    }
+  }
+
+  boolean wasConfirmed() {
+    return marked;
   }
 
   private boolean findMark() throws IOException {

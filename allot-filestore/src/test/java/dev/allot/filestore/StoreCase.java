@@ -43,6 +43,7 @@ abstract class StoreCase {
   final List<Job> jobs = new ArrayList<>();
   Runnable duringListing = () -> {};
   WatchedStore store;
+  FileLane latestLane = LANE;
   int level = 6;
   final PoolFacts pool =
       new PoolFacts() {
@@ -54,6 +55,16 @@ abstract class StoreCase {
         @Override
         public FileLane lane(long identity) {
           return LANE;
+        }
+
+        @Override
+        public FileLane latestLane(long identity) {
+          return latestLane;
+        }
+
+        @Override
+        public String self() {
+          return "worker";
         }
 
         @Override

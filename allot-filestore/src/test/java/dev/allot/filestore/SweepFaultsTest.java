@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.exec.host.Folders;
+import dev.allot.lane.FileLane;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,6 +72,19 @@ class SweepFaultsTest extends StoreCase {
     assertThatThrownBy(new Sweeper(other, pool, new JobOutputs(other, pool), log)::findStore)
         .hasMessageContaining("lacks the object");
     assertThat(local).isEmptyDirectory();
+  }
+
+  @Test
+  void aLaneWhoseNamePassesOnDuringASweepKeepsItsFiles() throws IOException {
+    tasks.add(succeeded("1", send("output")));
+    age();
+    duringListing =
+        () -> {
+          latestLane = new FileLane("a~1", 1, LANE.quotaBytes(), LANE.retentionMs());
+          tasks.clear();
+        };
+    assertThatThrownBy(this::sweep).hasMessageContaining("another lane");
+    assertThat(fileOf("output")).exists();
   }
 
   @Test

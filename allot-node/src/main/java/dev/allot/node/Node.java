@@ -166,8 +166,7 @@ public final class Node implements AutoCloseable {
                   config.files(),
                   config.execConfig().folder().resolve("files"),
                   config.workerOnly(),
-                  new OwnPoolFacts(
-                      snapshot, pool, change -> loop.execute(() -> peer.propose(change))),
+                  new OwnPoolFacts(snapshot, pool, peer, loop),
                   log));
     }
     runner.useFileStore(files == null ? new NoFileStore() : files);

@@ -5,24 +5,42 @@ import dev.allot.api.Job;
 import dev.allot.api.Reply;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
+import dev.allot.exec.config.FileSupply;
 import dev.allot.filestore.PoolFacts;
 import dev.allot.gateway.PoolApi;
+import dev.allot.lane.FileLane;
 import dev.allot.node.http.PoolCalls;
-import dev.allot.view.Amendment;
+import dev.allot.peer.Peer;
 import dev.allot.view.ConfigAmendment;
 import dev.allot.view.View;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the file store's questions through this peer's own gateway. */
-record OwnPoolFacts(PeerSnapshot snapshot, PoolCalls pool, Consumer<Amendment> proposer)
+record OwnPoolFacts(PeerSnapshot snapshot, PoolCalls pool, Peer peer, Executor loop)
     implements PoolFacts {
   @Override
   public @Nullable View view() {
     return snapshot.view();
+  }
+
+  @Override
+  public FileLane latestLane(long identity) throws FileSupply.Away {
+    // Reading the lanes brings the view up to date.
+    return PoolFacts.laneIn(
+        this.<Optional<View>>await(
+                (api, reply) -> api.lanes(reply.mapping(_ -> Optional.ofNullable(peer.view()))))
+            .orElse(null),
+        identity);
+  }
+
+  @Override
+  public String self() {
+    return String.valueOf(snapshot.self());
   }
 
   @Override
@@ -32,7 +50,7 @@ record OwnPoolFacts(PeerSnapshot snapshot, PoolCalls pool, Consumer<Amendment> p
 
   @Override
   public void noteFileStore() {
-    proposer.accept(new ConfigAmendment.FileStoreTaken());
+    loop.execute(() -> peer.propose(new ConfigAmendment.FileStoreTaken()));
   }
 
   @Override

@@ -79,6 +79,10 @@ final class PeerSnapshot {
     return latest;
   }
 
+  @Nullable PeerId self() {
+    return self;
+  }
+
   boolean ownsFirstShard() {
     View view = latest;
     return ready

@@ -1,6 +1,5 @@
 package dev.allot.node.api;
 
-import com.google.common.base.Defaults;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.common.base.Defaults;
 import com.google.common.reflect.Reflection;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
@@ -79,7 +79,8 @@ class OpenApiTest {
             new PeerFiles.Config(new FolderStore(store), null),
             store.resolve("cache"),
             false,
-            Reflection.newProxy(PoolFacts.class, (_, method, _) -> Defaults.defaultValue(method.getReturnType())),
+            Reflection.newProxy(
+                PoolFacts.class, (_, method, _) -> Defaults.defaultValue(method.getReturnType())),
             new Log(_ -> {}));
     server = new TestServer("127.0.0.1", files);
   }

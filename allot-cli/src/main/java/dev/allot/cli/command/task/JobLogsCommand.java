@@ -94,6 +94,7 @@ final class JobLogsCommand extends Subcommand {
     Map<ItemOrder, Listed> tasks = new TreeMap<>();
     client
         .tasks(TaskQuery.ALL.inLane(lane).ofJob(job.name))
+        .filter(job::owns)
         .forEach(task -> tasks.put(ItemOrder.of(task), keep(task)));
     takeFromRerun(client, lane, job.name, tasks);
     OutputStream out = new BufferedOutputStream(host().stdio().out());

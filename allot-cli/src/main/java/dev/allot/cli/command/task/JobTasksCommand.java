@@ -27,7 +27,8 @@ final class JobTasksCommand extends ListingCommand {
   @Override
   Iterator<Task> tasks(AllotClient client, TaskQuery options) {
     String lane = job.laneToRead(client);
-    Iterator<Task> tasks = client.tasks(options.inLane(lane).ofJob(job.name)).iterator();
+    Iterator<Task> tasks =
+        client.tasks(options.inLane(lane).ofJob(job.name)).filter(job::owns).iterator();
     // One that finishes meanwhile comes twice, and the later is the newer.
     Map<String, Task> first = new LinkedHashMap<>();
     for (long chars = 0;

@@ -1,9 +1,11 @@
 package dev.allot.cli.command.task;
 
 import dev.allot.api.Job;
+import dev.allot.api.Task;
 import dev.allot.cli.command.CommandException;
 import dev.allot.cli.job.JobWatcher;
 import dev.allot.client.AllotClient;
+import dev.allot.files.Collected;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,8 @@ final class NamedJob {
   @Option(names = "--all-lanes", description = "Every lane that has a job of this name.")
   boolean allLanes;
 
+  private List<Job> found = List.of();
+
   /** If the job was given by its id, this sets its name and lane. */
   List<Job> parts(AllotClient client) {
     List<Job> parts = JobWatcher.find(client, lane, name);
@@ -36,7 +40,13 @@ final class NamedJob {
       name = parts.getFirst().job();
       lane = parts.getFirst().lane();
     }
+    found = parts;
     return parts;
+  }
+
+  /** Whether it is of the last {@link #parts}. */
+  boolean owns(Task task) {
+    return found.stream().anyMatch(part -> Collected.isOf(task, part));
   }
 
   /** The narrowest lane to ask for its tasks. Throws if there is no such job. */
