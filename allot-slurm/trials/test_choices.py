@@ -126,3 +126,6 @@ class Choices(SlurmTestCase):
                 done = self.bash("sbatch --test-only s")
                 self.assertEqual(done.returncode, code)
                 self.assertRegex(done.stderr, said)
+
+    def test_elements_can_follow_a_plain_job(self) -> None:
+        self.ok("sbatch -W -a 0-1 -d aftercorr:$(sbatch --parsable --wrap true) --wrap true")

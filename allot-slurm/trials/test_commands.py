@@ -137,3 +137,16 @@ class Outages(SlurmTestCase):
         self.allot("up")
         states = f"sacct -XnP -o state -j {again},{lost}"
         self.until(lambda: self.ok(states).split() == ["COMPLETED", "NODE_FAIL"])
+
+    def test_make_does_not_repeat_a_line_on_its_half_made_target(self) -> None:
+        make = re.findall(r"(?m)^make -j.*", (ROOT / "examples/README.md").read_text())[0]
+        self.ok(f"cp '{ROOT}/examples/make/pool.mk' .")
+        (self.work / "Makefile").write_text(
+            "rows:\n\techo 1 >>$@; [ -e id ] || { echo $$ALLOT_TASK_ID >id; sleep 900; }\n"
+        )
+        with ThreadPoolExecutor() as threads:
+            made = threads.submit(self.bash, make)
+            self.until(lambda: self.bash("cat id").stdout)
+            self.kill_peers(self.peer_running(self.ok("cat id").strip()))
+            self.until(lambda: self.allot("up") and made.done())
+        self.assertEqual(self.ok(f"{make} >&2; cat rows"), "1\n")

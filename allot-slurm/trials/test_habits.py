@@ -1,5 +1,7 @@
 """What Slurm's users count on without asking for it."""
 
+import unittest
+
 from slurm_pool import SlurmTestCase
 
 
@@ -39,3 +41,13 @@ class Habits(SlurmTestCase):
         self.assertIn("--wait is ignored", self.ok("srun --wait 5 true 2>&1"))
         warned = self.ok("sbatch --test-only --kill-on-invalid-dep=no --wrap true 2>&1")
         self.assertIn("--kill-on-invalid-dep=no is ignored", warned)
+
+    @unittest.expectedFailure
+    def test_an_elements_id_can_be_a_seed(self) -> None:
+        printed = self.ok("sbatch -QW -a 1 -o out --wrap 'echo $SLURM_JOB_ID'; cat out")
+        self.assertLess(int(printed), 2**31)
+
+    @unittest.expectedFailure
+    def test_sinfo_tells_a_full_machine_from_an_idle_one(self) -> None:
+        self.ok("sbatch -QW -c4 -o out --wrap 'sleep 3; sinfo -Nh -p all -o %C'")
+        self.assertEqual(self.ok("sort out").split(), ["0/4/0/4", "0/4/0/4", "4/0/0/4"])

@@ -106,3 +106,7 @@ class Steps(SlurmTestCase):
             srun -n1 --gres none printenv CUDA_VISIBLE_DEVICES""",
         )
         self.assertEqual(printed, "4\n5\n\n")
+
+    def test_no_code_is_made_up_for_the_steps(self) -> None:
+        job = self.job("-e errors", "srun false || echo $SLURM_JOB_ID").strip()
+        self.assertEqual(self.ok(f"sacct -XnP -o derivedexitcode -j {job}"), "\n")

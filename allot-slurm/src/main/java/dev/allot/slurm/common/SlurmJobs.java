@@ -64,6 +64,12 @@ public final class SlurmJobs {
     }
   }
 
+  /** Whether the job is known, and is no array. */
+  public boolean isPlain(long id) {
+    return record(id).filter(job -> job.total() == 1).isPresent()
+        && withIds(List.of(new SlurmJobId(id, Set.of()))).stream().anyMatch(job -> !job.inArray());
+  }
+
   public List<SlurmJob> withIds(List<SlurmJobId> ids) {
     return ids.stream().collect(Collectors.groupingBy(SlurmJobId::job)).values().stream()
         .gather(Gatherers.mapConcurrent(CALLS_AT_ONCE, this::ofOneJob))

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,8 @@ final class DependencyOption {
   private @Nullable Long element;
 
   /** {@code namesakes} gives the jobs that {@code singleton} waits for. */
-  DependencyOption(String text, boolean array, Supplier<List<Long>> namesakes) {
+  DependencyOption(
+      String text, boolean array, Supplier<List<Long>> namesakes, LongPredicate isPlain) {
     this.array = array;
     if (text.contains("?")) {
       throw SlurmError.unsupported("--dependency with '?'", "a job waits for all that it names");
@@ -41,7 +43,8 @@ final class DependencyOption {
         if (word.startsWith("after")) {
           kind = word;
         } else {
-          add(kind, SlurmJobId.parse(word));
+          SlurmJobId id = SlurmJobId.parse(word);
+          add(kind.equals("aftercorr") && isPlain.test(id.job()) ? "afterok" : kind, id);
         }
       }
     }

@@ -119,7 +119,10 @@ final class SlurmSubmission {
     options.value("signal").ifPresent(text -> addWarning(text, task));
     return () -> {
       new DependencyOption(
-              options.value("dependency").orElse(""), options.has("array"), this::namesakes)
+              options.value("dependency").orElse(""),
+              options.has("array"),
+              this::namesakes,
+              new SlurmJobs(caller.client())::isPlain)
           .applyTo(task);
       String job = poolName();
       return options
