@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 
 import cloudpickle
 
-from allot import _globals, _pickler
+from allot import _environment, _globals, _pickler
 from allot._parcel import Pieces, TooLargeError
 from allot._preload import module_of
 
@@ -62,6 +62,7 @@ def dumps(call: tuple[object, object, object], classes: Sequence[type] = ()) -> 
     whole = _then(_then(call, lambda: classes) if classes else call, pickler.unnamed_globals)
     # The lists are complete by the time that their turn comes.
     pickler.dump((whole, pickler.definitions, pickler.hooks, precision))
+    _environment.refuse_copy(pieces)
     bases = (kind for kind in pickler.definitions if type.__subclasses__(kind))
     if pickler.lists_subclasses and (base := next(bases, None)):
         raise pickle.PicklingError(
@@ -98,6 +99,7 @@ class RowPickler:
         pickler = _ArgumentPickler(pieces := Pieces(), head.definitions)
         try:
             pickler.dump((row,))
+            _environment.refuse_copy(pieces)
             return PickledCall(head, b"".join(pieces), frozenset(pickler.modules))
         except _DefinitionError:
             whole = _copied(dumps((self._function, row, {})))
@@ -166,6 +168,10 @@ class _CallPickler(_pickler.Pickler):
             self.lists_subclasses |= "__subclasses__" in value.co_names
         if value is sys.modules["__main__"]:
             raise _main_module_error()
+        if name := _environment.name_of(value):
+            if not self._open_definitions:
+                raise pickle.PicklingError(f"os.{name} does not travel; {_environment.ADVICE}")
+            return getattr, (os, name)
         self.modules.add(module_of(value))
         reduced = super().reducer_override(value)
         if reduced is NotImplemented:
@@ -234,7 +240,19 @@ class _Scales(io.BytesIO):
 
 
 class _TrialPickler(_pickler.Pickler):
+    def __init__(self, file: object, private: _environment.Values) -> None:
+        super().__init__(file)
+        self._private = private
+
+    def persistent_id(self, value: object) -> None:
+        if value in self._private:
+            raise pickle.PicklingError(
+                "it holds an environment variable's value, so it goes only if the function names it"
+            )
+
     def reducer_override(self, value: Any) -> Any:
+        if name := _environment.name_of(value):
+            return getattr, (os, name)
         if isinstance(value, (ModuleType, type, FunctionType)):
             module = value.__name__ if isinstance(value, ModuleType) else str(value.__module__)
             travels = isinstance(value, FunctionType) and module == _pickler.__name__
@@ -248,9 +266,11 @@ def _what_can_travel(namespace: dict[str, Any]) -> dict[str, Any]:
     values = {name: each for name, each in namespace.copy().items() if name != "__builtins__"}
     too_large = "it is too large to go unless the function names it"
     sizes, causes = {}, {}
+    private = _environment.Values()
     for name, value in values.items():
         try:
-            _TrialPickler(scales := _Scales()).dump(value)
+            _TrialPickler(scales := _Scales(), private).dump(value)
+            _environment.refuse_copy([scales.getvalue()])
             sizes[name] = scales.tell()
         except Exception as error:
             causes[name] = too_large if isinstance(error, TooLargeError) else str(error)
