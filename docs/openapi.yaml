@@ -1004,7 +1004,7 @@ paths:
                 rows: {type: string, contentEncoding: base64}
       responses:
         "200":
-          description: How many pages the shard has.
+          description: How many pages the shard has, or 2147483647 if its restore has finished.
           content:
             application/json:
               schema: {type: object, required: [pages], properties: {pages: {type: integer}}}
@@ -1713,6 +1713,7 @@ components:
         shards: {type: integer}
         taken_at_ms: {type: integer}
         state: {type: string, contentEncoding: base64}
+        audit_mark: {type: string, description: It changes whenever audit entries leave the state for shard 0.}
     BackupPage:
       type: object
       required: [rows]

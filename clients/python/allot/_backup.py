@@ -6,7 +6,7 @@ import os
 import tempfile
 import zipfile
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import IO
 
@@ -15,6 +15,9 @@ from allot.model import AllotError, Json
 
 _MANIFEST = "manifest.json"
 _LENGTH_BYTES = 4
+_SUM_BYTES = 4
+_MOST_PAGE_BYTES = 16 << 20
+_FINISHED = 2**31 - 1
 _TRIES_PER_SHARD = 10
 
 
@@ -39,40 +42,72 @@ def save(transport: Transport, path: Path) -> None:
 
 
 def _write(transport: Transport, file: IO[bytes]) -> None:
-    first = transport.call("GET", "/v1/backup", harmless_if_late=True)
+    head = _head(transport)
+    pool = head["pool"]
+
+    def nothing_moved() -> bool:
+        """Audit entries move from the head to shard 0. One that moved in between is in neither."""
+        nonlocal head
+        before, head = head, _head(transport, pool)
+        return before.get("audit_mark") == head.get("audit_mark")
+
     with zipfile.ZipFile(file, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive:
-        parts = [_save_shard(transport, first["pool"], n, archive) for n in range(first["shards"])]
-        head = transport.call("GET", "/v1/backup", harmless_if_late=True)
-        if head["pool"] != first["pool"]:
-            raise AllotError("conflict", "the URLs lead to two pools; give those of one only")
+        parts = [_save_shard(transport, pool, n, archive) for n in range(1, head["shards"])]
+        head = _head(transport, pool)
+        parts.insert(0, _save_shard(transport, pool, 0, archive, nothing_moved))
         archive.writestr(_MANIFEST, json.dumps({"head": head, "shards": parts}))
 
 
+def _head(transport: Transport, pool: str | None = None) -> Json:
+    head = transport.call("GET", "/v1/backup", harmless_if_late=True)
+    if pool not in (None, head["pool"]):
+        raise AllotError("conflict", "the URLs lead to two pools; give those of one only")
+    _received(head["state"])
+    return head
+
+
+def _received(text: str) -> bytes:
+    part = base64.b64decode(text)
+    if not _is_sound(part):
+        raise AllotError("unavailable", "a part of the backup was damaged on its way from the pool")
+    return part
+
+
+def _is_sound(part: bytes) -> bool:
+    return part[:_SUM_BYTES] == zlib.crc32(part[_SUM_BYTES:]).to_bytes(_SUM_BYTES, "big")
+
+
 def _save_shard(
-    transport: Transport, pool: str, shard: int, archive: zipfile.ZipFile, attempt: int = 1
+    transport: Transport,
+    pool: str,
+    shard: int,
+    archive: zipfile.ZipFile,
+    fit_to_keep: Callable[[], bool] = lambda: True,
 ) -> Json:
-    entry, pages = f"shard-{shard}.{attempt}", 0
-    try:
-        with archive.open(entry, "w", force_zip64=True) as out:
-            for rows in _pages(transport, f"/v1/backup/{pool}/shards/{shard}"):
-                out.write(len(rows).to_bytes(_LENGTH_BYTES, "big") + rows)
-                pages += 1
-    except AllotError as error:
-        if error.code != "cursor_expired" or attempt == _TRIES_PER_SHARD:
-            raise
-        return _save_shard(transport, pool, shard, archive, attempt + 1)
-    return {"entry": entry, "pages": pages}
+    for attempt in range(1, _TRIES_PER_SHARD + 1):
+        entry, pages = f"shard-{shard}.{attempt}", 0
+        try:
+            with archive.open(entry, "w", force_zip64=True) as out:
+                for rows in _pages(transport, f"/v1/backup/{pool}/shards/{shard}"):
+                    out.write(len(rows).to_bytes(_LENGTH_BYTES, "big") + rows)
+                    pages += 1
+            if fit_to_keep():
+                return {"entry": entry, "pages": pages}
+        except AllotError as error:
+            if error.code != "cursor_expired" or attempt == _TRIES_PER_SHARD:
+                raise
+    raise AllotError("unavailable", "the pool's configuration changes too fast to be saved")
 
 
 def _pages(transport: Transport, path: str) -> Iterator[bytes]:
     target: str | None = path
     while target:
         page = transport.call("GET", target, harmless_if_late=True)
-        yield base64.b64decode(page["rows"])
+        yield _received(page["rows"])
         target = f"{path}?after={page['next']}" if "next" in page else None
 
 
-def restore(transport: Transport, path: Path, shards: Sequence[int] | None) -> None:
+def restore(transport: Transport, path: Path, shards: Sequence[int] | None) -> bool:
     with path.open("rb") as file:
         archive, manifest = _checked(file, path)
         begin = {"state": manifest["head"]["state"]}
@@ -82,30 +117,42 @@ def restore(transport: Transport, path: Path, shards: Sequence[int] | None) -> N
         else:
             begun = transport.call("POST", "/v1/refill", begin | {"shards": list(shards)})
         target = f"/v1/restore/{begun['backup']}"
+        needed = False
         for shard in shards:
             part = manifest["shards"][shard]
             with archive.open(part["entry"]) as pages:
-                _send(transport, f"{target}/shards/{shard}", pages, part["pages"])
+                needed |= _send(transport, f"{target}/shards/{shard}", pages, part["pages"])
         transport.call("POST", f"{target}/finish", {}, harmless_if_late=True)
+        return needed
 
 
 def _checked(file: IO[bytes], path: Path) -> tuple[zipfile.ZipFile, Json]:
     try:
         archive = zipfile.ZipFile(file)
         manifest = json.loads(archive.read(_MANIFEST))
+        if not _is_sound(base64.b64decode(manifest["head"]["state"])):
+            raise ValueError("its head does not match its checksum")
         for shard in range(manifest["head"]["shards"]):
-            with archive.open(manifest["shards"][shard]["entry"]) as pages:
-                while pages.read(1 << 20):
-                    pass
+            part = manifest["shards"][shard]
+            with archive.open(part["entry"]) as pages:
+                sound = all(_is_sound(_next_page(pages)) for _ in range(part["pages"]))
+                if not sound or pages.read(1):
+                    raise ValueError(f"a page of {part['entry']} does not match its checksum")
     except (zipfile.BadZipFile, zlib.error, EOFError, LookupError, RuntimeError, ValueError) as e:
         raise ValueError(f"{path} is cut short or damaged, or is no backup: {e}") from e
     return archive, manifest
 
 
-def _send(transport: Transport, target: str, pages: IO[bytes], count: int) -> None:
+def _next_page(pages: IO[bytes]) -> bytes:
+    return pages.read(min(int.from_bytes(pages.read(_LENGTH_BYTES), "big"), _MOST_PAGE_BYTES))
+
+
+def _send(transport: Transport, target: str, pages: IO[bytes], count: int) -> bool:
+    """False if the shard's restore had finished already."""
     wanted = 0
     for number in range(count):
-        rows = pages.read(int.from_bytes(pages.read(_LENGTH_BYTES), "big"))
+        rows = _next_page(pages)
         if number == wanted:
             body = {"rows": base64.b64encode(rows).decode()}
             wanted = transport.call("POST", target, body, harmless_if_late=True)["pages"]
+    return wanted != _FINISHED

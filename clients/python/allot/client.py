@@ -469,12 +469,13 @@ class Client:
         """Saves all that the pool has accepted. The file appears once it is whole."""
         _backup.save(self._transport, Path(path))
 
-    def restore(self, path: str | os.PathLike[str], shards: Sequence[int] | None = None) -> None:
+    def restore(self, path: str | os.PathLike[str], shards: Sequence[int] | None = None) -> bool:
         """Founds a pool from a backup, with the operator's token, or refills destroyed shards.
 
         It raises `ValueError`, and changes nothing, if the file is cut short or damaged.
+        It returns False, and changes nothing, if an earlier call has put this backup in place.
         """
-        _backup.restore(self._transport, Path(path), shards)
+        return _backup.restore(self._transport, Path(path), shards)
 
     def ledger(self) -> Json:
         return self._get("/v1/ledger")

@@ -1,6 +1,16 @@
 """Backups and the audit log, on real peers."""
 
+import base64
+import json
+import time
+import zipfile
+from collections.abc import Callable
+from typing import Any
+from unittest import mock
+
 from allot import AllotError, Client, TaskRequest
+from allot._transport import Transport
+from allot.model import Json
 from tests.local_pool import PoolTestCase
 
 
@@ -35,3 +45,41 @@ class BackupTest(PoolTestCase):
         with self.assertRaisesRegex(AllotError, "admin token"):
             team.backup(self.folder / "team.zip")
         self.assertEqual(list(self.folder.glob("team.zip*")), [])
+
+
+class DisturbedBackupTest(PoolTestCase):
+    lanes = "lanes: {a: {weight: 1}}"
+
+    def back_up(self, on_page: Callable[[str, Json], None]) -> bytes:
+        """Returns all that the file holds of the head and shard 0."""
+        call = Transport.call
+
+        def watched(transport: Transport, method: str, target: str, **options: Any) -> Json:
+            answer = call(transport, method, target, **options)
+            if "/shards/" in target:
+                on_page(target, answer)
+            return answer
+
+        with mock.patch.object(Transport, "call", watched):
+            self.client.backup(self.folder / "backup")
+        with zipfile.ZipFile(self.folder / "backup") as archive:
+            manifest = json.loads(archive.read("manifest.json"))
+            state = base64.b64decode(manifest["head"]["state"])
+            return state + archive.read(manifest["shards"][0]["entry"])
+
+    def test_a_page_that_is_damaged_on_its_way_is_not_saved(self) -> None:
+        with self.assertRaisesRegex(AllotError, "damaged"):
+            self.back_up(lambda _, page: page.update(rows=page["rows"].swapcase()))
+
+    def test_audit_entries_that_move_meanwhile_are_saved(self) -> None:
+        names = [f"late-{n:02}" for n in range(17)]
+        unmade = list(names)
+
+        def after_shard_0(target: str, page: Json) -> None:
+            while "/shards/0" in target and "next" not in page and unmade:
+                self.client.create_token(unmade[-1], "a")
+                self.client.revoke_token(unmade.pop())
+                time.sleep(0 if unmade else 3)
+
+        saved = self.back_up(after_shard_0)
+        self.assertEqual([name for name in names if name.encode() not in saved], [])

@@ -9,4 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param next the cursor of the next page, or null if this is the last
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and too large to copy.
-public record BackupPage(byte[] rows, @Nullable String next) {}
+public record BackupPage(byte[] rows, @Nullable String next) {
+  /** The count of pages that a shard gives once its restore has finished, so that it needs none. */
+  public static final int FINISHED = Integer.MAX_VALUE;
+}

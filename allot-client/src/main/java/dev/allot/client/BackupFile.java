@@ -1,13 +1,12 @@
 package dev.allot.client;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import dev.allot.api.BackupChecksum;
 import dev.allot.api.BackupHead;
-import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,6 +23,9 @@ import java.util.zip.ZipFile;
 public final class BackupFile implements Closeable {
   static final String MANIFEST = "manifest.json";
 
+  /** No request could carry a longer one, so a longer length is damage. */
+  private static final int MOST_PAGE_BYTES = 16 << 20;
+
   private final ZipFile zip;
   private final Manifest manifest;
 
@@ -39,16 +41,30 @@ public final class BackupFile implements Closeable {
 
   private BackupFile(ZipFile zip) throws IOException {
     this.zip = zip;
-    var text = new ByteArrayOutputStream();
-    copyChecked(MANIFEST, text);
-    manifest = PeerReply.JSON.readValue(text.toByteArray(), Manifest.class);
+    manifest = PeerReply.JSON.readValue(readManifest(), Manifest.class);
     if (manifest.head() == null
         || manifest.shards() == null
         || manifest.shards().size() != manifest.head().shards()) {
       throw new ZipException("its manifest does not list every shard");
     }
+    if (manifest.head().state() == null || !BackupChecksum.holdsFor(manifest.head().state())) {
+      throw new ZipException("its head does not match its checksum");
+    }
     for (Part part : manifest.shards()) {
-      copyChecked(part.entry(), OutputStream.nullOutputStream());
+      checkPages(part);
+    }
+  }
+
+  /** The archive's own sums miss what was damaged before it was written. */
+  private void checkPages(Part part) throws IOException {
+    try (CheckedInputStream summed = summing(part.entry())) {
+      var in = new DataInputStream(summed);
+      for (int number = 0; number < part.pages(); number++) {
+        if (!BackupChecksum.holdsFor(in.readNBytes(Math.clamp(in.readInt(), 0, MOST_PAGE_BYTES)))) {
+          throw new ZipException("a page of " + part.entry() + " does not match its checksum");
+        }
+      }
+      requireSum(entry(part.entry()), summed);
     }
   }
 
@@ -76,10 +92,12 @@ public final class BackupFile implements Closeable {
     return manifest.head();
   }
 
-  void read(int shard, Reader reader) throws IOException {
+  /** Returns the reader's last answer. */
+  int read(int shard, Reader reader) throws IOException {
     Part part = manifest.shards().get(shard);
     try (var in = new DataInputStream(zip.getInputStream(zip.getEntry(part.entry())))) {
-      for (int number = 0, wanted = 0; wanted < part.pages(); number++) {
+      int wanted = 0;
+      for (int number = 0; wanted < part.pages(); number++) {
         if (wanted < number) {
           throw new IOException(
               "shard " + shard + " has lost pages that it was sent; restore it again");
@@ -87,20 +105,35 @@ public final class BackupFile implements Closeable {
         byte[] page = in.readNBytes(in.readInt());
         wanted = number == wanted ? reader.take(page) : wanted;
       }
+      return wanted;
     }
   }
 
   /** {@link ZipFile} does not compare checksums itself. */
-  private void copyChecked(String name, OutputStream out) throws IOException {
+  private static void requireSum(ZipEntry entry, CheckedInputStream read) throws IOException {
+    if (read.read() >= 0 || read.getChecksum().getValue() != entry.getCrc()) {
+      throw new ZipException(entry.getName() + " does not match its checksum");
+    }
+  }
+
+  private byte[] readManifest() throws IOException {
+    try (CheckedInputStream in = summing(MANIFEST)) {
+      byte[] text = in.readAllBytes();
+      requireSum(entry(MANIFEST), in);
+      return text;
+    }
+  }
+
+  private CheckedInputStream summing(String name) throws IOException {
+    return new CheckedInputStream(zip.getInputStream(entry(name)), new CRC32());
+  }
+
+  private ZipEntry entry(String name) throws ZipException {
     ZipEntry entry = zip.getEntry(name);
     if (entry == null) {
       throw new ZipException("it lacks " + name);
     }
-    try (var in = new CheckedInputStream(zip.getInputStream(entry), new CRC32())) {
-      if (in.transferTo(out) != entry.getSize() || in.getChecksum().getValue() != entry.getCrc()) {
-        throw new ZipException(name + " does not match its checksum");
-      }
-    }
+    return entry;
   }
 
   @Override

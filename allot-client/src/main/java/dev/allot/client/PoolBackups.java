@@ -2,7 +2,6 @@ package dev.allot.client;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.BackupHead;
@@ -11,7 +10,6 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -19,13 +17,15 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
@@ -33,8 +33,6 @@ import java.util.zip.ZipOutputStream;
 
 /** Saves a running pool, and restores one. A call that fails is repeated at another peer. */
 public final class PoolBackups {
-  private static final int TRIES_PER_SHARD = 10;
-
   /** Each page waits for three disks, so several shards are sent side by side. */
   private static final int SHARDS_SENT_AT_ONCE = 4;
 
@@ -79,20 +77,13 @@ public final class PoolBackups {
     var zip = new ZipOutputStream(new BufferedOutputStream(out, 1 << 16));
     zip.setLevel(Deflater.BEST_SPEED);
     List<BackupFile.Part> parts = new ArrayList<>();
+    BackupHead head;
     try (ExecutorService fetcher = Executors.newSingleThreadExecutor()) {
-      for (int shard = 0; shard < first.shards(); shard++) {
-        parts.add(
-            saveShard(
-                Call.get("/v1/backup/" + first.pool() + "/shards/" + shard),
-                "shard-" + shard,
-                zip,
-                fetcher));
+      var saver = new ShardSaver(failover, first.pool(), zip, fetcher);
+      for (int shard = 1; shard < first.shards(); shard++) {
+        parts.add(saver.save(shard, () -> true));
       }
-    }
-    BackupHead head = head();
-    if (!head.pool().equals(first.pool())) {
-      throw new ApiException(
-          ApiError.Code.CONFLICT, "the URLs lead to two pools; give those of one only");
+      head = saveAuditShard(saver, first.pool(), parts::addFirst);
     }
     zip.putNextEntry(new ZipEntry(BackupFile.MANIFEST));
     zip.write(PeerReply.JSON.writeValueAsBytes(new BackupFile.Manifest(head, parts)));
@@ -101,68 +92,62 @@ public final class PoolBackups {
     return head;
   }
 
-  private BackupPage fetch(Call read) {
-    JsonNode page = failover.send(read).body();
-    return new BackupPage(
-        Base64.getDecoder().decode(page.path("rows").asText()), page.path("next").textValue());
+  /** Audit entries move from the head to shard 0, and one that moved in between is in neither. */
+  private BackupHead saveAuditShard(
+      ShardSaver saver, String pool, Consumer<BackupFile.Part> onSaved) throws IOException {
+    var latest = new AtomicReference<>(headOf(pool));
+    onSaved.accept(
+        saver.save(
+            0,
+            () -> {
+              BackupHead after = headOf(pool);
+              return Objects.equals(latest.getAndSet(after).auditMark(), after.auditMark());
+            }));
+    return requireNonNull(latest.get());
+  }
+
+  private BackupHead headOf(String pool) {
+    BackupHead head = head();
+    if (!head.pool().equals(pool)) {
+      throw new ApiException(
+          ApiError.Code.CONFLICT, "the URLs lead to two pools; give those of one only");
+    }
+    return head;
   }
 
   private BackupHead head() {
-    return failover.send(Call.get("/v1/backup")).as(BackupHead.class);
-  }
-
-  private BackupFile.Part saveShard(
-      Call read, String name, ZipOutputStream zip, ExecutorService fetcher) throws IOException {
-    for (int attempt = 1; ; attempt++) {
-      String entry = name + "." + attempt;
-      zip.putNextEntry(new ZipEntry(entry));
-      try {
-        return new BackupFile.Part(entry, copyPages(read, zip, fetcher));
-      } catch (ApiException e) {
-        if (e.error().code() != ApiError.Code.CURSOR_EXPIRED || attempt == TRIES_PER_SHARD) {
-          throw e;
-        }
-      }
-    }
-  }
-
-  /** Fetches each page while it compresses the one before. */
-  private int copyPages(Call read, OutputStream out, ExecutorService fetcher) throws IOException {
-    BackupPage page = fetch(read);
-    for (int pages = 1; ; pages++) {
-      String after = page.next();
-      Future<BackupPage> next =
-          after == null ? null : fetcher.submit(() -> fetch(read.with("after", after)));
-      out.write(ByteBuffer.allocate(Integer.BYTES).putInt(page.rows().length).array());
-      out.write(page.rows());
-      if (next == null) {
-        return pages;
-      }
-      page = await(next);
-    }
+    BackupHead head = failover.send(Call.get("/v1/backup")).as(BackupHead.class);
+    ShardSaver.requireSound(head.state());
+    return head;
   }
 
   /**
    * Founds a pool from a backup, on peers with empty folders. The client's token must be the
    * operator's. If it fails, calling it again goes on from where it was.
+   *
+   * @return false if the pool had been restored from this backup already, so that nothing changed
    */
-  public void restore(BackupFile file) throws IOException {
+  public boolean restore(BackupFile file) throws IOException {
     PeerReply begun =
         failover.sendOnceListening(Call.post("/v1/restore", Map.of("state", file.head().state())));
-    fill(begun, file, IntStream.range(0, file.head().shards()).boxed().toList());
+    return fill(begun, file, IntStream.range(0, file.head().shards()).boxed().toList());
   }
 
-  /** Gives up the disks that these shards wait for, and fills them from their pool's backup. */
-  public void refill(BackupFile file, List<Integer> shards) throws IOException {
-    fill(
+  /**
+   * Gives up the disks that these shards wait for, and fills them from their pool's backup. Answers
+   * as {@link #restore} does.
+   */
+  public boolean refill(BackupFile file, List<Integer> shards) throws IOException {
+    return fill(
         failover.send(
             Call.post("/v1/refill", Map.of("state", file.head().state(), "shards", shards))),
         file,
         shards);
   }
 
-  private void fill(PeerReply begun, BackupFile file, List<Integer> shards) throws IOException {
+  private boolean fill(PeerReply begun, BackupFile file, List<Integer> shards) throws IOException {
     String restore = "/v1/restore/" + begun.body().path("backup").asText();
+    boolean needed = false;
     try (ExecutorService senders = Executors.newFixedThreadPool(SHARDS_SENT_AT_ONCE)) {
       try {
         List<Future<Integer>> sent =
@@ -170,33 +155,25 @@ public final class PoolBackups {
                 .distinct()
                 .map(
                     shard ->
-                        senders.submit(
-                            () -> {
-                              file.read(
-                                  shard,
-                                  rows ->
-                                      failover
-                                          .send(
-                                              Call.idempotentPost(
-                                                  restore + "/shards/" + shard,
-                                                  Map.of("rows", rows)))
-                                          .body()
-                                          .path("pages")
-                                          .asInt());
-                              return shard;
-                            }))
+                        senders.submit(() -> file.read(shard, rows -> load(restore, shard, rows))))
                 .toList();
         for (Future<Integer> shard : sent) {
-          await(shard);
+          needed |= await(shard) != BackupPage.FINISHED;
         }
       } finally {
         senders.shutdownNow();
       }
     }
     failover.send(Call.idempotentPost(restore + "/finish", Map.of()));
+    return needed;
   }
 
-  private static <T> T await(Future<T> work) throws IOException {
+  private int load(String restore, int shard, byte[] rows) {
+    Call call = Call.idempotentPost(restore + "/shards/" + shard, Map.of("rows", rows));
+    return failover.send(call).body().path("pages").asInt();
+  }
+
+  static <T> T await(Future<T> work) throws IOException {
     try {
       return work.get();
     } catch (ExecutionException e) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.allot.api.BackupChecksum;
 import dev.allot.api.BackupHead;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class BackupFileTest {
   private static final String PAGE = "the rows of a shard";
+  private static final byte[] SOUND = BackupChecksum.prependedTo(PAGE.getBytes(UTF_8));
 
   @TempDir Path folder;
 
@@ -50,6 +52,15 @@ class BackupFileTest {
     assertThat(refused).isGreaterThan(whole.length * Byte.SIZE / 2);
   }
 
+  @Test
+  void aPartThatWasDamagedBeforeItWasWrittenIsRefused() {
+    byte[] damaged = SOUND.clone();
+    damaged[9] ^= 1;
+
+    assertThatThrownBy(() -> read(sample(damaged, SOUND))).hasMessageContaining("a page of");
+    assertThatThrownBy(() -> read(sample(SOUND, damaged))).hasMessageContaining("its head");
+  }
+
   private List<String> read(byte[] bytes) throws IOException {
     Path path = Files.write(folder.resolve("backup"), bytes);
     try (BackupFile file = BackupFile.open(path)) {
@@ -57,7 +68,7 @@ class BackupFileTest {
       file.read(
           0,
           page -> {
-            found.add(new String(page, UTF_8));
+            found.add(new String(page, BackupChecksum.BYTES, PAGE.length(), UTF_8));
             return 1;
           });
       return found;
@@ -67,16 +78,20 @@ class BackupFileTest {
   }
 
   private static byte[] sample() throws IOException {
+    return sample(SOUND, SOUND);
+  }
+
+  private static byte[] sample(byte[] page, byte[] state) throws IOException {
     var bytes = new ByteArrayOutputStream();
     try (var zip = new ZipOutputStream(bytes)) {
       zip.putNextEntry(new ZipEntry("shard"));
-      zip.write(ByteBuffer.allocate(Integer.BYTES).putInt(PAGE.length()).array());
-      zip.write(PAGE.getBytes(UTF_8));
+      zip.write(ByteBuffer.allocate(Integer.BYTES).putInt(page.length).array());
+      zip.write(page);
       zip.putNextEntry(new ZipEntry(BackupFile.MANIFEST));
       zip.write(
           PeerReply.JSON.writeValueAsBytes(
               new BackupFile.Manifest(
-                  new BackupHead("pool", 1, 0, new byte[8]),
+                  new BackupHead("pool", 1, 0, state, null),
                   List.of(new BackupFile.Part("shard", 1)))));
     }
     return bytes.toByteArray();

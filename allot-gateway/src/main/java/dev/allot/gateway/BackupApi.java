@@ -20,7 +20,7 @@ public interface BackupApi {
   /** Gives up the disks of shards that wait for them, and has them wait for their pages. */
   void refill(byte[] state, List<Integer> shards, Reply<String> reply);
 
-  /** Answers with how many pages the shard has. */
+  /** Answers with how many pages the shard has, or with {@link BackupPage#FINISHED}. */
   void load(String backup, int shard, byte[] rows, Reply<Integer> reply);
 
   /** Opens the shards, all at once. */

@@ -13,6 +13,12 @@ public record ShardRestore(int shard, long backup, long era) {
     return era == 0;
   }
 
+  /** Whether the shard's last restore was from this backup, and has finished. */
+  public boolean isDoneIn(PoolConfig poolConfig) {
+    return poolConfig.restores().stream()
+        .anyMatch(each -> each.shard == shard && each.backup == backup && !each.pending());
+  }
+
   /**
    * A step of a restore, as a part of a {@link Revision}.
    *

@@ -48,7 +48,10 @@ record PeerBackups(PeerApi api, Supplier<Incarnation> present, Precondition cond
           gateway
               .restores()
               .refill(
-                  saved, shards, condition, Reply.of(_ -> force(shards, saved, once), once::fail));
+                  saved,
+                  shards,
+                  condition,
+                  Reply.of(waiting -> force(waiting, saved, once), once::fail));
         });
   }
 

@@ -5,6 +5,7 @@ import dev.allot.api.ApiException;
 import dev.allot.api.BackupHead;
 import dev.allot.api.BackupPage;
 import dev.allot.api.Reply;
+import dev.allot.codec.Codec;
 import dev.allot.env.Context;
 import dev.allot.gateway.call.FreshViews;
 import dev.allot.routing.Router;
@@ -13,8 +14,10 @@ import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.backup.BackupCodec;
 import dev.allot.shard.backup.ShardSnapshots;
+import dev.allot.view.AuditRecord;
 import dev.allot.view.View;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -54,8 +57,16 @@ public final class BackupCalls {
                   nameOf(view),
                   view.shards().count(),
                   context.loop().wallMs(),
-                  BackupCodec.encode(saved)));
+                  BackupCodec.encode(saved),
+                  auditMarkOf(view)));
         });
+  }
+
+  /** Entries leave oldest first. If there are none, any number may come and go in later epochs. */
+  private static String auditMarkOf(View view) {
+    List<AuditRecord> entries = view.poolConfig().audit();
+    Object oldest = entries.isEmpty() ? view.epoch() : entries.getFirst().stamp();
+    return HexFormat.of().formatHex(Codec.PLAIN.encode(oldest));
   }
 
   public void page(String pool, int shard, @Nullable String after, Reply<BackupPage> reply) {

@@ -3,6 +3,7 @@ package dev.allot.gateway.backup;
 import com.google.common.collect.Maps;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
+import dev.allot.api.BackupPage;
 import dev.allot.api.Outage;
 import dev.allot.api.Reply;
 import dev.allot.env.Countdown;
@@ -63,9 +64,12 @@ public final class RestoreCalls {
     this.editor = editor;
   }
 
-  /** Has shards wait for the backup, so that they serve nobody when they are forced. */
+  /**
+   * Has shards wait for the backup, so that they serve nobody when they are forced. Answers with
+   * those that now wait.
+   */
   public void refill(
-      SavedConfig saved, List<Integer> shards, Precondition condition, Reply<Boolean> reply) {
+      SavedConfig saved, List<Integer> shards, Precondition condition, Reply<List<Integer>> reply) {
     editor.change(
         condition.guard(
             ConfigEditor.Edit.of(
@@ -80,19 +84,22 @@ public final class RestoreCalls {
                     throw conflict(
                         "the backup is of another pool, and only a pool's own can refill its shards");
                   }
+                  List<Integer> lacking = new ArrayList<>();
                   for (int shard : shards) {
                     BackupCalls.checkShard(view, shard);
-                    if (view.shards().set(shard).waiting() == null
-                        && !poolConfig.awaitsBackup(shard)) {
+                    if (view.shards().set(shard).waiting() != null
+                        || poolConfig.awaitsBackup(shard)) {
+                      lacking.add(shard);
+                    } else if (!new ShardRestore(shard, saved.id(), 0).isDoneIn(poolConfig)) {
                       throw conflict(
                           "shard "
                               + shard
                               + " is not waiting for its disks, and a restore never overwrites a shard");
                     }
                   }
-                  return saved.awaitedBy(poolConfig, shards);
+                  return saved.awaitedBy(poolConfig, lacking);
                 })),
-        reply.mapping(_ -> true));
+        reply.mapping(changed -> shards.stream().filter(changed::awaitsBackup).toList()));
   }
 
   public void load(
@@ -100,6 +107,10 @@ public final class RestoreCalls {
     ShardRestore restore = new ShardRestore(shard, parse(name), 0);
     Consumer<View> send =
         view -> {
+          if (restore.isDoneIn(view.poolConfig())) {
+            reply.ok(BackupPage.FINISHED);
+            return;
+          }
           if (!view.poolConfig().restores().contains(restore)) {
             throw conflict("shard " + shard + " does not wait for this backup");
           }

@@ -54,7 +54,11 @@ public interface Founding {
 
     @Override
     public boolean made(View view) {
-      return view.poolConfig().restores().equals(poolConfig.restores());
+      return poolConfig.restores().stream()
+          .allMatch(
+              asked ->
+                  view.poolConfig().restores().contains(asked)
+                      || asked.isDoneIn(view.poolConfig()));
     }
 
     @Override

@@ -394,7 +394,7 @@ final class CannedPool implements PoolApi {
     return new BackupApi() {
       @Override
       public void head(Reply<BackupHead> reply) {
-        reply.ok(new BackupHead("1", 1, 1, new byte[1]));
+        reply.ok(new BackupHead("1", 1, 1, new byte[1], "mark"));
       }
 
       @Override

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import dev.allot.api.ApiError;
+import dev.allot.api.BackupPage;
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
@@ -358,6 +359,24 @@ class BackupStoriesTest {
         .allMatch(BackupStoriesTest::alikeInBoth);
   }
 
+  @Test
+  void aRefillThatHasFinishedMayBeRunAgain() {
+    Stage stage = withLanesApart();
+    List<String> ids = new ArrayList<>(stage.submit(40, sleep("a", 10, 0, 1, "gpu")));
+    SimulatedBackup backup = SimulatedBackup.take(stage, _ -> {});
+    List<Integer> lost = destroy(stage, 1);
+
+    for (int run = 0; run < 2; run++) {
+      String id = backup.refill(stage, lost);
+      lost.forEach(shard -> backup.send(stage, id, shard, () -> {}));
+      SimulatedBackup.finish(stage, id);
+      stage.world.runForMs(5_000);
+      ids.addAll(stage.submit(40, sleep("a", 10, 0, 1, "gpu")));
+    }
+
+    assertThat(stage.states(ids)).containsOnly(Task.State.WAITING);
+  }
+
   private static Stage withLanesApart() {
     return new Stage(8, Map.of("a", lane(1), "b", lane(1)), peers(12, 4));
   }
@@ -432,7 +451,15 @@ class BackupStoriesTest {
     assertThat(restored.states(ids)).containsOnly(Task.State.WAITING);
     assertThat(restored.view().pool()).isNotEqualTo(stage.view().pool());
     assertThat(restored.<Lanes>as("ann", PoolApi::lanes).lanes()).containsOnlyKeys("a");
-    assertFails(() -> backup.found(restored), ApiError.Code.CONFLICT);
+
+    List<String> later = restored.submit(40, sleep("a", 10, 0, 1, "gpu"));
+    long revision = restored.<Long>call(PoolApi::revision);
+    assertThat(SimulatedBackup.load(restored, backup.found(restored), 0, first))
+        .isEqualTo(BackupPage.FINISHED);
+    backup.restore(restored, () -> {});
+    assertFails(() -> other.found(restored), ApiError.Code.CONFLICT);
+    assertThat(restored.<Long>call(PoolApi::revision)).isEqualTo(revision);
+    assertThat(restored.states(later)).containsOnly(Task.State.WAITING);
   }
 
   @Test

@@ -56,20 +56,18 @@ public final class RestoreCommand extends Subcommand {
         return OK;
       }
       PoolAdmin admin = connection.open(host(), key.file).admin();
+      String again =
+          "Nothing was changed, as an earlier run has put the backup of "
+              + date
+              + " in place. What has happened since is kept.";
       if (shards.isEmpty()) {
-        admin.backups().restore(backup);
-        out()
-            .println(
-                "Restored the pool as of " + date + ". Its tokens are those that it had then.");
+        String done =
+            "Restored the pool as of " + date + ". Its tokens are those that it had then.";
+        out().println(admin.backups().restore(backup) ? done : again);
       } else if (confirmed) {
-        admin.backups().refill(backup, shards);
-        out()
-            .println(
-                "Refilled "
-                    + Text.count(Set.copyOf(shards).size(), "shard")
-                    + " as of "
-                    + date
-                    + ".");
+        String done =
+            "Refilled %s as of %s.".formatted(Text.count(Set.copyOf(shards).size(), "shard"), date);
+        out().println(admin.backups().refill(backup, shards) ? done : again);
       } else {
         shards.forEach(shard -> out().println(Text.printableLines(admin.recover(shard, false))));
         out().println("A refill gives up those disks, and goes back to " + date + ".");
