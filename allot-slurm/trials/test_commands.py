@@ -138,6 +138,8 @@ class Outages(SlurmTestCase):
         states = f"sacct -XnP -o state -j {again},{lost}"
         self.until(lambda: self.ok(states).split() == ["COMPLETED", "NODE_FAIL"])
 
+
+class Builds(SlurmTestCase):
     def test_make_does_not_repeat_a_line_on_its_half_made_target(self) -> None:
         make = re.findall(r"(?m)^make -j.*", (ROOT / "examples/README.md").read_text())[0]
         self.ok(f"cp '{ROOT}/examples/make/pool.mk' .")
