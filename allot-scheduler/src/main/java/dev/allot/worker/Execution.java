@@ -52,6 +52,7 @@ final class Execution implements Tenant {
   private final Context context;
   private final Runner runner;
   private final Shape shape;
+  private final boolean slowableShape;
   private final long limitMb;
   private final BiConsumer<Execution, Outcome> onEnd;
 
@@ -83,6 +84,7 @@ final class Execution implements Tenant {
     this.assignment = assignment;
     this.onEnd = onEnd;
     shape = Shape.of(assignment.spec());
+    slowableShape = shape.slowable();
     limitMb = shape.limitMb(runner.memoryMb(), peerSlots);
     ceilingMb = limitMb;
     standing = assignment.standing();
@@ -114,7 +116,7 @@ final class Execution implements Tenant {
   @Override
   public boolean slowable() {
     boolean canSlow = assignment.spec().process().isSleep() || runner.canSlow();
-    return shape.slowable() && pausable() && canSlow;
+    return slowableShape && pausable() && canSlow;
   }
 
   @Override
@@ -267,6 +269,11 @@ final class Execution implements Tenant {
   }
 
   /** Only the books: its {@link TaskRun} is paused at once, but goes on once it has a speed. */
+  @Override
+  public boolean awaitsFileStore() {
+    return run().awaitsFileStore();
+  }
+
   void setPaused(boolean now) {
     paused = now;
   }

@@ -53,6 +53,9 @@ final class PeerRoom {
   /** A peer of fewer slots sets speeds at once. A larger one slows one slot in so many ahead. */
   private static final int LARGE = 64;
 
+  /** A small peer rests too, if it has this many times as many tasks as a large one has slots. */
+  private static final int CROWDED = 2;
+
   private static final double ROUNDING = 1e-6;
 
   private final Loop loop;
@@ -73,7 +76,10 @@ final class PeerRoom {
   /** One of them was taken for brief, and proved long. Each such task would let more in. */
   private boolean misjudged;
 
-  /** Those of the tasks that have not been paused. */
+  /** The paused tasks whose slots others may take. */
+  private final Set<Tenant> vacated = new LinkedHashSet<>();
+
+  /** Those of the other tasks. */
   private int busySlots;
 
   /** In the order in which they became guaranteed, which is that of their rights if not all fit. */
@@ -237,7 +243,7 @@ final class PeerRoom {
   void remove(Tenant task) {
     if (tasks.remove(task)) {
       fullAtMs = busySlots >= slots || !Bid.brief(1 + task.doneMs()) ? loop.nowMs() : fullAtMs;
-      busySlots -= task.paused() ? 0 : task.slots();
+      busySlots -= vacated.remove(task) ? 0 : task.slots();
       givenSlots -= task.paused() ? 0 : task.slots() * task.speed();
       guaranteedSlots -= guaranteed.remove(task) ? task.slots() : 0;
       misjudged |= latecomers.remove(task) && overran(task);
@@ -257,9 +263,16 @@ final class PeerRoom {
 
   /** Call it when a task is paused, or before it goes on. Then call {@link #rebalance}. */
   void pauseChanged(Tenant task, boolean paused) {
-    busySlots += paused ? -task.slots() : task.slots();
+    if (paused ? mayVacate(task) && vacated.add(task) : vacated.remove(task)) {
+      busySlots += paused ? -task.slots() : task.slots();
+    }
     anySlowed = true;
     restsUntilMs = Long.MIN_VALUE;
+  }
+
+  /** A task that cannot be slowed, or that has the whole peer, could not share its slots later. */
+  private boolean mayVacate(Tenant task) {
+    return task.awaitsFileStore() || (task.slowable() && task.slots() < Math.max(2, slots));
   }
 
   /** Call it when a task's standing has changed. Then call {@link #rebalance}. */
@@ -546,7 +559,10 @@ final class PeerRoom {
     if (!anySlowed && busySlots <= slots) {
       return;
     }
-    restsUntilMs = slots < LARGE ? Long.MIN_VALUE : loop.nowMs() + tasks.size() / TASKS_A_MS;
+    restsUntilMs =
+        Math.max(slots, tasks.size() / CROWDED) < LARGE
+            ? Long.MIN_VALUE
+            : loop.nowMs() + tasks.size() / TASKS_A_MS;
     double room = slots;
     List<Tenant> others = new ArrayList<>();
     Map<Tenant, Double> speeds = new LinkedHashMap<>();
@@ -562,12 +578,12 @@ final class PeerRoom {
       }
     }
     tasks.forEach(this::regraded);
-    for (Tenant task : guaranteed) {
-      if (task.slowable() && !task.paused()) {
-        double given = Math.clamp(room, 0, task.slots());
-        speeds.put(task, given / task.slots());
-        room -= given;
-      }
+    List<Tenant> sure =
+        guaranteed.stream().filter(task -> task.slowable() && !task.paused()).toList();
+    double[] inOrder = Speeds.inOrder(sure, Math.max(0, room));
+    for (int i = 0; i < inOrder.length; i++) {
+      speeds.put(sure.get(i), inOrder[i]);
+      room -= sure.get(i).slots() * inOrder[i];
     }
     starvation.update(slots - (int) (room + ROUNDING), !others.isEmpty(), loop.nowMs());
     double[] shared = Speeds.byWeight(others, Math.max(0, room - Math.min(spare, room / 2)));

@@ -58,6 +58,25 @@ final class Speeds {
     return speeds;
   }
 
+  /**
+   * The same for tasks that are each owed full speed, which the first get. A lane can shrink to its
+   * sure share while its tasks are slowed, so the last keep their floors.
+   */
+  static double[] inOrder(List<? extends Tenant> tasks, double room) {
+    int laterSlots = tasks.stream().mapToInt(Tenant::slots).sum();
+    double floor = Math.min(Standing.FLOOR, room / Math.max(1, laterSlots));
+    double left = room;
+    double[] speeds = new double[tasks.size()];
+    for (int i = 0; i < speeds.length; i++) {
+      int slots = tasks.get(i).slots();
+      laterSlots -= slots;
+      double given = Math.clamp(left - floor * laterSlots, 0, slots);
+      speeds[i] = given / slots;
+      left -= given;
+    }
+    return speeds;
+  }
+
   /** The least weight that gives full speed if the tasks share this room, leaving floors aside. */
   static float weightForFullSpeed(List<? extends Tenant> tasks, double room) {
     List<Tenant> heaviestFirst = new ArrayList<>(tasks);

@@ -6,13 +6,33 @@ import static dev.allot.sim.stories.Stage.sleep;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.allot.api.Lanes;
 import dev.allot.testkit.World;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A borrower keeps a tenth of its slots while its lane's share pays for that. */
 class FloorStoriesTest {
+  @Test
+  void slowedTasksKeepTheirFloorOnceTheirLaneHasShrunkToItsSureShare() {
+    Map<String, Lanes.Node> lanes = Map.of("lender", lane(3), "borrower", lane(1));
+    Stage stage = new Stage(1, lanes, peers(2, 4, "far"), peers(1, 4, "near"));
+    stage.submit(8, sleep("borrower", 8_000, 0, 1, "far"));
+    stage.world.runForMs(2_000);
+    stage.submit(3, sleep("borrower", 600_000));
+    stage.world.runForMs(2_000);
+    stage.submit(3, sleep("lender", 600_000, 0, 1, "near"));
+    stage.world.runForMs(40_000);
+
+    assertThat(stage.slotsUsed(5_000, "lender")).isCloseTo(3, within(1e-6));
+    assertThat(stage.running())
+        .hasSize(6)
+        .map(task -> stage.slotsUsed(5_000, task::equals))
+        .allMatch(speed -> speed >= 0.099);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 40, 150})
   void aLenderFillsNoPeerWhileASlowOneHasRoom(int delayMs) {
