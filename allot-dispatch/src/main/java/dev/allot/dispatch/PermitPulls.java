@@ -84,8 +84,12 @@ final class PermitPulls {
           if (owned.shard.id() == shard || !owned.shard.writable()) {
             return;
           }
-          long kept = want.overdrawn() ? 0 : needed(owned.shard.id()).getOrDefault(limit, 0L);
-          long count = Math.min(lacking[0], limits.unused(owned, limit) - kept);
+          long unused = limits.unused(owned, limit);
+          long kept =
+              want.overdrawn() || unused <= 0
+                  ? 0
+                  : needed(owned.shard.id()).getOrDefault(limit, 0L);
+          long count = Math.min(lacking[0], unused - kept);
           if (count > 0) {
             lacking[0] -= count;
             peer.transfers().pay(owned.shard, limit.currency(), shard, count);

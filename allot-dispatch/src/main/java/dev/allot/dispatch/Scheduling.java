@@ -99,7 +99,8 @@ final class Scheduling {
     pool.follow(
         view.poolConfig().lanes(),
         pool.ring().next(view.members(), view.shards().sidelined()),
-        router.owners().stream().filter(router::answers).toList());
+        router.owners().stream().filter(router::answers).toList(),
+        view.level());
     deciders.viewChanged(
         (owner, shard) -> router.ownerOf(shard).equals(owner) && router.answers(owner));
     parts.viewChanged();

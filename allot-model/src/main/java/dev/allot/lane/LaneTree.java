@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Table;
 import dev.allot.api.ByteSizes;
 import dev.allot.api.Lanes;
@@ -37,6 +39,7 @@ public final class LaneTree {
   private final List<List<Lane>> children = new ArrayList<>();
   private final Map<String, Lane> openByPath = new HashMap<>();
   private final Map<String, Lane> leafByPath = new HashMap<>();
+  private final ListMultimap<String, Lane> leavesUnder = ArrayListMultimap.create();
   private final Set<String> passedOn = new HashSet<>();
   private final Table<Integer, Long, Lane> byPermits = HashBasedTable.create();
 
@@ -83,6 +86,11 @@ public final class LaneTree {
     }
     if (lane.leaf()) {
       leafByPath.put(lane.path(), lane);
+      leavesUnder.put("", lane);
+      String path = lane.path();
+      for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
+        leavesUnder.put(path.substring(0, end), lane);
+      }
     }
     if (lane.open()) {
       openByPath.put(lane.path(), lane);
@@ -388,7 +396,7 @@ public final class LaneTree {
 
   /** The leaves at or under a path, closed ones too. */
   public List<Lane> leavesWithin(String path) {
-    return all().stream().filter(lane -> lane.leaf() && Lane.within(lane.path(), path)).toList();
+    return List.copyOf(leavesUnder.get(path));
   }
 
   /** The open lanes, as users write them. */

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * address, so it keeps its tasks, and their warm caches, when it restarts.
  */
 public final class Ring {
-  private static final int MAX_SHAPES_REMEMBERED = 1_000;
+  private static final int MAX_SHAPES_REMEMBERED = 10_000;
 
   private static final int PROBES = 12;
 

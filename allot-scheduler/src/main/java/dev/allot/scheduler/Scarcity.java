@@ -2,6 +2,7 @@ package dev.allot.scheduler;
 
 import dev.allot.lane.LaneTree;
 import dev.allot.task.Shape;
+import dev.allot.task.ShapeDemand;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.DoubleBinaryOperator;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +45,21 @@ public final class Scarcity {
     }
   }
 
-  /** A lane that needs a resource: its demand that does not, and how much of it each slot takes. */
-  private record Confined(int lane, double elsewhere, double held, double cost) {}
+  /**
+   * A lane that needs a resource.
+   *
+   * @param elsewhere its demand that does not
+   * @param urgent its demand that does, and goes before that
+   * @param cost how much of the resource each slot takes
+   */
+  private record Confined(int lane, double elsewhere, double urgent, double held, double cost) {
+    /** A share is filled by urgent tasks, then by those that can do without, then by the rest. */
+    double slotsOf(Shares shares, Map<Integer, Double> mostUrgent) {
+      double share = shares.share(lane);
+      double first = urgent == 0 ? 0 : Math.min(urgent, mostUrgent.getOrDefault(lane, urgent));
+      return Math.max(Math.min(share, first), share - elsewhere);
+    }
+  }
 
   private record Limit(Resource resource, double capacity, Map<Integer, Confined> lanes) {}
 
@@ -57,7 +70,10 @@ public final class Scarcity {
 
     private final Map<Resource, Double> spares = new HashMap<>();
 
-    private Division(Shares shares, List<Limit> reached) {
+    private final Map<Integer, Double> mostUrgent;
+
+    private Division(Shares shares, List<Limit> reached, Map<Integer, Double> mostUrgent) {
+      this.mostUrgent = mostUrgent;
       this.shares = shares;
       this.reached = reached;
     }
@@ -66,10 +82,6 @@ public final class Scarcity {
      * The further slots for such tasks that a lane with other tasks too is due of scarce things.
      */
     public double roomFor(int lane, Shape shape) {
-      return least(lane, shape, (due, held) -> due - held);
-    }
-
-    private double least(int lane, Shape shape, DoubleBinaryOperator ofDueAndHeld) {
       double least = Double.POSITIVE_INFINITY;
       for (Limit limit : limits) {
         Confined confined = limit.lanes.get(lane);
@@ -80,8 +92,8 @@ public final class Scarcity {
             && !byWidthAlone(limit.resource)
             && cost(shape, limit.resource) > 0) {
           double spare = spares.computeIfAbsent(limit.resource, _ -> spareForEach(limit));
-          double due = Math.max(0, shares.share(lane) - elsewhere) + spare / confined.cost;
-          least = Math.min(least, ofDueAndHeld.applyAsDouble(due, confined.held));
+          double due = confined.slotsOf(shares, mostUrgent) + spare / confined.cost;
+          least = Math.min(least, due - confined.held);
         }
       }
       return least;
@@ -90,7 +102,7 @@ public final class Scarcity {
     /** What no lane needs is there for those that could do without. */
     private double spareForEach(Limit limit) {
       long mixed = limit.lanes.values().stream().filter(each -> each.elsewhere > 0).count();
-      return Math.max(0, limit.capacity - used(limit, shares)) / mixed;
+      return Math.max(0, limit.capacity - used(limit, shares, mostUrgent)) / mixed;
     }
 
     /** Whether only a scarce thing holds the lane back, and such a task can do without it. */
@@ -114,7 +126,7 @@ public final class Scarcity {
         Resource resource = limit.resource;
         if (resource.device == null
             && !fitting.within(SlotSet.allAt(resource.places()))
-            && 2 * used(limit, shares) > limit.capacity) {
+            && 2 * used(limit, shares, mostUrgent) > limit.capacity) {
           needed.or(resource.places());
         }
       }
@@ -197,45 +209,50 @@ public final class Scarcity {
     double[] asked = limits.isEmpty() ? demand : demand.clone();
     List<Limit> open = new ArrayList<>(limits);
     List<Limit> reached = new ArrayList<>();
+    // By lane, the slots at which a limit has stopped its urgent tasks.
+    Map<Integer, Double> mostUrgent = new HashMap<>();
     while (true) {
       Shares shares = new Shares(tree, asked, capacity);
-      Limit first = passed(open, shares);
+      Limit first = passed(open, shares, mostUrgent);
       if (first == null) {
-        return new Division(shares, reached);
+        return new Division(shares, reached, mostUrgent);
       }
       double low = 0;
       double high = capacity;
       for (int step = 0; step < HALVINGS; step++) {
         double middle = (low + high) / 2;
-        Limit passed = passed(open, new Shares(tree, asked, middle));
+        Limit passed = passed(open, new Shares(tree, asked, middle), mostUrgent);
         first = passed == null ? first : passed;
         low = passed == null ? middle : low;
         high = passed == null ? high : middle;
       }
       Shares atLimit = new Shares(tree, asked, low);
       for (Confined each : first.lanes.values()) {
-        double most = Math.max(atLimit.share(each.lane), each.elsewhere);
-        asked[each.lane] = Math.min(asked[each.lane], most);
+        double slots = each.slotsOf(atLimit, mostUrgent);
+        asked[each.lane] = Math.min(asked[each.lane], each.elsewhere + slots);
+        if (slots < each.urgent) {
+          mostUrgent.merge(each.lane, slots, Math::min);
+        }
       }
       open.remove(first);
       reached.add(first);
     }
   }
 
-  private static @Nullable Limit passed(List<Limit> open, Shares shares) {
+  private static @Nullable Limit passed(
+      List<Limit> open, Shares shares, Map<Integer, Double> mostUrgent) {
     for (Limit limit : open) {
-      if (used(limit, shares) > limit.capacity + Shares.ROUNDING) {
+      if (used(limit, shares, mostUrgent) > limit.capacity + Shares.ROUNDING) {
         return limit;
       }
     }
     return null;
   }
 
-  /** A lane uses a scarce thing only for the part of its share that its other tasks cannot fill. */
-  private static double used(Limit limit, Shares shares) {
+  private static double used(Limit limit, Shares shares, Map<Integer, Double> mostUrgent) {
     double used = 0;
     for (Confined each : limit.lanes.values()) {
-      used += each.cost * Math.max(0, shares.share(each.lane) - each.elsewhere);
+      used += each.cost * each.slotsOf(shares, mostUrgent);
     }
     return used;
   }
@@ -243,7 +260,7 @@ public final class Scarcity {
   private List<Resource> mostScarce(Set<Resource> resources) {
     return resources.stream()
         .filter(each -> !each.places().isEmpty() && !(byWidthAlone(each) && each.slots.even()))
-        .sorted(Comparator.comparing(this::byWidthAlone))
+        .sorted(Comparator.comparing(this::byWidthAlone).thenComparing(each -> !each.slots.even()))
         .limit(MAX_LIMITS)
         .toList();
   }
@@ -258,6 +275,7 @@ public final class Scarcity {
     demand.forEach(
         (lane, parts) -> {
           double slots = 0;
+          double urgent = 0;
           double held = 0;
           double use = 0;
           long neverSlowedElsewhere = 0;
@@ -266,6 +284,7 @@ public final class Scarcity {
             double cost = cost(part.shape(), resource);
             slots += cost > 0 ? (double) part.slots() : 0;
             held += cost > 0 ? (double) part.held() : 0;
+            urgent += cost > 0 ? (double) part.urgentSlots() : 0;
             use += cost * part.slots();
             if (cost == 0 && part.shape().neverSlowed()) {
               neverSlowedElsewhere += part.slots();
@@ -280,6 +299,7 @@ public final class Scarcity {
                 new Confined(
                     lane,
                     Math.max(0, allDemand.applyAsLong(lane) - slots - beyondSure),
+                    urgent,
                     held,
                     use / slots));
           }

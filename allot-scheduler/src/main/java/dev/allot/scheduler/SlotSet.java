@@ -57,6 +57,10 @@ public record SlotSet(BitSet places, Map<Packing, BitSet> uneven) {
     return places.get(place) && uneven.values().stream().noneMatch(at -> at.get(place));
   }
 
+  public boolean hasPlacesOf(SlotSet other) {
+    return places.equals(other.places) || without(other.places, places).isEmpty();
+  }
+
   public long count(Ring ring) {
     return places.stream().mapToLong(place -> ring.at(place).slots()).sum() - leftOver();
   }
@@ -71,7 +75,7 @@ public record SlotSet(BitSet places, Map<Packing, BitSet> uneven) {
 
   /** Whether its tasks, mixed with the other's, fill no slot that those alone could not. */
   public boolean within(SlotSet other) {
-    if (!without(places, other.places).isEmpty()) {
+    if (!other.hasPlacesOf(this)) {
       return false;
     }
     for (Map.Entry<Packing, BitSet> theirs : other.uneven.entrySet()) {

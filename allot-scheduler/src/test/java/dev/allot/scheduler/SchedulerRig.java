@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.api.Lanes;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
+import dev.allot.env.Release;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Account;
 import dev.allot.ledger.Counter;
@@ -65,7 +66,7 @@ final class SchedulerRig implements DeciderMail {
   SchedulerRig(Map<String, Lanes.Node> lanes, List<Member> members) {
     tree = LaneTree.of(new Lanes(lanes), 1);
     pool = new PoolPicture(tree, () -> true);
-    pool.follow(tree, new Ring(members, List.of()), List.of(SELF));
+    pool.follow(tree, new Ring(members, List.of()), List.of(SELF), Release.OWN.highestLevel());
     deciders = new Deciders(SELF, loop, new SplittableRandom(1), pool, this, () -> {});
     parts = new BudgetedParts(pool, deciders, this, loop, this::guarded);
     ledger.merge(new Counter(Account.MINT, Account.root(0), Long.MAX_VALUE / 4));

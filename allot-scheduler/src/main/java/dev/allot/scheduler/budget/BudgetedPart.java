@@ -20,8 +20,10 @@ import dev.allot.task.Standing;
 import dev.allot.task.Urgency;
 import dev.allot.view.Member;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -140,8 +142,13 @@ public final class BudgetedPart {
       backlog.accrueDue((double) order.dueMs());
     }
     if (order.budget() != null) {
+      boolean halved = 2 * order.budget().standing().weight() < budget().standing().paidPart();
       budget = order.budget();
       budgetAtMs = loop.nowMs();
+      // A small lane that holds much of the pool would gain seconds of its due in one tick.
+      if (halved) {
+        renewRuns(false);
+      }
     }
     if (order.grant() != null) {
       pending.add(new Pending(order.grant(), loop.nowMs() + PERMITS_AWAITED_MS));
@@ -295,8 +302,7 @@ public final class BudgetedPart {
       return false;
     }
     followDecider();
-    PartOrder.Budget now = budget();
-    renewals.renew(run -> standing(now, run.shape()), topUps, nowMs);
+    renewRuns(topUps);
     readLines();
     mustReport |=
         told == null
@@ -307,6 +313,11 @@ public final class BudgetedPart {
             || Math.abs(told.serving() - meter.servingSlots()) > 0.02 * Math.min(1, told.serving())
             || !sameCounts(shapes());
     return mustReport || hungry() || !avoid.isEmpty();
+  }
+
+  private void renewRuns(boolean topUps) {
+    PartOrder.Budget now = budget();
+    renewals.renew(run -> standing(now, run.shape()), topUps, loop.nowMs());
   }
 
   private boolean toldOfWaiting() {
@@ -372,8 +383,12 @@ public final class BudgetedPart {
     pending.forEach(each -> all.add(each.grant.shape()));
     boolean mayStart = !lines.isEmpty() && loop.nowMs() >= lacksPermitsUntilMs && backlog.canFund();
     List<PartReport.OfShape> shapes = new ArrayList<>(all.size());
+    Map<Shape, Backlog.Line> startable = new HashMap<>();
+    if (mayStart) {
+      lines.forEach(line -> startable.putIfAbsent(line.shape(), line));
+    }
     for (Shape shape : all) {
-      Backlog.Line line = mayStart ? lineOf(shape) : null;
+      Backlog.Line line = startable.get(shape);
       long tasks = line == null ? 0 : line.tasks();
       long awaiting = 0;
       for (Pending each : pending) {

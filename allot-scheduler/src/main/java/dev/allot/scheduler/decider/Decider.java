@@ -5,18 +5,19 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
-import dev.allot.scheduler.ShapeDemand;
 import dev.allot.task.Bid;
 import dev.allot.task.Obstacle;
 import dev.allot.task.Occupancy;
 import dev.allot.task.Offer;
 import dev.allot.task.OwnerMessage;
+import dev.allot.task.ShapeDemand;
 import dev.allot.task.Standing;
 import dev.allot.task.Urgency;
 import dev.allot.task.WorkerMessage;
 import dev.allot.view.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,6 +39,9 @@ final class Decider {
 
   /** A shard keeps the slots that its tasks free, until another has waited this long. */
   private static final long TURN_MS = 2_000;
+
+  /** Wide tasks pass narrower ones of their lane for longer, as their room is slow to regain. */
+  private static final long WIDE_TURN_MS = 20_000;
 
   /** Shards with more tasks than this take equal turns. */
   private static final int SHORT_QUEUE = 8;
@@ -102,7 +106,9 @@ final class Decider {
     tally.queues.forEach(
         queue ->
             queue.search.tick(
-                (queue.wide() && queue.search.reserved.size() < order.peersWanted(queue))
+                (queue.wide()
+                        && queue.grantable
+                        && queue.search.reserved.size() < order.peersWanted(queue))
                     || evictor.looks(queue)));
     order.count();
     order.tick();
@@ -134,7 +140,7 @@ final class Decider {
           reserve(queue, queue.search.reserved.stream().limit(wanted).toList());
         }
       }
-      if (seeks && queue.search.mayAsk(queue.fit) && loop.nowMs() >= askAgainAtMs) {
+      if (seeks && queue.search.mayAsk(queue.fit) && loop.nowMs() >= askAgainAtMs && takesTurn()) {
         askPrices(queue);
       }
       searches += queue.search.hopeful() ? 1 : 0;
@@ -149,8 +155,11 @@ final class Decider {
   @Nullable Bid bidFor(Offer offer, Member worker, Predicate<Bid> fits) {
     Bid first = null;
     for (Bid bid : order.bids()) {
-      if (!avoids(queueOf(bid), offer.worker())
-          && !order.wouldStaySlowed(bid, offer.guaranteedSlots(), offer.terms().occupancy())) {
+      ShapeQueue queue = queueOf(bid);
+      if (!avoids(queue, offer.worker())
+          && !leavesToFirst(queue, worker, offer)
+          && !order.wouldStaySlowed(
+              queue, bid, offer.guaranteedSlots(), offer.terms().occupancy())) {
         boolean better = first == null || (bid.owed() && !first.owed());
         first =
             better && fits.test(bid) && (offer.free() || maySlowOthers(bid, worker, offer))
@@ -188,13 +197,16 @@ final class Decider {
   Offer keep(Member worker, Offer offer, int shard) {
     Offer.Terms terms = offer.terms();
     learnPeak(worker, terms);
+    tally.front.stream().filter(queue -> queue.first).forEach(queue -> queue.search.lookAgain());
 
-    for (ShapeQueue queue : tally.queues) {
+    for (ShapeQueue queue : tally.front) {
       if (queue.width() > 1
           && queue.shape.fits(worker)
           && queue.shape.slotsOn(worker) <= terms.keptSlots()
           && !avoids(queue, worker.id())
           && order.mayStart(queue)
+          && !leavesToFirst(queue, worker, offer)
+          && !tally.anyFirstBefore(queue, first -> first.search.reserved.contains(worker.id()))
           && !pool.dues().excludes(queue.shape, pool.ring().placeOf(worker.id()))
           && order.keeps(queue, rivalOf(queue, terms))) {
         if (!holds(offer, order.bid(queue), worker)) {
@@ -221,6 +233,29 @@ final class Decider {
     return offer;
   }
 
+  /** Whether devices, or a wide task's room, would do for a task that this shape has passed. */
+  private boolean leavesToFirst(ShapeQueue queue, Member worker, Offer offer) {
+    return (offer.terms().keptSlots() > 0 || !queue.shape.devices().isEmpty())
+        && tally.anyFirstBefore(
+            queue,
+            first ->
+                order.owed(first)
+                    && order.mayStart(first)
+                    && holds(offer, order.bid(first), worker));
+  }
+
+  /** A peer keeps room for one shape of a lane, and a narrow task cannot reserve it. */
+  private boolean neededByFirst(ShapeQueue queue, PeerId worker) {
+    Member member = pool.peer(worker);
+    return member != null
+        && tally.anyFirstBefore(
+            queue,
+            first ->
+                first.wide()
+                    ? first.search.reserved.contains(worker)
+                    : first.search.obstacle() != null && first.shape.fits(member));
+  }
+
   /** An offer names only the width of the task that ended, so that must tell its shape. */
   private void learnPeak(Member worker, Offer.Terms terms) {
     if (terms.peakMb() > 0) {
@@ -236,7 +271,10 @@ final class Decider {
     }
   }
 
-  /** A narrow task reserves no peer. It is a rival all the same, if fewer peers fit it. */
+  /**
+   * A narrow task reserves no peer. It is a rival all the same, if no more peers fit it, and not
+   * all.
+   */
   private @Nullable Bid rivalOf(ShapeQueue queue, Offer.Terms terms) {
     Occupancy.Reserved reserved = terms.occupancy().reserved();
     Bid waiter = terms.waiter();
@@ -245,7 +283,8 @@ final class Decider {
     }
     return waiter != null
             && waiter.lane() != lane
-            && pool.ring().fit(waiter.shape()).peers() < queue.fit.peers()
+            && pool.ring().fit(waiter.shape()).scarce()
+            && pool.ring().fit(waiter.shape()).peers() <= queue.fit.peers()
         ? waiter
         : null;
   }
@@ -269,23 +308,45 @@ final class Decider {
 
   LaneReport report() {
     long standbySlots = 0;
-    List<ShapeDemand> special = new ArrayList<>(0);
+    Map<ShapeQueue.Kind, ShapeDemand> special = new LinkedHashMap<>();
     List<LaneReport.Blocked> blocked = new ArrayList<>(0);
     for (ShapeQueue queue : tally.queues) {
       // Other lanes are not due the devices that stand by.
       long kept = queue.width() * Math.max(0, queue.search.reserved.size() - queue.tasks);
       standbySlots += kept;
       boolean even = !queue.fit.scarce() && queue.fit.usable().even() && !queue.shape.neverSlowed();
-      if (!even && special.size() < FairOrder.SHAPES_TOLD) {
-        special.add(new ShapeDemand(queue.shape, order.demandOf(queue) + kept, queue.claimed));
+      if (!even) {
+        long urgent = pool.level() >= 6 ? order.urgentOf(queue) : 0;
+        special.merge(
+            queue.kind(),
+            new ShapeDemand(
+                queue.shape,
+                order.demandOf(queue) + kept,
+                queue.claimed,
+                urgent == 0 ? null : urgent),
+            ShapeDemand::plus);
       }
-      Obstacle obstacle = blocked.size() < FairOrder.SHAPES_TOLD ? order.obstacleTo(queue) : null;
+      Obstacle obstacle = order.obstacleTo(queue);
       if (obstacle != null) {
         blocked.add(new LaneReport.Blocked(queue.shape, obstacle));
       }
     }
     return gauges.report(
-        order, order.demand() + standbySlots, special, blocked, starts.report(loop.nowMs()), loop);
+        order,
+        order.demand() + standbySlots,
+        List.copyOf(special.values()),
+        blocked,
+        starts.report(loop.nowMs()),
+        loop);
+  }
+
+  /** The pool's slots bound the number of lanes that are due a whole one, but not of these. */
+  boolean tiny() {
+    return Math.max(account.sure, pool.due(lane)) < 1;
+  }
+
+  private boolean takesTurn() {
+    return !tiny() || peer.turns.take(lane);
   }
 
   private void askPrices(ShapeQueue queue) {
@@ -371,7 +432,8 @@ final class Decider {
     return most == Obstacle.SLOTS && queue.shape.holdsDevices() ? Obstacle.DEVICE : most;
   }
 
-  private void reserve(ShapeQueue queue, List<PeerId> workers) {
+  private void reserve(ShapeQueue queue, List<PeerId> wanted) {
+    List<PeerId> workers = wanted.stream().filter(each -> !neededByFirst(queue, each)).toList();
     if (workers.isEmpty() && !queue.search.reserves()) {
       return;
     }
@@ -400,14 +462,8 @@ final class Decider {
         new PartOrder.Grant(queue.shape, worker.id(), slots, offer, urgency, standing);
     send(part, new PartOrder(part.shard, lane, peer.nextSerial(), null, 0, 0, grant));
     part.waitsSinceMs = nowMs;
-    for (ShapeQueue other : tally.queues) {
-      other.first |=
-          other.tasks > 0
-              && other.outweighs(queue)
-              && (other.priority > queue.priority
-                  || (other.priority == queue.priority
-                      && order.lacksItsPart(other)
-                      && nowMs - other.waitsSinceMs >= TURN_MS));
+    for (ShapeQueue other : tally.front) {
+      other.first |= passedInItsTurn(other, queue);
     }
     queue.first = false;
     queue.search.keptUntilMs = 0;
@@ -418,6 +474,16 @@ final class Decider {
     queue.search.reserved.remove(worker.id());
     evictor.used(worker.id());
     order.count();
+  }
+
+  private boolean passedInItsTurn(ShapeQueue waiting, ShapeQueue started) {
+    if (waiting.priority != started.priority) {
+      return waiting.priority > started.priority;
+    }
+    long waitedMs = loop.nowMs() - waiting.waitsSinceMs;
+    return waiting.outweighs(started)
+        ? order.lacksItsPart(waiting) && waitedMs >= TURN_MS
+        : started.wide() && waiting.claimed == 0 && waitedMs >= WIDE_TURN_MS;
   }
 
   /** The highest priority goes first, and then the shard that has waited longest. */
@@ -440,7 +506,7 @@ final class Decider {
   }
 
   private void renewBudget(PartState part) {
-    List<ShapeQueue> waiting = tally.queues.stream().filter(queue -> queue.tasks > 0).toList();
+    List<ShapeQueue> waiting = tally.front;
     // A lane that finds no room goes by grants, which a congested shard does not get.
     boolean open =
         waiting.stream().noneMatch(order::barred)
@@ -474,7 +540,7 @@ final class Decider {
   }
 
   private void send(PartState part, PartOrder letter) {
-    part.sent(letter, loop.nowMs());
+    tally.sent(part, letter, loop.nowMs());
     peer.mail.order(letter);
   }
 
@@ -492,7 +558,7 @@ final class Decider {
   }
 
   private ShapeQueue queueOf(Bid bid) {
-    return tally.queues.stream()
+    return tally.front.stream()
         .filter(queue -> queue.shape.equals(bid.shape()))
         .findFirst()
         .orElseThrow();

@@ -30,7 +30,14 @@ public final class Deciders {
   /** Passing an offer on takes time, and news of other lanes is late. */
   private static final float MARGIN_MS = 300;
 
+  /** On a peer that decides for more, a tick would hold up the other lanes' starts. */
+  private static final int MANY_LANES = 200;
+
+  /** So its tiny lanes take part in only one tick of so many. */
+  private static final int TINY_LANES_TICKS = 4;
+
   final DeciderMail mail;
+  final AskingTurns turns = new AskingTurns();
 
   private final PeerId self;
   private final PoolPicture pool;
@@ -45,6 +52,9 @@ public final class Deciders {
   /** The latest offer of each worker that was declined as no lane had a bid. */
   private final Map<PeerId, Long> unbid = new LinkedHashMap<>();
 
+  private final Map<Integer, LaneReport> reports = new TreeMap<>();
+  private @Nullable DeciderRing groupedBy;
+  private long ticks;
   private long serial;
   private long slotsInTick;
 
@@ -127,9 +137,24 @@ public final class Deciders {
   public List<LaneReport> tick() {
     pool.handedOut(slotsInTick);
     slotsInTick = 0;
-    keepOnly(Decider::tick);
-    changed.addAll(lanes.values());
-    return lanes.values().stream().map(Decider::report).toList();
+    ticks++;
+    int busyLanes = lanes.size();
+    keepOnly(decider -> rests(decider, busyLanes) || decider.tick());
+    for (Decider decider : lanes.values()) {
+      if (!rests(decider, busyLanes)) {
+        changed.add(decider);
+        reports.put(decider.lane, decider.report());
+      }
+    }
+    turns.tick().stream().filter(lanes::containsKey).map(lanes::get).forEach(changed::add);
+    return List.copyOf(reports.values());
+  }
+
+  private boolean rests(Decider decider, int busyLanes) {
+    return busyLanes > MANY_LANES
+        && decider.tiny()
+        && (decider.lane + ticks) % TINY_LANES_TICKS != 0
+        && reports.containsKey(decider.lane);
   }
 
   /** Whether a shard should leave this room to a lane that finds no other. */
@@ -308,10 +333,13 @@ public final class Deciders {
   }
 
   private void keepOnly(Predicate<Decider> which) {
-    lanes.values().removeIf(which.negate());
-    changed.removeIf(decider -> lanes.get(decider.lane) != decider);
-    families.clear();
-    lanes.values().forEach(decider -> familyOf(decider.lane).add(decider));
+    if (lanes.values().removeIf(which.negate()) || groupedBy != pool.deciders()) {
+      groupedBy = pool.deciders();
+      changed.removeIf(decider -> lanes.get(decider.lane) != decider);
+      reports.keySet().retainAll(lanes.keySet());
+      families.clear();
+      lanes.values().forEach(decider -> familyOf(decider.lane).add(decider));
+    }
     families.values().forEach(CapFamily::findContenders);
   }
 }

@@ -47,19 +47,20 @@ final class FairOrder {
 
   private static final double NEARLY_SURE = 3;
 
+  /** There may be no peer on which a wide task would not stay slowed. */
+  private static final long BETTER_PEER_AWAITED_MS = 60_000;
+
   /** Tasks of which none has ended are taken to be this long. */
   private static final double UNKNOWN_LENGTH_MS = 200_000;
 
   /** Lag must be able to reach half of this. */
   private static final double MOST_OVERSHOOT_MS = 400_000;
 
-  /** Few lanes are due this part of the pool, so their searches cost little. */
-  private static final double LARGE = 1.0 / 16;
-
   /** Keeps a deadline within its class. */
   private static final double MOST_FILL = 100;
 
-  static final int SHAPES_TOLD = 4;
+  /** A shape that has had no start for this long goes before its lane's others, once. */
+  private static final long OVERDUE_MS = 600_000;
 
   final int lane;
   final LaneTally tally = new LaneTally();
@@ -166,7 +167,7 @@ final class FairOrder {
         modest ? 0 : Math.max(0, ownDue - entitlement),
         modest);
     turnInCapsMs = Float.POSITIVE_INFINITY;
-    for (ShapeQueue queue : tally.queues) {
+    for (ShapeQueue queue : tally.front) {
       if (settings.capped()
           && queue.grantable
           && withinNeverSlowedLimit(queue)
@@ -187,9 +188,7 @@ final class FairOrder {
   /** What it holds beyond its due; negative if it lacks that much, and only a cap stops it. */
   double overInCap() {
     double over = tally.held - ownDue;
-    return over > 0
-            || tally.queues.stream()
-                .anyMatch(queue -> queue.tasks > 0 && caps().room(lane) < queue.width())
+    return over > 0 || tally.front.stream().anyMatch(queue -> caps().room(lane) < queue.width())
         ? over
         : 0;
   }
@@ -213,8 +212,8 @@ final class FairOrder {
   /** Those of the shapes that could start, in the order of their turns. */
   List<Bid> bids() {
     List<Bid> bids = new ArrayList<>(1);
-    for (ShapeQueue queue : tally.queues) {
-      if (bids.size() < SHAPES_TOLD && mayStart(queue)) {
+    for (ShapeQueue queue : tally.front) {
+      if (mayStart(queue)) {
         bids.add(bid(queue));
       }
     }
@@ -227,18 +226,14 @@ final class FairOrder {
 
   /** The slots under caps that its owed tasks, of an earlier deadline than this, must be left. */
   long keptInCaps(float deadlineMs, ShapeQueue asker) {
-    boolean own = tally.queues.contains(asker);
+    boolean own = tally.front.contains(asker);
     long kept = 0;
     long room = caps().room(lane);
-    for (ShapeQueue queue : tally.queues) {
+    for (ShapeQueue queue : tally.front) {
       if (queue == asker) {
         break;
       }
-      if (queue.tasks > 0
-          && !asker.mayPass(queue)
-          && withinNeverSlowedLimit(queue)
-          && !barred(queue)
-          && owed(queue)) {
+      if (!asker.mayPass(queue) && withinNeverSlowedLimit(queue) && !barred(queue) && owed(queue)) {
         if (!own && deadlineInCapsMs(queue) >= deadlineMs) {
           break; // Those behind it wait for it, and it may wait for the asker.
         }
@@ -261,7 +256,7 @@ final class FairOrder {
       return true;
     }
     // A lane whose share other peers can fill only borrows the scarce ones.
-    if (pool.dues().roomFor(lane, queue.shape) < 0.5) {
+    if (pool.dues().roomFor(lane, queue.shape) < 0.5 && lateMs(queue) == 0) {
       return false;
     }
     // Narrow tasks fill the due slot by slot, and would never leave room for a wide one.
@@ -359,7 +354,8 @@ final class FairOrder {
    * A lane with little backlog will soon be within its sure share, and tasks do not move. So while
    * it gets its due elsewhere, it keeps off peers whose slots go to tasks that cannot be slowed.
    */
-  boolean wouldStaySlowed(Bid bid, double unguaranteedSlots, Occupancy occupancy) {
+  boolean wouldStaySlowed(
+      ShapeQueue queue, Bid bid, double unguaranteedSlots, Occupancy occupancy) {
     Occupancy.Reserved reserved = occupancy.reserved();
     boolean taken =
         2 * unguaranteedSlots <= bid.width() + NEARLY
@@ -370,6 +366,7 @@ final class FairOrder {
         && bid.width() > 1
         && !bid.guaranteed()
         && !bid.brief()
+        && loop.nowMs() - queue.waitsSinceMs < BETTER_PEER_AWAITED_MS
         && demand < Math.min(LITTLE_BACKLOG * account.due, NEARLY_SURE * account.sure)
         && account.latelyShort < WORTH_GATHERING;
   }
@@ -381,10 +378,7 @@ final class FairOrder {
 
   /** What a small lane has too much is too little for a large one to count as short. */
   boolean curbsOverserved(ShapeQueue queue) {
-    return pool.anyOverserved()
-        && queue.fluid()
-        && account.due >= LARGE * pool.ring().slots()
-        && halfwayFill(1) < 1 + PATIENCE;
+    return pool.curbs(lane) && queue.fluid() && halfwayFill(1) < 1 + PATIENCE;
   }
 
   /** A lane that is short by chance alone is soon made up by the ends of others' tasks. */
@@ -409,6 +403,7 @@ final class FairOrder {
     double fill = halfwayFill(queue.width());
     boolean takesTurns = !queue.fluid() || comesWhole(queue) || queue.search.obstacle() != null;
     fill -= takesTurns ? account.starved() : 0;
+    fill -= owed ? lateMs(queue) / LaneAccount.REPAID_MS : 0;
     if (!owed) {
       // Loans go first to tasks that will give them back.
       fill += queue.slowable || queue.brief() ? 0 : MOST_FILL / 2;
@@ -469,8 +464,8 @@ final class FairOrder {
       return Long.MAX_VALUE;
     }
     long taken = claimed;
-    for (ShapeQueue other : tally.queues) {
-      boolean before = other.first && other.shape.neverSlowed() && other.outweighs(queue);
+    for (ShapeQueue other : tally.front) {
+      boolean before = other.first && other.shape.neverSlowed() && other.width() > queue.width();
       taken += before && owed(other) && !queue.mayPass(other) ? other.width() : 0;
     }
     return taken == 0 ? Long.MAX_VALUE : pool.sureShares().neverSlowedSlots(lane) - taken;
@@ -498,6 +493,37 @@ final class FairOrder {
             ? Math.min(settings.cap(), pool.sureShares().neverSlowedSlots(lane))
             : settings.cap();
     return Math.min(queue.demand(), Math.max(1, most / queue.width()) * queue.width());
+  }
+
+  /**
+   * The part of a shape's demand that goes before other waiting tasks of the lane. Only that much
+   * is due of a scarce thing while those could fill the lane's share.
+   */
+  long urgentOf(ShapeQueue queue) {
+    boolean outranks = false;
+    long before = 0;
+    for (ShapeQueue other : tally.front) {
+      outranks |= other.priority < queue.priority;
+      before += other.priority > queue.priority ? other.claimed : 0;
+    }
+    if (before >= account.due) {
+      return 0;
+    }
+    boolean overdue = queue.grantable && loop.nowMs() - queue.waitsSinceMs >= OVERDUE_MS;
+    return outranks ? demandOf(queue) : overdue ? queue.width() : 0;
+  }
+
+  /**
+   * For how long an urgent shape has been passed though none of its tasks runs. Its lane's other
+   * tasks hide that from the lag. One that is due a part of a task first rests in proportion.
+   */
+  private double lateMs(ShapeQueue queue) {
+    if (!queue.first || queue.claimed > 0 || urgentOf(queue) == 0) {
+      return 0;
+    }
+    double due = Math.min(account.due, pool.dues().roomFor(lane, queue.shape));
+    double restMs = queue.usualMs * Math.max(0, queue.width() / Math.max(due, NEARLY) - 1);
+    return Math.max(0, (double) (loop.nowMs() - queue.idleSinceMs) - restMs);
   }
 
   /** It is long while the lane is within one task of its due. */
@@ -566,7 +592,7 @@ final class FairOrder {
   /** Gathering idles slots, so it is done on no more peers than the lane is short of. */
   long peersWanted(ShapeQueue queue) {
     long lacking = (long) Math.ceil((account.due - tally.served) / queue.width() - NEARLY);
-    if (tally.queues.stream().anyMatch(other -> other.canStandInFor(queue))) {
+    if (tally.front.stream().anyMatch(other -> other.canStandInFor(queue))) {
       // Its narrower tasks can fill the rest of its due at no cost.
       if (!lacksItsPart(queue)) {
         return 0;
@@ -590,7 +616,10 @@ final class FairOrder {
   }
 
   @Nullable Obstacle obstacleTo(ShapeQueue queue) {
-    if (queue.tasks == 0 || !owed(queue) || !withinNeverSlowedLimit(queue) || barred(queue)) {
+    if (!tally.front.contains(queue)
+        || !owed(queue)
+        || !withinNeverSlowedLimit(queue)
+        || barred(queue)) {
       return null;
     }
     if (!queue.grantable) {

@@ -21,7 +21,10 @@ final class LaneAccount {
   /** A lane that is due fewer slots passes its bound whenever a task beside its own ends. */
   private static final double SMALL_DUE = 2;
 
-  /** So it may be this far ahead, which is 4% of ten minutes. */
+  /** So does one that holds this many times its due, before its tasks can be slowed. */
+  private static final double MANY_DUES = 8;
+
+  /** Such lanes may be this far ahead, which is 4% of ten minutes. */
   private static final double SMALL_AHEAD_MS = 24_000;
 
   /** Lag beyond the bound fades by this much of the due. */
@@ -111,7 +114,8 @@ final class LaneAccount {
       nextMs = (nextMs + usedMs) * Math.max(0, 1 - elapsedMs / IDLE_FADES_MS);
     }
     double fadedMs = Math.max(BOUND_MS, Math.abs(wasBehindMs) - EXCESS_FADES * elapsedMs);
-    double smallMs = due < SMALL_DUE ? SMALL_AHEAD_MS * usualDue / scale() : 0;
+    double smallMs =
+        due < SMALL_DUE || held > MANY_DUES * due ? SMALL_AHEAD_MS * usualDue / scale() : 0;
     double aheadMs = memory == Memory.SHORT ? Math.max(fadedMs, smallMs) : ROUNDING_BOUND_MS;
     double mostMs = memory == Memory.LONG ? ROUNDING_BOUND_MS : fadedMs;
     lagMs = Math.clamp(nextMs, -aheadMs * scale(), mostMs * scale());

@@ -2,8 +2,8 @@ package dev.allot.scheduler.decider;
 
 import dev.allot.env.Loop;
 import dev.allot.scheduler.LaneReadings;
-import dev.allot.scheduler.ShapeDemand;
 import dev.allot.scheduler.Shares;
+import dev.allot.task.ShapeDemand;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

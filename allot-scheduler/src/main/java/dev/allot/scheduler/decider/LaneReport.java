@@ -1,10 +1,10 @@
 package dev.allot.scheduler.decider;
 
-import dev.allot.scheduler.ShapeDemand;
 import dev.allot.scheduler.Shares;
 import dev.allot.task.Bid;
 import dev.allot.task.Obstacle;
 import dev.allot.task.Shape;
+import dev.allot.task.ShapeDemand;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param demand those that it could use, the claimed ones included
  * @param claimed those that count against caps
- * @param special the parts of that demand that not every slot can meet
+ * @param special the parts of that demand that not every slot can meet, one for each kind of shape
  * @param fill how well off it is, lag included: 1 at its due, and more above it
  * @param behindMs its lag, as time at its due
  * @param evensOut it has a backlog, and slowing can bring it level with other lanes
@@ -93,7 +93,9 @@ public record LaneReport(
         && demand >= 0
         && Float.isFinite(fill + behindMs + serving + surplus + slowed + debtMs)
         && (starts == null || Float.isFinite(starts.perMs + starts.wantedPerMs + starts.lead))
-        && special.stream().allMatch(part -> part.slots() >= 0 && part.shape().slots() > 0)
+        && special.stream()
+            .allMatch(
+                part -> part.slots() >= 0 && part.urgentSlots() >= 0 && part.shape().slots() > 0)
         && bids.stream().allMatch(bid -> bid.slots() > 0 && Float.isFinite(bid.deadlineMs()));
   }
 }

@@ -11,16 +11,28 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One lane's tasks, summed over its shards' reports and the grants that are on their way. */
 final class LaneTally {
   /** A shard with anything to tell reports each second. */
   private static final long FRESH_MS = 3_000;
 
+  /** So many shapes are at the front even if they are alike. */
+  private static final int LEAST_IN_FRONT = 4;
+
+  private static final int MOST_IN_FRONT = 16;
+
   final Map<Integer, PartState> parts = new TreeMap<>();
 
   /** In the order of their turns. */
   final List<ShapeQueue> queues = new ArrayList<>();
+
+  /**
+   * Those whose tasks may start next. Any other waits behind one of these that needs no more, so
+   * the work of a decision does not grow with the number of shapes.
+   */
+  final List<ShapeQueue> front = new ArrayList<>();
 
   private final Map<Shape, ShapeQueue> byShape = new HashMap<>();
 
@@ -37,7 +49,11 @@ final class LaneTally {
 
   private long runs;
 
+  /** What it last counted by; null if a part has changed since. Each view has a new ring. */
+  private @Nullable Ring countedOn;
+
   boolean post(PeerId from, PartReport report, long nowMs) {
+    countedOn = null;
     PartState part = parts.get(report.shard());
     if (part == null) {
       parts.put(report.shard(), new PartState(from, report, nowMs));
@@ -57,14 +73,25 @@ final class LaneTally {
     return taken;
   }
 
+  void sent(PartState part, PartOrder order, long nowMs) {
+    countedOn = null;
+    part.sent(order, nowMs);
+  }
+
   void forgetSilent(long nowMs) {
+    countedOn = null;
     parts.values().removeIf(part -> nowMs - part.heardAtMs > FRESH_MS);
     parts.values().forEach(part -> part.lapse(nowMs));
   }
 
   void count(Ring ring, LaneSettings settings, long nowMs) {
+    if (ring == countedOn) {
+      return;
+    }
+    countedOn = ring;
     for (ShapeQueue queue : queues) {
       queue.waitsSinceMs = queue.tasks == 0 ? nowMs : queue.waitsSinceMs;
+      queue.idleSinceMs = queue.tasks == 0 || queue.claimed > 0 ? nowMs : queue.idleSinceMs;
       queue.first &= queue.tasks > 0;
       queue.tasks = 0;
       queue.claimed = 0;
@@ -106,6 +133,47 @@ final class LaneTally {
       neverSlowedClaimed += queue.shape.neverSlowed() ? queue.claimed : 0;
     }
     queues.sort(ShapeQueue.TURNS);
+    chooseFront();
+  }
+
+  private void chooseFront() {
+    front.clear();
+    for (ShapeQueue queue : queues) {
+      if (queue.tasks > 0 && (front.size() < LEAST_IN_FRONT || addsToFront(queue))) {
+        front.add(queue);
+      } else {
+        queue.grantable = false;
+      }
+    }
+    for (ShapeQueue queue : front) {
+      queue.first |= queue.claimed == 0 && queue.priority > front.getLast().priority;
+    }
+  }
+
+  /** A full front gives up its last place to a shape that needs less than the one there. */
+  private boolean addsToFront(ShapeQueue queue) {
+    for (ShapeQueue before : front) {
+      if (before.needsNoMoreThan(queue) && (before.grantable || !queue.grantable)) {
+        return false;
+      }
+    }
+    if (front.size() == MOST_IN_FRONT && queue.needsNoMoreThan(front.getLast())) {
+      front.removeLast().grantable = false;
+    }
+    return front.size() < MOST_IN_FRONT;
+  }
+
+  /** Whether this shape must make way for one that meets the test. */
+  boolean anyFirstBefore(ShapeQueue queue, Predicate<ShapeQueue> test) {
+    for (ShapeQueue before : front) {
+      if (before == queue) {
+        break;
+      }
+      if (before.first && test.test(before)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The sum of its balances in the shards' ledgers. */
@@ -158,6 +226,7 @@ final class LaneTally {
     if (queue == null) {
       queue = new ShapeQueue(shape, ring.fit(shape));
       queue.waitsSinceMs = nowMs;
+      queue.idleSinceMs = nowMs;
       queues.add(queue);
       byShape.put(shape, queue);
     }

@@ -1,5 +1,6 @@
 package dev.allot.scheduler.decider;
 
+import com.google.common.collect.Comparators;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -7,17 +8,18 @@ import dev.allot.scheduler.LaneReadings;
 import dev.allot.scheduler.LaneSettings;
 import dev.allot.scheduler.Ring;
 import dev.allot.scheduler.Scarcity;
-import dev.allot.scheduler.ShapeDemand;
 import dev.allot.scheduler.Shares;
 import dev.allot.scheduler.SureShares;
 import dev.allot.scheduler.Vacancy;
 import dev.allot.task.Bid;
 import dev.allot.task.Obstacle;
 import dev.allot.task.Shape;
+import dev.allot.task.ShapeDemand;
 import dev.allot.view.Member;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,14 +42,21 @@ public final class PoolPicture implements LaneReadings {
 
   private static final double FAR_AHEAD_MS = 2_500;
 
+  /** Each lane that looks for overserved ones asks for prices in every tick. */
+  private static final int MOST_CURBING = 16;
+
   private final Map<Long, SureShares> sureBySlots = new HashMap<>();
   private final Map<Integer, LaneSettings> settings = new HashMap<>();
 
   /** The scarce peers that some lane needs, and finds no room on. */
   private final BitSet awaited = new BitSet();
 
+  /** The lanes that start tasks beside overserved ones. */
+  private final BitSet curbing = new BitSet();
+
   private final BooleanSupplier complete;
   private LaneTree tree;
+  private int level;
   private Ring ring = new Ring(List.of(), List.of());
   private DeciderRing deciders;
   private List<LaneReport> heard = List.of();
@@ -64,7 +73,6 @@ public final class PoolPicture implements LaneReadings {
   private double stretch = 1;
   private boolean slotsToSpare;
   private boolean anyFarAhead;
-  private boolean anyOverserved;
   private boolean anyOverDue;
   private boolean anyEvictable;
   private @Nullable Vacancies vacancies;
@@ -78,7 +86,8 @@ public final class PoolPicture implements LaneReadings {
   }
 
   /** {@code candidates} are the peers that may decide. */
-  public void follow(LaneTree newTree, Ring newRing, List<PeerId> candidates) {
+  public void follow(LaneTree newTree, Ring newRing, List<PeerId> candidates, int newLevel) {
+    level = newLevel;
     tree = newTree;
     ring = newRing;
     deciders = deciders.follows(tree, candidates) ? deciders : new DeciderRing(tree, candidates);
@@ -125,7 +134,7 @@ public final class PoolPicture implements LaneReadings {
     Arrays.fill(entitlements, Double.NaN);
     heldUpLanes = heard.stream().filter(LaneReport::lacksRoom).count();
     anyEvictable = heard.stream().anyMatch(report -> report.evictable() != null);
-    anyOverserved = heard.stream().anyMatch(LaneReport::overserved);
+    chooseCurbing();
     measureDrift();
     measureStretch(closedInUse);
     anyOverDue = heard.stream().anyMatch(this::overDue);
@@ -140,6 +149,26 @@ public final class PoolPicture implements LaneReadings {
     vacancies = null;
   }
 
+  /** One task more matters least to the largest lanes, however small they are in the pool. */
+  private void chooseCurbing() {
+    curbing.clear();
+    if (heard.stream().anyMatch(LaneReport::overserved)) {
+      heard.stream()
+          .filter(
+              report -> !report.overserved() && report.bids().stream().anyMatch(PoolPicture::fluid))
+          .map(LaneReport::lane)
+          .collect(
+              Comparators.greatest(
+                  MOST_CURBING,
+                  Comparator.comparingDouble(this::due).thenComparingInt(lane -> lane)))
+          .forEach(curbing::set);
+    }
+  }
+
+  private static boolean fluid(Bid bid) {
+    return bid.width() == 1 && !bid.guaranteed();
+  }
+
   /** Each shape keeps to the limit on tasks that are never slowed, but they all share it. */
   private long neverSlowedBeyondLimit(LaneReport report) {
     long all = 0;
@@ -147,7 +176,7 @@ public final class PoolPicture implements LaneReadings {
     for (ShapeDemand part : report.special()) {
       if (part.shape().neverSlowed()) {
         all += part.slots();
-        limit = Math.max(limit, part.slots());
+        limit = Math.max(limit, ring.fit(part.shape()).width());
       }
     }
     return Math.max(0, all - limit);
@@ -207,6 +236,11 @@ public final class PoolPicture implements LaneReadings {
   /** How many times its share the lane is due, where the pool serves more than all the shares. */
   double stretch(int lane) {
     return stretch > 1 && stretches(lane) ? stretch : 1;
+  }
+
+  /** That of the formats which the pool's peers may send. */
+  int level() {
+    return level;
   }
 
   public LaneTree tree() {
@@ -337,8 +371,9 @@ public final class PoolPicture implements LaneReadings {
     return anyFarAhead;
   }
 
-  boolean anyOverserved() {
-    return anyOverserved;
+  /** Whether some lane is overserved, and this is one of those that start tasks beside it. */
+  boolean curbs(int lane) {
+    return curbing.get(lane);
   }
 
   /** The work that the lane has lost to evictions, and that still counts against its budget. */

@@ -245,7 +245,7 @@ final class Prices {
     boolean admitted = occupancy.admits(bid, quote.peer());
     boolean lastResort = queue.search.exhausted(queue.fit);
     if (quote.price().obstacle() != null
-        || order.wouldStaySlowed(bid, unguaranteedSlots(occupancy), occupancy)
+        || order.wouldStaySlowed(queue, bid, unguaranteedSlots(occupancy), occupancy)
         || pool.keptFrom(bid, pool.ring().placeOf(quote.peer().id()), 0)
         || (!admitted && !(lastResort && mayOverrule(quote)))) {
       return Double.NEGATIVE_INFINITY;
@@ -274,7 +274,16 @@ final class Prices {
   boolean mayOverrule(RoomSearch.Quote quote) {
     Occupancy.Reserved reserved = quote.price().occupancy().reserved();
 
-    return reserved == null || reserved.isFor(bid) || bid.overrules(reserved.bid());
+    return reserved == null
+        || reserved.isFor(bid)
+        || bid.overrules(reserved.bid())
+        || (queue.first && reserved.bid().lane() == bid.lane() && goesBefore(reserved.bid()));
+  }
+
+  private boolean goesBefore(Bid ofSameLane) {
+    return order.tally.front.stream()
+        .takeWhile(before -> before != queue)
+        .noneMatch(before -> before.shape.equals(ofSameLane.shape()));
   }
 
   private boolean needed(Member peer) {

@@ -161,6 +161,14 @@ final class RoomSearch {
     seen = 0;
   }
 
+  /** Room has come free, which a later shape of its lane must not be the first to ask for. */
+  void lookAgain() {
+    if (!open) {
+      roundsInVain = Math.min(roundsInVain, ROUNDS_AT_ONCE - 1);
+      seen = 0;
+    }
+  }
+
   /** No peer is in its way, but it starts nothing now. It asks again in the next tick. */
   void rest() {
     reset();

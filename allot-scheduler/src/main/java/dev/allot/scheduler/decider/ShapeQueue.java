@@ -4,6 +4,7 @@ import dev.allot.scheduler.Ring;
 import dev.allot.task.Bid;
 import dev.allot.task.Shape;
 import java.util.Comparator;
+import java.util.Map;
 
 /** A lane's tasks of one shape, on all its shards. Its decider counts them anew at each change. */
 final class ShapeQueue {
@@ -24,7 +25,7 @@ final class ShapeQueue {
   /** Budgets cover them, and the lane has no other tasks. */
   boolean budgeted;
 
-  /** Some shard could carry out a grant. */
+  /** It is at its lane's front, and some shard could carry out a grant. */
   boolean grantable;
 
   /** Those that could start. */
@@ -47,8 +48,14 @@ final class ShapeQueue {
   /** Since its last start, or since it had no task. */
   long waitsSinceMs;
 
-  /** Its turn has come, and narrower tasks of its lane must make way for it. */
+  /** Since one of its tasks last ran, or since it had none. */
+  long idleSinceMs;
+
+  /** Its turn has come, and later tasks of its lane must make way for it. */
   boolean first;
+
+  /** All that dues depend on. Shapes of one kind differ in memory, say, or in their accounts. */
+  record Kind(Ring.Fit fit, Map<String, Integer> devices, boolean neverSlowed, boolean slowable) {}
 
   ShapeQueue(Shape shape, Ring.Fit fit) {
     this.shape = shape;
@@ -70,7 +77,21 @@ final class ShapeQueue {
 
   /** Whether it needs more than the other's tasks free. */
   boolean outweighs(ShapeQueue other) {
-    return width() > other.width() || (shape.needsSeveralDevices() && !other.wide());
+    return width() > other.width()
+        || (shape.needsSeveralDevices() && !shape.findsDevicesIn(other.shape.devices()));
+  }
+
+  /** Whether its tasks could start wherever the other's can, but for a part of a slot's memory. */
+  boolean needsNoMoreThan(ShapeQueue other) {
+    return width() <= other.width()
+        && (slowable || !other.slowable)
+        && (!shape.neverSlowed() || other.shape.neverSlowed())
+        && shape.findsDevicesIn(other.shape.devices())
+        && fit.usable().hasPlacesOf(other.fit.usable());
+  }
+
+  Kind kind() {
+    return new Kind(fit, shape.devices(), shape.neverSlowed(), shape.slowable());
   }
 
   /** Whether its tasks can start almost anywhere, and a start too many is easily made up for. */

@@ -9,13 +9,16 @@ public enum Family {
   /** 200 peers of 8 slots. */
   LARGE_POOL,
   /** Some dozens of machines of up to 128 slots, whose GPUs are counted. */
-  LARGE_MACHINES;
+  LARGE_MACHINES,
+  /** Sixty similar teams with plain tasks, and no warm-up. */
+  MANY_TEAMS;
 
   public String json(long seed) {
     return switch (this) {
       case SMALL -> RandomWorkload.json(seed);
       case LARGE_POOL -> RandomMix.onLargePool(seed);
       case LARGE_MACHINES -> RandomMix.onLargeMachines(seed);
+      case MANY_TEAMS -> RandomTeams.json(seed);
     };
   }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.allot.api.Explanation;
 import dev.allot.api.Lanes;
+import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,20 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A task that needs more than one task's end frees, behind its own lane's narrow ones. */
 class WideTaskStoriesTest {
+  @Test
+  void aWideTaskWaitsAMinuteAtMostForAPeerThatWouldSlowItLess() {
+    Map<String, Lanes.Node> lanes = Map.of("firm", lane(1), "own", lane(1));
+    Stage stage = new Stage(1, lanes, peers(2, 64, "gpu", "ssd"), peers(1, 60, "cpu"));
+    stage.submit(2, sleep("firm", 900_000, 0, 63, "gpu"));
+    stage.submit(60, sleep("own", 900_000, 0, 1, "cpu"));
+    stage.world.runForMs(5_000);
+
+    List<String> wide = stage.submit(1, sleep("own", 900_000, 0, 2, "ssd"));
+    stage.world.runForMs(65_000);
+
+    assertThat(stage.states(wide)).containsExactly(Task.State.RUNNING);
+  }
+
   private static final long LONGEST_NARROW_MS = 5_000;
 
   @SuppressWarnings("ImmutableEnumChecker") // Nothing changes its lanes or requests.

@@ -1,0 +1,42 @@
+package dev.allot.scheduler.decider;
+
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
+
+/**
+ * Bounds how often one peer's tiny lanes ask for prices, and lets them do so in turn. A price costs
+ * its worker a pass over all its tasks, and there may be far more such lanes than slots.
+ */
+final class AskingTurns {
+  private static final int ROUNDS_IN_TICK = 16;
+
+  private final SequencedSet<Integer> waiting = new LinkedHashSet<>();
+
+  /** Those that have waited, and may ask in this tick. */
+  private final Set<Integer> called = new LinkedHashSet<>();
+
+  private int spare = ROUNDS_IN_TICK;
+
+  /** Answers whether the lane may ask now, and puts it in line if not. */
+  boolean take(int lane) {
+    if (called.remove(lane)) {
+      return true;
+    }
+    if (spare == 0) {
+      waiting.add(lane);
+      return false;
+    }
+    spare--;
+    return true;
+  }
+
+  /** Answers the lanes whose turn has come. */
+  Set<Integer> tick() {
+    called.clear();
+    for (spare = ROUNDS_IN_TICK; spare > 0 && !waiting.isEmpty(); spare--) {
+      called.add(waiting.removeFirst());
+    }
+    return called;
+  }
+}

@@ -1,0 +1,75 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static dev.allot.sim.stories.Stage.sleep;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.allot.api.Lanes;
+import dev.allot.env.Address;
+import dev.allot.env.Envelope;
+import dev.allot.task.WorkerMessage;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Pools in which no busy lane is due much. */
+class SmallTeamsStoriesTest {
+  @Test
+  @Tag("sweep")
+  void theTeamThatCameFirstIsSlowedToItsShare() {
+    Stage stage = new Stage(2, teams(24), peers(3, 26));
+    stage.submit(200, sleep("t0", 600_000));
+    stage.world.runForMs(2_000);
+    Random random = new Random(1);
+    stage.submit(
+        IntStream.range(0, 23 * 100)
+            .mapToObj(
+                i -> sleep("t" + (1 + i % 23), random.nextLong(3_000, 15_000)).withKey("b" + i))
+            .toList());
+    stage.world.runForMs(125_000);
+
+    assertThat(teams(24).keySet())
+        .allSatisfy(
+            team ->
+                assertThat(stage.slotsUsed(120_000, team)).isCloseTo(3.25, withinPercentage(5)));
+  }
+
+  @Test
+  @Tag("sweep")
+  void tinyLanesAskForPricesInTurn() {
+    Map<String, Lanes.Node> lanes = teams(400);
+    lanes.put("large", lane(100));
+    Stage stage = new Stage(1, lanes, peers(3, 4, "gpu"));
+    stage.submit(12, sleep("large", 12_000, 0, 1, "gpu"));
+    stage.world.runForMs(2_000);
+    stage.submit(IntStream.range(0, 400).mapToObj(i -> sleep("t" + i, 10).withKey("b")).toList());
+    stage.world.runForMs(2_000);
+    AtomicInteger asked = new AtomicInteger();
+    stage.world.watch(
+        new Observer() {
+          @Override
+          public void sent(Machine from, Address to, Envelope envelope) {
+            asked.addAndGet(envelope.body() instanceof WorkerMessage.AskPrice ? 1 : 0);
+          }
+        });
+
+    stage.world.runForMs(4_000);
+    assertThat(asked).hasValueBetween(1, 1_000);
+    stage.world.runForMs(12_000);
+    assertThat(stage.runs(run -> run.toMs() < Long.MAX_VALUE)).hasSize(412);
+  }
+
+  private static Map<String, Lanes.Node> teams(int count) {
+    Map<String, Lanes.Node> lanes = new TreeMap<>();
+    IntStream.range(0, count).forEach(team -> lanes.put("t" + team, lane(1)));
+    return lanes;
+  }
+}
