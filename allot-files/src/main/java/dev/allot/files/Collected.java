@@ -25,7 +25,7 @@ public record Collected(String task, @Nullable Long item, @Nullable String set) 
 
   /** A listing by lane and name also has the jobs of that name in the lanes under it. */
   public static boolean isOf(Task listed, Job job) {
-    return listed.jobId() != null && job.id() > 0
+    return (listed.jobId() != null && job.id() > 0)
         ? listed.jobId() == job.id()
         : depth(listed.lane()) == depth(job.lane());
   }
