@@ -1270,6 +1270,7 @@ components:
         account: {type: string, description: "The token's Unix account, or empty for none. By default, the one that it has now."}
         lane: {type: string, description: "Tells the task's lane from a later one of its name, in which it is not run again. For a result of 0.5.0 that is in the lane of today, give `present`."}
         hold: {type: string, description: "For a task that was sent held. The pool's own reruns tell by it whether the job was released since."}
+        job_ids: {type: object, additionalProperties: {type: array, items: {type: integer}}, description: "The jobs that each name in its waits meant, and means again in a rerun."}
     Outcomes:
       type: object
       required: [tasks]
@@ -1327,6 +1328,7 @@ components:
         job: {type: string, description: A job in the task's own lane.}
         glob: {type: string, description: Takes only the files that it matches.}
         item: {type: integer, description: "Takes only that item's files. For the job in `after_each`, it is the task's own."}
+        job_id: {type: integer, description: The id that `job` meant when the task was accepted. The pool sets it.}
     FileSet:
       type: object
       additionalProperties: false
@@ -1623,6 +1625,7 @@ components:
         id: {type: integer, description: "Its number in the pool, which is under 2^53 and which no other job gets. It is 0 if a forced recovery lost its record."}
         open_parts: {type: array, items: {type: string}, description: The parts that senders have opened and not closed.}
         rerun_of: {type: string, description: The job whose tasks it repeats.}
+        rerun_id: {type: integer, description: "The id of its rerun under the default name, even if that repeats only some of what did not succeed."}
         skipped: {type: integer, description: Those of the cancelled tasks that were not needed. They fail nothing.}
         held: {type: integer, description: Those of the waiting tasks that start only once it is released.}
         priority: {type: integer, description: "Set if it was changed, and then stands in place of its tasks' own."}
@@ -1678,6 +1681,7 @@ components:
         job: {type: string, description: The new job's name.}
         tasks: {type: integer, description: "How many tasks it repeats in all. If there are none, no job was made."}
         next: {type: string, description: Missing once all the tasks are stored.}
+        left_out: {type: array, items: {type: string}, description: A sentence on each follower that could not be rerun. Missing if there is none.}
         followers:
           type: array
           description: The followers' reruns, in the last answer, if they were asked for.

@@ -41,6 +41,7 @@ class JobInput:
     job: str
     glob: str | None = None
     item: int | None = None
+    job_id: int | None = None
 
 
 @dataclass(frozen=True)
@@ -88,7 +89,7 @@ class TaskRequest:
     after: Sequence[str] | None = None
     max_running: int | None = None
     job_size: int | None = None
-    first_sender: Mapping[str, str] | None = None
+    first_sender: Mapping[str, object] | None = None
     kill_leftovers: bool | None = None
     exclusive: bool | None = None
     warn_signal: str | None = None
@@ -329,6 +330,7 @@ class Job:
     skipped: int = 0
     held: int = 0
     priority: int | None = None
+    rerun_id: int | None = None
 
     @property
     def ended(self) -> bool:

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param skipped those of the cancelled ones that were not needed, which fail nothing
  * @param held those of the waiting ones that start only once it is released
  * @param priority set if it was changed, and then stands in place of its tasks' own
+ * @param rerunId the id of its rerun under the default name, even if that repeats only some of what
+ *     did not succeed
  */
 public record Job(
     String lane,
@@ -50,7 +52,8 @@ public record Job(
     @Nullable String rerunOf,
     long skipped,
     long held,
-    @Nullable Integer priority) {
+    @Nullable Integer priority,
+    @Since(6) @Nullable Long rerunId) {
 
   /** A job of several parts has the first of their states. */
   public enum State {
@@ -106,6 +109,7 @@ public record Job(
         null,
         0,
         0,
+        null,
         null);
   }
 
@@ -163,7 +167,8 @@ public record Job(
         rerunOf != null ? rerunOf : other.rerunOf,
         skipped + other.skipped,
         held + other.held,
-        priority != null ? priority : other.priority);
+        priority != null ? priority : other.priority,
+        rerunId != null ? rerunId : other.rerunId);
   }
 
   public Job expectedToFinishAt(@Nullable Long atMs) {
@@ -190,7 +195,8 @@ public record Job(
         rerunOf,
         skipped,
         held,
-        priority);
+        priority,
+        rerunId);
   }
 
   private boolean endIsUnknown() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Iterators;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.allot.api.ApiError;
@@ -15,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -94,6 +96,33 @@ class LargeJobTest {
 
     assertThat(keys).hasSize(61);
     assertThat(Collections.max(sizes)).isLessThan(8 << 20);
+  }
+
+  @Test
+  void aFailedLaneThatExpiresDuringAWaitStillFailsIt() {
+    Map<String, Object> failed = part(1, "failed", "failed");
+    Iterator<List<Map<String, Object>>> listings =
+        List.of(List.of(failed, part(2, "running", "unfinished"))).iterator();
+    peer.createContext(
+        "/v1/jobs",
+        call ->
+            answer(
+                call,
+                Map.of(
+                    "jobs",
+                    Iterators.getNext(listings, List.of(part(2, "succeeded", "succeeded"))))));
+    peer.removeContext("/v1/tasks");
+    peer.createContext("/v1/tasks", call -> answer(call, Map.of("tasks", List.of())));
+
+    Shell.Outcome waited = shell.run("job wait j");
+
+    assertThat(waited.exitCode()).isEqualTo(1);
+    assertThat(waited.err()).contains("1 succeeded", "1 failed");
+  }
+
+  private static Map<String, Object> part(int id, String count, String state) {
+    return Map.of(
+        "lane", "l" + id, "job", "j", "id", id, count, 1, "state", state, "open_parts", List.of());
   }
 
   private void admit(HttpExchange call) throws IOException {

@@ -2,12 +2,16 @@ package dev.allot.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import dev.allot.api.Job;
+import dev.allot.api.TaskRequest;
 import dev.allot.cli.local.LocalPool;
 import dev.allot.client.AllotClient;
 import dev.allot.client.ClientConfig;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -26,7 +30,8 @@ class PipelinesTest {
   static void up() throws IOException {
     shell = new Shell(home);
     shell.ok(
-        "up --peers 3 --slots 4 --lanes", shell.write("lanes.yaml", "lanes: {a: {weight: 1}}"));
+        "up --peers 3 --slots 4 --lanes",
+        shell.write("lanes.yaml", "lanes: {a: {weight: 1}, b: {weight: 1}}"));
   }
 
   @AfterAll
@@ -51,6 +56,58 @@ class PipelinesTest {
     assertThat(shell.ok("job logs alert")).isEmpty();
     assertThat(shell.ok("submit --lane a --after-failure main --wait -- echo never")).isEmpty();
     assertThat(shell.fails("submit --lane a --hold -- true")).contains("--hold needs --job");
+  }
+
+  @Test
+  void aFollowerThatCannotBeRerunFailsTheCommand() {
+    shell.ok("submit --lane a --job first --hold --sleep 1ms");
+    String id = shell.ok("submit --lane a --after first --sleep 1ms");
+    shell.ok("job cancel first");
+    client().await(id);
+
+    Shell.Outcome rerun = shell.run("job rerun first --state cancelled --followers --wait");
+
+    assertThat(rerun.exitCode()).isEqualTo(1);
+    assertThat(rerun.err()).contains("have no job");
+  }
+
+  @Test
+  void aLineMaySayWhichItemItIs() {
+    shell.ok("submit --lane a --job fetch --array 7-8 --wait --sleep 1ms");
+
+    shell
+        .typing("{\"key\": \"parse:7\"}\n{\"key\": \"other\", \"position\": 8}\n")
+        .ok("submit --lane a --job parse --after-each fetch --json-lines - --wait --sleep 1ms");
+  }
+
+  @Test
+  void aJobsIdListsItsOwnTasks() {
+    shell.ok("submit --lane a --job twin --array 1-2 --wait --sleep 1ms");
+    shell.ok("submit --lane a --job twin --array 3 --hold --sleep 1ms");
+    shell.ok("submit --lane b --job twin --array 4 --wait --sleep 1ms");
+    long id = client().jobs("a", "twin").getFirst().id();
+
+    assertThat(shell.ok("results --job " + id))
+        .contains("twin:1", "twin:2")
+        .doesNotContain("twin:4");
+    assertThat(shell.ok("queue --job " + id)).contains("twin:3");
+  }
+
+  @Test
+  void twoLanesMayUseTheSameKeys() {
+    List<TaskRequest> tasks = new ArrayList<>();
+    for (int n = 0; n < 200; n++) {
+      tasks.add(
+          TaskRequest.builder(n % 2 == 0 ? "a" : "b")
+              .job("same")
+              .key("k" + n / 2)
+              .sleepMs(0L)
+              .build());
+    }
+    Lists.partition(tasks, 10).forEach(client()::submit);
+    shell.ok("job wait same");
+
+    assertThat(shell.ok("job logs same --all-lanes").lines()).hasSize(200);
   }
 
   @Test

@@ -2,11 +2,17 @@ package dev.allot.spec;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Since;
 import dev.allot.api.TaskRequest;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A task's ties to jobs. {@link TaskRequest} describes the components. */
+/**
+ * A task's ties to jobs. {@link TaskRequest} describes the components.
+ *
+ * @param jobIds those of the jobs that each name in its waits meant when it was accepted
+ */
 public record JobLink(
     @Nullable String name,
     @Nullable Long position,
@@ -16,7 +22,8 @@ public record JobLink(
     @Nullable List<String> afterFailure,
     @Nullable Boolean hold,
     @Nullable Long beginAtMs,
-    @Nullable String afterEach) {
+    @Nullable String afterEach,
+    @Since(6) @Nullable Map<String, List<Long>> jobIds) {
 
   public static JobLink of(TaskRequest task) {
     return new JobLink(
@@ -28,7 +35,22 @@ public record JobLink(
         task.afterFailure(),
         task.hold(),
         task.beginAtMs(),
-        task.afterEach());
+        task.afterEach(),
+        null);
+  }
+
+  JobLink withJobIds(Map<String, List<Long>> ids) {
+    return new JobLink(
+        name,
+        position,
+        after,
+        maxRunning,
+        afterAny,
+        afterFailure,
+        hold,
+        beginAtMs,
+        afterEach,
+        ids.isEmpty() ? null : ids);
   }
 
   void copyTo(TaskRequest.Builder request) {
@@ -52,6 +74,7 @@ public record JobLink(
           case END -> afterAny;
           case FAILURE -> afterFailure;
           case EACH -> afterEach == null ? null : List.of(afterEach);
+          case INPUT -> null;
         };
     return requireNonNullElse(jobs, List.of());
   }

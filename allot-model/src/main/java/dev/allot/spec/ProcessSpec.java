@@ -2,6 +2,7 @@ package dev.allot.spec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.allot.api.JobInput;
 import dev.allot.api.PackedWords;
 import dev.allot.api.TaskRequest;
 import java.util.Base64;
@@ -123,5 +124,26 @@ public record ProcessSpec(
       return Base64.getDecoder().decode(stdinBase64);
     }
     return stdin == null ? new byte[0] : stdin.getBytes(UTF_8);
+  }
+
+  ProcessSpec withInputs(List<JobInput> inputs) {
+    return files == null || inputs.isEmpty()
+        ? this
+        : new ProcessSpec(
+            command,
+            script,
+            sleepMs,
+            env,
+            cwd,
+            stdin,
+            stdinBase64,
+            stdout,
+            stderr,
+            append,
+            followed,
+            killLeftovers,
+            forkServer,
+            new FileSpec(files.send(), files.collect(), inputs, files.mayCollect()),
+            image);
   }
 }

@@ -2,9 +2,11 @@ package dev.allot.spec;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.JobInput;
 import dev.allot.api.Sender;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,19 @@ public record TaskSpec(
     policy.copyTo(request);
     job.copyTo(request);
     return request.build();
+  }
+
+  /** With the ids that its names of jobs mean. They are no part of its digest. */
+  public TaskSpec resolved(Map<String, List<Long>> jobIds, List<JobInput> inputs) {
+    return new TaskSpec(
+        lane,
+        key,
+        sender,
+        process.withInputs(inputs),
+        resources,
+        policy,
+        job.withJobIds(jobIds),
+        tags);
   }
 
   /** The Unix account of its sender's token, or empty if that has none. */

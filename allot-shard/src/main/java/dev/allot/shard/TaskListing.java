@@ -169,13 +169,14 @@ public final class TaskListing {
       Parking.Page page =
           parking.page(from.at(), lane -> wantsWaiting() && within(lane), query.job());
       List<TaskQueue> queues = page.queues().stream().filter(this::wanted).toList();
-      PeekingIterator<TaskRef> claimed =
-          Iterators.peekingIterator(claimed(queues, from).iterator());
+      List<TaskRef> firstClaimed = claimed(queues, from);
+      PeekingIterator<TaskRef> claimed = Iterators.peekingIterator(firstClaimed.iterator());
       for (TaskQueue queue : queues) {
         while (claimed.hasNext() && claimed.peek().queue() == queue.id) {
           TaskRef task = claimed.next();
           offer(task, Bookmark.after(task));
-          if (full()) {
+          // Those that lack the wanted tag fill no page, and there may be more behind them.
+          if (full() || (!claimed.hasNext() && firstClaimed.size() == claimsPerStep())) {
             return Bookmark.after(task);
           }
         }
@@ -202,7 +203,11 @@ public final class TaskListing {
           .filter(claim -> wanted(claim) && ids.contains(claim.task().queue()))
           .map(Claim::task)
           .filter(task -> BY_PLACE.compare(task, first) >= 0)
-          .collect(Comparators.least(limit, BY_PLACE));
+          .collect(Comparators.least(claimsPerStep(), BY_PLACE));
+    }
+
+    private int claimsPerStep() {
+      return query.tag() == null ? limit : TaskQuery.MAX_LIMIT;
     }
 
     /**

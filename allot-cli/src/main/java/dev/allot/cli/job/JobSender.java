@@ -275,8 +275,12 @@ public final class JobSender {
   }
 
   private static TaskRequest inJob(JobSource.Item item, String job) {
-    return Templates.inJob(item.task(), job, item.number()).toBuilder()
-        .position(item.task().key() == null ? null : item.number())
+    TaskRequest task = item.task();
+    // A line may say which item it is, as over HTTP.
+    Long own =
+        task.afterEach() == null ? task.position() : Task.itemOf(job, task.key(), task.position());
+    return Templates.inJob(task, job, item.number()).toBuilder()
+        .position(own != null || task.key() == null ? own : Long.valueOf(item.number()))
         .build();
   }
 

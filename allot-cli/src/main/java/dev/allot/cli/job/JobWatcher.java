@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows a job's counts to its end. */
@@ -45,7 +47,7 @@ public final class JobWatcher {
     return parts;
   }
 
-  private static List<Job> withId(AllotClient client, long id) {
+  public static List<Job> withId(AllotClient client, long id) {
     try {
       return List.of(client.job(id));
     } catch (ApiException e) {
@@ -120,7 +122,7 @@ public final class JobWatcher {
       @Override
       public List<Job> get() {
         try {
-          last = current.get();
+          last = withVanished(client, last, current.get());
           return last;
         } catch (ApiException e) {
           List<Job> open =
@@ -141,6 +143,16 @@ public final class JobWatcher {
         }
       }
     };
+  }
+
+  /** A lane that has expired or been renamed must not leave the others to pass for the job. */
+  private static List<Job> withVanished(AllotClient client, List<Job> before, List<Job> now) {
+    Set<Long> listed = now.stream().map(Job::id).collect(Collectors.toSet());
+    Stream<Job> vanished =
+        before.stream()
+            .filter(part -> !listed.contains(part.id()) && part.total() > 0)
+            .map(part -> part.state().ended() ? part : client.job(part.id()));
+    return Stream.concat(now.stream(), vanished).toList();
   }
 
   /** Whether a job that has ended has succeeded. It says what the counts alone do not. */

@@ -116,6 +116,7 @@ public final class Templates {
         .collect(either(task.collect(), defaults.collect()))
         .inputFrom(either(task.inputFrom(), defaults.inputFrom()))
         .mayCollect(either(task.mayCollect(), defaults.mayCollect()))
+        .position(task.position())
         .jobSize(task.jobSize())
         .firstSender(task.firstSender())
         .maxRunning(either(task.maxRunning(), defaults.maxRunning()))

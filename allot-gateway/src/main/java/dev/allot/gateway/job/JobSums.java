@@ -103,7 +103,8 @@ final class JobSums {
   private static Job shown(JobCount sum, @Nullable JobRecord record, Job.State state) {
     Job counts = sum.counts();
     boolean timed = sum.times().acceptedAtMs() > 0;
-    JobRef rerun = record == null ? null : record.rerun();
+    JobRef link = record == null ? null : record.ownRerun();
+    JobRef rerun = record != null && record.mended() ? link : null;
     JobRef origin = record == null ? null : record.origin();
     boolean ended = state.ended() || (rerun != null && counts.unfinished() == 0);
     return new Job(
@@ -129,6 +130,7 @@ final class JobSums {
         origin == null ? null : origin.job(),
         sum.tally().skipped(),
         sum.held(),
-        record == null ? null : record.control().priority());
+        record == null ? null : record.control().priority(),
+        link == null || link.id() <= 0 ? null : Long.valueOf(link.id()));
   }
 }

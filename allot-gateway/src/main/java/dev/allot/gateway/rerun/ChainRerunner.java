@@ -13,11 +13,11 @@ import dev.allot.gateway.job.JobCalls;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.submit.Senders;
 import dev.allot.routing.Router;
-import dev.allot.shard.job.Gates;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.record.JobRevision;
 import dev.allot.task.Reruns;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -93,11 +93,6 @@ public final class ChainRerunner {
             reply::fail));
   }
 
-  private static boolean isStranded(Task task) {
-    String reason = task.result() == null ? null : task.result().reason();
-    return reason != null && reason.startsWith(Gates.WAS_TO_FOLLOW);
-  }
-
   private final class Call {
     private final JobRef first;
     private final @Nullable JobRevision seen;
@@ -108,7 +103,7 @@ public final class ChainRerunner {
     private final Reply<RerunProgress> reply;
     private final long untilMs = loop.nowMs() + Rerunner.WORK_MS;
     private final Set<JobRef> done = new HashSet<>();
-    private final Deque<JobRef> due = new ArrayDeque<>();
+    private final Deque<Downstream.Due> left = new ArrayDeque<>();
     private long tasks;
     private boolean advanced;
 
@@ -141,11 +136,17 @@ public final class ChainRerunner {
       downstream.read(
           List.of(first),
           () -> {
-            due.addAll(downstream.due(done));
-            if (due.isEmpty()) {
+            left.addAll(downstream.due(done));
+            if (left.isEmpty()) {
+              List<String> leftOut = new ArrayList<>(downstream.leftOut());
+              leftOut.addAll(downstream.withUnknownFollowers());
               reply.ok(
                   new RerunProgress(
-                      Reruns.nameAfter(first.job()), tasks, null, downstream.reruns()));
+                      Reruns.nameAfter(first.job()),
+                      tasks,
+                      null,
+                      downstream.reruns(),
+                      leftOut.isEmpty() ? null : leftOut));
             } else {
               next();
             }
@@ -156,15 +157,16 @@ public final class ChainRerunner {
     private void next() {
       if (advanced && loop.nowMs() >= untilMs) {
         pause(new Cursor(tasks, null, null), tasks);
-      } else if (due.isEmpty()) {
+      } else if (left.isEmpty()) {
         plan(tasks);
       } else {
-        rerunner.unlessOvertaken(first, seen, reply, _ -> awaitEnd(due.removeFirst(), 0));
+        rerunner.unlessOvertaken(first, seen, reply, _ -> awaitEnd(left.removeFirst(), 0));
       }
     }
 
     /** A large job takes a while to cancel, and is waited for as long as it gets on. */
-    private void awaitEnd(JobRef follower, long unfinishedBefore) {
+    private void awaitEnd(Downstream.Due due, long unfinishedBefore) {
+      JobRef follower = due.job();
       jobs.countOne(
           follower,
           Reply.of(
@@ -174,17 +176,18 @@ public final class ChainRerunner {
                 if (counted.isEmpty()) {
                   finish(follower);
                 } else if (unfinished == 0 || (!advanced && loop.nowMs() >= untilMs)) {
-                  send(follower, counted.getFirst());
+                  send(due, counted.getFirst());
                 } else if (loop.nowMs() >= untilMs) {
                   next();
                 } else {
-                  loop.afterMs(LOOK_AGAIN_MS, () -> awaitEnd(follower, unfinished));
+                  loop.afterMs(LOOK_AGAIN_MS, () -> awaitEnd(due, unfinished));
                 }
               },
               reply::fail));
     }
 
-    private void send(JobRef follower, Job job) {
+    private void send(Downstream.Due due, Job job) {
+      JobRef follower = due.job();
       String cursor = follower.equals(resumed.follower()) ? resumed.rerun() : null;
       Consumer<ApiError> onError =
           error ->
@@ -197,13 +200,11 @@ public final class ChainRerunner {
         rerunner.rerun(
             new JobRerun(job.lane(), job.job(), Set.of(Task.State.CANCELLED), null, null, cursor),
             null,
-            ChainRerunner::isStranded,
-            true,
+            new Rerunner.Stranded(due.reasons(), () -> advanced = true),
             caller,
             condition,
             Reply.of(
                 progress -> {
-                  advanced |= progress.tasks() > 0;
                   if (progress.next() == null) {
                     finish(follower);
                   } else {

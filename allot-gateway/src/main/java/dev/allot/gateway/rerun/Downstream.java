@@ -9,7 +9,6 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import dev.allot.api.ApiError;
-import dev.allot.api.Job;
 import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
 import dev.allot.gateway.job.Homes;
@@ -17,6 +16,8 @@ import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
+import dev.allot.shard.job.Gates;
+import dev.allot.shard.job.ItemWaits;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.Successors;
@@ -25,11 +26,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,11 +64,7 @@ final class Downstream {
   void read(Collection<JobRef> names, Runnable then, Consumer<ApiError> onError) {
     List<JobRef> unread =
         names.stream()
-            .filter(
-                name ->
-                    name.livesIn(lanes)
-                        && Lane.within(lanes.get(name.lane()).path(), visible)
-                        && asked.add(name))
+            .filter(name -> isVisible(name) && !name.job().isEmpty() && asked.add(name))
             .toList();
     if (records.size() > Successors.MOST_READ) {
       onError.accept(
@@ -115,59 +115,163 @@ final class Downstream {
     return record != null && record.ref.equals(job) ? record : null;
   }
 
-  /** The jobs that had tasks cancelled behind one that has since been mended. */
-  private Stream<JobRecord> stranded() {
+  /** A follower that may have had tasks cancelled behind a job. */
+  private record Strand(JobRecord job, Successors.Successor successor) {
+    JobRef follower() {
+      return successor.job();
+    }
+
+    boolean canGoOn() {
+      return job.failure() == null;
+    }
+  }
+
+  private Stream<Strand> strands() {
     return records.values().stream()
-        .filter(record -> record.failure() == null)
+        .filter(job -> job.failure() == null || job.ownRerun() != null)
         .flatMap(
-            record ->
-                successors.get(record.ref).stream()
-                    .filter(one -> one.cancelled() || missesRerun(record, one)))
-        .map(Successors.Successor::job)
-        .distinct()
-        .map(this::recordOf)
-        .filter(Objects::nonNull);
+            job ->
+                successors.get(job.ref).stream()
+                    .filter(
+                        one ->
+                            one.cancelled()
+                                || (one.kind() == WaitKind.EACH && job.ownRerun() != null))
+                    .map(one -> new Strand(job, one)));
   }
 
-  /** Whether it follows the job item by item, and was sent before the job's rerun. */
-  private boolean missesRerun(JobRecord job, Successors.Successor successor) {
-    return successor.kind() == WaitKind.EACH
-        && job.rerun() != null
-        // No follower can be tied to a rerun that has expired, so each would be rerun in turn.
-        && recordOf(job.rerun()) != null
-        && !links.containsEntry(job.rerun(), successor.job());
+  /** No item can be sought in a rerun that has expired, so its follower would be rerun for ever. */
+  private boolean hasAllReruns(JobRecord first) {
+    JobRecord job = first;
+    while (job != null && job.ownRerun() != null) {
+      job = rerunOf(job);
+    }
+    return job != null;
   }
 
-  private @Nullable JobRecord wholeRerunOf(JobRecord job) {
-    JobRecord rerun = records.get(job.ref.nameOfRerun());
-    return rerun != null && job.ref.equals(rerun.origin()) && rerun.whole() ? rerun : null;
+  private @Nullable JobRecord rerunOf(JobRecord job) {
+    return job.ownRerun() == null ? null : recordOf(job.ownRerun());
   }
+
+  /** Whether the follower was, or is being, cancelled as a whole or before the job's rerun came. */
+  private boolean isSure(Strand strand) {
+    return strand.successor().cancelled()
+        || !links.containsEntry(strand.job().ownRerun(), strand.follower());
+  }
+
+  private boolean mayLackRerun(Strand strand) {
+    JobRecord follower = recordOf(strand.follower());
+    if (follower == null) {
+      return false;
+    }
+    JobRecord rerun = rerunOf(follower);
+    return (follower.total().unsuccessful() > 0 && !follower.mended())
+        || (rerun != null && !rerun.whole())
+        || (follower.total().unfinished() > 0 && isSure(strand));
+  }
+
+  private Stream<Strand> open() {
+    return strands()
+        .filter(strand -> strand.canGoOn() && mayLackRerun(strand))
+        .filter(strand -> strand.successor().cancelled() || hasAllReruns(strand.job()));
+  }
+
+  /** Which of a follower's cancelled tasks to rerun, by their reasons. */
+  private Predicate<String> reasonsOf(Strand strand) {
+    String itemFailed =
+        " of " + strand.job().ref.describeTo(strand.follower().lane(), lanes) + ItemWaits.FAILED;
+    return isSure(strand)
+        ? reason -> reason.startsWith(Gates.WAS_TO_FOLLOW)
+        : reason -> reason.endsWith(itemFailed);
+  }
+
+  /** A follower to rerun, with the reasons of the tasks to take. */
+  record Due(JobRef job, Predicate<String> reasons) {}
 
   /**
    * Those to rerun now. One that is behind another of them must wait, or it would be cancelled
    * again.
    */
-  List<JobRef> due(Set<JobRef> done) {
-    List<JobRef> open =
-        stranded()
-            .filter(job -> wholeRerunOf(job) == null && job.state() != Job.State.SUCCEEDED)
-            .map(job -> job.ref)
-            .filter(job -> !done.contains(job))
-            .toList();
+  List<Due> due(Set<JobRef> done) {
+    Map<JobRef, Predicate<String>> reasons = new LinkedHashMap<>();
+    open()
+        .filter(strand -> !done.contains(strand.follower()))
+        .forEach(strand -> reasons.merge(strand.follower(), reasonsOf(strand), Predicate::or));
+    List<JobRef> open = List.copyOf(reasons.keySet());
     Set<JobRef> behind =
         Sets.newHashSet(
             Traverser.<JobRef>forGraph(this::dependentsOf)
                 .breadthFirst(open.stream().flatMap(job -> dependentsOf(job).stream()).toList()));
     List<JobRef> first = open.stream().filter(job -> !behind.contains(job)).toList();
     // Jobs that were extended may each have waited for the other.
-    return first.isEmpty() ? open : first;
+    return (first.isEmpty() ? open : first)
+        .stream().map(job -> new Due(job, requireNonNull(reasons.get(job)))).toList();
   }
 
-  /** The latest rerun of each stranded job. */
+  /** The followers that stay cancelled, though the job was to bring them along. */
+  List<String> leftOut() {
+    return strands()
+        .filter(strand -> isVisible(strand.follower()))
+        .map(this::whyLeftOut)
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
+  }
+
+  private @Nullable String whyLeftOut(Strand strand) {
+    String lane = lanes.get(strand.follower().lane()).path();
+    String follower = "job '%s' in lane %s".formatted(strand.follower().job(), lane);
+    String job = strand.job().ref.job();
+    if (recordOf(strand.follower()) == null && isSure(strand)) {
+      return strand.follower().job().isEmpty()
+          ? "tasks in lane %s that have no job followed '%s', and only jobs can be rerun; submit again those that were cancelled"
+              .formatted(lane, job)
+          : "%s followed '%s' and has expired; submit again what was cancelled of it"
+              .formatted(follower, job);
+    }
+    if (!mayLackRerun(strand)) {
+      return null;
+    }
+    if (!strand.canGoOn()) {
+      return "%s was not rerun, as '%s' has still not succeeded; rerun that, or its last rerun, with its followers"
+          .formatted(follower, job);
+    }
+    return strand.successor().cancelled() || hasAllReruns(strand.job())
+        ? null
+        : "%s was not rerun, as the rerun of '%s' has expired; submit again what was cancelled of it"
+            .formatted(follower, job);
+  }
+
+  private boolean isVisible(JobRef job) {
+    return job.livesIn(lanes) && Lane.within(lanes.get(job.lane()).path(), visible);
+  }
+
+  /** Releases before 0.7.0 kept no note of the followers that they cancelled. */
+  List<String> withUnknownFollowers() {
+    return records.values().stream()
+        .filter(job -> job.ref.id() == JobRef.UNNUMBERED && job.total().unsuccessful() > 0)
+        .map(
+            job ->
+                "job '%s' is from before release 0.7.0, so followers that were cancelled then are not known; rerun each by its name"
+                    .formatted(job.ref.job()))
+        .toList();
+  }
+
+  /** The rerun of each follower, unless that has been cancelled and rerun in its turn. */
   List<RerunProgress.Follower> reruns() {
-    return stranded()
-        .map(this::wholeRerunOf)
-        .filter(rerun -> rerun != null && wholeRerunOf(rerun) == null)
+    Set<JobRef> followers =
+        strands()
+            .filter(strand -> isSure(strand) || strand.canGoOn())
+            .map(Strand::follower)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+    return followers.stream()
+        .flatMap(job -> Stream.ofNullable(recordOf(job)))
+        .map(this::rerunOf)
+        .filter(
+            rerun ->
+                rerun != null
+                    && !(followers.contains(rerun.ref)
+                        && rerun.mended()
+                        && rerun.total().unfinished() == 0))
         .map(
             rerun ->
                 new RerunProgress.Follower(

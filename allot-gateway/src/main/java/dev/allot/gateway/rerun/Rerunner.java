@@ -90,7 +90,7 @@ public final class Rerunner {
       @Nullable Sender caller,
       Precondition condition,
       Reply<RerunProgress> reply) {
-    rerun(request, seen, _ -> true, false, caller, condition, reply);
+    rerun(request, seen, null, caller, condition, reply);
   }
 
   /** Goes on with the job and its reruns, unless they have changed since the caller saw them. */
@@ -108,14 +108,16 @@ public final class Rerunner {
   }
 
   /**
-   * Of the tasks in the request's states, it takes only those that pass {@code choice}. With {@code
-   * keepsHolds}, those that were held are sent held.
+   * What to take of a follower. Those of its tasks that were held are sent held.
+   *
+   * @param onNewTasks runs when some are sent that were not known to be stored
    */
+  record Stranded(Predicate<String> reasons, Runnable onNewTasks) {}
+
   void rerun(
       JobRerun request,
       @Nullable JobRevision seen,
-      Predicate<Task> choice,
-      boolean keepsHolds,
+      @Nullable Stranded stranded,
       @Nullable Sender caller,
       Precondition condition,
       Reply<RerunProgress> reply) {
@@ -134,7 +136,7 @@ public final class Rerunner {
     JobRef origin = jobs.nameOf(request.lane(), request.job());
     TaskRules.checkName("as", requireNonNullElse(request.as(), Reruns.nameAfter(request.job())));
     Cursor cursor = request.cursor() == null ? null : parse(request.cursor(), Cursor.class);
-    Call call = new Call(request, states, choice, caller, condition, reply);
+    Call call = new Call(request, states, stranded, caller, condition, reply);
     call.revision = seen;
     JobRef rerun = jobs.nameOf(request.lane(), call.name);
     jobs.countOne(
@@ -148,7 +150,7 @@ public final class Rerunner {
                         found -> {
                           call.sentBefore = found.get(rerun);
                           JobRecord record = found.get(origin);
-                          call.holds = keepsHolds && record != null ? record.control() : null;
+                          call.holds = stranded != null && record != null ? record.control() : null;
                           call.begin(counted, record, cursor);
                         },
                         reply::fail)),
@@ -179,7 +181,7 @@ public final class Rerunner {
   private final class Call {
     private final JobRerun request;
     private final Set<Task.State> states;
-    private final Predicate<Task> choice;
+    private final @Nullable Stranded stranded;
     private final String name;
     private final @Nullable Sender caller;
     private final Precondition condition;
@@ -187,7 +189,7 @@ public final class Rerunner {
     private final long untilMs = loop.nowMs() + WORK_MS;
     private final Set<Task.State> present = EnumSet.noneOf(Task.State.class);
     private Opening.@Nullable Rerun link;
-    private long unsuccessful;
+
     private @Nullable JobRevision revision;
     private @Nullable JobRecord sentBefore;
     private @Nullable JobControl holds;
@@ -195,13 +197,13 @@ public final class Rerunner {
     Call(
         JobRerun request,
         Set<Task.State> states,
-        Predicate<Task> choice,
+        @Nullable Stranded stranded,
         @Nullable Sender caller,
         Precondition condition,
         Reply<RerunProgress> reply) {
       this.request = request;
       this.states = states;
-      this.choice = choice;
+      this.stranded = stranded;
       this.caller = caller;
       this.condition = condition;
       this.reply = reply;
@@ -236,7 +238,7 @@ public final class Rerunner {
         reply.ok(new RerunProgress(name, 0, null));
       } else {
         boolean own = name.equals(Reruns.nameAfter(request.job()));
-        unsuccessful = job.unsuccessful();
+
         link = new Opening.Rerun(record.ref, own, 0, jobs.stamps.next(condition));
         // If the job has changed since the last call, the listing must begin again.
         read(
@@ -276,7 +278,7 @@ public final class Rerunner {
           page.tasks().stream()
               .filter(task -> task.lane().equals(sentTo) && !task.wasSkipped())
               .toList();
-      List<Task> taken = tasks.stream().filter(choice).toList();
+      List<Task> taken = tasks.stream().filter(this::isChosen).toList();
       Runnable take = () -> take(at, page, tasks.size(), taken);
       if (at.sending() || sentBefore == null) {
         take.run();
@@ -296,6 +298,13 @@ public final class Rerunner {
                 }
               },
               reply::fail));
+    }
+
+    private boolean isChosen(Task task) {
+      return stranded == null
+          || stranded
+              .reasons()
+              .test(requireNonNullElse(requireNonNull(task.result()).reason(), ""));
     }
 
     private void take(Cursor at, TaskPage page, int found, List<Task> taken) {
@@ -366,7 +375,10 @@ public final class Rerunner {
                               last))
                   .toList();
       Opening.Rerun to = requireNonNull(link);
-      long mends = to.own() && next.chosen() == unsuccessful ? unsuccessful : 0;
+      long mends = to.own() ? next.chosen() : 0;
+      if (stranded != null && !tasks.isEmpty()) {
+        stranded.onNewTasks().run();
+      }
       Consumer<List<Submission>> onAnswers =
           answers -> {
             ApiError error =

@@ -16,9 +16,11 @@ import dev.allot.spec.WaitKind;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -46,10 +48,21 @@ final class AfterResolver {
   private final Set<JobRef> asked = new HashSet<>();
   private final Map<JobRef, JobRecord> records = new HashMap<>();
   private final Map<Long, JobRef> byId = new HashMap<>();
+  private final Set<Long> keptIds = new TreeSet<>();
+  private final Map<Given, List<JobRef>> keptMeanings = new HashMap<>();
   private final Map<JobRef, List<JobRef>> meanings = new HashMap<>();
 
   /** All the lanes of a job give its name one meaning, which is worked out once. */
   private final Map<List<JobRef>, List<JobRef>> families = new HashMap<>();
+
+  private final Map<List<JobRef>, List<JobRef>> expiredLanes = new HashMap<>();
+
+  /**
+   * A name as a task gives it, in that task's lane.
+   *
+   * @param ids what it meant to the task that this one repeats, and so means still
+   */
+  record Given(JobRef name, @Nullable List<Long> ids) {}
 
   AfterResolver(
       Homes homes, LaneTree lanes, int shardCount, String visible, Map<JobRef, List<JobRef>> sent) {
@@ -61,11 +74,19 @@ final class AfterResolver {
   }
 
   /** Fails only if the pool cannot tell now, or there is too much to look up. */
-  void resolve(Set<JobRef> names, Runnable then, Consumer<ApiError> onError) {
+  void resolve(Set<Given> given, Runnable then, Consumer<ApiError> onError) {
+    Set<JobRef> names = new LinkedHashSet<>();
+    for (Given one : given) {
+      if (one.ids() == null) {
+        names.add(one.name());
+      } else {
+        keptIds.addAll(one.ids());
+      }
+    }
     learnAll(
         names,
         () ->
-            names.stream()
+            given.stream()
                 .map(this::meaningOf)
                 .distinct()
                 .flatMap(List::stream)
@@ -111,12 +132,10 @@ final class AfterResolver {
   }
 
   private void learnIds(Set<JobRef> names, Runnable then, Consumer<ApiError> onError) {
-    List<Long> ids =
-        names.stream()
-            .filter(name -> idOf(name) != null && named(name).isEmpty())
-            .map(AfterResolver::idOf)
-            .distinct()
-            .toList();
+    Set<Long> ids = new TreeSet<>(keptIds);
+    names.stream()
+        .filter(name -> idOf(name) != null && named(name).isEmpty())
+        .forEach(name -> ids.add(idOf(name)));
     homes.findIds(
         shardCount,
         ids,
@@ -130,9 +149,7 @@ final class AfterResolver {
                       records.put(name, record);
                     }
                   });
-              List<JobRef> reruns =
-                  byId.values().stream().flatMap(job -> Stream.ofNullable(rerunOf(job))).toList();
-              learn(reruns, then, onError);
+              learn(byId.values().stream().flatMap(this::neighboursOf).toList(), then, onError);
             },
             onError));
   }
@@ -159,19 +176,41 @@ final class AfterResolver {
         Reply.of(
             found -> {
               records.putAll(found);
-              List<JobRef> next =
-                  unknown.stream()
-                      .flatMap(
-                          job ->
-                              Stream.concat(
-                                  siblingsOf(job).stream(), Stream.ofNullable(rerunOf(job))))
-                      .toList();
-              learn(next, then, onError);
+              // A rerun's kin is known only once its origin is.
+              List<JobRef> reruns = found.keySet().stream().map(JobRef::nameOfRerun).toList();
+              learn(
+                  Stream.concat(unknown.stream(), reruns.stream())
+                      .flatMap(this::neighboursOf)
+                      .toList(),
+                  then,
+                  onError);
             },
             onError));
   }
 
-  private boolean exists(JobRef name) {
+  private Stream<JobRef> neighboursOf(JobRef job) {
+    return Streams.concat(
+        kinOf(job).stream(), Stream.ofNullable(rerunOf(job)), Stream.ofNullable(originOf(job)));
+  }
+
+  /** Reruns that were made lane by lane are one job, if the jobs that they repeat are. */
+  private List<JobRef> kinOf(JobRef job) {
+    return Stream.concat(
+            siblingsOf(job).stream(),
+            Stream.ofNullable(originOf(job))
+                .flatMap(origin -> siblingsOf(origin).stream())
+                .map(JobRef::nameOfRerun))
+        .distinct()
+        .toList();
+  }
+
+  private @Nullable JobRef originOf(JobRef job) {
+    return records.containsKey(job) && recordOf(job).isOwnRerun()
+        ? requireNonNull(recordOf(job).origin()).name()
+        : null;
+  }
+
+  boolean exists(JobRef name) {
     return sent.containsKey(name) || records.containsKey(name);
   }
 
@@ -185,13 +224,15 @@ final class AfterResolver {
   }
 
   private @Nullable JobRef rerunOf(JobRef name) {
-    JobRef rerun = records.containsKey(name) ? recordOf(name).rerun() : null;
+    JobRef rerun = records.containsKey(name) ? recordOf(name).ownRerun() : null;
     return rerun == null ? null : rerun.name();
   }
 
-  /** The job, the rerun that mends it, the one that mends that, and so on. */
+  /** The job, its rerun, that one's rerun, and so on. */
   List<JobRef> withReruns(JobRef name) {
-    return Stream.iterate(name, job -> job != null && exists(job), this::rerunOf).toList();
+    return Stream.iterate(
+            name, job -> job != null && (job.equals(name) || isRerun(job)), this::rerunOf)
+        .toList();
   }
 
   boolean isRerun(JobRef name) {
@@ -199,12 +240,45 @@ final class AfterResolver {
   }
 
   /** The jobs that a name means, given in the task's own lane. Empty if there is no such job. */
-  List<JobRef> meaningOf(JobRef name) {
-    return meansAnId(name) ? List.of(requireNonNull(byId.get(idOf(name)))) : named(name);
+  List<JobRef> meaningOf(Given given) {
+    if (meansAnId(given)) {
+      return List.of(requireNonNull(byId.get(idOf(given.name()))));
+    }
+    List<Long> ids = given.ids();
+    return ids == null
+        ? named(given.name())
+        : keptMeanings.computeIfAbsent(
+            given,
+            _ ->
+                withSiblings(
+                    ids.stream()
+                        .flatMap(id -> Stream.ofNullable(byId.get(id)))
+                        .filter(job -> job.job().equals(given.name().job()))
+                        .toList()));
   }
 
-  boolean meansAnId(JobRef name) {
-    return byId.containsKey(idOf(name)) && named(name).isEmpty();
+  boolean meansAnId(Given given) {
+    Long id = idOf(given.name());
+    return id != null
+        && byId.containsKey(id)
+        && (given.ids() == null ? named(given.name()).isEmpty() : given.ids().equals(List.of(id)));
+  }
+
+  /** The other lanes of these jobs, in which they have expired. */
+  List<JobRef> expiredLanesOf(List<JobRef> jobs) {
+    return expiredLanes.computeIfAbsent(
+        jobs,
+        _ ->
+            jobs.stream()
+                .flatMap(job -> siblingsOf(job).stream())
+                .distinct()
+                .filter(job -> job.livesIn(lanes) && !exists(job))
+                .toList());
+  }
+
+  /** Whether the job is only declared so far, and goes if its sender has nothing for it. */
+  boolean isEmpty(JobRef name) {
+    return records.containsKey(name) && recordOf(name).total().tasks() == 0;
   }
 
   private List<JobRef> named(JobRef name) {
@@ -220,7 +294,7 @@ final class AfterResolver {
   }
 
   private List<JobRef> withSiblings(List<JobRef> roots) {
-    return Streams.stream(Traverser.forGraph(this::siblingsOf).breadthFirst(roots))
+    return Streams.stream(Traverser.forGraph(this::kinOf).breadthFirst(roots))
         .filter(this::exists)
         .toList();
   }
@@ -234,7 +308,7 @@ final class AfterResolver {
           case SUCCESS ->
               recordOf(name).state() == Job.State.SUCCEEDED && !recordOf(name).skipped();
           case END -> recordOf(name).over();
-          case FAILURE, EACH -> false;
+          case FAILURE, EACH, INPUT -> false;
         };
   }
 

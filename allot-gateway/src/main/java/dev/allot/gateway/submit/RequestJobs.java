@@ -13,12 +13,15 @@ import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import dev.allot.api.ApiError;
+import dev.allot.api.FirstSender;
+import dev.allot.api.JobInput;
 import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.env.Countdown;
 import dev.allot.env.Loop;
 import dev.allot.gateway.job.Homes;
+import dev.allot.gateway.submit.AfterResolver.Given;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.rpc.Request;
@@ -86,7 +89,7 @@ public final class RequestJobs {
   /** By name, why a job's tasks are not sent in any lane. */
   private final Map<String, ApiError> unopened = new HashMap<>();
 
-  private final Map<JobRef, JobRef> awaitedElsewhere = new HashMap<>();
+  private final Map<JobRef, JobRecord> namedElsewhere = new HashMap<>();
   private final Map<JobRef, Integer> siblingsKnown = new HashMap<>();
   private Set<JobRef> stuck = Set.of();
   private long waitsBeyondNames;
@@ -101,13 +104,34 @@ public final class RequestJobs {
     List<JobRef> awaited = List.of();
     @Nullable String problem;
 
-    Member(TaskSpec spec, Lane lane) {
+    /** By name, the ids that the task which it repeats was given. */
+    final Map<String, List<Long>> keptIds;
+
+    final Map<String, List<JobRef>> meanings = new TreeMap<>();
+
+    /** The jobs of its inputs, but for those that have expired since it was first sent. */
+    final Map<JobInput, JobRef> sources = new LinkedHashMap<>();
+
+    Member(TaskSpec spec, Lane lane, @Nullable FirstSender first) {
       this.spec = spec;
       this.lane = lane;
+      keptIds = first == null || first.jobIds() == null ? Map.of() : first.jobIds();
     }
 
-    List<JobRef> named(List<String> jobs) {
-      return jobs.stream().map(name -> JobRef.named(lane, name)).toList();
+    List<Given> named(List<String> jobs) {
+      return jobs.stream()
+          .map(name -> new Given(JobRef.named(lane, name), keptIds.get(name)))
+          .toList();
+    }
+
+    List<JobInput> inputs() {
+      return spec.process().files() == null ? List.of() : spec.process().files().inputs();
+    }
+
+    Given sourceOf(JobInput input) {
+      return new Given(
+          JobRef.named(lane, input.job()),
+          input.jobId() == null ? keptIds.get(input.job()) : List.of(input.jobId()));
     }
   }
 
@@ -131,8 +155,8 @@ public final class RequestJobs {
   }
 
   /** Call it for each task in turn. It must have a key, and its lane must be a leaf. */
-  public void add(TaskSpec task, @Nullable Integer jobSize) {
-    Member member = new Member(task, requireNonNull(lanes.leaf(task.lane())));
+  public void add(TaskSpec task, @Nullable Integer jobSize, @Nullable FirstSender first) {
+    Member member = new Member(task, requireNonNull(lanes.leaf(task.lane())), first);
     if (task.job().name() != null) {
       JobEntry entry = entryOf(member.lane, task.job().name());
       entry.tasks.put(members.size(), new DeclaredTask(task.key(), TaskDigest.of(task)));
@@ -168,8 +192,11 @@ public final class RequestJobs {
             shardCount,
             visible,
             Maps.transformValues(entries, entry -> entry.siblings));
-    Set<JobRef> names = new LinkedHashSet<>();
-    members.forEach(member -> names.addAll(member.named(member.spec.job().awaited())));
+    Set<Given> names = new LinkedHashSet<>();
+    for (Member member : members) {
+      names.addAll(member.named(member.spec.job().awaited()));
+      member.inputs().forEach(input -> names.add(member.sourceOf(input)));
+    }
     resolver.resolve(names, () -> findWaitsFrom(0, resolver, then, onError), onError);
   }
 
@@ -178,8 +205,12 @@ public final class RequestJobs {
     int next = from;
     for (int work = 0; next < members.size() && work < WAITS_PER_STEP; next++) {
       Member member = members.get(next);
-      List<JobRef> names = member.named(member.spec.job().awaited());
-      int meant = names.stream().mapToInt(name -> resolver.meaningOf(name).size()).sum();
+      List<Given> names = member.named(member.spec.job().awaited());
+      int meant =
+          names.stream()
+              .map(resolver::meaningOf)
+              .mapToInt(jobs -> jobs.size() + resolver.expiredLanesOf(jobs).size())
+              .sum();
       waitsBeyondNames += meant - names.size();
       if (meant > MOST_WAITS_OF_A_TASK || waitsBeyondNames > MOST_WAITS_BEYOND_NAMES) {
         onError.accept(
@@ -190,6 +221,7 @@ public final class RequestJobs {
         return;
       }
       findWaits(member, resolver);
+      findSources(member, resolver);
       work += meant;
     }
     if (next < members.size()) {
@@ -215,17 +247,34 @@ public final class RequestJobs {
     List<Wait> waits = new ArrayList<>();
     for (WaitKind kind : WaitKind.ALL) {
       Map<JobRef, Naming> jobs = new TreeMap<>(JobRef.ORDER);
-      for (JobRef name : member.named(member.spec.job().awaited(kind))) {
+      Set<JobRef> mayGo = new HashSet<>();
+      for (Given name : member.named(member.spec.job().awaited(kind))) {
         List<JobRef> meaning = resolver.meaningOf(name);
+        member.meanings.put(name.name().job(), meaning);
+        meaning.forEach(job -> remember(job, resolver));
         if (meaning.isEmpty()) {
           member.problem =
               "%s: there is no job '%s', or its results have expired; send that job first"
-                  .formatted(kind.field, name.job());
+                  .formatted(kind.field, name.name().job());
         }
         // A lane that is done may be extended while the task waits for another.
         if (!meaning.stream().allMatch(job -> resolver.isDone(job, kind))) {
           Naming naming = resolver.meansAnId(name) ? Naming.BY_ID : Naming.BY_NAME;
           meaning.forEach(job -> jobs.merge(job, naming, Naming::and));
+          if (meaning.size() > 1) {
+            meaning.stream()
+                .filter(
+                    job ->
+                        entries.containsKey(job)
+                            ? requireNonNull(entries.get(job)).tasks.isEmpty()
+                            : resolver.isEmpty(job))
+                .forEach(mayGo::add);
+          }
+          if (naming == Naming.BY_NAME && kind != WaitKind.EACH && level >= 6) {
+            // So may one that has expired.
+            mayGo.addAll(resolver.expiredLanesOf(meaning));
+            mayGo.forEach(job -> jobs.putIfAbsent(job, naming));
+          }
         }
       }
       Collection<JobRef> inOrder =
@@ -235,7 +284,10 @@ public final class RequestJobs {
       for (JobRef job : inOrder) {
         waits.add(
             new Wait(
-                job, kind, jobs.getOrDefault(job, Naming.BY_NAME), resolver.isDone(job, kind)));
+                job,
+                kind,
+                jobs.getOrDefault(job, Naming.BY_NAME),
+                mayGo.contains(job) || resolver.isDone(job, kind)));
       }
     }
     List<JobRef> awaited = waits.stream().map(Wait::name).distinct().toList();
@@ -245,15 +297,47 @@ public final class RequestJobs {
             .allMatch(
                 wait ->
                     !entries.containsKey(wait.name())
-                        && resolver.recordOf(wait.name()).hasVerdictOn(wait.kind()));
+                        && (!resolver.exists(wait.name())
+                            || resolver.recordOf(wait.name()).hasVerdictOn(wait.kind())));
     member.awaited = awaited;
     awaited.forEach(
         job -> siblingsKnown.computeIfAbsent(job, _ -> resolver.siblingsOf(job).size()));
-    awaited.stream()
-        .filter(job -> !entries.containsKey(job))
-        .forEach(job -> awaitedElsewhere.put(job, resolver.recordOf(job).ref));
+    awaited.forEach(job -> remember(job, resolver));
     if (member.entry != null) {
       member.entry.awaited.addAll(awaited);
+    }
+  }
+
+  private void remember(JobRef name, AfterResolver resolver) {
+    if (!entries.containsKey(name) && resolver.exists(name)) {
+      namedElsewhere.put(name, resolver.recordOf(name));
+    }
+  }
+
+  private void findSources(Member member, AfterResolver resolver) {
+    for (JobInput input : member.inputs()) {
+      Given given = member.sourceOf(input);
+      JobRef source =
+          resolver.meaningOf(given).stream()
+              .filter(job -> job.lane() == member.lane.id())
+              .findFirst()
+              .orElse(null);
+      if (source == null) {
+        if (input.jobId() == null && member.problem == null) {
+          member.problem =
+              "input_from: lane %s has no job '%s', and files pass only within a lane"
+                  .formatted(member.lane.path(), input.job());
+        }
+      } else if (resolver.meansAnId(given) && level < 6) {
+        member.problem = "input_from: give the job's name, as an id needs level 6";
+      } else if (input.item() == null
+          && member.waits.stream()
+              .anyMatch(wait -> wait.kind() == WaitKind.EACH && wait.name().equals(source))) {
+        member.problem = "input_from: name job '%s' as after_each does".formatted(source.job());
+      } else {
+        member.sources.put(input, source);
+        remember(source, resolver);
+      }
     }
   }
 
@@ -444,11 +528,9 @@ public final class RequestJobs {
     List<Dependency> after = new ArrayList<>(member.awaited.size());
     for (Wait wait : member.waits) {
       JobRef name = wait.name();
-      JobEntry own = entries.get(name);
-      JobRef job = own != null ? own.job() : requireNonNull(awaitedElsewhere.get(name));
       after.add(
           Dependency.on(
-              job,
+              refOf(name),
               wait.kind(),
               requireNonNull(siblingsKnown.get(name)),
               wait.naming(),
@@ -457,13 +539,49 @@ public final class RequestJobs {
     return new NewTask(
         member.lane.id(),
         origin,
-        member.spec,
+        level >= 6 && !(member.meanings.isEmpty() && member.sources.isEmpty())
+            ? resolved(member)
+            : member.spec,
         opened == null ? JobRef.UNNUMBERED : opened.job().id(),
         opened == null ? 0 : opened.tallies().getOrDefault(shard, JobTally.NONE).tasks(),
         after,
         member.waitsAreOver,
         invalid != null || opened == null ? invalid : opened.refusal(),
-        member.entry == null ? null : member.entry.control.orNull());
+        member.entry == null ? null : member.entry.control.orNull(),
+        level >= 6 && !member.sources.isEmpty()
+            ? member.sources.values().stream().distinct().map(this::refOf).toList()
+            : null);
+  }
+
+  private TaskSpec resolved(Member member) {
+    Map<String, List<Long>> ids = new TreeMap<>();
+    member.meanings.forEach((name, jobs) -> ids.put(name, jobs.stream().map(this::idOf).toList()));
+    return member.spec.resolved(
+        ids,
+        member.inputs().stream()
+            .map(
+                input ->
+                    member.sources.containsKey(input)
+                        ? input.withJobId(idOf(requireNonNull(member.sources.get(input))))
+                        : input)
+            .toList());
+  }
+
+  private JobRef refOf(JobRef name) {
+    JobEntry own = entries.get(name);
+    JobRecord other = namedElsewhere.get(name);
+    if (own != null) {
+      return own.job();
+    }
+    return other != null ? other.ref : name.withId(JobRef.UNRECORDED);
+  }
+
+  private long idOf(JobRef name) {
+    JobEntry own = entries.get(name);
+    if (own == null) {
+      return requireNonNull(namedElsewhere.get(name)).id;
+    }
+    return own.opened == null ? 0 : own.opened.id();
   }
 
   /** Call it before tasks go to shards that their lane has gained, which a hold may have missed. */

@@ -210,7 +210,7 @@ public final class Submitter {
             TaskSpec.of(
                 task.key() != null ? task : withMadeUpKey(task, lane, firstOrigin + next),
                 senders.get(next).orElse(null));
-        jobs().add(spec, task.jobSize());
+        jobs().add(spec, task.jobSize(), task.firstSender());
         items[next] =
             new Item(next, new LaneKey(lane.id(), requireNonNull(spec.key())), NewTask.cost(spec));
         cost += items[next].cost();

@@ -1,5 +1,6 @@
 package dev.allot.node.api;
 
+import com.google.common.collect.Iterables;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Outage;
@@ -8,10 +9,11 @@ import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.node.http.ApiRequest;
 import dev.allot.node.http.PoolCalls;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A path names a task by its id, or by its key if that has a colon, as {@code JOB:ITEM} has. */
@@ -43,7 +45,10 @@ final class TaskNames {
                 throw new ApiException(
                     ApiError.Code.UNAVAILABLE, Outage.ofShards(page.unreachableShards()));
               }
-              List<Task> found = Stream.concat(earlier.stream(), page.tasks().stream()).toList();
+              // A task that finishes meanwhile is listed twice.
+              Map<String, Task> byId = new LinkedHashMap<>();
+              Iterables.concat(earlier, page.tasks()).forEach(task -> byId.put(task.id(), task));
+              List<Task> found = List.copyOf(byId.values());
               return page.next() == null || found.size() > 1
                   ? CompletableFuture.completedFuture(only(key, found))
                   : search(pool, key, page.next(), found);

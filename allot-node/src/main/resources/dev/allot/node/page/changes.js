@@ -1,7 +1,7 @@
 // What a token that may change things can do to a job or a task.
 
 import { get, post } from "./api.js";
-import { counted, few } from "./format.js";
+import { counted, few, sentence } from "./format.js";
 import { unfinished, unsuccessful } from "./job-list.js";
 import { jobLink, link } from "./parts.js";
 
@@ -78,7 +78,7 @@ function rerun(job, followers) {
       `Rerun ${counted(unsuccessful(job), "task")} of the job ${job.job} in lane ${lane} that ` +
       `did not succeed${followers ? ", and the tasks that were cancelled behind it" : ""}?`,
     async run() {
-      /** @type {{job: string, tasks: number, next?: string, followers?: {job: string}[]}} */
+      /** @type {{job: string, tasks: number, next?: string, followers?: {job: string}[], left_out?: string[]}} */
       let progress = await changeJob("rerun", wanted);
       while (progress.next) {
         progress = await changeJob("rerun", { ...wanted, cursor: progress.next });
@@ -88,6 +88,7 @@ function rerun(job, followers) {
         jobLink({ lane, job: progress.job }),
         ` repeats ${counted(progress.tasks, "task")}.`,
         others.length > 0 && ` It is followed by ${few(others)}.`,
+        ...(progress.left_out ?? []).map((why) => ` ${sentence(why)}`),
       ];
     },
   };

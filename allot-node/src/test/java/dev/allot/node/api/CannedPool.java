@@ -300,11 +300,15 @@ final class CannedPool implements PoolApi {
   @Override
   public void tasks(TaskQuery query, String after, int limit, Reply<TaskPage> reply) {
     asked.add(List.of(query, limit));
-    int copies = Map.of("twice:1", 2, "missing:1", 0).getOrDefault(String.valueOf(query.key()), 1);
-    reply.ok(
-        after == null
-            ? new TaskPage(List.of(), "on", null)
-            : new TaskPage(Collections.nCopies(copies, TASK), null, null));
+    Task other = new Task("t2", "k", "b", Task.State.WAITING, 0, 0, null, null);
+    List<Task> found =
+        switch (String.valueOf(query.key())) {
+          case "twice:1" -> List.of(TASK, other);
+          case "ending:1" -> List.of(TASK, TASK);
+          case "missing:1" -> List.of();
+          default -> List.of(TASK);
+        };
+    reply.ok(after == null ? new TaskPage(List.of(), "on", null) : new TaskPage(found, null, null));
   }
 
   @Override

@@ -200,6 +200,7 @@ class HttpApiTest {
     assertThat(server.get("/v1/tasks/job:1").statusCode()).isEqualTo(200);
     assertThat(server.pool.asked).last().isEqualTo("t1 0");
     assertThat(server.get("/v1/tasks/missing%3A1/why").statusCode()).isEqualTo(404);
+    assertThat(server.get("/v1/tasks/ending:1").statusCode()).isEqualTo(200);
     HttpResponse<String> twice = server.send("POST", "/v1/tasks/twice:1/cancel", ADMIN, "");
     assertThat(twice.statusCode()).isEqualTo(409);
     assertThat(twice.body()).contains("t1 in lane a");

@@ -1,10 +1,14 @@
 package dev.allot.shard.job;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.allot.api.Task;
 import dev.allot.shard.claim.Cancellations;
 import dev.allot.shard.model.Dependency;
 import dev.allot.shard.model.Gate;
+import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.Letter;
 import dev.allot.shard.model.QueueRow;
 import dev.allot.shard.queue.TaskQueue;
@@ -12,10 +16,12 @@ import dev.allot.shard.state.Parking;
 import dev.allot.shard.state.ShardState;
 import dev.allot.spec.WaitKind;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +60,8 @@ public final class Gates {
   public void joined(TaskQueue queue) {
     if (queue.awaitsJobs()) {
       queue.gate = Gate.UNDECIDED;
+    }
+    if (queue.awaitsJobs() || queue.key().inputs() != null) {
       grown.add(queue);
     }
   }
@@ -66,7 +74,7 @@ public final class Gates {
 
   /** Call it when one of the queue's tasks gets its result. A followed job does not expire. */
   public void finished(TaskQueue queue) {
-    if (queue.awaitsJobs() && queue.unfinished() == 0) {
+    if (queue.unfinished() == 0) {
       unfollow(queue);
     }
   }
@@ -75,7 +83,7 @@ public final class Gates {
   public @Nullable Long followAgain(long fromQueue) {
     Parking.Page page = parking.page(fromQueue);
     page.queues().stream()
-        .filter(queue -> queue.awaitsJobs() && queue.unfinished() > 0)
+        .filter(queue -> queue.unfinished() > 0)
         .forEach(queue -> follow(queue.row()));
     page.queues().stream()
         .filter(queue -> queue.items != null && queue.items.asked && queue.items.anyAwaits())
@@ -85,6 +93,15 @@ public final class Gates {
 
   public void receive(Letter.Verdict verdict) {
     Letter.Follow asked = verdict.of();
+    if (asked.on().kind() == WaitKind.INPUT) {
+      TaskQueue taker = state.findQueue(asked.queue());
+      if (taker == null || taker.unfinished() == 0) {
+        mail.post(
+            homeOf(asked.on()),
+            new Letter.Unfollow(asked.on().ref(), asked.queue(), asked.tasks()));
+      }
+      return;
+    }
     TaskQueue queue = parking.load(asked.queue());
     if (queue == null
         || !queue.awaitsJobs()
@@ -106,7 +123,7 @@ public final class Gates {
       state.changed(queue);
       follow(queue.row());
     } else {
-      decide(queue, reasonToSkip(queue));
+      decide(queue, reasonNotToRun(queue));
     }
   }
 
@@ -120,23 +137,43 @@ public final class Gates {
   }
 
   /** It is asked after the last verdict, so that their order does not matter. */
-  private @Nullable String reasonToSkip(TaskQueue queue) {
+  private @Nullable String reasonNotToRun(TaskQueue queue) {
     List<Dependency> all = queue.key().dependencies();
-    Set<Dependency> unmet = queue.gate.unmet().stream().map(all::get).collect(Collectors.toSet());
-    for (Dependency on : Iterables.filter(all, unmet::contains)) {
-      if (on.kind() != WaitKind.FAILURE) {
-        return Task.SKIPPED
-            + WAS_TO_FOLLOW
-            + on.ref().describeTo(queue.key().lane(), state.lanes)
-            + ", which was skipped";
+    Map<Map.Entry<WaitKind, String>, List<Integer>> byName = new LinkedHashMap<>();
+    List<List<Integer>> jobs = new ArrayList<>();
+    for (int place = 0; place < all.size(); place++) {
+      Dependency on = all.get(place);
+      if (on.naming() != Dependency.Naming.BY_ID) {
+        byName.computeIfAbsent(Map.entry(on.kind(), on.job()), _ -> new ArrayList<>()).add(place);
       }
-      // A job that spans lanes has failed if it has in any of them.
-      if (on.naming() != Dependency.Naming.BY_NAME
-          || all.stream().filter(on::isOneWith).allMatch(unmet::contains)) {
-        return Task.SKIPPED + "it was to run if job " + on.job() + " failed, which it did not";
+      if (on.naming() != Dependency.Naming.BY_NAME) {
+        jobs.add(List.of(place));
       }
     }
-    return null;
+    jobs.addAll(byName.values());
+    return jobs.stream()
+        .map(lanes -> reasonNotToRun(queue, lanes))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A job that spans lanes has run, or failed, if it has in any of them. */
+  private @Nullable String reasonNotToRun(TaskQueue queue, List<Integer> lanes) {
+    Dependency on = queue.key().dependencies().get(lanes.getFirst());
+    List<Integer> known = lanes.stream().filter(place -> !queue.gate.isGone(place)).toList();
+    if (!queue.gate.unmet().containsAll(known)) {
+      return null;
+    }
+    String cause = WAS_TO_FOLLOW + on.ref().describeTo(queue.key().lane(), state.lanes) + ", ";
+    // A lane that is gone did not fail, but it may have run.
+    if (known.isEmpty() || (on.kind() != WaitKind.FAILURE && known.size() < lanes.size())) {
+      return cause + FORGOTTEN;
+    }
+    return Task.SKIPPED
+        + (on.kind() == WaitKind.FAILURE
+            ? "it was to run if job " + on.job() + " failed, which it did not"
+            : cause + "which was skipped");
   }
 
   /** The dependencies that still hold the queue back. */
@@ -169,13 +206,18 @@ public final class Gates {
     return switch (kind) {
       case SUCCESS -> "every task of " + String.join(" and of ", jobs) + " has succeeded";
       case EACH -> have + " been sent whole, and its own item there has succeeded";
-      case END -> have + " ended, in any way";
+      case END, INPUT -> have + " ended, in any way";
       case FAILURE -> have + " ended and failed (and is skipped otherwise)";
     };
   }
 
+  private static Iterable<Dependency> followedBy(QueueRow queue) {
+    List<JobRef> inputs = requireNonNullElse(queue.key().inputs(), List.of());
+    return Iterables.concat(awaitedBy(queue), Lists.transform(inputs, Dependency::onFilesOf));
+  }
+
   private void follow(QueueRow queue) {
-    for (Dependency on : awaitedBy(queue)) {
+    for (Dependency on : followedBy(queue)) {
       mail.post(
           homeOf(on),
           new Letter.Follow(
@@ -188,7 +230,7 @@ public final class Gates {
   }
 
   private void unfollow(TaskQueue queue) {
-    for (Dependency on : awaitedBy(queue.row())) {
+    for (Dependency on : followedBy(queue.row())) {
       mail.post(homeOf(on), new Letter.Unfollow(on.ref(), queue.id, queue.row().tail()));
     }
   }

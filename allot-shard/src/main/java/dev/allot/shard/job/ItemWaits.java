@@ -29,6 +29,9 @@ import java.util.TreeMap;
  */
 public final class ItemWaits {
 
+  /** Ends the reason of a task whose item has failed. */
+  public static final String FAILED = ", which did not succeed";
+
   private static final int TASKS_PER_BATCH = 1_000;
 
   private final ShardState state;
@@ -143,7 +146,7 @@ public final class ItemWaits {
     return switch (ending) {
       case SKIPPED -> Task.SKIPPED + Gates.WAS_TO_FOLLOW + item + ", which was skipped";
       case MISSING -> Gates.WAS_TO_FOLLOW + item + ", which does not exist, or has expired";
-      case FAILED, SUCCEEDED -> Gates.WAS_TO_FOLLOW + item + ", which did not succeed";
+      case FAILED, SUCCEEDED -> Gates.WAS_TO_FOLLOW + item + FAILED;
     };
   }
 

@@ -133,7 +133,9 @@ public final class ItemWatches {
                 return;
               }
               if (key == null || key.jobId() != job.id()) {
-                answer(watcher, ItemEnding.MISSING);
+                // A rerun is asked only for a task that has failed, and may have left it out.
+                boolean leftOut = TaskId.parse(item) != null && tally.mayHaveExpired() == 0;
+                answer(watcher, leftOut ? ItemEnding.FAILED : ItemEnding.MISSING);
                 return;
               }
               TaskRow row =

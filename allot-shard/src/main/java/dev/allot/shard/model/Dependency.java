@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A job that a task waits for. The first four components are those of its {@link JobRef}.
  *
  * @param siblings how many the job had when the task was sent; null before data format 5
- * @param wasDone whether it had done its part by then, so that it may expire at any time
+ * @param wasDone whether it had done its part by then, or had none, so that it may go at any time
  */
 public record Dependency(
     int lane,
@@ -42,6 +42,11 @@ public record Dependency(
       JobRef job, WaitKind kind, int siblings, Naming naming, boolean wasDone) {
     return new Dependency(
         job.lane(), job.serial(), job.job(), job.id(), kind, siblings, naming, wasDone);
+  }
+
+  public static Dependency onFilesOf(JobRef job) {
+    return new Dependency(
+        job.lane(), job.serial(), job.job(), job.id(), WaitKind.INPUT, null, Naming.BY_ID, false);
   }
 
   /** Whether the task's sender meant the two as one job. */

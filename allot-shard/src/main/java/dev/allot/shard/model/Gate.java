@@ -35,6 +35,8 @@ public record Gate(
     boolean moved) {
   public static final Gate UNDECIDED = blank(false, null);
 
+  private static final long NO_RECORD = -1;
+
   public Gate {
     passed = requireNonNullElse(passed, List.of());
     unmet = requireNonNullElse(unmet, List.of());
@@ -59,6 +61,8 @@ public record Gate(
     }
     if (spansLanes && verdict.endings() != null) {
       endingsNow.put(place, verdict.endings());
+    } else if (spansLanes) {
+      endingsNow.putIfAbsent(place, NO_RECORD);
     }
     return new Gate(
         0,
@@ -71,6 +75,11 @@ public record Gate(
         round,
         endingsNow,
         moved || !endingsNow.equals(endings));
+  }
+
+  /** Whether this lane of a job had expired, or was left empty, before it gave any verdict. */
+  public boolean isGone(int place) {
+    return endings.getOrDefault(place, 0L) == NO_RECORD;
   }
 
   /** Lanes answer at different times, so only two equal rounds show that all had ended at once. */

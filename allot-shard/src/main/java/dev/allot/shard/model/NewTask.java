@@ -1,6 +1,7 @@
 package dev.allot.shard.model;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.Since;
 import dev.allot.lane.LaneTree;
 import dev.allot.spec.TaskSpec;
 import dev.allot.task.TaskRules;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     sent
  * @param refusalIfNew why it is not taken, unless its shard has it already
  * @param control its job's, for a shard that the lane has gained since that was set
+ * @param inputs the jobs whose files it takes
  */
 public record NewTask(
     int lane,
@@ -27,7 +29,8 @@ public record NewTask(
     List<Dependency> after,
     boolean waitsAreOver,
     @Nullable ApiError refusalIfNew,
-    @Nullable JobControl control) {
+    @Nullable JobControl control,
+    @Since(6) @Nullable List<JobRef> inputs) {
   private static final int CHARS_PER_UNIT = 1_024;
   private static final int WAITS_PER_UNIT = 32;
 

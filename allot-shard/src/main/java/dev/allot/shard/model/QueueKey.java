@@ -2,6 +2,7 @@ package dev.allot.shard.model;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Since;
 import dev.allot.spec.TaskSpec;
 import dev.allot.task.Shape;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param jobId see {@link JobRef#id}
  * @param heldIn if its tasks were sent held, the version that their job's control had then
  * @param beginAtMs 0 if they may start at any time
+ * @param inputs the jobs whose files they take
  */
 public record QueueKey(
     int lane,
@@ -32,7 +34,8 @@ public record QueueKey(
     List<Integer> lanesAwaited,
     long jobId,
     @Nullable Long heldIn,
-    long beginAtMs) {
+    long beginAtMs,
+    @Since(6) @Nullable List<JobRef> inputs) {
   private static final int BYTES_PER_QUEUE = 800;
   private static final int BYTES_PER_AWAITED_JOB = 100;
   private static final int BYTES_PER_LABEL = 50;
@@ -53,7 +56,18 @@ public record QueueKey(
 
   public QueueKey withPriority(int other) {
     return new QueueKey(
-        lane, job, other, shape, after, maxRunning, mended, lanesAwaited, jobId, heldIn, beginAtMs);
+        lane,
+        job,
+        other,
+        shape,
+        after,
+        maxRunning,
+        mended,
+        lanesAwaited,
+        jobId,
+        heldIn,
+        beginAtMs,
+        inputs);
   }
 
   public JobRef jobIn(long laneSerial) {
@@ -87,6 +101,7 @@ public record QueueKey(
         spec.job().sentHeld()
             ? Long.valueOf(requireNonNullElse(task.control(), JobControl.NONE).version())
             : null,
-        requireNonNullElse(spec.job().beginAtMs(), 0L));
+        requireNonNullElse(spec.job().beginAtMs(), 0L),
+        task.inputs());
   }
 }

@@ -1,7 +1,9 @@
 package dev.allot.shard.record;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Job;
 import dev.allot.codec.Codec;
 import dev.allot.env.Store;
 import dev.allot.shard.job.Gates;
@@ -59,7 +61,7 @@ public final class Followers {
 
   public void receive(int shard, Letter.Unfollow unfollow) {
     JobRecord record = records.find(unfollow.job());
-    for (WaitKind kind : WaitKind.ALL) {
+    for (WaitKind kind : WaitKind.values()) {
       byte[] key = RowKeys.follower(unfollow.job(), shard, unfollow.queue(), kind);
       Follower known = batch.get(key, Follower.class);
       if (record != null && known != null && known.asked().tasks() <= unfollow.tasks()) {
@@ -92,6 +94,8 @@ public final class Followers {
         if (record != null) {
           record.followers--;
         }
+      } else if (follower != null && follower.asked().on().kind() == WaitKind.INPUT) {
+        mail.post(follower.shard(), new Letter.Verdict(follower.asked(), null, false, null));
       }
     }
     if (record != null) {
@@ -107,7 +111,15 @@ public final class Followers {
   private Letter.@Nullable Verdict verdictOn(@Nullable JobRecord record, Letter.Follow follow) {
     if (record == null) {
       boolean hadPassed = follow.round() > 0 || follow.on().wasDone();
-      return new Letter.Verdict(follow, hadPassed ? null : Gates.FORGOTTEN, false, null);
+      // One lane of a job may expire, and be sent more, while the follower waits for another.
+      JobRecord later = hadPassed ? records.named(follow.on().ref()) : null;
+      String failure =
+          later != null && later.state() != Job.State.SUCCEEDED ? JobRecord.GAINED_A_LANE : null;
+      // It would have stayed as long as its siblings, unless it was mended after its last verdict.
+      boolean unmet =
+          follow.on().kind() == WaitKind.FAILURE
+              && requireNonNullElse(follow.on().siblings(), 0) > 0;
+      return new Letter.Verdict(follow, hadPassed ? failure : Gates.FORGOTTEN, unmet, null);
     }
     Letter.Verdict verdict = record.verdictOn(follow);
     successors.note(follow, verdict);

@@ -68,7 +68,11 @@ public final class JobHome {
 
   public void receive(int shard, Letter.MayExpire question) {
     JobRecord sibling = records.named(question.sibling());
-    if (sibling == null || resultsAreGone(sibling)) {
+    if (sibling == null || hasExpired(sibling)) {
+      if (sibling != null && siblingsInTheWay(sibling).isEmpty()) {
+        // It must not outlast a lane that has failed, even for a moment.
+        expireIfDue(sibling);
+      }
       mail.post(shard, new Letter.SiblingExpired(question.job(), question.sibling()));
     }
   }
@@ -78,7 +82,7 @@ public final class JobHome {
     if (record != null && record.expiredSiblings.add(answer.sibling())) {
       records.save(record);
       if (hasExpired(record) && siblingsInTheWay(record).isEmpty()) {
-        records.delete(record);
+        expireIfDue(record);
       }
     }
   }
@@ -145,6 +149,10 @@ public final class JobHome {
               sweepFrom,
               record -> {
                 if (record.ref.livesIn(state.lanes)) {
+                  if (record.followers > 0 && record.over() && resultsAreGone(record)) {
+                    // A letter that came late may have left the row of a taker that has ended.
+                    mail.post(state.shard, new Letter.Notify(record.ref, 0, 0));
+                  }
                   expireIfDue(record);
                 } else {
                   records.delete(record);
@@ -192,9 +200,16 @@ public final class JobHome {
     return rows.size() < RECORDS_PER_STEP ? null : RowKeys.justAfter(rows.getLast().key());
   }
 
-  private void expireIfDue(JobRecord record) {
+  /** Its reruns may have stayed only for its sake. */
+  private void expireIfDue(JobRecord first) {
+    for (JobRecord record = first; record != null && expireOne(record); ) {
+      record = record.mend == null ? null : records.find(record.mend.rerun());
+    }
+  }
+
+  private boolean expireOne(JobRecord record) {
     if (!hasExpired(record)) {
-      return;
+      return false;
     }
     List<JobRef> siblings = siblingsInTheWay(record);
     siblings.forEach(
@@ -203,6 +218,7 @@ public final class JobHome {
     if (siblings.isEmpty()) {
       records.delete(record);
     }
+    return siblings.isEmpty();
   }
 
   /** A job that has not succeeded must hold back whatever comes to follow its siblings. */
@@ -226,6 +242,13 @@ public final class JobHome {
     return resultsAreGone(record)
         && (settled || resting)
         && record.followers == 0
-        && (record.mend == null || record.mend.state().ended());
+        && (record.mend == null || record.mend.over())
+        && !isRerunOfAJobThatStays(record);
+  }
+
+  /** A job's state and files depend on its whole line of reruns. */
+  private boolean isRerunOfAJobThatStays(JobRecord rerun) {
+    JobRecord origin = rerun.origin == null ? null : records.find(rerun.origin);
+    return origin != null && rerun.ref.equals(origin.ownRerun());
   }
 }

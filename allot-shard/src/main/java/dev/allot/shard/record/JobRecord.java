@@ -1,6 +1,5 @@
 package dev.allot.shard.record;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
@@ -29,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * record alone says whether the job is whole. The shards' tallies say how its tasks have ended.
  */
 public final class JobRecord {
+  static final String GAINED_A_LANE =
+      "which has gained a lane since; rerun this task to wait for all of it";
+
   private static final int CLOSED_PARTS_KEPT = 100;
 
   public final JobRef ref;
@@ -213,6 +215,10 @@ public final class JobRecord {
     return !whole() && !cutShort();
   }
 
+  public boolean isOwnRerun() {
+    return origin != null && origin.nameOfRerun().equals(ref.name());
+  }
+
   /** Its rerun under the default name, however many of its tasks that repeats. */
   public @Nullable JobRef ownRerun() {
     return mend == null ? null : mend.rerun();
@@ -372,6 +378,10 @@ public final class JobRecord {
     return counted && openParts.isEmpty() && unlisted == 0 && tasksCounted() >= size;
   }
 
+  boolean becameWhole() {
+    return stored != null && whole() && !new JobRecord(stored).whole();
+  }
+
   /** How many tasks it is known to lack. */
   public long missing() {
     long declared =
@@ -381,15 +391,15 @@ public final class JobRecord {
     return Math.max(declared, declaredSize() - tasksCounted());
   }
 
-  /** The rerun that stands for all its tasks that did not succeed. */
-  public @Nullable JobRef rerun() {
-    return mend != null && total().unsuccessful() <= mend.tasks() ? mend.rerun() : null;
+  /** Whether its rerun repeats all its tasks that did not succeed, and so stands for them. */
+  public boolean mended() {
+    return mend != null && total().unsuccessful() <= mend.tasks();
   }
 
   /** The one test of whether a job has ended, and how. */
   public Job.State state() {
     JobTally total = total();
-    boolean failed = abandoned || (total.unsuccessful() > 0 && rerun() == null);
+    boolean failed = abandoned || (total.unsuccessful() > 0 && !mended());
     if (total.damaged()) {
       return failed ? Job.State.FAILED : Job.State.UNKNOWN;
     }
@@ -411,7 +421,7 @@ public final class JobRecord {
   /** Whether it has ended, and no shard can have a task of it that waits or runs. */
   public boolean over() {
     return state().ended()
-        && (rerun() == null || requireNonNull(mend).over())
+        && (mend == null || mend.over())
         && (!needsCensus()
             || (census != null && census.endings() == endings && census.awaited().isEmpty()));
   }
@@ -438,7 +448,7 @@ public final class JobRecord {
   /** Why it will not succeed, in words that follow its name. It may know that before its end. */
   public @Nullable String failure() {
     JobTally total = total();
-    if (total.unsuccessful() > 0 && rerun() == null) {
+    if (total.unsuccessful() > 0 && !mended()) {
       return "a task of which did not succeed; rerun that job, and then this task";
     }
     if (mend != null && mend.failure() != null) {
@@ -462,11 +472,7 @@ public final class JobRecord {
   public Letter.@Nullable Verdict verdictOn(Letter.Follow follower) {
     Integer known = follower.on().siblings();
     if (known != null && siblings.size() > known) {
-      return new Letter.Verdict(
-          follower,
-          "which has gained a lane since; rerun this task to wait for all of it",
-          false,
-          endings);
+      return new Letter.Verdict(follower, GAINED_A_LANE, false, endings);
     }
     if (!hasVerdictOn(follower.on().kind())) {
       return null;
@@ -474,7 +480,7 @@ public final class JobRecord {
     return switch (follower.on().kind()) {
       case SUCCESS -> new Letter.Verdict(follower, failure(), skipped(), endings);
       case FAILURE -> new Letter.Verdict(follower, null, state() == Job.State.SUCCEEDED, endings);
-      case END, EACH -> new Letter.Verdict(follower, null, false, endings);
+      case END, EACH, INPUT -> new Letter.Verdict(follower, null, false, endings);
     };
   }
 
@@ -483,6 +489,7 @@ public final class JobRecord {
       case SUCCESS -> failure() != null || state() == Job.State.SUCCEEDED;
       case END, FAILURE -> over();
       case EACH -> whole() || state().ended();
+      case INPUT -> false;
     };
   }
 }

@@ -34,7 +34,7 @@ public record Opening(
    * Says that the tasks repeat another job's.
    *
    * @param own whether the job has the default name, and so must be a rerun of no other
-   * @param mends how many tasks it repeats, if those are all that did not succeed; otherwise 0
+   * @param mends how many tasks this call is to repeat, or 0 if the job is not the own rerun
    */
   public record Rerun(JobRef origin, boolean own, long mends, AuditStamp stamp) {}
 

@@ -81,8 +81,8 @@ public record RecordRow(
   }
 
   /**
-   * A rerun that repeats all of a job's tasks that had not succeeded, and what its own record last
-   * said. It outlasts that record.
+   * A job's own rerun, how many of the job's tasks it repeats, and what its own record last said.
+   * It outlasts that record.
    */
   public record Mend(
       JobRef rerun,

@@ -181,7 +181,7 @@ public final class RecordStore {
     }
   }
 
-  /** Answers whether its state has moved. */
+  /** Answers whether its origin must hear of the change. */
   private boolean saveOne(JobRecord record) {
     record.cancelled &= !record.whole();
     JobRecord before = record.stored == null ? null : new JobRecord(record.stored);
@@ -198,13 +198,12 @@ public final class RecordStore {
     if (!row.equals(record.stored)) {
       batch.put(RowKeys.jobRecord(record.ref.lane(), record.ref.job()), row);
     }
-    boolean itemsKnown =
-        record.followedByItem && before != null && !before.whole() && record.whole();
+    boolean itemsKnown = record.followedByItem && record.becameWhole();
     if (record.followers > 0
         && (itemsKnown || (moved && (record.state().ended() || record.failure() != null)))) {
       mail.post(state.shard, new Letter.Notify(record.ref, 0, 0));
     }
-    return moved;
+    return moved || (record.origin != null && record.becameWhole());
   }
 
   private void beginCensus(JobRecord record) {
@@ -230,11 +229,12 @@ public final class RecordStore {
     return new RecordRow.Census(number, shards);
   }
 
-  /** Has the job stand for its origin, of which it repeats all the tasks that did not succeed. */
+  /** Links the job's origin to it. It is about to repeat at least this many tasks. */
   void mendOrigin(JobRecord rerun, long tasks) {
     JobRecord origin = find(requireNonNull(rerun.origin));
-    if (origin != null && (origin.mend == null || origin.mend.tasks() <= tasks)) {
-      origin.mend = RecordRow.Mend.by(rerun, tasks);
+    if (origin != null) {
+      long before = rerun.ref.equals(origin.ownRerun()) ? requireNonNull(origin.mend).tasks() : 0;
+      origin.mend = RecordRow.Mend.by(rerun, Math.max(before, tasks));
       save(origin);
     }
   }
@@ -244,9 +244,19 @@ public final class RecordStore {
       JobRecord rerun, LongFunction<RecordRow.Mend> mendOfTasks) {
     JobRecord origin = rerun.origin == null ? null : find(rerun.origin);
     if (origin != null && origin.mend != null && origin.mend.rerun().equals(rerun.ref)) {
-      // A request may have been withdrawn, or the rerun closed by hand.
-      boolean fallsShort = rerun.whole() && rerun.total().tasks() < origin.mend.tasks();
-      origin.mend = fallsShort ? null : mendOfTasks.apply(origin.mend.tasks());
+      long tasks = origin.mend.tasks();
+      if (rerun.becameWhole()) {
+        // It may have come in several steps. Each of its keys names a different task of the origin.
+        tasks =
+            Math.max(
+                tasks,
+                Math.min(rerun.total().tasks() - rerun.doubtful, origin.total().unsuccessful()));
+      }
+      if (rerun.whole()) {
+        // A request may have been withdrawn, or the rerun closed by hand.
+        tasks = Math.min(tasks, rerun.total().tasks());
+      }
+      origin.mend = tasks == 0 ? null : mendOfTasks.apply(tasks);
       return origin;
     }
     return null;

@@ -144,6 +144,12 @@ public final class Registry {
         && !rerun.origin().equals(record.origin)) {
       return new ApiError(ApiError.Code.CONFLICT, Reruns.nameTaken(name, rerun.origin().job()));
     }
+    if (rerun == null && !opening.tasks().isEmpty() && record != null && record.isOwnRerun()) {
+      return new ApiError(
+          ApiError.Code.CONFLICT,
+          "job: '%s' is a rerun, and takes only the tasks that it repeats; send this one under another name"
+              .formatted(name));
+    }
     Set<String> open = new HashSet<>(record == null ? List.of() : record.openParts());
     opening.parts().stream()
         .filter(part -> !Boolean.TRUE.equals(part.last()))

@@ -1,5 +1,7 @@
 package dev.allot.shard.record;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.codec.Codec;
 import dev.allot.env.Store;
 import dev.allot.shard.model.JobRef;
@@ -19,8 +21,9 @@ public final class Successors {
   private static final int ROWS_PER_DELETION = 500;
 
   /**
-   * A job that has waited.
+   * A job that has waited. Its name is empty for the tasks of its lane that have no job.
    *
+   * @param kind {@code EACH} if any of its tasks has waited in that way
    * @param cancelled whether some of its tasks were told that the job had failed
    */
   public record Successor(JobRef job, WaitKind kind, boolean cancelled) {}
@@ -39,15 +42,18 @@ public final class Successors {
   void note(Letter.Follow follow, Letter.@Nullable Verdict verdict) {
     JobRef follower = follow.follower();
     WaitKind kind = follow.on().kind();
-    if ((kind != WaitKind.SUCCESS && kind != WaitKind.EACH) || follower.job().isEmpty()) {
+    if (kind != WaitKind.SUCCESS && kind != WaitKind.EACH) {
       return;
     }
     byte[] key = RowKeys.successor(follow.on().ref(), follower.lane(), follower.job());
     Successor known = batch.get(key, Successor.class);
+    boolean same = known != null && known.job().equals(follower);
     boolean cancelled =
         (verdict != null && verdict.failure() != null)
-            || (known != null && known.job().equals(follower) && known.cancelled());
-    Successor now = new Successor(follower, kind, cancelled);
+            || (same && requireNonNull(known).cancelled());
+    boolean byItem =
+        kind == WaitKind.EACH || (same && requireNonNull(known).kind() == WaitKind.EACH);
+    Successor now = new Successor(follower, byItem ? WaitKind.EACH : kind, cancelled);
     if (!now.equals(known)) {
       batch.put(key, now);
     }

@@ -61,7 +61,7 @@ public final class WaitGraph {
   /** The names of the jobs that must end before the one with this name can. */
   public List<JobRef> awaitedBy(JobRef name) {
     JobRecord record = records.named(name);
-    if (record == null || record.state().ended()) {
+    if (record == null || record.over()) {
       return List.of();
     }
     return Stream.concat(
@@ -69,7 +69,7 @@ public final class WaitGraph {
                 .map(row -> Codec.PLAIN.decode(row.value(), Edge.class))
                 .filter(edge -> edge.endings() == record.endings)
                 .map(Edge::awaited),
-            Stream.ofNullable(record.rerun()).map(JobRef::name))
+            Stream.ofNullable(record.ownRerun()).map(JobRef::name))
         .toList();
   }
 

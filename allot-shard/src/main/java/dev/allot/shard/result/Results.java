@@ -121,7 +121,8 @@ public final class Results {
     TaskQueue queue = state.queueOf(task.ref());
     return task.spec().toRequest().toBuilder()
         .firstSender(
-            FirstSender.of(task.spec().sender(), queue.lanePart.serial, queue.key().heldIn()))
+            FirstSender.of(task.spec().sender(), queue.lanePart.serial, queue.key().heldIn())
+                .withJobIds(task.spec().job().jobIds()))
         .build();
   }
 

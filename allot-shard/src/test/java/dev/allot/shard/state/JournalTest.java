@@ -46,7 +46,8 @@ class JournalTest {
                 List.of(),
                 0,
                 null,
-                0)));
+                0,
+                null)));
     failEveryTask("first");
     journal.write(state);
     batch.append();

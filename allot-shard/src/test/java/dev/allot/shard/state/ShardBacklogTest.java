@@ -231,7 +231,8 @@ class ShardBacklogTest {
   }
 
   private NewTask newTask(TaskRequest.Builder task) {
-    return new NewTask(lane, keys, TaskSpec.of(task.build()), 1, 0, List.of(), true, null, null);
+    return new NewTask(
+        lane, keys, TaskSpec.of(task.build()), 1, 0, List.of(), true, null, null, null);
   }
 
   private TaskRef accept(TaskRequest.Builder task) {

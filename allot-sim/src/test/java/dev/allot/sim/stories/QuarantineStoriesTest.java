@@ -184,7 +184,16 @@ class QuarantineStoriesTest {
         new Request.Submit(
             List.of(
                 new NewTask(
-                    1, 1, TaskSpec.of(Stage.sleep("a", 1)), 0, 0, List.of(), true, null, null)));
+                    1,
+                    1,
+                    TaskSpec.of(Stage.sleep("a", 1)),
+                    0,
+                    0,
+                    List.of(),
+                    true,
+                    null,
+                    null,
+                    null)));
 
     for (int shard = 0; shard < 4; shard++) {
       var call = new CallMessage.Call(shard - 4, stage.view().epoch(), shard, keyless);

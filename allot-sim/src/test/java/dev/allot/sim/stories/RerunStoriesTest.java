@@ -17,6 +17,8 @@ import dev.allot.api.RerunProgress;
 import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
+import dev.allot.api.TaskPage;
+import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.gateway.PoolApi;
@@ -226,7 +228,9 @@ class RerunStoriesTest {
 
     stage.world.runForMs(210_000);
 
-    assertThat(stage.jobs("cc.rerun-1")).isEmpty();
+    TaskPage left =
+        stage.call((api, reply) -> api.tasks(TaskQuery.ALL.ofJob("cc.rerun-1"), null, 1, reply));
+    assertThat(left.tasks()).isEmpty();
     assertThat(stage.jobs("cc")).map(Job::state).containsExactly(Job.State.SUCCEEDED);
   }
 
@@ -237,7 +241,7 @@ class RerunStoriesTest {
     follow("ld", "cc");
 
     Stage.assertFails(() -> follow("cc", "ld"), ApiError.Code.INVALID);
-    Stage.assertFails(() -> follow("cc.rerun-1", "ld"), ApiError.Code.INVALID);
+    assertThatThrownBy(() -> follow("cc.rerun-1", "ld")).hasMessageContaining("is a rerun");
   }
 
   @Test

@@ -92,9 +92,7 @@ final class JobLogsCommand extends Subcommand {
     Job counts = JobWatcher.sum(parts);
     String lane = parts.size() == 1 ? parts.getFirst().lane() : job.lane;
     Map<ItemOrder, Listed> tasks = new TreeMap<>();
-    client
-        .tasks(TaskQuery.ALL.inLane(lane).ofJob(job.name))
-        .filter(job::owns)
+    NamedJob.tasksOf(client, TaskQuery.ALL, parts, lane)
         .forEach(task -> tasks.put(ItemOrder.of(task), keep(task)));
     takeFromRerun(client, lane, job.name, tasks);
     OutputStream out = new BufferedOutputStream(host().stdio().out());

@@ -113,7 +113,10 @@ final class JobRerunCommand extends Subcommand {
     long wanted = wantedOf(counts);
     if (wanted == 0) {
       err().println("Nothing to run again: " + JobText.summary(counts) + ".");
-      return !wait || counts.state() == Job.State.SUCCEEDED ? OK : FAILED;
+      // A job that has succeeded by being resumed may have cancelled its followers before.
+      if (counts.state() != Job.State.SUCCEEDED) {
+        return wait || followers ? FAILED : OK;
+      }
     }
     String name = requireNonNullElse(newName, Reruns.nameAfter(job.name));
     long others = counts.unsuccessful() - wanted;
@@ -129,20 +132,28 @@ final class JobRerunCommand extends Subcommand {
                   .formatted(Text.count(others, "task")));
     }
     List<Job> origins = parts.stream().filter(part -> wantedOf(part) > 0).toList();
-    List<SentJob> sent = new ArrayList<>(List.of(rerun(client, origins, name)));
-    if (followers) {
-      // Only now is the job mended in all its lanes.
-      parts.stream()
-          .flatMap(
-              part ->
-                  requireNonNull(send(client, rerunOf(part).withFollowers()).followers()).stream())
-          .distinct()
-          .forEach(one -> sent.add(new SentJob(one.job(), Set.of(one.lane()), one.tasks(), 0)));
+    List<SentJob> sent = new ArrayList<>();
+    if (wanted > 0) {
+      sent.add(rerun(client, origins, name));
     }
+    // Only now is the job mended in all its lanes.
+    List<RerunProgress> chains =
+        followers
+            ? parts.stream().map(part -> send(client, rerunOf(part).withFollowers())).toList()
+            : List.of();
+    chains.stream()
+        .flatMap(chain -> requireNonNull(chain.followers()).stream())
+        .distinct()
+        .forEach(one -> sent.add(new SentJob(one.job(), Set.of(one.lane()), one.tasks(), 0)));
     sent.forEach(each -> each.announce(out(), err()));
-    return !wait || sent.stream().filter(each -> !each.await(client, err())).count() == 0
-        ? OK
-        : FAILED;
+    List<String> leftOut =
+        chains.stream()
+            .flatMap(chain -> requireNonNullElse(chain.leftOut(), List.<String>of()).stream())
+            .distinct()
+            .toList();
+    leftOut.forEach(why -> err().println("allot: " + Text.printable(why)));
+    long failed = wait ? sent.stream().filter(each -> !each.await(client, err())).count() : 0;
+    return failed == 0 && leftOut.isEmpty() ? OK : FAILED;
   }
 
   private long wantedOf(Job origin) {
@@ -168,7 +179,9 @@ final class JobRerunCommand extends Subcommand {
       try {
         long repeated = send(client, rerunOf(origin)).tasks();
         tasks += repeated;
-        known += Math.min(earlier.getOrDefault(origin.lane(), 0L), repeated);
+        long before = earlier.getOrDefault(origin.lane(), 0L);
+        known +=
+            before == 0 ? 0 : Math.max(0, repeated - (sentBefore(client, origin, name) - before));
       } catch (ApiException e) {
         if (origins.size() > 1 && !passes(e.error())) {
           withdrawIfEmpty(client, together);

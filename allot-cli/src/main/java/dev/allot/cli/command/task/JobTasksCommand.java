@@ -1,6 +1,7 @@
 package dev.allot.cli.command.task;
 
 import com.google.common.collect.Iterators;
+import dev.allot.api.Job;
 import dev.allot.api.Task;
 import dev.allot.api.TaskQuery;
 import dev.allot.cli.job.ItemOrder;
@@ -9,6 +10,7 @@ import dev.allot.task.TaskRules;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,9 +28,8 @@ final class JobTasksCommand extends ListingCommand {
 
   @Override
   Iterator<Task> tasks(AllotClient client, TaskQuery options) {
-    String lane = job.laneToRead(client);
-    Iterator<Task> tasks =
-        client.tasks(options.inLane(lane).ofJob(job.name)).filter(job::owns).iterator();
+    List<Job> parts = job.parts(client);
+    Iterator<Task> tasks = NamedJob.tasksOf(client, options, parts, job.lane).iterator();
     // One that finishes meanwhile comes twice, and the later is the newer.
     Map<String, Task> first = new LinkedHashMap<>();
     for (long chars = 0;

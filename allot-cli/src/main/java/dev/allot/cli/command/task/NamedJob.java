@@ -2,12 +2,14 @@ package dev.allot.cli.command.task;
 
 import dev.allot.api.Job;
 import dev.allot.api.Task;
+import dev.allot.api.TaskQuery;
 import dev.allot.cli.command.CommandException;
 import dev.allot.cli.job.JobWatcher;
 import dev.allot.client.AllotClient;
 import dev.allot.files.Collected;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -31,7 +33,7 @@ final class NamedJob {
   @Option(names = "--all-lanes", description = "Every lane that has a job of this name.")
   boolean allLanes;
 
-  private List<Job> found = List.of();
+  private @Nullable Long id;
 
   /** If the job was given by its id, this sets its name and lane. */
   List<Job> parts(AllotClient client) {
@@ -39,20 +41,21 @@ final class NamedJob {
     if (!parts.getFirst().job().equals(name)) {
       name = parts.getFirst().job();
       lane = parts.getFirst().lane();
+      id = parts.getFirst().id();
     }
-    found = parts;
-    return parts;
+    // Lanes under its own, and later jobs, may have its name.
+    return id == null || parts.stream().allMatch(part -> id.equals(part.id()))
+        ? parts
+        : List.of(client.job(id));
   }
 
-  /** Whether it is of the last {@link #parts}. */
-  boolean owns(Task task) {
-    return found.stream().anyMatch(part -> Collected.isOf(task, part));
-  }
-
-  /** The narrowest lane to ask for its tasks. Throws if there is no such job. */
-  @Nullable String laneToRead(AllotClient client) {
-    List<Job> parts = parts(client);
-    return parts.size() == 1 ? parts.getFirst().lane() : lane;
+  /** The tasks of just these parts of a job. */
+  static Stream<Task> tasksOf(
+      AllotClient client, TaskQuery query, List<Job> parts, @Nullable String group) {
+    String lane = parts.size() == 1 ? parts.getFirst().lane() : group;
+    return client
+        .tasks(query.inLane(lane).ofJob(parts.getFirst().job()))
+        .filter(task -> parts.stream().anyMatch(part -> Collected.isOf(task, part)));
   }
 
   /** Two teams may use one name, so a change reaches across lanes only when told to. */

@@ -42,8 +42,11 @@ final class NamedTask {
             "'%s' is a job. Use `allot job %s` for all its tasks, or name one by its id or JOB:ITEM"
                 .formatted(name, jobCommand));
       }
-      TaskQuery its = TaskQuery.ALL.inLane(parts.getFirst().lane()).ofJob(name);
-      return call.apply(client.tasks(its).findFirst().orElseThrow(() -> e).id());
+      return call.apply(
+          NamedJob.tasksOf(client, TaskQuery.ALL, parts, null)
+              .findFirst()
+              .orElseThrow(() -> e)
+              .id());
     }
   }
 
@@ -56,7 +59,7 @@ final class NamedTask {
     Long number = Long.valueOf(item.group(2));
     List<String> ids =
         jobsCalled(client, item.group(1)).stream()
-            .flatMap(job -> client.tasks(TaskQuery.ALL.inLane(job.lane()).ofJob(job.job())))
+            .flatMap(job -> NamedJob.tasksOf(client, TaskQuery.ALL, List.of(job), null))
             .filter(task -> number.equals(task.item()))
             .map(Task::id)
             .distinct()

@@ -1,13 +1,16 @@
 package dev.allot.cli.command.task;
 
 import com.google.common.collect.Iterators;
+import dev.allot.api.Job;
 import dev.allot.api.Task;
 import dev.allot.api.TaskQuery;
 import dev.allot.cli.job.JobWatcher;
 import dev.allot.client.AllotClient;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,19 +27,22 @@ public final class QueueCommand extends ListingCommand {
 
   @Override
   Iterator<Task> tasks(AllotClient client, TaskQuery options) {
-    if (job != null) {
-      // A misspelt name must not read as a job that has ended.
-      var _ = JobWatcher.find(client, lane, job);
-    }
-    TaskQuery query = options.inLane(lane).ofJob(job);
+    // A misspelt name must not read as a job that has ended.
+    List<Job> parts = job == null ? null : JobWatcher.find(client, lane, job);
+    Function<TaskQuery, Iterator<Task>> list =
+        query ->
+            (parts == null
+                    ? client.tasks(query.inLane(lane))
+                    : NamedJob.tasksOf(client, query, parts, lane))
+                .iterator();
     if (!states.isEmpty()) {
-      return client.tasks(query).iterator();
+      return list.apply(options);
     }
     // The second listing also takes running tasks, or it would miss those that start meanwhile.
     Set<String> shown = new HashSet<>();
-    Iterator<Task> running = client.tasks(query.inStates(Set.of(Task.State.RUNNING))).iterator();
+    Iterator<Task> running = list.apply(options.inStates(Set.of(Task.State.RUNNING)));
     Iterator<Task> all =
-        client.tasks(query.inStates(Set.of(Task.State.RUNNING, Task.State.WAITING))).iterator();
+        list.apply(options.inStates(Set.of(Task.State.RUNNING, Task.State.WAITING)));
     return Iterators.concat(
         Iterators.filter(running, task -> shown.add(task.id())),
         Iterators.filter(all, task -> !shown.contains(task.id())));

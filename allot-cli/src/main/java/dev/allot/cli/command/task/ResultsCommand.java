@@ -1,5 +1,7 @@
 package dev.allot.cli.command.task;
 
+import com.google.common.primitives.Longs;
+import dev.allot.api.Job;
 import dev.allot.api.Outage;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Task;
@@ -10,10 +12,12 @@ import dev.allot.cli.job.JobWatcher;
 import dev.allot.cli.output.StatusLine;
 import dev.allot.cli.output.TaskText;
 import dev.allot.client.AllotClient;
+import dev.allot.files.Collected;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -55,12 +59,20 @@ public final class ResultsCommand extends Subcommand {
 
   @Mixin final ConnectionOptions connection = new ConnectionOptions();
 
+  private Predicate<Task> isWanted = _ -> true;
+
   @Override
   public Integer call() throws IOException {
     if (states.contains(Task.State.WAITING) || states.contains(Task.State.RUNNING)) {
       throw usage("only finished tasks have results; `allot queue` lists the others");
     }
     AllotClient client = connection.open(host());
+    if (job != null
+        && lane == null
+        && Longs.tryParse(job) != null
+        && client.jobs(null, job).isEmpty()) {
+      JobWatcher.withId(client, Long.parseLong(job)).forEach(this::keepTo);
+    }
     String cursor = after;
     boolean any = false;
     ResultPage page;
@@ -87,9 +99,15 @@ public final class ResultsCommand extends Subcommand {
     return OK;
   }
 
+  private void keepTo(Job only) {
+    job = only.job();
+    lane = only.lane();
+    isWanted = task -> Collected.isOf(task, only);
+  }
+
   private void print(List<Task> tasks) throws IOException {
     for (Task task : tasks) {
-      if (!states.isEmpty() && !states.contains(task.state())) {
+      if (!isWanted.test(task) || (!states.isEmpty() && !states.contains(task.state()))) {
         continue;
       }
       if (json) {

@@ -1,0 +1,19 @@
+# A job's link to its rerun vanished (jobs-7, jobs-8, N22, N58, and a cause of files-1)
+
+**Found by.** A model tester of jobs, and then [the model test](../a-model-of-jobs.md).
+
+**How it showed.** A clean-up started while the job's rerun ran, once the job had gained another failure. A rerun that was sent in two steps succeeded, and its job stayed failed.
+
+**Cause.** One method meant both "has a rerun" and "the rerun covers every failure", and a partial rerun got no link at all.
+
+**Fix.** Every rerun under the default name is linked. Only success asks for coverage, which is taken from the rerun's own count each time that it becomes whole. So a rerun must refuse ordinary tasks. The public job has `rerun_id`.
+
+We thought that this was all. The model then showed that the middle of three reruns could expire first, after which the job never heard of the later ones, and a handler started beside one. A rerun's record now stays as long as its origin's.
+
+A follower of `JOB.rerun-1` also waits for the reruns of the job's other lanes, though they were made by separate calls (N22). A line of reruns is walked in a loop everywhere in a peer, and the guard against endless reruns has a test (N58).
+
+**Cost.** A rerun whose tasks have expired is listed while its job is. `submit --job JOB.rerun-1` is refused.
+
+**What is left.** A rerun that is extended after some of its tasks have expired could count one twice, so those steps mend nothing, and the job reads as failed. No follower can wait for calls that another program has not declared yet.
+
+**Tests.** `FalseSuccessStoriesTest` and `JobModelTest`.
