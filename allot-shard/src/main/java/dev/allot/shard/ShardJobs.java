@@ -102,7 +102,7 @@ public final class ShardJobs {
     this.auditRows = auditRows;
     restoreChecks = new RestoreChecks(state, batch, home.records, random);
     counts = new JobCounts(state, batch, rows, home.records, results, context.loop());
-    oldRows = new OldRows(state, batch, rows, flush);
+    oldRows = new OldRows(state, batch, rows, flush, home::retentionMs);
     reports = new JobReports(state, batch, rows, mail);
     items = new ItemWaits(state, batch, parking, mail, cancellations);
     watches = new ItemWatches(state, batch, parking, rows, results, mail);

@@ -111,7 +111,10 @@ public final class Gates {
     }
     List<Dependency> all = queue.key().dependencies();
     boolean spansLanes = all.stream().filter(asked.on()::isOneWith).count() > 1;
-    queue.gate = queue.gate.passing(all.indexOf(asked.on()), verdict, spansLanes);
+    int place =
+        Iterables.indexOf(
+            all, on -> asked.on().equals(on) || asked.on().equals(queue.key().withSiblingsOf(on)));
+    queue.gate = queue.gate.passing(place, verdict, spansLanes);
     if (verdict.failure() != null) {
       unfollow(queue);
       String job = asked.on().ref().describeTo(queue.key().lane(), state.lanes);
@@ -221,7 +224,7 @@ public final class Gates {
       mail.post(
           homeOf(on),
           new Letter.Follow(
-              on,
+              queue.key().withSiblingsOf(on),
               queue.id(),
               queue.tail(),
               queue.key().jobIn(state.lanePart(queue.key().lane()).serial),

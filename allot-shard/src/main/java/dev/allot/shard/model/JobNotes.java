@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param size the most tasks that a sender had said it has in this lane
  * @param lanes the most lanes that a sender had said it spans
+ * @param awaitedAtAgeMs its shard's age when a waiting task last asked for it, or 0
  * @param doubtful how many of its tasks may be resends of expired ones
  * @param closed how many tasks it had when it was last cancelled
  * @param unsuccessfulIds the sum of the hashed ids of its tasks that did not succeed
@@ -63,7 +64,7 @@ public record JobNotes(
     return new JobNotes(
         Math.max(size, other.size),
         Math.max(lanes, other.lanes),
-        0,
+        Math.max(awaitedAtAgeMs, other.awaitedAtAgeMs),
         doubtful + other.doubtful,
         closed + other.closed,
         unsuccessfulIds + other.unsuccessfulIds,
@@ -74,6 +75,21 @@ public record JobNotes(
             : other.groupDepth,
         blindStart != null ? blindStart : other.blindStart,
         Stream.concat(expected.stream(), other.expected.stream()).distinct().toList());
+  }
+
+  public JobNotes notAwaited() {
+    return new JobNotes(
+        size,
+        lanes,
+        0,
+        doubtful,
+        closed,
+        unsuccessfulIds,
+        repeatedIds,
+        summed,
+        groupDepth,
+        blindStart,
+        expected);
   }
 
   /** The path of the group that holds all the job's lanes, given that of one. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Since;
 import dev.allot.spec.TaskSpec;
+import dev.allot.task.Reruns;
 import dev.allot.task.Shape;
 import java.util.List;
 import java.util.stream.Stream;
@@ -52,6 +53,20 @@ public record QueueKey(
     return mended.isEmpty()
         ? after
         : Stream.concat(after.stream(), mended.stream()).distinct().toList();
+  }
+
+  /** Data format 4 keeps its jobs' numbers of lanes apart. A rerun stands for one lane alone. */
+  public Dependency withSiblingsOf(Dependency on) {
+    int place = lanesAwaited.isEmpty() ? -1 : dependencies().indexOf(on);
+    boolean standsIn =
+        mended.stream()
+            .anyMatch(
+                job -> job.lane() == on.lane() && Reruns.nameAfter(job.job()).equals(on.job()));
+    if (place < 0 || place >= lanesAwaited.size() || standsIn) {
+      return on;
+    }
+    int siblings = Math.max(0, lanesAwaited.get(place) - 1);
+    return Dependency.on(on.ref(), on.kind(), siblings, on.naming(), on.wasDone());
   }
 
   public QueueKey withPriority(int other) {

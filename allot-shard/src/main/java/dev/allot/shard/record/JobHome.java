@@ -136,6 +136,10 @@ public final class JobHome {
     return job.livesIn(state.lanes) ? state.lanes.get(job.lane()).shards() : List.of();
   }
 
+  public long retentionMs() {
+    return retentionMs;
+  }
+
   /** Most records go when their last shard reports. The sweep is for those that have none. */
   public void tick(long poolsRetentionMs) {
     retentionMs = poolsRetentionMs;
@@ -242,6 +246,7 @@ public final class JobHome {
     return resultsAreGone(record)
         && (settled || resting)
         && record.followers == 0
+        && !RecordImport.awaitsFollowers(record, state.ageMs)
         && (record.mend == null || record.mend.over())
         && !isRerunOfAJobThatStays(record);
   }

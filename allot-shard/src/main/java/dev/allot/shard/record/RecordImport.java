@@ -2,9 +2,11 @@ package dev.allot.shard.record;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.api.Job;
 import dev.allot.shard.model.DeclaredTask;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.JobTally;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
@@ -14,6 +16,7 @@ public final class RecordImport {
   static final String OTHER_LANES = "other lanes";
 
   private static final long REQUEST = 1;
+  private static final long FOLLOWERS_ASK_WITHIN_MS = Duration.ofDays(1).toMillis();
 
   /**
    * All that the lane's shards have of the job.
@@ -21,6 +24,7 @@ public final class RecordImport {
    * @param tallies by shard
    * @param lacking tasks that had been declared, some of which may have arrived
    * @param awaited the jobs that its tasks wait for
+   * @param followed whether other tasks may wait for it
    */
   public record OldJob(
       JobRef name,
@@ -31,7 +35,8 @@ public final class RecordImport {
       List<DeclaredTask> lacking,
       List<JobRef> awaited,
       List<JobRef> siblings,
-      boolean lacksLanes) {}
+      boolean lacksLanes,
+      boolean followed) {}
 
   private RecordImport() {}
 
@@ -42,6 +47,7 @@ public final class RecordImport {
     }
     JobRecord record = home.records.create(old.name(), false);
     old.tallies().forEach(record::count);
+    record.sentAtAgeMs += old.followed() ? FOLLOWERS_ASK_WITHIN_MS : 0;
     record.size = old.size();
     record.doubtful = old.doubtful();
     record.cancelled = old.cancelled();
@@ -54,6 +60,14 @@ public final class RecordImport {
     }
     home.waits.settle(record, REQUEST, old.awaited(), true);
     home.records.save(record);
+  }
+
+  /**
+   * A followed job is dated ahead, as its followers are entered only when their own shards open. If
+   * it has not succeeded they are cancelled, whether or not they find it.
+   */
+  static boolean awaitsFollowers(JobRecord record, long ageMs) {
+    return record.sentAtAgeMs > ageMs && record.state() == Job.State.SUCCEEDED;
   }
 
   /** {@code mends} is as in {@link Opening.Rerun}. */

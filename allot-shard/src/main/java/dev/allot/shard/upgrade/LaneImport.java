@@ -37,7 +37,25 @@ public final class LaneImport {
       return new Sum(
           shares.stream().map(OldRows.Share::tally).reduce(JobTally.NONE, JobTally::plus),
           shares.stream().map(OldRows.Share::notes).reduce(JobNotes.NONE, JobNotes::plus),
-          shares.stream().mapToLong(OldRows.Share::acceptedAtMs).min().orElse(0));
+          shares.stream()
+              .filter(Sum::isDated)
+              .mapToLong(OldRows.Share::acceptedAtMs)
+              .min()
+              .orElse(0));
+    }
+
+    /** A lane that refused its part of a job has counts of no tasks, and with no date. */
+    static boolean isDated(OldRows.Share share) {
+      return share.tally().tasks() > 0;
+    }
+
+    boolean followed() {
+      return notes.awaitedAtAgeMs() > 0;
+    }
+
+    /** Otherwise it was hidden, and its shards were deleting their counts one by one. */
+    boolean kept() {
+      return !tally.expired() || followed();
     }
   }
 
@@ -90,11 +108,8 @@ public final class LaneImport {
 
   private void add(JobRef job, List<OldRows.Share> shares, Runnable then) {
     Sum sum = Sum.of(shares);
-    if (sum.tally().unsuccessful() > 0 || !Reruns.firstOf(job.job()).equals(job.job())) {
-      ofReruns.put(job.job(), sum);
-    }
     if (sum.notes().lanes() <= 1) {
-      add(job, shares, sum, List.of());
+      add(job, shares, sum, Map.of());
       then.run();
       return;
     }
@@ -104,7 +119,7 @@ public final class LaneImport {
         pages -> {
           Map<JobRef, List<OldRows.Share>> others = byJob(pages);
           others.entrySet().removeIf(other -> !isSibling(other.getKey(), Sum.of(other.getValue())));
-          add(job, shares, sum, List.copyOf(others.keySet()));
+          add(job, shares, sum, others);
           then.run();
         });
   }
@@ -115,13 +130,23 @@ public final class LaneImport {
         && Lane.within(lane.path(), sum.notes().groupAround(lanes.get(other.lane()).path()));
   }
 
-  private void add(JobRef job, List<OldRows.Share> shares, Sum sum, List<JobRef> siblings) {
+  private void add(
+      JobRef job, List<OldRows.Share> shares, Sum sum, Map<JobRef, List<OldRows.Share>> siblings) {
+    if (!sum.kept() && siblings.values().stream().map(Sum::of).noneMatch(Sum::kept)) {
+      return;
+    }
+    if (sum.tally().unsuccessful() > 0 || !Reruns.firstOf(job.job()).equals(job.job())) {
+      ofReruns.put(job.job(), sum);
+    }
     JobNotes.BlindStart blind = sum.notes().blindStart();
     Map<Integer, JobTally> tallies = new TreeMap<>();
     for (OldRows.Share share : shares) {
       // Counts of an earlier use of the name cannot be told from the job's own.
       boolean leftOver =
-          blind != null && share.tally().expired() && share.acceptedAtMs() < blind.expiredUntilMs();
+          blind != null
+              && Sum.isDated(share)
+              && share.tally().expired()
+              && share.acceptedAtMs() < blind.expiredUntilMs();
       tallies.put(share.shard(), leftOver ? share.tally().asDamaged() : share.tally());
     }
     RecordImport.add(
@@ -134,8 +159,9 @@ public final class LaneImport {
             sum.notes().closed() > 0 && sum.notes().closed() >= sum.tally().tasks(),
             shares.stream().flatMap(share -> share.lacking().stream()).distinct().toList(),
             shares.stream().flatMap(share -> share.awaited().stream()).distinct().toList(),
-            siblings,
-            siblings.size() + 1 < sum.notes().lanes()));
+            List.copyOf(siblings.keySet()),
+            siblings.size() + 1 < sum.notes().lanes(),
+            sum.followed()));
   }
 
   /** Results from before data format 4 are in no sum of ids, so with any the count must do. */
@@ -143,6 +169,10 @@ public final class LaneImport {
     Sum rerun = ofReruns.get(Reruns.nameAfter(name));
     long unsuccessful = job.tally().unsuccessful();
     if (rerun == null || unsuccessful == 0 || rerun.acceptedAtMs() < job.acceptedAtMs()) {
+      return;
+    }
+    if (job.notes().summed() > 0 && rerun.tally().tasks() > 0 && rerun.notes().repeatedIds() == 0) {
+      // It has only the name of a rerun.
       return;
     }
     boolean mends =

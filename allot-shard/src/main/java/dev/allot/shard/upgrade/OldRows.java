@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,9 @@ public final class OldRows {
 
   /** More than a record lists, so that it counts the rest as unlisted. */
   private static final int MOST_EXPECTED = 50_001;
+
+  /** Those releases kept an awaited job's counts for a retention, or at least this long. */
+  private static final long LEAST_KEEP_AWAITED_MS = 600_000;
 
   /** What one shard has of a job. */
   public record Share(
@@ -56,9 +60,12 @@ public final class OldRows {
   private final ShardBatch batch;
   private final JobRows jobs;
   private final Runnable flush;
+  private final LongSupplier retentionMs;
   private long nextList;
 
-  public OldRows(ShardState state, ShardBatch batch, JobRows jobs, Runnable flush) {
+  public OldRows(
+      ShardState state, ShardBatch batch, JobRows jobs, Runnable flush, LongSupplier retentionMs) {
+    this.retentionMs = retentionMs;
     this.state = state;
     this.batch = batch;
     this.jobs = jobs;
@@ -140,13 +147,18 @@ public final class OldRows {
             .map(QueueRow::notes)
             .filter(Objects::nonNull)
             .reduce(JobNotes.NONE, JobNotes::plus);
+    long keptMs = Math.max(LEAST_KEEP_AWAITED_MS, retentionMs.getAsLong());
     return Optional.of(
         new Share(
             state.shard,
             job,
             jobs.tallyOf(job),
-            rows.stream().mapToLong(row -> row.times().acceptedAtMs()).min().orElseThrow(),
-            notes,
+            rows.stream()
+                .filter(row -> row.tail() > 0)
+                .mapToLong(row -> row.times().acceptedAtMs())
+                .min()
+                .orElse(0),
+            state.ageMs - notes.awaitedAtAgeMs() < keptMs ? notes : notes.notAwaited(),
             notes.expected().stream()
                 .flatMap(task -> task.standsForList() ? listed(task.digest()) : Stream.of(task))
                 .map(task -> new DeclaredTask(task.key(), task.digest()))

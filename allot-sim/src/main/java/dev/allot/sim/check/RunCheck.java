@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Judges each start, change of speed, suspension and resumption of a task as it happens. */
 public final class RunCheck implements Observer {
@@ -58,12 +59,19 @@ public final class RunCheck implements Observer {
   @Override
   public void fact(Machine machine, PeerId peer, Record fact) {
     if (fact instanceof MembershipFact.ViewInstalled(AgreedView view)
-        && view.member(peer) instanceof Member self
-        && self.plannedStop().terms() instanceof PlannedStop.Terms terms
-        && terms.taskWaitMs() != null
-        && (self.plannedStop().granted() || terms.kind() == PlannedStop.Kind.POOL)) {
+        && isUnderTaskWait(view.member(peer))) {
       running.values().forEach(run -> run.underTaskWait |= run.peer.equals(peer));
     }
+  }
+
+  private static boolean isUnderTaskWait(@Nullable Member peer) {
+    if (peer == null) {
+      return false;
+    }
+    PlannedStop.Terms terms = peer.plannedStop().terms();
+    return terms != null
+        && terms.taskWaitMs() != null
+        && (peer.plannedStop().granted() || terms.kind() == PlannedStop.Kind.POOL);
   }
 
   @Override

@@ -1,0 +1,98 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.inJob;
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import dev.allot.api.ApiError;
+import dev.allot.api.Job;
+import dev.allot.api.Json;
+import dev.allot.api.Lanes;
+import dev.allot.gateway.PoolApi;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The disks are those of a simulated pool of 0.6.0, with a retention of ten minutes. */
+class OldJobStoriesTest {
+  private final Stage stage;
+
+  OldJobStoriesTest() throws IOException {
+    Path file = Path.of("src/test/resources/jobs-of-format-4.json.gz");
+    try (var in = new GZIPInputStream(Files.newInputStream(file))) {
+      stage =
+          new Stage(peers(3, 4), List.of(Json.builder().build().readValue(in, DiskImage[].class)));
+    }
+    stage.world.runForMs(30_000);
+  }
+
+  /** Each task of `report` follows a `prepare` that has expired, and `train` in the paused lane. */
+  @Test
+  void aFollowerOfAnExpiredJobStillRuns() {
+    resume();
+
+    assertThat(statesOf("report")).containsExactly(Job.State.SUCCEEDED);
+    stage.age(Duration.ofDays(8));
+    stage.world.runForMs(100_000);
+    assertThat(statesOf("prepare0")).isEmpty();
+  }
+
+  /** `ship` follows `build` in the paused lane, which has since got a task in another. */
+  @Test
+  void aFollowerOfAJobThatHasGainedALaneIsCancelled() {
+    resume();
+
+    assertThat(stage.jobs("ship")).map(Job::cancelled).containsExactly(1L);
+  }
+
+  /** Each had failed and expired, and the counts of the last ones were only partly deleted. */
+  @Test
+  void anExpiredJobStaysGone() {
+    for (int i = 0; i < 30; i++) {
+      assertThat(statesOf("nightly" + i)).as("nightly%d", i).isEmpty();
+    }
+  }
+
+  @Test
+  void aRerunThatOneLaneHadAtFirstRefusedStillMends() {
+    assertThat(statesOf("mended")).containsExactly(Job.State.SUCCEEDED, Job.State.SUCCEEDED);
+  }
+
+  /** `other.rerun-1` repeats no task of `other`. */
+  @Test
+  void aJobThatOnlyHasARerunsNameIsNone() {
+    Stage.assertFails(() -> stage.rerun("a", "other"), ApiError.Code.CONFLICT);
+  }
+
+  @Test
+  @ExpectedToFail("levels-3: the import looks for a declared task only by its key")
+  void aJobWhoseKeylessTasksCameJustBeforeTheStopSucceeds() {
+    assertThat(statesOf("keyless")).containsExactly(Job.State.SUCCEEDED);
+  }
+
+  @Test
+  @ExpectedToFail("levels-4: the queues of an imported job have no id")
+  void aNewTaskOfAnOldJobHasItsId() {
+    String id = stage.submit(List.of(inJob("paused", "train").withKey("later"))).getFirst();
+
+    assertThat(stage.task(id).jobId()).isEqualTo(stage.jobs("train").getFirst().id());
+  }
+
+  private List<Job.State> statesOf(String job) {
+    return stage.jobs(job).stream().map(Job::state).toList();
+  }
+
+  private void resume() {
+    Lanes old = stage.call(PoolApi::lanes);
+    Lanes open = new Lanes(Maps.transformValues(old.lanes(), _ -> lane(1)), old.retention());
+    stage.<Lanes>call((api, reply) -> api.setLanes(open, reply));
+    stage.world.runForMs(10_000);
+  }
+}
