@@ -184,21 +184,37 @@ class LaneFiles:
         job = self._job(name)
         if job is None:
             raise AllotError("not_found", f"lane {self._lane} has no job {name}")
-        tasks: list[Task] = []
+        tasks: dict[str, Task] = {}
         expired = 0
         while job is not None:
-            rerun = self._job(job.rerun) if job.rerun else None
+            rerun = self._rerun_of(job)
             states: list[State] = ["succeeded"]
             if not job.rerun:
                 states += "failed", "cancelled"
-            elif not rerun:
+            if (job.rerun or job.rerun_id) and not rerun:
                 expired += job.failed + job.cancelled + job.lost - job.skipped
-            listed = self._client.tasks(self._lane, job=job.job, state=states)
-            found = {task.id: task for task in listed}
+            found = {}
+            for task in self._client.tasks(self._lane, job=job.job):
+                # The listing also has the jobs of that name in the lanes under this one.
+                if task.lane.count("/") == self._lane.count("/"):
+                    # The key of a rerun's task ends with the id of the one that it repeats.
+                    tasks.pop(str(task.key).rpartition(":")[2], None)
+                    if task.state in states:
+                        found[task.id] = task
             expired += max(0, sum(getattr(job, state) for state in states) - len(found))
-            tasks += found.values()
+            tasks |= found
             job = rerun
-        return tasks, expired
+        return list(tasks.values()), expired
+
+    def _rerun_of(self, job: Job) -> Job | None:
+        if not job.rerun_id:
+            return self._job(job.rerun) if job.rerun else None
+        try:
+            return self._client.job(job.rerun_id)
+        except AllotError as error:
+            if error.code != "not_found":
+                raise
+            return None
 
     def _job(self, name: str) -> Job | None:
         jobs = self._client.jobs(self._lane, name)

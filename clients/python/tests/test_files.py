@@ -112,6 +112,14 @@ class FilesTest(PoolTestCase):
         self.files.get_job("mend", self.here)
         self.assertIn("mend.rerun-1", (self.here / "1/out").read_text())
 
+        self.shell("echo late > out; false", collect=["out"], job="mend", key="mend:2")
+        self.files.get_job("mend", self.here / "python")
+        with self.assertRaisesRegex(AssertionError, "has not succeeded"):
+            self.cli("job get mend java")
+        for client in "python", "java":
+            self.assertIn("mend.rerun-1", (self.here / client / "1/out").read_text())
+            self.assertEqual((self.here / client / "2/out").read_text(), "late\n")
+
     def test_a_task_whose_files_cannot_be_stored_fails(self) -> None:
         for script, cause in ("ln -s /elsewhere o", "lead out"), ("seq 500000 > o", "file_quota"):
             result = self.shell(script, "small", collect=["o"])

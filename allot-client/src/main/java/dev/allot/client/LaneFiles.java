@@ -9,14 +9,16 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskQuery;
 import dev.allot.files.Collected;
 import dev.allot.files.FileSets;
+import dev.allot.files.JobChain;
 import dev.allot.files.Packer;
 import dev.allot.files.Parallel;
 import dev.allot.files.Unpacker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -91,37 +93,38 @@ public final class LaneFiles {
   private FileSet fetchJob(String job, Path folder, String prefix, Packer.Progress progress)
       throws IOException {
     String lane = depot.lane();
-    List<Job> chain =
-        Collected.withReruns(
-            job,
-            name ->
-                client.jobs(lane, name).stream()
-                    .filter(found -> found.lane().equals(lane))
-                    .findFirst());
-    if (chain.isEmpty()) {
+    JobChain chain =
+        JobChain.of(
+            null, job, new JobChain.Lookup(client::job, name -> client.jobs(lane, name), lane));
+    if (chain == null) {
       throw new ApiException(ApiError.Code.NOT_FOUND, "lane " + lane + " has no job " + job);
     }
-    Set<Collected> tasks = new LinkedHashSet<>();
-    long expired = chain.getLast().rerun() == null ? 0 : chain.getLast().unsuccessful();
-    for (Job each : chain) {
-      boolean last = each.rerun() == null;
+    Map<String, Collected> tasks = new LinkedHashMap<>();
+    long expired = chain.forgotten();
+    for (Job each : chain.jobs()) {
       var states =
-          last
+          each.rerun() == null
               ? Set.of(Task.State.SUCCEEDED, Task.State.FAILED, Task.State.CANCELLED)
               : Set.of(Task.State.SUCCEEDED);
-      List<Collected> found =
-          client
-              .allTasks(TaskQuery.ALL.inLane(lane).ofJob(each.job()).inStates(states))
-              .filter(task -> Collected.isOf(task, each))
-              .map(Collected::of)
-              .distinct()
-              .toList();
+      Map<String, Collected> found = new LinkedHashMap<>();
+      client
+          .allTasks(TaskQuery.ALL.inLane(lane).ofJob(each.job()))
+          .filter(task -> Collected.isOf(task, each))
+          .forEach(
+              task -> {
+                // The key of a rerun's task ends with the id of the one that it repeats.
+                String key = String.valueOf(task.key());
+                tasks.remove(key.substring(key.lastIndexOf(':') + 1));
+                if (states.contains(task.state())) {
+                  found.put(task.id(), Collected.of(task));
+                }
+              });
       expired += Math.max(0, states.stream().mapToLong(each::count).sum() - found.size());
-      tasks.addAll(found);
+      tasks.putAll(found);
     }
     Queue<FileSet.Entry> entries = new ConcurrentLinkedQueue<>();
     Parallel.forEach(
-        Collected.byFolder(tasks),
+        Collected.byFolder(tasks.values()),
         each -> {
           FileSet own = FileSets.read(depot.set(each.getValue()));
           entries.addAll(own.under(prefix + own.spell(each.getKey())).entries());

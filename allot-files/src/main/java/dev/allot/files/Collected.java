@@ -1,15 +1,18 @@
 package dev.allot.files;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Job;
+import dev.allot.api.Result;
+import dev.allot.api.Since;
 import dev.allot.api.Task;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +20,34 @@ import org.jspecify.annotations.Nullable;
  * What one finished task has collected.
  *
  * @param set null if it has no files
+ * @param keyHash tells the tasks that had one key, which runs again once it has expired
  */
-public record Collected(String task, @Nullable Long item, @Nullable String set) {
+public record Collected(
+    String task,
+    @Nullable Long item,
+    @Nullable String set,
+    @Since(6) @Nullable Long keyHash,
+    @Since(6) @Nullable Long finishedAtMs) {
+  public Collected(String task, @Nullable Long item, @Nullable String set) {
+    this(task, item, set, null, null);
+  }
+
   public static Collected of(Task finished) {
-    return new Collected(finished.id(), finished.item(), requireNonNull(finished.result()).files());
+    Result result = requireNonNull(finished.result());
+    String key = FileSets.digest(requireNonNullElse(finished.key(), finished.id()).getBytes(UTF_8));
+    return new Collected(
+        finished.id(),
+        finished.item(),
+        result.files(),
+        HexFormat.fromHexDigitsToLong(key, 0, 16),
+        result.finishedAtMs());
+  }
+
+  /** The one that finished later, or else the other. */
+  public Collected orLater(Collected other) {
+    boolean later =
+        finishedAtMs != null && other.finishedAtMs != null && finishedAtMs > other.finishedAtMs;
+    return later ? this : other;
   }
 
   /** A listing by lane and name also has the jobs of that name in the lanes under it. */
@@ -33,17 +60,6 @@ public record Collected(String task, @Nullable Long item, @Nullable String set) 
   /** A removed lane's path may change, but not this. */
   private static long depth(String lane) {
     return lane.chars().filter(c -> c == '/').count();
-  }
-
-  /** A job, and then each rerun that repeats what did not succeed in the one before. */
-  public static List<Job> withReruns(String job, Function<String, Optional<Job>> byName) {
-    List<Job> chain = new ArrayList<>();
-    for (var next = byName.apply(job);
-        next.isPresent();
-        next = Optional.ofNullable(next.get().rerun()).flatMap(byName)) {
-      chain.add(next.get());
-    }
-    return chain;
   }
 
   /**

@@ -2,207 +2,270 @@ package dev.allot.filestore;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Job;
 import dev.allot.api.JobInput;
-import dev.allot.api.Json;
 import dev.allot.api.Task;
 import dev.allot.api.TaskQuery;
+import dev.allot.env.Runner;
 import dev.allot.files.Collected;
-import dev.allot.files.FileSets;
+import dev.allot.files.JobChain;
 import dev.allot.lane.FileLane;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what a job's successful tasks have collected. Their results say so, but may expire while a
- * later task waits. So they are copied to the store in good time, as <em>pins</em>.
+ * later task waits, so each is copied to a {@link Pin}. The job's record says whether a list is
+ * whole.
  */
 final class JobOutputs {
-  private static final ObjectMapper JSON = Json.builder().build();
-
   /** One request may bring a job and its follower, and store them in either order. */
   private static final long SAME_REQUEST_MS = 5_000;
 
-  /**
-   * A job with its reruns, as it was seen once.
-   *
-   * @param succeeded how many tasks had; the list is whole if it has as many
-   */
-  record Pin(long id, long acceptedAtMs, long succeeded, boolean ended, List<Collected> tasks) {
-    boolean whole() {
-      return tasks.size() >= succeeded;
-    }
+  static final long MOST_TASKS = 1_250_000;
 
-    Pin with(List<Collected> others) {
-      return new Pin(id, acceptedAtMs, succeeded, ended, others);
-    }
+  private static final long QUICKLY_LISTED = 10_000;
 
-    /** With the counts of the later one. */
-    Pin plus(Pin other) {
-      boolean later = other.succeeded > succeeded || (other.succeeded == succeeded && other.ended);
-      return (later ? other : this)
-          .with(Stream.concat(tasks.stream(), other.tasks.stream()).distinct().toList());
+  /** Some of a job's results are gone. Their pin may yet be on its way, after an outage. */
+  static final class Expired extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Expired(FileLane lane, String job) {
+      super(
+          "lane %s has no job %s, or some of its results have expired, and their files with them"
+              .formatted(lane.path(), job));
     }
   }
 
   private final ObjectStore store;
   private final PoolFacts pool;
 
-  /** By a job's counts, so that its followers on this peer list it once. */
-  private final Cache<Pin, Pin> listed =
-      CacheBuilder.newBuilder().softValues().expireAfterAccess(Duration.ofMinutes(10)).build();
+  /** So that a job's followers on this peer list it once. */
+  private final Cache<List<?>, Pin> listed =
+      CacheBuilder.newBuilder()
+          .softValues()
+          .maximumSize(1_000)
+          .expireAfterAccess(Duration.ofMinutes(10))
+          .build();
 
   JobOutputs(ObjectStore store, PoolFacts pool) {
     this.store = store;
     this.pool = pool;
   }
 
-  /** For a task that was accepted at that time. It throws rather than leave any out. */
-  List<Collected> find(FileLane lane, JobInput input, long acceptedAtMs) throws IOException {
-    List<Job> chain = chain(lane, input.job());
-    // The name may since have passed to a later job.
-    boolean live =
-        !chain.isEmpty() && counts(chain).acceptedAtMs() <= acceptedAtMs + SAME_REQUEST_MS;
-    if (live && input.item() != null) {
-      List<Collected> byKey =
-          list(succeededIn(lane, input.job()).withKey(input.job() + ":" + input.item()));
-      if (!ofItem(byKey, input).isEmpty()) {
+  /** It throws rather than leave any out. */
+  List<Collected> find(FileLane lane, JobInput input, Runner.Launch taker) throws IOException {
+    JobChain chain = chain(lane, input);
+    List<Pin> earlier = List.of();
+    if (chain == null || !mayBeMeant(Pin.of(chain, List.of()), input, taker)) {
+      // Without these, a job that seems later was open, and got its first task late.
+      earlier =
+          pins(lane.identity(), input).stream()
+              .filter(pin -> mayBeMeant(pin, input, taker))
+              .toList();
+    }
+    if (!earlier.isEmpty()) {
+      long id = Collections.max(earlier, Comparator.comparingLong(Pin::acceptedAtMs)).id();
+      Pin known = Pin.sum(earlier.stream().filter(pin -> pin.id() == id).toList());
+      return choose(lane, input, known, known.ended());
+    }
+    if (chain == null || mayHaveBeenReplaced(lane, chain, input, taker)) {
+      throw new Expired(lane, input.job());
+    }
+    if (input.item() == null) {
+      requireEnded(chain, input, taker);
+    } else {
+      List<Collected> byKey = list(chain.first(), chain.first().job() + ":" + input.item());
+      if (byKey.stream().anyMatch(task -> input.item().equals(task.item()))) {
         return byKey;
       }
     }
-    Pin known = live ? withTasks(lane, chain) : null;
-    if (known == null || !known.whole()) {
-      Stream<Pin> earlier =
-          pins(lane, input.job()).stream()
-              .filter(pin -> pin.acceptedAtMs() <= acceptedAtMs + SAME_REQUEST_MS);
-      known = latest(Stream.concat(Stream.ofNullable(known), earlier).toList());
+    Pin live = live(chain);
+    if (live.tasks().size() >= live.succeeded()) {
+      if (live.tasks().size() > live.succeeded() && input.item() == null) {
+        throw notYet(input);
+      }
+      return choose(lane, input, live, true);
     }
-    List<Collected> found = known == null ? List.of() : ofItem(known.tasks(), input);
-    boolean all = known != null && known.whole() && (live || known.ended());
-    if (input.item() == null ? !all : found.isEmpty()) {
-      throw all
-          ? ApiException.invalid(
-              "no item " + input.item() + " of job " + input.job() + " has succeeded")
-          : expired(lane, input.job());
+    Pin known = live.with(Pin.sum(withPins(lane.identity(), input, live)).tasks());
+    return choose(lane, input, known, true);
+  }
+
+  /** A task that was accepted before level 6 knows its job only by name. */
+  private static boolean mayBeMeant(Pin job, JobInput input, Runner.Launch taker) {
+    return input.jobId() != null
+        ? input.jobId() == job.id()
+        : job.acceptedAtMs() <= taker.acceptedAtMs() + SAME_REQUEST_MS;
+  }
+
+  /** A job that was pinned for its taker is told by that pin. Any other lasts half a retention. */
+  private static boolean mayHaveBeenReplaced(
+      FileLane lane, JobChain chain, JobInput input, Runner.Launch taker) {
+    long laterMs = requireNonNullElse(chain.first().acceptedAtMs(), 0L) - taker.acceptedAtMs();
+    return input.jobId() == null && laterMs > Math.max(SAME_REQUEST_MS, lane.retentionMs() / 2);
+  }
+
+  /** The job may have been extended or restored since the task's wait was met. */
+  private static void requireEnded(JobChain chain, JobInput input, Runner.Launch taker) {
+    if (!chain.ended()) {
+      throw notYet(input);
+    }
+    boolean needsSuccess =
+        chain.jobs().stream()
+            .flatMap(job -> Stream.of(job.job(), Long.toString(job.id())))
+            .anyMatch(taker.after()::contains);
+    Job.State state = chain.first().state();
+    if (state == Job.State.UNKNOWN) {
+      throw ApiException.invalid(
+          "the pool cannot tell how all tasks of job " + input.job() + " ended");
+    }
+    if (needsSuccess && state != Job.State.SUCCEEDED) {
+      throw ApiException.invalid(
+          "job " + input.job() + " has failed since this task waited for it");
+    }
+  }
+
+  private static ApiException notYet(JobInput input) {
+    return new ApiException(
+        ApiError.Code.UNAVAILABLE, "job " + input.job() + " has tasks to run again");
+  }
+
+  private static List<Collected> choose(
+      FileLane lane, JobInput input, Pin known, boolean countIsFinal) throws Expired {
+    Map<Object, Collected> byKey = new LinkedHashMap<>();
+    for (Collected task : known.tasks()) {
+      if (input.item() == null || input.item().equals(task.item())) {
+        byKey.merge(
+            task.keyHash() != null ? task.keyHash() : task.task(), task, Collected::orLater);
+      }
+    }
+    List<Collected> found = List.copyOf(byKey.values());
+    boolean whole = countIsFinal && known.tasks().size() == known.succeeded();
+    if (!whole && (input.item() == null || found.isEmpty())) {
+      throw new Expired(lane, input.job());
+    }
+    if (input.item() != null && found.isEmpty()) {
+      throw ApiException.invalid(
+          "no item " + input.item() + " of job " + input.job() + " has succeeded");
+    }
+    List<Long> items = found.stream().flatMap(task -> Stream.ofNullable(task.item())).toList();
+    if (found.stream().anyMatch(task -> task.keyHash() == null)
+        && Set.copyOf(items).size() < items.size()) {
+      throw ApiException.invalid(
+          "an item of job " + input.job() + " ran again after its result had expired");
     }
     return found;
   }
 
-  /**
-   * Pins what the job has collected, if some of its results are past half their time.
-   *
-   * @return false if it is too late for some
-   */
-  boolean pin(FileLane lane, String job) throws IOException {
-    List<Job> chain = chain(lane, job);
-    if (chain.isEmpty() || pool.dateMs() - counts(chain).acceptedAtMs() < lane.retentionMs() / 2) {
-      return true;
-    }
-    Pin now = withTasks(lane, chain);
-    Pin pinned = latest(pins(lane, job).stream().filter(pin -> pin.id() == now.id()).toList());
-    Pin all = pinned == null ? now : pinned.plus(now);
-    if (!all.equals(pinned)) {
-      byte[] json =
-          JSON.writeValueAsBytes(
-              all.with(
-                  all.tasks().stream().skip(pinned == null ? 0 : pinned.tasks().size()).toList()));
-      store.put(new ObjectKeys(lane.identity()).pins(job) + FileSets.digest(json), json);
-    }
-    return all.whole();
+  /** Null if the pool does not know that job. */
+  @Nullable JobChain chain(FileLane lane, JobInput input) {
+    var lookup = new JobChain.Lookup(pool::job, name -> pool.jobs(lane.path(), name), lane.path());
+    return JobChain.of(input.jobId(), input.job(), lookup);
   }
 
-  boolean exists(FileLane lane, String job) {
-    return !pool.jobs(lane.path(), job).isEmpty();
-  }
-
-  static ApiException expired(FileLane lane, String job) {
-    return ApiException.invalid(
-        "lane %s has no job %s, or some of its results have expired, and their files with them"
-            .formatted(lane.path(), job));
-  }
-
-  private List<Pin> pins(FileLane lane, String job) throws IOException {
-    List<Pin> pins = new ArrayList<>();
-    for (ObjectStore.Listed object : store.list(new ObjectKeys(lane.identity()).pins(job))) {
-      byte[] json = store.get(object.key());
-      if (json != null) {
-        pins.add(read(json));
-      }
-    }
-    return pins;
-  }
-
-  static Pin read(byte[] json) throws IOException {
-    return JSON.readValue(json, Pin.class);
-  }
-
-  /** All that these say of the latest job among them. */
-  private static @Nullable Pin latest(List<Pin> pins) {
-    return pins.stream()
-        .max(Comparator.comparingLong(Pin::acceptedAtMs))
-        .flatMap(last -> pins.stream().filter(pin -> pin.id() == last.id()).reduce(Pin::plus))
-        .orElse(null);
-  }
-
-  private static List<Collected> ofItem(List<Collected> tasks, JobInput input) {
-    return tasks.stream()
-        .filter(task -> input.item() == null || input.item().equals(task.item()))
-        .toList();
-  }
-
-  private List<Job> chain(FileLane lane, String job) {
-    return Collected.withReruns(
-        job,
-        name ->
-            pool.jobs(lane.path(), name).stream()
-                .filter(found -> found.lane().equals(lane.path()))
-                .findFirst());
-  }
-
-  private static Pin counts(List<Job> chain) {
-    Job first = chain.getFirst();
-    // A rerun can expire before the job that it mends.
-    long forgotten = chain.getLast().rerun() == null ? 0 : chain.getLast().unsuccessful();
-    return new Pin(
-        first.id(),
-        requireNonNullElse(first.acceptedAtMs(), 0L),
-        chain.stream().mapToLong(Job::succeeded).sum() + forgotten,
-        first.state().ended(),
-        List.of());
-  }
-
-  private Pin withTasks(FileLane lane, List<Job> chain) throws IOException {
-    Pin counts = counts(chain);
+  /** What the results that have not expired say. */
+  Pin live(JobChain chain) throws IOException {
+    List<Job> counts = chain.jobs().stream().map(job -> job.expectedToFinishAt(null)).toList();
     return Loading.get(
         listed,
-        counts,
+        List.of(counts, pool.revision()),
         () -> {
           List<Collected> tasks = new ArrayList<>();
-          for (Job job : chain) {
-            tasks.addAll(list(succeededIn(lane, job.job())));
+          for (Job job : chain.jobs()) {
+            tasks.addAll(list(job, null));
           }
-          return counts.with(tasks);
+          return Pin.of(chain, tasks);
         });
   }
 
-  private static TaskQuery succeededIn(FileLane lane, String job) {
-    return TaskQuery.ALL.inLane(lane.path()).ofJob(job).inStates(Set.of(Task.State.SUCCEEDED));
+  /** See {@link PeerFiles#requireOutputs}. What is not pinned here is left to the sweeper. */
+  boolean pinForTaker(FileLane lane, String job, boolean storeServes) throws IOException {
+    var input = JobInput.of(job);
+    JobChain chain = chain(lane, input);
+    if (chain == null) {
+      return false;
+    }
+    Pin counts = Pin.of(chain, List.of());
+    boolean urgent = pool.dateMs() - counts.acceptedAtMs() >= lane.retentionMs() / 2;
+    if (urgent || (storeServes && chain.ended() && chain.succeeded() <= QUICKLY_LISTED)) {
+      if (!pin(lane.identity(), input, live(chain))) {
+        throw ApiException.invalid(String.valueOf(new Expired(lane, job).getMessage()));
+      }
+    } else if (storeServes && !pool.isAt(6)) {
+      // The task will know no id, so this tells its job from an earlier one of that name.
+      new Pin(counts.id(), counts.acceptedAtMs(), 0, false, List.of())
+          .write(store, new ObjectKeys(lane.identity()).pins(job), false);
+    }
+    return true;
   }
 
-  private List<Collected> list(TaskQuery query) throws IOException {
+  /** Stores what earlier pins lack of this. Returns false if it is too late for some results. */
+  boolean pin(long lane, JobInput input, Pin live) throws IOException {
+    List<Pin> all = withPins(lane, input, live);
+    Pin before = all.size() == 1 ? null : Pin.sum(all.subList(0, all.size() - 1));
+    Set<String> known = new HashSet<>();
+    if (before != null) {
+      before.tasks().forEach(task -> known.add(task.task() + " " + task.set()));
+    }
+    List<Collected> news =
+        live.tasks().stream()
+            .filter(task -> !known.contains(task.task() + " " + task.set()))
+            .toList();
+    if (before == null
+        || !news.isEmpty()
+        || live.succeeded() > before.succeeded()
+        || (live.ended() && !before.ended())) {
+      live.with(news).write(store, folderOf(lane, input), pool.isAt(6));
+    }
+    return Pin.sum(all).tasks().size() >= live.succeeded();
+  }
+
+  private List<Pin> withPins(long lane, JobInput input, Pin live) throws IOException {
+    return Stream.concat(
+            pins(lane, input).stream().filter(pin -> pin.id() == live.id()), Stream.of(live))
+        .toList();
+  }
+
+  private List<Pin> pins(long lane, JobInput input) throws IOException {
+    return Pin.readAll(store, folderOf(lane, input));
+  }
+
+  private static String folderOf(long lane, JobInput input) {
+    return new ObjectKeys(lane).pins(input.job());
+  }
+
+  private List<Collected> list(Job job, @Nullable String key) throws IOException {
+    if (key == null && job.succeeded() > MOST_TASKS) {
+      throw ApiException.invalid(
+          "input_from: job %s has over %,d tasks; split it".formatted(job.job(), MOST_TASKS));
+    }
     Set<Collected> found = new LinkedHashSet<>();
-    pool.forEachTask(query, task -> found.add(Collected.of(task)));
+    pool.forEachTask(
+        TaskQuery.ALL
+            .inLane(job.lane())
+            .ofJob(job.job())
+            .inStates(Set.of(Task.State.SUCCEEDED))
+            .withKey(key),
+        task -> {
+          if (Collected.isOf(task, job)) {
+            found.add(Collected.of(task));
+          }
+        });
     return List.copyOf(found);
   }
 }

@@ -2,14 +2,15 @@ package dev.allot.filestore;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import com.google.common.hash.BloomFilter;
 import dev.allot.api.FileRules;
+import dev.allot.api.JobInput;
 import dev.allot.api.Task;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.files.Collected;
-import dev.allot.files.FileSets;
 import dev.allot.files.Parallel;
 import dev.allot.lane.FileLane;
 import dev.allot.spec.ProcessSpec;
@@ -21,8 +22,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Deletes those of a lane's objects that are old and that nothing needs. A set is needed while a
@@ -34,10 +33,12 @@ final class LaneSweep {
   /** Each upload reads the list of the doomed, and may have to wait for their end. */
   private static final int DOOMED_AT_ONCE = 5_000;
 
+  private static final int INPUTS_PER_PIN = 50_000;
+
   /** An object may be dated this long before a listing shows it. */
   private static final long LONGEST_WRITE_MS = Duration.ofHours(1).toMillis();
 
-  private static final Set<Task.State> UNFINISHED = Set.of(Task.State.WAITING, Task.State.RUNNING);
+  static final Set<Task.State> UNFINISHED = Set.of(Task.State.WAITING, Task.State.RUNNING);
 
   private final ObjectStore store;
   private final PoolFacts pool;
@@ -51,9 +52,10 @@ final class LaneSweep {
   /** The starts that the keys of one task have in common, for the tasks that have any. */
   private final BloomFilter<CharSequence> outputs;
 
-  private final Set<String> awaitedJobs = new TreeSet<>();
+  private final Set<JobInput> awaitedJobs = new HashSet<>();
   private final Set<String> inDoubt = ConcurrentHashMap.newKeySet();
-  private final Set<String> pinsRead = new HashSet<>();
+  private final Set<String> inputs = new TreeSet<>();
+  private final Set<String> pinsKept = new HashSet<>();
 
   LaneSweep(ObjectStore store, PoolFacts pool, FileLane lane, long storeTimeMs, LaneCensus census) {
     this.store = store;
@@ -72,19 +74,27 @@ final class LaneSweep {
     return Math.min(retentionMs, LONGEST_GRACE_MS);
   }
 
-  void run(JobOutputs jobs) throws IOException {
+  void run(Pinner pinner) throws IOException {
     TaskQuery all = TaskQuery.ALL.inLane(lane.path());
-    pool.forEachTask(all.inStates(UNFINISHED), this::noteWaits);
-    for (String job : awaitedJobs) {
-      var _ = jobs.pin(lane, job);
+    pool.forEachTask(all.inStates(UNFINISHED), this::noteUnfinished);
+    pinInputs();
+    for (JobInput job : awaitedJobs) {
+      pinner.pin(lane, job, true);
     }
     if (census.oldestAtMs >= youngFromMs) {
       return;
     }
     store.forEach(keys.outputs(), object -> outputs.put(taskOf(object.key())));
+    Set<JobInput> pinned = Set.copyOf(awaitedJobs);
     pool.forEachTask(all, this::note);
     // A rerun may have taken over a set from a result that expired during that pass.
     pool.forEachTask(all.inStates(UNFINISHED), this::note);
+    for (JobInput job : Sets.difference(awaitedJobs, pinned)) {
+      pinner.pin(lane, job, true);
+    }
+    for (Pin pin : pinner.heldOf(lane)) {
+      markSetsOf(pin);
+    }
     // Tasks are listed by path, and a removed lane loses its path to a new one for good.
     if (!pool.latestLane(lane.identity()).path().equals(lane.path())) {
       throw new IOException("its name has passed to another lane");
@@ -105,15 +115,32 @@ final class LaneSweep {
     delete(doomed);
   }
 
-  private void noteWaits(Task task) {
-    TaskRequest toRerun = task.request();
-    Stream.ofNullable(toRerun == null ? task.inputFrom() : toRerun.inputFrom())
-        .flatMap(List::stream)
-        .forEach(input -> awaitedJobs.add(input.job()));
+  private void noteUnfinished(Task task) {
+    Pinner.jobsOf(task).forEach(awaitedJobs::add);
+    inputs.addAll(requireNonNullElse(task.send(), List.of()));
+    if (inputs.size() >= INPUTS_PER_PIN) {
+      pinInputs();
+    }
+  }
+
+  /**
+   * A backup that is taken now has these tasks yet to run. A young pin keeps its sets, so their
+   * inputs outlast them for as long.
+   */
+  private void pinInputs() {
+    List<Collected> sets = inputs.stream().map(set -> new Collected("", null, set)).toList();
+    inputs.clear();
+    try {
+      if (!sets.isEmpty()) {
+        new Pin(0, 0, 0, false, sets).write(store, keys.pins(""), false);
+      }
+    } catch (IOException | RuntimeException _) {
+      // A store that is full must still be swept.
+    }
   }
 
   private void note(Task task) throws IOException {
-    noteWaits(task);
+    Pinner.jobsOf(task).forEach(awaitedJobs::add);
     String own = keys.outputs(task.id(), task.acceptedAtMs());
     if (outputs.mightContain(own)) {
       needed.add(own);
@@ -142,14 +169,20 @@ final class LaneSweep {
 
   /** Marks what pins keep, and what the sets keep that were written from that time on. */
   private void mark(long setsFromMs) throws IOException {
-    Set<String> awaited = awaitedJobs.stream().map(keys::pins).collect(Collectors.toSet());
+    var awaited = Multimaps.index(awaitedJobs, job -> keys.pins(job.job()));
     store.forEach(
         keys.pins(),
         object -> {
           String key = object.key();
-          String job = key.substring(0, key.lastIndexOf('/') + 1);
-          if ((isYoung(object) || awaited.contains(job)) && isFinished(key) && pinsRead.add(key)) {
-            markPin(key);
+          List<JobInput> jobs = awaited.get(key.substring(0, key.lastIndexOf('/') + 1));
+          if ((isYoung(object) || !jobs.isEmpty()) && isFinished(key) && !pinsKept.contains(key)) {
+            Pin pin = Pin.read(store, key);
+            if (isYoung(object)
+                || jobs.stream().anyMatch(job -> job.jobId() == null || job.jobId() == pin.id())) {
+              pinsKept.add(key);
+              needed.add(key);
+              markSetsOf(pin);
+            }
           }
         });
     needed.readSets();
@@ -164,13 +197,8 @@ final class LaneSweep {
     needed.readSets();
   }
 
-  private void markPin(String key) throws IOException {
-    needed.add(key);
-    byte[] json = store.get(key);
-    if (json == null || !key.endsWith(FileSets.digest(json))) {
-      throw NeededObjects.unreadable(key);
-    }
-    for (Collected task : JobOutputs.read(json).tasks()) {
+  private void markSetsOf(Pin pin) throws IOException {
+    for (Collected task : pin.tasks()) {
       if (task.set() != null) {
         needed.addSet(task.set());
       }

@@ -85,8 +85,7 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
             Files.createDirectories(cacheFolder).toFile().getUsableSpace() / CACHE_PARTS);
     cache = new FileCache(cacheFolder, cacheBytes, space, threads, log);
     for (Runnable chore :
-        List.<Runnable>of(
-            store::review, output::retry, new Sweeper(store, pool, outputs, log)::review)) {
+        List.<Runnable>of(store::review, output::retry, new Sweeper(store, pool, log)::review)) {
       var _ = chores.scheduleWithFixedDelay(chore, 0, REVIEW_MS, TimeUnit.MILLISECONDS);
     }
   }
@@ -100,10 +99,7 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
    * Returns false if the lane has no such job.
    */
   public boolean requireOutputs(FileLane lane, String job) throws IOException {
-    if (!outputs.pin(lane, job)) {
-      throw JobOutputs.expired(lane, job);
-    }
-    return outputs.exists(lane, job);
+    return outputs.pinForTaker(lane, job, reachable());
   }
 
   @Override
@@ -155,7 +151,7 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
     long leftMs = ROOM_PATIENCE_MS * launch.attempt();
     for (long lacking; (lacking = reserved.tryFor(disk, bytes)) > 0; leftMs -= RETRY_MS) {
       if (leftMs <= 0) {
-        throw new NoRoom(
+        throw new NotYet(
             "its peer's disk has no room for its inputs of " + ByteSizes.format(bytes));
       }
       cache.giveUp(lacking);
@@ -181,19 +177,23 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
           inputs.addSet(digest);
         }
         for (JobInput input : wanted.inputs()) {
-          inputs.addJob(input, outputs.find(lane, input, launch.acceptedAtMs()));
+          inputs.addJob(input, outputs.find(lane, input, launch));
         }
         return inputs;
       } catch (Away e) {
         if (tries == FETCH_TRIES || !reachable()) {
           throw e;
         }
+      } catch (JobOutputs.Expired e) {
+        if (tries == FETCH_TRIES) {
+          throw ApiException.invalid(String.valueOf(e.getMessage()));
+        }
       } catch (ApiException e) {
         if (e.error().code() != ApiError.Code.UNAVAILABLE) {
           throw e;
         }
         if (tries == FETCH_TRIES) {
-          throw new Away(e.error().message());
+          throw new NotYet("its inputs cannot be listed yet: " + e.error().message());
         }
       }
       Thread.sleep(RETRY_MS);

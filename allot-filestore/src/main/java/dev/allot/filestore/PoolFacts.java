@@ -53,6 +53,14 @@ public interface PoolFacts {
 
   List<Job> jobs(String lane, String job);
 
+  Job job(long id);
+
+  /** Changes with every restore of a shard. */
+  default long revision() {
+    View view = view();
+    return view == null ? 0 : view.poolConfig().revision();
+  }
+
   TaskPage tasks(TaskQuery query, @Nullable String after);
 
   /** A task can arrive before the view that has its lane. */

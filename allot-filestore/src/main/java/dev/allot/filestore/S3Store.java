@@ -61,7 +61,8 @@ public final class S3Store implements ObjectStore {
   private static final Pattern URL =
       Pattern.compile("(https?://[^/@?#\\s]+)/([^/?#]+)/?([^?#]*?)/*");
   private static final Pattern SETTING =
-      Pattern.compile("(?m)^\\uFEFF?\\h*(?:export\\h+)?(\\w+)\\h*=\\h*[\"']?(\\S+?)[\"']?\\h*$");
+      Pattern.compile(
+          "(?m)^\\uFEFF?\\h*(?:export\\h+)?(\\w+)\\h*=\\h*[\"']?([^\\s\"']*)[\"']?(?:\\h+#.*)?\\h*$");
 
   private final String bucket;
   private final String root;
@@ -129,6 +130,7 @@ public final class S3Store implements ObjectStore {
       SETTING
           .matcher(Files.readString(file))
           .results()
+          .filter(line -> !line.group(2).isEmpty())
           .forEach(
               line -> settings.putIfAbsent(line.group(1).toUpperCase(Locale.ROOT), line.group(2)));
     } catch (IOException e) {

@@ -1,6 +1,7 @@
 package dev.allot.filestore;
 
 import com.google.common.primitives.Longs;
+import dev.allot.api.ApiException;
 import dev.allot.exec.config.FileSupply;
 import dev.allot.files.Parallel;
 import dev.allot.lane.FileLane;
@@ -28,22 +29,23 @@ final class Sweeper {
   private final WatchedStore watched;
   private final ObjectStore store;
   private final PoolFacts pool;
-  private final JobOutputs outputs;
+  private final Pinner pinner;
   private final Log log;
   private final Map<Long, Long> sweptAtMs = new HashMap<>();
   private long countedAtMs = nowMs() - LONGEST_COUNT_PERIOD_MS;
   private long restMs;
+  private long pinnedAtMs = nowMs();
 
   /** The store's clock is at least this far ahead of {@link #nowMs}. */
   private long leadMs;
 
   private long lastClockMs;
 
-  Sweeper(WatchedStore store, PoolFacts pool, JobOutputs outputs, Log log) {
+  Sweeper(WatchedStore store, PoolFacts pool, Log log) {
     watched = store;
     this.store = store.unwatched();
     this.pool = pool;
-    this.outputs = outputs;
+    pinner = new Pinner(store, pool);
     this.log = log;
   }
 
@@ -55,6 +57,11 @@ final class Sweeper {
     }
     long periodMs = view.poolConfig().retentionMs() / PERIODS_PER_RETENTION;
     try {
+      if (watched.trouble() == null) {
+        pinner.writeHeld();
+      } else if (nowMs() - pinnedAtMs > Math.min(periodMs, LONGEST_COUNT_PERIOD_MS)) {
+        pinAll(view.poolConfig());
+      }
       if (pool.isAt(6) && !pool.hasFileStore()) {
         findStore();
         pool.noteFileStore();
@@ -81,6 +88,19 @@ final class Sweeper {
     } else {
       watched.claim();
     }
+  }
+
+  /** While the store is away, it cannot say which lanes have files. */
+  private void pinAll(PoolConfig poolConfig) {
+    for (Lane lane : poolConfig.lanes().leavesWithin("")) {
+      FileLane own = FileLane.of(lane, poolConfig.lanes(), poolConfig.retentionMs());
+      try {
+        pinner.review(own, true);
+      } catch (IOException | ApiException e) {
+        log.sayRarely("sweep", "cannot list lane " + lane.path() + " for now: " + e.getMessage());
+      }
+    }
+    pinnedAtMs = nowMs();
   }
 
   private void visitAll(View view, long sweepPeriodMs) throws IOException {
@@ -139,11 +159,12 @@ final class Sweeper {
       DoomedList.revoke(store, keys, storeTimeMs - census.doomedAtMs);
     }
     Long atMs = sweptAtMs.get(lane.identity());
-    if (atMs != null && nowMs() - atMs < sweepPeriodMs) {
-      return;
-    }
     try {
-      new LaneSweep(store, pool, lane, storeTimeMs, census).run(outputs);
+      if (atMs != null && nowMs() - atMs < sweepPeriodMs) {
+        pinner.review(lane, false);
+        return;
+      }
+      new LaneSweep(store, pool, lane, storeTimeMs, census).run(pinner);
       sweptAtMs.put(lane.identity(), nowMs());
     } catch (IOException | RuntimeException e) {
       log.sayRarely(

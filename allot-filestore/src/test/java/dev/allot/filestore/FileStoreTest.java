@@ -115,8 +115,9 @@ class FileStoreTest extends StoreCase {
             "{'lane': 'a', 'job': 'map', 'id': 8, 'succeeded': 1, 'state': 'succeeded', 'accepted_at_ms': 9000000}",
             Job.class));
     tasks.add(succeeded("3", send("of a later job with that name")));
-    assertThat(new JobOutputs(store, pool).find(LANE, JobInput.of("map"), 2))
-        .containsExactly(new Collected("1", null, set));
+    assertThat(new JobOutputs(store, pool).find(LANE, JobInput.of("map"), launchOf(task -> task)))
+        .extracting(Collected::set)
+        .containsExactly(set);
 
     tasks.clear();
     sweep();
@@ -130,7 +131,9 @@ class FileStoreTest extends StoreCase {
             "{'lane': 'a', 'job': 'map', 'id': 7, 'succeeded': 2, 'state': 'succeeded', 'accepted_at_ms': 1}",
             Job.class));
     tasks.add(succeeded("1", send("mapped")));
-    assertThatThrownBy(() -> new JobOutputs(store, pool).find(LANE, JobInput.of("map"), 2))
+    assertThatThrownBy(
+            () ->
+                new JobOutputs(store, pool).find(LANE, JobInput.of("map"), launchOf(task -> task)))
         .hasMessageContaining("expired");
   }
 

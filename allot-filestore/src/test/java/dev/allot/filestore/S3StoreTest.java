@@ -50,7 +50,9 @@ class S3StoreTest {
     server.setExecutor(threads);
     server.start();
     Path keys =
-        Files.writeString(folder.resolve("keys"), "AWS_ACCESS_KEY_ID=a\nAWS_SECRET_ACCESS_KEY=b\n");
+        Files.writeString(
+            folder.resolve("keys"),
+            "AWS_ACCESS_KEY_ID=a # ours\nAWS_SECRET_ACCESS_KEY=b\nAWS_SESSION_TOKEN=\"\"\n");
     String url = "http://127.0.0.1:" + server.getAddress().getPort() + "/bucket";
     store = new S3Store(url, keys, Duration.ofSeconds(8));
   }
@@ -78,6 +80,18 @@ class S3StoreTest {
     first.add(_ -> {});
     store.put("key", new byte[64 << 20]);
     assertThat(first).isEmpty();
+  }
+
+  @Test
+  void anEmptySessionTokenIsNone() {
+    var token = new AtomicReference<>("unseen");
+    later =
+        call -> {
+          token.set(call.getRequestHeaders().getFirst("X-Amz-Security-Token"));
+          asBucket(call);
+        };
+    store.put("key", TEXT);
+    assertThat(token).hasNullValue();
   }
 
   @Test

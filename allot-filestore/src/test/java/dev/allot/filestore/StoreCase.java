@@ -3,6 +3,8 @@ package dev.allot.filestore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.reflect.Reflection;
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
 import dev.allot.api.Job;
 import dev.allot.api.Json;
 import dev.allot.api.Task;
@@ -92,14 +94,27 @@ abstract class StoreCase {
 
         @Override
         public List<Job> jobs(String lane, String job) {
-          return jobs;
+          return jobs.stream().filter(each -> each.job().equals(job)).toList();
+        }
+
+        @Override
+        public Job job(long id) {
+          return jobs.stream()
+              .filter(each -> each.id() == id)
+              .findAny()
+              .orElseThrow(() -> new ApiException(ApiError.Code.NOT_FOUND, "no job"));
         }
 
         @Override
         public TaskPage tasks(TaskQuery query, String after) {
           duringListing.run();
           return new TaskPage(
-              tasks.stream().filter(task -> query.wants(task.state())).toList(), null, null);
+              tasks.stream()
+                  .filter(task -> query.wants(task.state()))
+                  .filter(task -> query.key() == null || query.key().equals(task.key()))
+                  .toList(),
+              null,
+              null);
         }
       };
 
@@ -143,7 +158,7 @@ abstract class StoreCase {
 
   void sweep() throws IOException {
     new LaneSweep(store, pool, LANE, 2 * HOUR_MS, new LaneCensus(store, new ObjectKeys(1)))
-        .run(new JobOutputs(store, pool));
+        .run(new Pinner(store, pool));
   }
 
   /** Stands between the peers and the folder. */
@@ -181,7 +196,8 @@ abstract class StoreCase {
   }
 
   static Task task(String id, String state, String more) {
-    return parse("{'id': '%s', 'state': '%s', %s}".formatted(id, state, more), Task.class);
+    return parse(
+        "{'lane': 'a', 'id': '%s', 'state': '%s', %s}".formatted(id, state, more), Task.class);
   }
 
   static <T> T parse(String json, Class<T> type) {

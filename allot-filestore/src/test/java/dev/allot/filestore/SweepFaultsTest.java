@@ -69,7 +69,7 @@ class SweepFaultsTest extends StoreCase {
   @Test
   void aPeerWithAnotherStoreDoesNotBeginToUseIt() {
     var other = new WatchedStore(new FolderStore(local), () -> "pool", log);
-    assertThatThrownBy(new Sweeper(other, pool, new JobOutputs(other, pool), log)::findStore)
+    assertThatThrownBy(new Sweeper(other, pool, log)::findStore)
         .hasMessageContaining("lacks the object");
     assertThat(local).isEmptyDirectory();
   }
@@ -131,7 +131,7 @@ class SweepFaultsTest extends StoreCase {
           return real.call();
         });
     new LaneSweep(store.unwatched(), pool, LANE, 2 * HOUR_MS, new LaneCensus(store, KEYS))
-        .run(new JobOutputs(store, pool));
+        .run(new Pinner(store, pool));
     assertThat(fileOf("forgotten")).doesNotExist();
   }
 }

@@ -7,6 +7,7 @@ import dev.allot.spec.ImagePin;
 import dev.allot.spec.ProcessSpec;
 import dev.allot.spec.RunPolicy;
 import dev.allot.spec.TaskSpec;
+import dev.allot.spec.WaitKind;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -82,6 +83,7 @@ public interface Runner {
    * @param speed its first, as in {@link Run#setSpeed}
    * @param jobId not positive unless its job has an id
    * @param imagePinned whether its sender named no digest, so that the pool chose one
+   * @param after the jobs whose success it has waited for
    */
   record Launch(
       TaskName name,
@@ -97,7 +99,8 @@ public interface Runner {
       long memoryMb,
       double speed,
       long jobId,
-      boolean imagePinned) {
+      boolean imagePinned,
+      List<String> after) {
     private static final String GPU = "gpu";
 
     /** At full speed. */
@@ -126,7 +129,8 @@ public interface Runner {
           memoryMb,
           1,
           0,
-          ImagePin.in(task.tags()) != null);
+          ImagePin.in(task.tags()) != null,
+          task.job().awaited(WaitKind.SUCCESS));
     }
 
     public Launch withSpeed(double first) {
@@ -152,7 +156,8 @@ public interface Runner {
           memoryMb,
           first,
           job,
-          imagePinned);
+          imagePinned,
+          after);
     }
 
     public String taskId() {

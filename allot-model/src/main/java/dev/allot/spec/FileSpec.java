@@ -78,7 +78,7 @@ public record FileSpec(
     if (globs().size() > MAX_OF_EACH || !globs().stream().allMatch(Globs::isValid)) {
       return "collect: at most "
           + MAX_OF_EACH
-          + " globs, which are relative and have no .. in them";
+          + " globs, which are relative and have no .. in them, and at most 256 alternatives in braces";
     }
 
     Predicate<JobInput> valid =

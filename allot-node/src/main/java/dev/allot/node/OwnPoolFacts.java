@@ -64,6 +64,11 @@ record OwnPoolFacts(PeerSnapshot snapshot, PoolCalls pool, Peer peer, Executor l
   }
 
   @Override
+  public Job job(long id) {
+    return await((api, reply) -> api.job(id, reply));
+  }
+
+  @Override
   public TaskPage tasks(TaskQuery query, @Nullable String after) {
     return await((api, reply) -> api.tasks(query, after, TaskQuery.MAX_LIMIT, reply));
   }

@@ -110,6 +110,7 @@ public final class JobWatcher {
               });
     }
     err.println(JobText.summary(ended));
+    UnmatchedGlobs.tell(client, atFirst, err);
     return succeeded(client, ended, parts, err);
   }
 

@@ -64,11 +64,11 @@ public interface FileSupply {
    */
   record Stored(@Nullable String set, @Nullable String leftOut, List<String> unmatched) {}
 
-  /** The peer's disk has no room for a task's inputs now. */
-  final class NoRoom extends IOException {
+  /** A task cannot have its inputs now, though the store serves. */
+  final class NotYet extends IOException {
     private static final long serialVersionUID = 1;
 
-    public NoRoom(String message) {
+    public NotYet(String message) {
       super(message);
     }
   }

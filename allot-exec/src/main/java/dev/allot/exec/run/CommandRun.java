@@ -225,7 +225,7 @@ public final class CommandRun implements Runner.Run {
       }
     } catch (CannotRun e) {
       return new Runner.Exit(e.code(), "", "", e.getMessage(), 0, 0, null, true, false, 0, 0, 0);
-    } catch (AccountRefused | FileSupply.Away | FileSupply.NoRoom e) {
+    } catch (AccountRefused | FileSupply.Away | FileSupply.NotYet e) {
       evicted = true;
       return faulted(String.valueOf(e.getMessage()));
     } catch (InterruptedException _) {
@@ -284,7 +284,7 @@ public final class CommandRun implements Runner.Run {
         times.fetched();
       }
       if (!fetched && (crowdedOut || desired.breach() != null)) {
-        throw new FileSupply.NoRoom("its peer's disk filled up while its inputs were fetched");
+        throw new FileSupply.NotYet("its peer's disk filled up while its inputs were fetched");
       }
       return fetched;
     } catch (ApiException e) {

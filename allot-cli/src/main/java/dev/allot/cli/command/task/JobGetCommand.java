@@ -6,6 +6,7 @@ import dev.allot.api.Job;
 import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.job.JobWatcher;
+import dev.allot.cli.job.UnmatchedGlobs;
 import dev.allot.cli.output.JobText;
 import dev.allot.cli.output.Text;
 import dev.allot.cli.output.TransferBar;
@@ -50,6 +51,7 @@ final class JobGetCommand extends Subcommand {
       }
     }
     err().println("Fetched " + Text.count(files, "file") + ", " + ByteSizes.format(bytes) + ".");
+    UnmatchedGlobs.tell(client, parts, err());
     if (parts.stream().allMatch(part -> part.state() == Job.State.SUCCEEDED)) {
       return OK;
     }

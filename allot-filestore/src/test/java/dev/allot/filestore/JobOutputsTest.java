@@ -1,0 +1,178 @@
+package dev.allot.filestore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Lists;
+import dev.allot.api.Job;
+import dev.allot.api.JobInput;
+import dev.allot.api.TaskRequest;
+import dev.allot.files.Collected;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class JobOutputsTest extends StoreCase {
+  private static final JobInput MAP = JobInput.of("map").withJobId(7);
+
+  private int results;
+
+  @Test
+  void aRerunCountsThoughItDoesNotCoverEveryFailure() throws IOException {
+    job("map", 7, "failed", "'succeeded': 1, 'failed': 2, 'rerun_id': 8");
+    job("map.rerun-1", 8, "succeeded", "'succeeded': 1");
+    List<String> sets = List.of(item(7, 0, "first"), item(8, 1, "mended"));
+
+    assertThat(find(MAP, task -> task.afterAny(List.of("map")))).isEqualTo(sets);
+    assertThatThrownBy(() -> find(MAP)).hasMessageContaining("has failed since");
+  }
+
+  @Test
+  void aJobThatRunsAgainIsWaitedFor() {
+    job("map", 7, "unfinished", "'succeeded': 1, 'waiting': 1");
+    item(7, 0, "part");
+    assertThatThrownBy(() -> find(MAP)).hasMessageContaining("has tasks to run again");
+  }
+
+  @Test
+  void aPinOfAJobThatHadFailedIsNotTakenForAll() throws IOException {
+    job("map", 7, "failed", "'succeeded': 1, 'failed': 1");
+    item(7, 0, "part");
+    pinAndExpire();
+    jobs.clear();
+    assertThatThrownBy(() -> find(MAP)).hasMessageContaining("expired");
+  }
+
+  @Test
+  void aPinOfAnEarlierJobOfThatNameIsNotUsed() throws IOException {
+    job("map", 7, "succeeded", "'succeeded': 1");
+    item(7, 0, "monday");
+    pinAndExpire();
+    jobs.clear();
+    assertThatThrownBy(() -> find(MAP.withJobId(9))).hasMessageContaining("expired");
+  }
+
+  @Test
+  void anItemThatRanAgainAfterItHadExpiredComesOnce() throws IOException {
+    String again = runAnItemTwice();
+    assertThat(find(MAP)).containsExactly(again);
+  }
+
+  @Test
+  void beforeLevel6SuchAnItemFailsItsTaker() throws IOException {
+    level = 5;
+    runAnItemTwice();
+    assertThatThrownBy(() -> find(JobInput.of("map"))).hasMessageContaining("ran again");
+  }
+
+  private String runAnItemTwice() throws IOException {
+    job("map", 7, "unfinished", "'succeeded': 1");
+    item(7, 0, "first");
+    pinAndExpire();
+    job("map", 7, "succeeded", "'succeeded': 2");
+    return item(7, 0, "again");
+  }
+
+  @Test
+  void anOpenJobMayGetItsFirstTaskLate() throws IOException {
+    job("map", 7, "succeeded", "'succeeded': 1, 'accepted_at_ms': 60000");
+    String set = item(7, 0, "late");
+    assertThat(find(MAP)).containsExactly(set);
+    assertThat(find(JobInput.of("map"))).containsExactly(set);
+    assertThat(find(JobInput.of("7").withJobId(7))).containsExactly(set);
+  }
+
+  @Test
+  void aChildLanesJobOfThatNameIsLeftOut() throws IOException {
+    job("map", 7, "succeeded", "'succeeded': 1");
+    String own = item(7, 0, "parent's");
+    item(20, 0, "child's");
+    assertThat(find(MAP)).containsExactly(own);
+  }
+
+  @Test
+  void aListIsNotReusedOnceATaskHasRunAgain() throws IOException {
+    var outputs = new JobOutputs(store, pool);
+    for (int run = 1; run <= 2; run++) {
+      tasks.clear();
+      job("map", 7, "succeeded", "'succeeded': 1, 'finished_at_ms': " + run);
+      String set = item(7, 0, "run " + run);
+      assertThat(outputs.find(LANE, MAP, launchOf(task -> task)).getFirst().set()).isEqualTo(set);
+    }
+  }
+
+  @Test
+  void aJobIsPinnedHoweverYoungItIs() throws IOException {
+    job("map", 7, "succeeded", "'succeeded': 1, 'accepted_at_ms': " + HOUR_MS);
+    String set = item(7, 0, "part");
+    new JobOutputs(store, pool).pinForTaker(LANE, "map", true);
+    tasks.clear();
+    assertThat(find(MAP)).containsExactly(set);
+  }
+
+  @Test
+  void resultsThatExpireWhileTheStoreIsAwayArePinnedOnceItIsBack() throws IOException {
+    job("map", 7, "succeeded", "'succeeded': 1");
+    String set = item(7, 0, "part");
+    var pinner = new Pinner(store.unwatched(), pool);
+    Path away = Files.move(root, local.resolve("away"));
+    pinner.pin(LANE, MAP, true);
+    tasks.clear();
+    pinner.writeHeld();
+    Files.move(away, root);
+    pinner.writeHeld();
+    assertThat(find(MAP)).containsExactly(set);
+  }
+
+  @Test
+  void aTasksInputsOutlastItForTheSakeOfBackups() throws IOException {
+    tasks.add(task("1", "waiting", "'send': ['" + send("input") + "']"));
+    age();
+    sweep();
+    tasks.clear();
+    sweep();
+    assertThat(fileOf("input")).exists();
+    age();
+    sweep();
+    assertThat(fileOf("input")).doesNotExist();
+  }
+
+  private void job(String name, long id, String state, String more) {
+    jobs.removeIf(job -> job.id() == id);
+    jobs.add(
+        parse(
+            "{'lane': 'a', 'job': '%s', 'id': %d, 'state': '%s', %s}"
+                .formatted(name, id, state, more),
+            Job.class));
+  }
+
+  /** Adds a success, and returns its set. */
+  private String item(long job, int item, String text) {
+    String set = send(text);
+    tasks.add(
+        task(
+            "t" + ++results,
+            "succeeded",
+            "'job_id': %d, 'key': '%d:%d', 'position': %d, 'result': {'files': '%s', 'finished_at_ms': %d}"
+                .formatted(job, job, item, item, set, results)));
+    return set;
+  }
+
+  private void pinAndExpire() throws IOException {
+    new Pinner(store, pool).pin(LANE, MAP, true);
+    tasks.clear();
+  }
+
+  private List<String> find(JobInput input) throws IOException {
+    return find(input, task -> task.after(List.of("map")));
+  }
+
+  private List<String> find(JobInput input, UnaryOperator<TaskRequest.Builder> waits)
+      throws IOException {
+    return Lists.transform(
+        new JobOutputs(store, pool).find(LANE, input, launchOf(waits)), Collected::set);
+  }
+}
