@@ -194,6 +194,11 @@ public final class Claims {
         if (claim.state() != Claim.State.CANCELLED) {
           unconfirmed.remove(news.claim());
         }
+      } else if (state.era() > 0) {
+        // The shard may have gone back in time. The order waits for a commit, so a deposed owner
+        // cannot
+        // stop its successor's runs.
+        outbox.to(worker).checks().add(new WorkerMessage.Check(news.task(), news.claim(), true));
       }
     }
     for (TaskRef task : report.chronic()) {

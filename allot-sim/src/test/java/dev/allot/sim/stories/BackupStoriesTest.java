@@ -1,5 +1,7 @@
 package dev.allot.sim.stories;
 
+import static dev.allot.sim.stories.Disasters.destroy;
+import static dev.allot.sim.stories.Disasters.wipe;
 import static dev.allot.sim.stories.SimulatedBackup.insist;
 import static dev.allot.sim.stories.Stage.assertFails;
 import static dev.allot.sim.stories.Stage.lane;
@@ -492,35 +494,6 @@ class BackupStoriesTest {
     assertThat(stage.states(ids.stream().filter(task -> task.startsWith("0-")).toList()))
         .containsOnly(Task.State.WAITING);
     assertThat(stage.view().poolConfig().awaitsBackup(0)).isFalse();
-  }
-
-  private static List<Integer> destroy(Stage stage, int shard) {
-    List<SimulatedHost> hosts = stage.replicas(shard);
-    List<Integer> destroyed =
-        IntStream.range(0, stage.view().shards().count())
-            .filter(each -> hosts.containsAll(stage.replicas(each)))
-            .boxed()
-            .toList();
-    List<Integer> waiting = wipe(stage, hosts);
-    assertThat(waiting).containsAll(destroyed);
-    waiting.stream()
-        .filter(each -> !destroyed.contains(each))
-        .forEach(each -> stage.<String>call((api, reply) -> api.forceRecovery(each, true, reply)));
-    return destroyed;
-  }
-
-  /** Gives the shards that then wait for an operator. */
-  private static List<Integer> wipe(Stage stage, List<SimulatedHost> hosts) {
-    hosts.forEach(host -> host.machine().crash());
-    hosts.forEach(host -> host.machine().disk().wipe());
-    List<SimulatedHost> others =
-        stage.pool.hosts().stream().filter(host -> !hosts.contains(host)).toList();
-    hosts.forEach(host -> stage.pool.start(host, others));
-    stage.world.runForMs(40_000);
-    return IntStream.range(0, stage.view().shards().count())
-        .filter(shard -> stage.view().shards().set(shard).waiting() != null)
-        .boxed()
-        .toList();
   }
 
   /** Now and then it kills, pauses or cuts off the shard's owner for a while. */

@@ -1,0 +1,79 @@
+package dev.allot.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.testkit.Disk;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The ways in which a shard goes back in time, with the operator's steps. */
+final class Disasters {
+  enum Kind {
+    REFILL,
+    OLD_COPY,
+    EMPTY
+  }
+
+  private Disasters() {}
+
+  /** Gives what takes the shard back to this moment, or to nothing. */
+  static Runnable prepare(Stage stage, Kind kind, int shard) {
+    stage.attemptsRepeat = true;
+    return switch (kind) {
+      case REFILL -> {
+        SimulatedBackup backup = SimulatedBackup.take(stage, _ -> {});
+        yield () -> {
+          List<Integer> lost = destroy(stage, shard);
+          String id = backup.refill(stage, lost);
+          lost.forEach(each -> backup.send(stage, id, each, () -> {}));
+          SimulatedBackup.finish(stage, id);
+        };
+      }
+      case OLD_COPY -> {
+        SimulatedHost kept = stage.replicas(shard).getLast();
+        Disk.Snapshot copy = kept.machine().disk().snapshot();
+        yield () ->
+            wipe(stage, stage.replicas(shard), () -> kept.machine().disk().restore(copy))
+                .forEach(each -> force(stage, each));
+      }
+      case EMPTY -> () -> destroy(stage, shard).forEach(each -> force(stage, each));
+    };
+  }
+
+  static void force(Stage stage, int shard) {
+    stage.<String>call((api, reply) -> api.forceRecovery(shard, true, reply));
+  }
+
+  static List<Integer> destroy(Stage stage, int shard) {
+    List<SimulatedHost> hosts = stage.replicas(shard);
+    List<Integer> destroyed =
+        IntStream.range(0, stage.view().shards().count())
+            .filter(each -> hosts.containsAll(stage.replicas(each)))
+            .boxed()
+            .toList();
+    List<Integer> waiting = wipe(stage, hosts);
+    assertThat(waiting).containsAll(destroyed);
+    waiting.stream().filter(each -> !destroyed.contains(each)).forEach(each -> force(stage, each));
+    return destroyed;
+  }
+
+  /** Gives the shards that then wait for an operator. */
+  static List<Integer> wipe(Stage stage, List<SimulatedHost> hosts) {
+    return wipe(stage, hosts, () -> {});
+  }
+
+  private static List<Integer> wipe(Stage stage, List<SimulatedHost> hosts, Runnable whileDown) {
+    hosts.forEach(host -> host.machine().crash());
+    hosts.forEach(host -> host.machine().disk().wipe());
+    whileDown.run();
+    List<SimulatedHost> others =
+        stage.pool.hosts().stream().filter(host -> !hosts.contains(host)).toList();
+    hosts.forEach(host -> stage.pool.start(host, others));
+    stage.world.runForMs(40_000);
+    return IntStream.range(0, stage.view().shards().count())
+        .filter(shard -> stage.view().shards().set(shard).waiting() != null)
+        .boxed()
+        .toList();
+  }
+}
