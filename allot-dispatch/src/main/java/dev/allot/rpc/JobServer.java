@@ -39,8 +39,10 @@ final class JobServer {
           default -> IntStream.empty();
         };
     boolean byId = call.request() instanceof Request.FindJobs find && !find.ids().isEmpty();
-    if (!lanes.allMatch(jobs::hasRecordsOf) || (byId && jobs.restoreChecks.anyAwaited())) {
-      return "shard " + shard.id() + " is still reading the jobs of a backup or an earlier release";
+    if (!lanes.allMatch(jobs::hasRecordsOf) || (byId && !jobs.restoreChecks.allowsAllReads())) {
+      return "shard "
+          + shard.id()
+          + " is still reading its jobs after a restore, a recovery or an upgrade";
     }
     // It could be a late copy of one that an earlier owner has seen settled.
     if (call.request() instanceof Request.OpenJobs && call.epoch() < shard.openedInEpoch()) {

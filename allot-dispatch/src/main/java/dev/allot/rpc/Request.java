@@ -122,8 +122,16 @@ public sealed interface Request {
   /** Gives the counters that cross the shard's border. Answered with {@link Response.Restored}. */
   record SealRestore(long backup, List<Counter> border) implements Request {}
 
-  /** Answered with {@link Response.Tallied}. */
+  /** What level 5 has for {@link ReadTraces}. Answered with {@link Response.Tallied}. */
   record ReadTallies(List<JobRef> jobs) implements Request {}
+
+  /** Answered with {@link Response.Traces}, by an owner that knows this version of the tree. */
+  @Since(6)
+  record ReadTraces(long laneVersion, List<JobRef> jobs) implements Request {}
+
+  /** Answered with {@link Response.JobsListed}, by an owner that knows this version of the tree. */
+  @Since(6)
+  record ListJobs(long laneVersion, int lane, int home, String from) implements Request {}
 
   /** Answered with {@link Response.Records}, even while those are being checked. */
   record ReadUnchecked(List<JobRef> names) implements Request {}

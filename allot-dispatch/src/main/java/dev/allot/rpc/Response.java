@@ -21,6 +21,8 @@ import dev.allot.shard.queue.Admitted;
 import dev.allot.shard.queue.QueueWork;
 import dev.allot.shard.queue.Unfinished;
 import dev.allot.shard.record.JobCounts;
+import dev.allot.shard.record.JobTrace;
+import dev.allot.shard.record.JobTraces;
 import dev.allot.shard.record.Opening;
 import dev.allot.shard.record.RecordRow;
 import dev.allot.shard.record.Successors;
@@ -133,6 +135,12 @@ public sealed interface Response {
 
   /** In the order of the jobs. */
   record Tallied(List<JobTally> tallies) implements Response {}
+
+  @Since(6)
+  record Traces(List<JobTrace> traces) implements Response {}
+
+  @Since(6)
+  record JobsListed(JobTraces.Page page) implements Response {}
 
   /** For each part of the report, the permits that are added to those that it keeps. */
   @JsonTypeName("Permits")

@@ -153,6 +153,8 @@ public final class RpcServer {
       case Request.ApplyControl apply -> apply.laneVersion() <= lanes.version();
       case Request.ReadSuccessors read -> read.laneVersion() <= lanes.version();
       case Request.FindJobs find -> find.laneVersion() <= lanes.version();
+      case Request.ReadTraces read -> read.laneVersion() <= lanes.version();
+      case Request.ListJobs list -> list.laneVersion() <= lanes.version();
       case Request.ReadWaits read -> read.laneVersion() <= lanes.version();
       case Request.Deliver mail -> mail.laneVersion() <= lanes.version();
       case Request.ExportJobs export -> export.laneVersion() <= lanes.version();
@@ -276,6 +278,12 @@ public final class RpcServer {
           reply.accept(new Response.Restored(0, 0, Response.Restored.NOT_EMPTY));
       case Request.ReadTallies read ->
           onceCommitted.accept(new Response.Tallied(jobs.talliesOf(read.jobs())));
+      case Request.ReadTraces read ->
+          onceCommitted.accept(
+              new Response.Traces(read.jobs().stream().map(jobs.traces::of).toList()));
+      case Request.ListJobs list ->
+          onceCommitted.accept(
+              new Response.JobsListed(jobs.traces.list(list.lane(), list.home(), list.from())));
       case Request.ReadUnchecked read ->
           onceCommitted.accept(
               JobServer.find(jobs, new Request.FindJobs(0, read.names(), List.of())));

@@ -117,6 +117,16 @@ public record PoolConfig(
         hasFileStore);
   }
 
+  /** The era that the shard's last finished restore began, or 0. */
+  public long restoredInEra(int shard) {
+    return restores.stream()
+        .filter(restore -> restore.shard() == shard)
+        .mapToLong(ShardRestore::era)
+        .max()
+        .orElse(0);
+  }
+
+  /** The latest, which is listed first. */
   public @Nullable ShardRestore restoreOf(int shard) {
     return restores.stream().filter(restore -> restore.shard() == shard).findFirst().orElse(null);
   }

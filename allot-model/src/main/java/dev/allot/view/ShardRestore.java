@@ -15,8 +15,8 @@ public record ShardRestore(int shard, long backup, long era) {
 
   /** Whether the shard's last restore was from this backup, and has finished. */
   public boolean isDoneIn(PoolConfig poolConfig) {
-    return poolConfig.restores().stream()
-        .anyMatch(each -> each.shard == shard && each.backup == backup && !each.pending());
+    ShardRestore last = poolConfig.restoreOf(shard);
+    return last != null && last.backup == backup && !last.pending();
   }
 
   /**

@@ -267,7 +267,7 @@ public final class Shard {
           state.follow(view.poolConfig());
           deadLanes.find();
           state.placeBy(view);
-          jobs.viewChanged(view.poolConfig());
+          jobs.viewChanged(view);
           state.suspectAllBut(router::answers);
           if (router.lostARelay() && view.epoch() > openedInEpoch) {
             long lostAtMs = loop.nowMs();

@@ -25,6 +25,7 @@ import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.record.JobCounts;
 import dev.allot.shard.record.JobHome;
 import dev.allot.shard.record.JobRecord;
+import dev.allot.shard.record.JobTraces;
 import dev.allot.shard.record.RecordRow;
 import dev.allot.shard.record.RestoreChecks;
 import dev.allot.shard.result.Results;
@@ -34,7 +35,7 @@ import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.shard.upgrade.OldRows;
-import dev.allot.view.PoolConfig;
+import dev.allot.view.View;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -66,6 +67,7 @@ public final class ShardJobs {
   public final Controls controls;
   public final AuditRows auditRows;
   public final RestoreChecks restoreChecks;
+  public final JobTraces traces;
   final BeginTimes beginTimes;
   final JobReports reports;
   final Gates gates;
@@ -100,7 +102,8 @@ public final class ShardJobs {
     mail = new JobMail(term, batch, context.loop());
     home = new JobHome(state, batch, mail, shardCount, flush, context.loop());
     this.auditRows = auditRows;
-    restoreChecks = new RestoreChecks(state, batch, home.records, random);
+    restoreChecks = new RestoreChecks(state, batch, home, random);
+    traces = new JobTraces(state, rows, restoreChecks);
     counts = new JobCounts(state, batch, rows, home.records, results, context.loop());
     oldRows = new OldRows(state, batch, rows, flush, home::retentionMs);
     reports = new JobReports(state, batch, rows, mail);
@@ -158,10 +161,11 @@ public final class ShardJobs {
             .allMatch(
                 letter ->
                     switch (letter) {
-                      case Letter.Report report -> hasRecordsOf(report.job().lane());
-                      case Letter.Follow follow -> hasRecordsOf(follow.on().lane());
-                      case Letter.MayExpire question -> hasRecordsOf(question.sibling().lane());
-                      case Letter.Notify notify -> !restoreChecks.awaited(notify.job().lane());
+                      case Letter.Report report -> mayJudge(report.job().lane());
+                      case Letter.Follow follow -> mayJudge(follow.on().lane());
+                      case Letter.MayExpire question -> mayJudge(question.sibling().lane());
+                      case Letter.Notify notify ->
+                          restoreChecks.allowsVerdicts(notify.job().lane());
                       case Letter.Verdict _ ->
                           cancellations.jobsUnderWay() + items.queuesToAsk() < MOST_CANCELS;
                       default -> true;
@@ -169,7 +173,11 @@ public final class ShardJobs {
   }
 
   public boolean hasRecordsOf(int lane) {
-    return !mark.toImport().contains(lane) && !restoreChecks.awaited(lane);
+    return !mark.toImport().contains(lane) && restoreChecks.allowsReads(lane);
+  }
+
+  private boolean mayJudge(int lane) {
+    return hasRecordsOf(lane) && restoreChecks.allowsVerdicts(lane);
   }
 
   /**
@@ -242,8 +250,8 @@ public final class ShardJobs {
     batch.afterCommit(answer);
   }
 
-  void viewChanged(PoolConfig poolConfig) {
-    restoreChecks.follow(poolConfig);
+  void viewChanged(View view) {
+    restoreChecks.follow(view);
     if (state.era() > mark.era() && (recovery == null || recovery.era < state.era())) {
       recovery = new Recovery();
       if (state.era() > 0) {
@@ -268,20 +276,18 @@ public final class ShardJobs {
     mail.seal();
   }
 
-  /** Any shard may have lost tasks, records or letters, so all is asked for again. */
+  /** A home may have lost its followers, so every queue follows its jobs again. */
   private final class Recovery {
     final long era = state.era();
-    private @Nullable Long nextQueue = 0L;
-    private byte @Nullable [] nextRecord;
+    private long nextQueue;
 
     /** Answers whether it has ended. */
     boolean step() {
-      if (nextQueue != null) {
-        nextQueue = gates.followAgain(nextQueue);
-        return false;
+      Long next = gates.followAgain(nextQueue);
+      if (next != null) {
+        nextQueue = next;
       }
-      nextRecord = era == 0 ? null : home.recount(nextRecord);
-      return nextRecord == null;
+      return next == null;
     }
   }
 }

@@ -281,6 +281,10 @@ public final class RestoreCalls {
       return Revision.ofRestore(
           new ShardRestore.Step(
               poolConfig.restores().stream()
+                  .filter(
+                      each ->
+                          each.pending()
+                              || filled.stream().noneMatch(one -> one.shard() == each.shard()))
                   .map(
                       each ->
                           filled.contains(each)

@@ -44,10 +44,12 @@ public record SavedConfig(long id, long pool, long epoch, PoolConfig poolConfig)
 
   /** What has these shards of a pool wait for this backup. */
   Revision awaitedBy(PoolConfig present, List<Integer> shards) {
+    // An earlier restore stays behind the pending one, which may be given up.
     List<ShardRestore> all =
         Stream.concat(
-                present.restores().stream().filter(each -> !shards.contains(each.shard())),
-                shards.stream().distinct().map(shard -> new ShardRestore(shard, id, 0)))
+                shards.stream().distinct().map(shard -> new ShardRestore(shard, id, 0)),
+                present.restores().stream()
+                    .filter(each -> !each.pending() || !shards.contains(each.shard())))
             .toList();
     return Revision.ofRestore(new ShardRestore.Step(all, Map.of(), 0));
   }

@@ -9,8 +9,10 @@ import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.Shard;
+import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
-import dev.allot.shard.model.JobTally;
+import dev.allot.shard.record.JobTrace;
+import dev.allot.shard.record.JobTraces;
 import dev.allot.shard.record.RecordRow;
 import dev.allot.shard.record.RestoreChecks;
 import dev.allot.shard.upgrade.LaneImport;
@@ -93,13 +95,41 @@ public final class JobErrands {
   private RestoreChecks.Source sourceOfChecks(Shard home) {
     return new RestoreChecks.Source() {
       @Override
-      public void tallies(int shard, List<JobRef> jobs, Consumer<List<JobTally>> then) {
+      public void jobs(int shard, int lane, String from, Consumer<JobTraces.Page> then) {
+        // A lane's jobs have no records until it is imported.
+        if (router.view().level() < 6 || home.jobs().lanesToImport().contains(lane)) {
+          then.accept(new JobTraces.Page(List.of(), null));
+          return;
+        }
+        insist(
+            home,
+            shard,
+            new Request.ListJobs(lanes().version(), lane, home.id(), from),
+            Response.JobsListed.class,
+            answer -> then.accept(answer.page()));
+      }
+
+      @Override
+      public void traces(int shard, List<JobRef> jobs, Consumer<List<JobTrace>> then) {
+        if (router.view().level() >= 6) {
+          insist(
+              home,
+              shard,
+              new Request.ReadTraces(lanes().version(), jobs),
+              Response.Traces.class,
+              answer -> then.accept(answer.traces()));
+          return;
+        }
         insist(
             home,
             shard,
             new Request.ReadTallies(jobs),
             Response.Tallied.class,
-            answer -> then.accept(answer.tallies()));
+            answer ->
+                then.accept(
+                    answer.tallies().stream()
+                        .map(tally -> new JobTrace(tally, JobControl.NONE, false))
+                        .toList()));
       }
 
       @Override

@@ -137,7 +137,10 @@ public final class ConfigDiff {
         onlyIn(after.restores(), before.restores()).filter(each -> !each.pending()));
     shards(
         AuditAction.RESTORE_ABANDON,
-        before.restores().stream().filter(each -> after.restoreOf(each.shard()) == null));
+        before.restores().stream()
+            .filter(each -> each.pending() && !after.awaitsBackup(each.shard()))
+            .filter(
+                each -> after.restoredInEra(each.shard()) == before.restoredInEra(each.shard())));
   }
 
   private void shards(AuditAction action, Stream<ShardRestore> restores) {

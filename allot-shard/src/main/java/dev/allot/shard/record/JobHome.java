@@ -124,7 +124,7 @@ public final class JobHome {
     return record == null ? null : record.control;
   }
 
-  private void spreadControl(JobRecord record) {
+  void spreadControl(JobRecord record) {
     if (record.control.version() > 0) {
       shardsOf(record.ref)
           .forEach(shard -> mail.post(shard, new Letter.Control(record.ref, record.control)));
@@ -163,29 +163,6 @@ public final class JobHome {
                 }
               });
     }
-  }
-
-  /**
-   * Asks for new tallies of a page of the jobs, as a forced recovery may have taken tasks or
-   * letters. Gives where to go on, or null at the end.
-   */
-  public byte @Nullable [] recount(byte @Nullable [] from) {
-    return visit(
-        from,
-        record -> {
-          if (record.ref.livesIn(state.lanes)) {
-            if (record.recounting()) {
-              records.recount(record);
-              records.save(record);
-            }
-            spreadControl(record);
-            for (int shard : shardsOf(record.ref)) {
-              mail.post(shard, new Letter.FindTasks(record.ref, record.tasksOn(shard), List.of()));
-            }
-          } else {
-            records.delete(record);
-          }
-        });
   }
 
   private byte @Nullable [] visit(byte @Nullable [] from, Consumer<JobRecord> action) {

@@ -106,16 +106,25 @@ public final class RecordStore {
 
   /** The caller saves it. With {@code numbered} false, its tasks' rows bear no id. */
   JobRecord create(JobRef name, boolean numbered) {
-    RecordRow ofDeadLane = batch.get(RowKeys.jobRecord(name.lane(), name.job()), RecordRow.class);
-    if (ofDeadLane != null) {
-      delete(new JobRecord(ofDeadLane));
-    }
     long id = next * shardCount + state.shard;
     setNext(next + 1);
-    JobRecord record = new JobRecord(name.withId(numbered ? id : JobRef.UNNUMBERED), id);
+    return create(name.withId(numbered ? id : JobRef.UNNUMBERED), id);
+  }
+
+  private JobRecord create(JobRef job, long id) {
+    RecordRow earlier = batch.get(RowKeys.jobRecord(job.lane(), job.job()), RecordRow.class);
+    if (earlier != null) {
+      delete(new JobRecord(earlier));
+    }
+    JobRecord record = new JobRecord(job, id);
     record.sentAtAgeMs = state.ageMs;
     batch.put(RowKeys.jobId(id), record.ref);
     return record;
+  }
+
+  /** As {@link #create}, for a job whose tasks have outlived its record. */
+  JobRecord recreate(JobRef job) {
+    return job.id() == JobRef.UNNUMBERED ? create(job, false) : create(job, job.id());
   }
 
   /** A lane's records in a range of names, after one name unless that is null. */

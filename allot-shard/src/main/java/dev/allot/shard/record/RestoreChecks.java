@@ -1,77 +1,104 @@
 package dev.allot.shard.record;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import dev.allot.api.Since;
 import dev.allot.env.Countdown;
 import dev.allot.lane.Lane;
 import dev.allot.shard.model.JobRange;
 import dev.allot.shard.model.JobRef;
-import dev.allot.shard.model.JobTally;
 import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
-import dev.allot.view.PoolConfig;
 import dev.allot.view.ShardRestore;
+import dev.allot.view.View;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings a home's records into line with shards that were saved at other moments. Until a lane's
- * have been checked, nobody reads them and they give no verdict.
+ * Compares a home's records with the other shards at each new era, as a restore or a forced
+ * recovery has then taken some shard back in time. {@link RecordRepair} draws the conclusions.
  *
- * <p>A job that has the tasks that its record counted goes on from the state of those tasks. A job
- * with fewer or more was being sent meanwhile, and the backup may have any part of that, so it is
- * marked as damaged. So is one whose part in another lane is missing, or has had other requests.
+ * <p>Until a lane's records have been checked, nobody reads them and they give no verdict. If a
+ * shard waits for its disks, they are checked without it and may be read. Verdicts wait for a
+ * second check with it.
  */
 public final class RestoreChecks {
   private static final int RECORDS_PER_STEP = 100;
 
   /** Asks a shard, until it answers or this shard closes. */
   public interface Source {
-    void tallies(int shard, List<JobRef> jobs, Consumer<List<JobTally>> then);
+    void jobs(int shard, int lane, String from, Consumer<JobTraces.Page> then);
+
+    void traces(int shard, List<JobRef> jobs, Consumer<List<JobTrace>> then);
 
     void records(int shard, List<JobRef> names, Consumer<List<RecordRow>> then);
   }
 
-  /** The lanes that are still to be checked, since these shards were restored up to that era. */
-  private record Mark(long era, List<Integer> shards, List<Integer> lanes) {}
+  /**
+   * The lanes that are still to be checked in that era.
+   *
+   * @param shards those that were restored since the last check
+   * @param firstBlock this shard's first block of results since then
+   */
+  private record Mark(
+      long era, List<Integer> shards, List<Integer> lanes, @Since(6) @Nullable Long firstBlock) {}
 
   private final ShardState state;
   private final ShardBatch batch;
-  private final RecordStore records;
+  private final JobHome home;
   private final RandomGenerator random;
+  private final Set<Integer> unchecked;
+
+  /** Those of them that lack only shards which wait for their disks. */
+  private final Set<Integer> readable = new HashSet<>();
+
   private Mark mark;
+  private Set<Integer> refilling = Set.of();
+  private Set<Integer> waiting = Set.of();
   private long retentionMs;
+  private int round;
   private @Nullable Source source;
 
-  public RestoreChecks(
-      ShardState state, ShardBatch batch, RecordStore records, RandomGenerator random) {
+  public RestoreChecks(ShardState state, ShardBatch batch, JobHome home, RandomGenerator random) {
     this.state = state;
     this.batch = batch;
-    this.records = records;
+    this.home = home;
     this.random = random;
     mark =
         requireNonNullElse(
-            batch.get(RowKeys.restoreChecks(), Mark.class), new Mark(0, List.of(), List.of()));
+            batch.get(RowKeys.restoreChecks(), Mark.class),
+            new Mark(0, List.of(), List.of(), null));
+    unchecked = new TreeSet<>(mark.lanes());
   }
 
-  public boolean awaited(int lane) {
-    return mark.lanes().contains(lane);
+  public boolean allowsVerdicts(int lane) {
+    return !unchecked.contains(lane);
   }
 
-  public boolean anyAwaited() {
-    return !mark.lanes().isEmpty();
+  public boolean allowsReads(int lane) {
+    return allowsVerdicts(lane) || readable.contains(lane);
+  }
+
+  public boolean allowsAllReads() {
+    return readable.size() == unchecked.size();
+  }
+
+  long firstBlockOfEra() {
+    return requireNonNullElse(mark.firstBlock(), Long.MAX_VALUE);
   }
 
   public void askBy(Source shards) {
@@ -79,156 +106,197 @@ public final class RestoreChecks {
     start();
   }
 
-  public void follow(PoolConfig poolConfig) {
-    retentionMs = poolConfig.retentionMs();
-    List<ShardRestore> news =
-        poolConfig.restores().stream().filter(each -> each.era() > mark.era()).toList();
-    if (news.isEmpty()) {
+  public void follow(View view) {
+    retentionMs = view.poolConfig().retentionMs();
+    boolean newEra = state.era() > mark.era();
+    if (newEra) {
+      beginEra(view);
+    } else if (unchecked.isEmpty()) {
       return;
     }
-    Set<Integer> shards = new TreeSet<>(anyAwaited() ? mark.shards() : List.of());
-    news.forEach(restore -> shards.add(restore.shard()));
-    if (shards.contains(state.shard)) {
-      records.leapIds(random);
+    // The end of a refill begins another era, so its shards can be left out of this one.
+    Set<Integer> nowRefilling = shardsWhere(view, view.poolConfig()::awaitsBackup);
+    Set<Integer> nowWaiting =
+        shardsWhere(
+            view,
+            shard -> view.shards().set(shard).waiting() != null && !nowRefilling.contains(shard));
+    if (newEra || !nowRefilling.equals(refilling) || !nowWaiting.equals(waiting)) {
+      refilling = nowRefilling;
+      waiting = nowWaiting;
+      start();
     }
-    setMark(
-        new Mark(
-            news.stream().mapToLong(ShardRestore::era).max().orElseThrow(),
-            List.copyOf(shards),
-            state.lanes.leavesWithin("").stream()
-                .filter(lane -> lane.firstShards().contains(state.shard))
-                .map(Lane::id)
-                .toList()));
-    start();
+  }
+
+  private static Set<Integer> shardsWhere(View view, IntPredicate test) {
+    return IntStream.range(0, view.shards().count())
+        .filter(test)
+        .boxed()
+        .collect(Collectors.toSet());
+  }
+
+  private void beginEra(View view) {
+    Set<Integer> restored = new TreeSet<>(unchecked.isEmpty() ? List.of() : mark.shards());
+    view.poolConfig().restores().stream()
+        .filter(each -> each.era() > mark.era())
+        .map(ShardRestore::shard)
+        .forEach(restored::add);
+    if (restored.contains(state.shard)) {
+      home.records.leapIds(random);
+    }
+    long firstBlock =
+        unchecked.isEmpty() ? state.nextBlock : Math.min(state.nextBlock, firstBlockOfEra());
+    state.lanes.leavesWithin("").stream()
+        .filter(lane -> lane.firstShards().contains(state.shard))
+        .map(Lane::id)
+        .forEach(unchecked::add);
+    save(state.era(), List.copyOf(restored), view.level() >= 6 ? Long.valueOf(firstBlock) : null);
+  }
+
+  /** Call it before each batch is appended. */
+  public void seal() {
+    if (unchecked.size() != mark.lanes().size()) {
+      save(mark.era(), mark.shards(), mark.firstBlock());
+    }
+  }
+
+  private void save(long era, List<Integer> restored, @Nullable Long firstBlock) {
+    mark = new Mark(era, restored, List.copyOf(unchecked), firstBlock);
+    batch.put(RowKeys.restoreChecks(), mark);
   }
 
   private void start() {
+    round++;
+    readable.clear();
     if (source != null) {
-      long era = mark.era();
-      mark.lanes().forEach(lane -> batch.afterCommit(() -> check(era, lane, null)));
+      var repair =
+          new RecordRepair(state, home, mark.shards(), Sets.union(refilling, waiting), retentionMs);
+      for (int lane : List.copyOf(unchecked)) {
+        batch.afterCommit(new LaneCheck(lane, source, repair)::begin);
+      }
     }
   }
 
-  private void check(long era, int lane, @Nullable String after) {
-    if (era != mark.era()) {
-      return;
-    }
-    List<RecordRow> page = records.page(lane, JobRange.ALL, after, RECORDS_PER_STEP);
-    List<JobRef> jobs = page.stream().map(RecordRow::ref).toList();
-    if (jobs.isEmpty() || !state.lanes.has(lane)) {
-      setMark(
-          new Mark(
-              era, mark.shards(), mark.lanes().stream().filter(each -> each != lane).toList()));
-      return;
-    }
-    List<Integer> shards =
-        state.lanes.get(lane).shards().stream()
-            .filter(shard -> homeRestored() || mark.shards().contains(shard))
-            .toList();
-    Map<Integer, List<JobTally>> found = new TreeMap<>();
-    Map<Integer, List<JobRef>> siblingsByHome =
-        page.stream()
-            .flatMap(row -> siblingsToCompare(new JobRecord(row)))
-            .distinct()
-            .collect(
-                Collectors.groupingBy(
-                    sibling -> sibling.homeIn(state.lanes), TreeMap::new, Collectors.toList()));
-    Map<JobRef, JobRecord> siblings = new HashMap<>();
-    Countdown answers =
-        new Countdown(
-            shards.size() + siblingsByHome.size(),
-            () -> {
-              for (int i = 0; i < jobs.size() && era == mark.era(); i++) {
-                int place = i;
-                correct(
-                    jobs.get(i),
-                    Maps.transformValues(found, tallies -> tallies.get(place)),
-                    siblings);
-              }
-              batch.afterCommit(() -> check(era, lane, jobs.getLast().job()));
-            });
-    siblingsByHome.forEach(
-        (home, names) ->
-            requireNonNull(source)
-                .records(
-                    home,
-                    names,
-                    rows -> {
-                      rows.forEach(row -> siblings.put(row.ref().name(), new JobRecord(row)));
-                      answers.done();
-                    }));
-    for (int shard : shards) {
-      requireNonNull(source)
-          .tallies(
-              shard,
-              jobs,
-              tallies -> {
-                found.put(shard, tallies);
-                answers.done();
-              });
-    }
-  }
+  /** Gives each job that any shard has a record, and then goes through the records. */
+  private final class LaneCheck {
+    private final int ownRound = round;
+    private final int lane;
+    private final Source others;
+    private final RecordRepair repair;
+    private boolean partial;
 
-  private Stream<JobRef> siblingsToCompare(JobRecord record) {
-    return record.siblings.stream()
-        .filter(job -> job.livesIn(state.lanes) && !record.expiredSiblings.contains(job))
-        .filter(job -> homeRestored() || mark.shards().contains(job.homeIn(state.lanes)))
-        .map(JobRef::name);
-  }
-
-  private boolean disagree(JobRecord record, @Nullable JobRecord sibling) {
-    JobRef name = record.ref.name();
-    if (sibling != null && sibling.siblings.contains(name)) {
-      return sibling.jointSum(name) != record.jointSum(sibling.ref.name());
+    LaneCheck(int lane, Source others, RecordRepair repair) {
+      this.lane = lane;
+      this.others = others;
+      this.repair = repair;
     }
-    // The sibling of an old job may just have expired.
-    return state.ageMs - record.sentAtAgeMs < retentionMs / 2;
-  }
 
-  private void correct(JobRef job, Map<Integer, JobTally> found, Map<JobRef, JobRecord> siblings) {
-    JobRecord record = job.livesIn(state.lanes) ? records.find(job) : null;
-    if (record == null) {
-      return;
+    private List<Integer> shardsToAsk() {
+      List<Integer> all = state.lanes.has(lane) ? state.lanes.get(lane).shards() : List.of();
+      partial |= all.stream().anyMatch(waiting::contains);
+      return all.stream().filter(shard -> !repair.absent().contains(shard)).toList();
     }
-    // A gap explains more tasks only if no tally has counted any, as those may have been its own.
-    long uncounted =
-        record.total().tasks() > 0
-            ? 0
-            : record.gaps.values().stream().mapToLong(RecordRow.Gap::tasks).sum();
-    boolean grown =
-        homeRestored()
-            && found.values().stream().mapToLong(JobTally::tasks).sum()
-                > record.total().tasks() + uncounted;
-    boolean halved =
-        (record.total().tasks() > 0 || found.values().stream().anyMatch(tally -> tally.tasks() > 0))
-            && siblingsToCompare(record).anyMatch(name -> disagree(record, siblings.get(name)));
-    if (found.isEmpty()) {
-      if (!halved) {
+
+    void begin() {
+      List<Integer> shards = shardsToAsk();
+      Countdown listed = new Countdown(shards.size(), () -> check(null));
+      shards.forEach(shard -> list(shard, "", listed));
+    }
+
+    private void list(int shard, String from, Countdown listed) {
+      others.jobs(
+          shard,
+          lane,
+          from,
+          page -> {
+            if (ownRound != round) {
+              return;
+            }
+            page.jobs().forEach(job -> repair.adopt(job, shard));
+            if (page.next() == null) {
+              listed.done();
+            } else {
+              list(shard, page.next(), listed);
+            }
+          });
+    }
+
+    private void check(@Nullable String after) {
+      if (ownRound != round) {
         return;
       }
-      record.tallies.replaceAll((_, tally) -> tally.asDamaged());
+      List<RecordRow> page = home.records.page(lane, JobRange.ALL, after, RECORDS_PER_STEP);
+      if (page.isEmpty() || !state.lanes.has(lane)) {
+        finish();
+        return;
+      }
+      List<Integer> shards = shardsToAsk();
+      partial |=
+          page.stream()
+              .flatMap(row -> row.siblings().stream())
+              .anyMatch(
+                  job -> job.livesIn(state.lanes) && waiting.contains(job.homeIn(state.lanes)));
+      Map<Integer, List<JobRef>> siblingsByHome =
+          page.stream()
+              .flatMap(row -> repair.siblingsToCompare(new JobRecord(row)))
+              .distinct()
+              .collect(
+                  Collectors.groupingBy(
+                      sibling -> sibling.homeIn(state.lanes), TreeMap::new, Collectors.toList()));
+      Map<Integer, List<JobTrace>> found = new TreeMap<>();
+      Map<JobRef, JobRecord> siblings = new HashMap<>();
+      Countdown answers =
+          new Countdown(
+              shards.size() + siblingsByHome.size(), () -> correct(after, page, found, siblings));
+      siblingsByHome.forEach(
+          (shard, names) ->
+              others.records(
+                  shard,
+                  names,
+                  rows -> {
+                    rows.forEach(row -> siblings.put(row.ref().name(), new JobRecord(row)));
+                    answers.done();
+                  }));
+      for (int shard : shards) {
+        others.traces(
+            shard,
+            page.stream().map(RecordRow::ref).toList(),
+            traces -> {
+              found.put(shard, traces);
+              answers.done();
+            });
+      }
     }
-    found.forEach(
-        (shard, tally) -> {
-          JobTally known = record.tallies.getOrDefault(shard, JobTally.NONE);
-          if (grown || halved || known.damaged() || tally.tasks() < known.tasks()) {
-            record.count(shard, tally.asDamaged());
-          } else {
-            // Tasks that ended after their shard was saved run again, so these counts may fall.
-            record.tallies.remove(shard);
-            record.count(shard, tally);
+
+    private void correct(
+        @Nullable String after,
+        List<RecordRow> page,
+        Map<Integer, List<JobTrace>> found,
+        Map<JobRef, JobRecord> siblings) {
+      int done = 0;
+      for (; done < page.size() && ownRound == round; done++) {
+        RecordRow asked = page.get(done);
+        JobRecord record = asked.ref().livesIn(state.lanes) ? home.records.find(asked.ref()) : null;
+        if (record != null) {
+          // A request that was open may have settled since the shards answered. Ask again.
+          if (!record.tallies.equals(asked.tallies())
+              || !record.row().jointRequests().equals(asked.jointRequests())) {
+            break;
           }
-        });
-    record.census = null;
-    records.save(record);
-  }
+          int place = done;
+          repair.correct(record, Maps.transformValues(found, all -> all.get(place)), siblings);
+        }
+      }
+      String last = done == 0 ? after : page.get(done - 1).ref().job();
+      batch.afterCommit(() -> check(last));
+    }
 
-  private boolean homeRestored() {
-    return mark.shards().contains(state.shard);
-  }
-
-  private void setMark(Mark next) {
-    mark = next;
-    batch.put(RowKeys.restoreChecks(), mark);
+    private void finish() {
+      if (partial) {
+        readable.add(lane);
+      } else {
+        unchecked.remove(lane);
+        batch.use();
+      }
+    }
   }
 }

@@ -24,7 +24,6 @@ import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.task.TaskRef;
 import dev.allot.view.PoolConfig;
-import dev.allot.view.ShardRestore;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -115,8 +114,7 @@ public final class ShardState {
   public void follow(PoolConfig poolConfig) {
     ledgers.follow(poolConfig);
     closings.follow(poolConfig);
-    ShardRestore restore = poolConfig.restoreOf(shard);
-    restoredInEra = restore == null ? 0 : restore.era();
+    restoredInEra = poolConfig.restoredInEra(shard);
     if (poolConfig.lanes().version() != lanes.version()) {
       lanes = poolConfig.lanes();
       laneParts.values().forEach(lanePart -> lanePart.follow(lanes));

@@ -454,7 +454,11 @@ class BackupStoriesTest {
     assertThat(restored.view().pool()).isNotEqualTo(stage.view().pool());
     assertThat(restored.<Lanes>as("ann", PoolApi::lanes).lanes()).containsOnlyKeys("a");
 
-    List<String> later = restored.submit(40, sleep("a", 10, 0, 1, "gpu"));
+    List<String> later =
+        restored.submit(
+            IntStream.range(0, 40)
+                .mapToObj(i -> sleep("a", 10, 0, 1, "gpu").withKey("later" + i))
+                .toList());
     long revision = restored.<Long>call(PoolApi::revision);
     assertThat(SimulatedBackup.load(restored, backup.found(restored), 0, first))
         .isEqualTo(BackupPage.FINISHED);

@@ -20,6 +20,8 @@ final class Disasters {
   /** Gives what takes the shard back to this moment, or to nothing. */
   static Runnable prepare(Stage stage, Kind kind, int shard) {
     stage.attemptsRepeat = true;
+    // The last replica may lag.
+    stage.world.runForMs(500);
     return switch (kind) {
       case REFILL -> {
         SimulatedBackup backup = SimulatedBackup.take(stage, _ -> {});

@@ -68,7 +68,7 @@ class ForcedShardStoriesTest {
 
     assertThat(stage.jobs("build")).map(Job::state).containsExactly(Job.State.UNKNOWN);
     assertThat(stage.jobs("link")).allMatch(job -> job.unfinished() + job.succeeded() == 0);
-    assertThat(stage.send(tasks)).map(Submission::jobId).allMatch(again -> (again == id) != record);
+    assertThat(stage.send(tasks)).map(Submission::jobId).containsOnly(id);
     stage.world.runForMs(5_000);
     assertThat(stage.jobs("build")).map(Job::state).containsExactly(Job.State.UNKNOWN);
   }

@@ -1,25 +1,48 @@
 package dev.allot.sim.stories;
 
+import static dev.allot.sim.stories.PipelineStage.failing;
+import static dev.allot.sim.stories.PipelineStage.job;
+import static dev.allot.sim.stories.PipelineStage.sleep;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.ApiError;
+import dev.allot.api.Job;
+import dev.allot.api.JobChange;
+import dev.allot.api.Lanes;
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.lane.Lane;
+import dev.allot.shard.model.JobRef;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.sim.stories.Disasters.Kind;
 import dev.allot.testkit.Machine;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** One shard goes back in time, and workers and other shards remember what it has forgotten. */
 class LostWritesStoriesTest {
-  private final Stage stage = new Stage(8, Map.of("a", lane(1), "b", lane(1)), peers(12, 4));
+  private static final Map<String, Lanes.Node> LANES = Map.of("a", lane(1), "b", lane(1));
+
+  private final Stage stage = new Stage(8, LANES, peers(12, 4));
   private final int lost = leaf("a").shards().getFirst();
+  private final int kept =
+      leaf("a").shards().stream()
+          .min(
+              Comparator.comparing(
+                  shard ->
+                      stage.replicas(shard).stream()
+                          .filter(stage.replicas(lost)::contains)
+                          .count()))
+          .orElseThrow();
   private int names;
 
   @ParameterizedTest
@@ -36,6 +59,212 @@ class LostWritesStoriesTest {
     assertThat(stage.runs(run -> !crashed.contains(run.machine())))
         .isNotEmpty()
         .allMatch(run -> run.toMs() < Long.MAX_VALUE);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aJobThatLostItsRecordDoesNotSucceedByBeingExtended(Kind kind) {
+    String job = jobAt(lost);
+    Runnable goBack = Disasters.prepare(stage, kind, lost);
+    stage.submit(List.of(on(kept, failing(job).build())));
+    stage.world.runForMs(5_000);
+
+    goBack.run();
+    insist(on(kept, sleep(job, 10).build()));
+
+    assertThat(endOfFollower(job)).isEqualTo(Task.State.CANCELLED);
+    assertThat(job(stage, job).state()).isEqualTo(Job.State.FAILED);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aHeldJobThatLostItsRecordCanBeReleased(Kind kind) {
+    String job = jobAt(lost);
+    Runnable goBack = Disasters.prepare(stage, kind, lost);
+    List<String> ids = stage.submit(List.of(on(kept, sleep(job, 10).hold(true).build())));
+
+    goBack.run();
+    hold(job, false);
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+    assertThat(job(stage, job).state()).isEqualTo(Job.State.UNKNOWN);
+  }
+
+  @Test
+  void moreJobsThanFitInAPageGetTheirRecordsBack() {
+    Runnable goBack = Disasters.prepare(stage, Kind.EMPTY, lost);
+    stage.submit(
+        Stream.generate(() -> on(kept, sleep(jobAt(lost), 10).hold(true).build()))
+            .limit(2_500)
+            .toList());
+
+    goBack.run();
+    stage.world.runForMs(20_000);
+
+    assertThat(stage.jobs(null)).hasSize(2_500).allMatch(job -> job.id() > 0);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REFILL", "OLD_COPY"})
+  void aForgottenReleaseLiftsNoLaterHold(Kind kind) {
+    String job = jobAt(lost);
+    stage.submit(List.of(on(kept, sleep(job, 10).hold(true).build())));
+    Runnable goBack = Disasters.prepare(stage, kind, lost);
+    hold(job, false);
+
+    goBack.run();
+    String id = insist(on(kept, sleep(job, 10).hold(true).build()));
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
+    hold(job, false);
+    assertThat(endOfFollower(job)).isEqualTo(Task.State.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REFILL", "OLD_COPY"})
+  void aJobWhoseRecordForgotARequestDoesNotSucceed(Kind kind) {
+    String job = jobAt(lost);
+    stage.submit(List.of(on(kept, sleep(job, 10).build())));
+    Runnable goBack = Disasters.prepare(stage, kind, lost);
+    stage.submit(List.of(on(kept, sleep(job, 10).build()), on(lost, failing(job).build())));
+    stage.world.runForMs(5_000);
+
+    goBack.run();
+
+    assertThat(endOfFollower(job)).isEqualTo(Task.State.CANCELLED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REFILL", "OLD_COPY"})
+  void aFollowerWaitsForATaskWhoseResultWasForgotten(Kind kind) {
+    String job = jobAt(kept);
+    stage.submit(List.of(on(lost, sleep(job, 60_000).build())));
+    Runnable goBack = Disasters.prepare(stage, kind, lost);
+    stage.world.runForMs(65_000);
+
+    goBack.run();
+
+    assertThat(endOfFollower(job)).isEqualTo(Task.State.WAITING);
+    stage.world.runForMs(65_000);
+    assertThat(stage.jobs(null)).map(Job::state).containsOnly(Job.State.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REFILL", "OLD_COPY"})
+  void aRerunOfAForgottenFailureMendsNoOther(Kind kind) {
+    String job = jobAt(kept);
+    TaskRequest task = sleep(job, 30_000).build();
+    List<String> ids = stage.submit(Stream.generate(() -> on(lost, task)).limit(12).toList());
+    Runnable goBack = Disasters.prepare(stage, kind, lost);
+    String first =
+        ids.stream()
+            .filter(id -> leaf("a").shardOf(job + ".rerun-1:" + id) != lost)
+            .findFirst()
+            .orElseThrow();
+    cancel(first);
+    stage.world.runForMs(35_000);
+    stage.rerun("a", job);
+    stage.world.runForMs(35_000);
+    assertThat(job(stage, job).state()).isEqualTo(Job.State.SUCCEEDED);
+
+    goBack.run();
+    cancel(ids.getLast());
+    stage.world.runForMs(45_000);
+
+    assertThat(job(stage, job + ".rerun-1").state()).isEqualTo(Job.State.SUCCEEDED);
+    assertThat(endOfFollower(job)).isEqualTo(Task.State.CANCELLED);
+    stage.rerun("a", job);
+    stage.world.runForMs(35_000);
+    assertThat(job(stage, job).state()).isEqualTo(Job.State.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aJobThatLostNothingStaysMended(Kind kind) {
+    String job = jobAt(kept);
+    String id;
+    do {
+      id = insist(on(kept, sleep(job, 5_000).build()));
+    } while (leaf("a").shardOf(job + ".rerun-1:" + id) != kept);
+    cancel(id);
+    stage.world.runForMs(10_000);
+    stage.rerun("a", job);
+
+    Disasters.prepare(stage, kind, lost).run();
+
+    assertThat(endOfFollower(job)).isEqualTo(Task.State.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLostLaneOfAJobIsMissedForTheWholeRetention(Kind kind) {
+    String job = jobAt(lost);
+    int other = JobRef.named(leaf("b"), job).homeIn(leaf("b"));
+    Runnable goBack = Disasters.prepare(stage, kind, lost);
+    stage.<Lanes>call((api, reply) -> api.setLanes(new Lanes(LANES, "4m"), false, reply));
+    stage.submit(List.of(on(lost, failing(job).build()), on(other, Stage.inJob("b", job))));
+    stage.world.runForMs(125_000);
+
+    goBack.run();
+
+    assertThat(endOfFollower(job)).isEqualTo(Task.State.CANCELLED);
+    assertThat(stage.jobs(job)).map(Job::state).containsExactly(Job.State.UNKNOWN);
+  }
+
+  @Test
+  void aRefusedRefillDoesNotLetARestoredTaskRunTwice() {
+    String job = jobAt(kept);
+    String id = insist(on(lost, sleep(job, 10).hold(true).atMostOnce(true).build()));
+    Disasters.prepare(stage, Kind.REFILL, lost).run();
+    stage.world.runForMs(60_000);
+    SimulatedBackup backup = SimulatedBackup.take(stage, _ -> {});
+    List<Integer> waiting = Disasters.wipe(stage, stage.replicas(lost).subList(0, 3));
+
+    String refill = backup.refill(stage, List.of(lost));
+    Stage.assertFails(() -> backup.send(stage, refill, lost, () -> {}), ApiError.Code.CONFLICT);
+    waiting.stream().filter(each -> each != lost).forEach(each -> Disasters.force(stage, each));
+    hold(job, false);
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.LOST);
+  }
+
+  private Task.State endOfFollower(String job) {
+    String id = insist(on(kept, sleep(jobAt(kept), 10).after(List.of(job)).build()));
+    stage.world.runForMs(20_000);
+    return stage.task(id).state();
+  }
+
+  /** Sends a task until it is taken, so at the first moment at which its shards serve. */
+  private String insist(TaskRequest task) {
+    return Stream.generate(
+            () -> {
+              stage.world.runForMs(20);
+              return SimulatedBackup.<List<Submission>>insist(
+                  stage, (api, reply) -> api.submit(List.of(task), reply));
+            })
+        .limit(1_000)
+        .flatMap(answers -> Stream.ofNullable(answers.getFirst().id()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void hold(String job, boolean held) {
+    SimulatedBackup.<List<Job>>insist(
+        stage, (api, reply) -> api.changeJob(new JobChange("a", job, held, null), null, reply));
+  }
+
+  private void cancel(String id) {
+    SimulatedBackup.<Task>insist(stage, (api, reply) -> api.cancel(id, reply));
+  }
+
+  private String jobAt(int home) {
+    return Stream.generate(() -> "job" + names++)
+        .filter(name -> JobRef.named(leaf("a"), name).homeIn(leaf("a")) == home)
+        .findFirst()
+        .orElseThrow();
   }
 
   private Lane leaf(String path) {
