@@ -9,6 +9,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 from unittest import mock
+from urllib.error import HTTPError
+from urllib.request import Request, urlopen
 
 from allot import AllotError, Client, Executor, Result, TaskRequest
 from tests.local_pool import LAUNCHER, PoolTestCase
@@ -264,6 +266,24 @@ print(links, seen[0])"""
         self.assertEqual(self.client.output(reads), b"waited")
         written = self.client.wait(writes)
         self.assertEqual((written.state, written.attempts), ("succeeded", 1), written)
+
+    def test_output_that_the_store_may_have_is_not_called_lost(self) -> None:
+        task = self.client.run(TaskRequest("batch", script="seq 5000"))
+        for kept in self.folder.glob(f"allot/pool/**/output/**/*{task.id}*"):
+            kept.unlink()
+        peer = Client(self.urls[:1], self.token)
+        call = Request(
+            f"{self.urls[0]}/v1/tasks/{task.id}/output",
+            headers={"Authorization": f"Bearer {self.token}"},
+        )
+        store = self.folder / "allot/pool/file-store"
+        away = store.rename(store.with_name("away"))
+        try:
+            with self.assertRaisesRegex(HTTPError, "503"):
+                urlopen(call).close()
+        finally:
+            away.rename(store)
+            peer.files("batch").send_as({"back": b""})
 
     def test_an_executor_sends_large_values_and_one_copy_of_each(self) -> None:
         data = os.urandom(7_000_000)

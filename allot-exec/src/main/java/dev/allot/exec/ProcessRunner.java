@@ -246,7 +246,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       outputs.end(output, exit.code() == 0 && !exit.killed());
       FileSupply supply = files;
       if (supply != null) {
-        outputs.offer(output, supply);
+        outputs.offer(output, exit, supply);
       }
       answer(() -> onExit.accept(run.timed(exit)));
     }

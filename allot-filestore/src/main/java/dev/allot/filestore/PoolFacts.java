@@ -80,7 +80,19 @@ public interface PoolFacts {
     throw new FileSupply.Away("this peer has not heard of the lane yet");
   }
 
-  /** The same, by a view that is no older than this call. */
+  /** The lanes that tasks were sent to by this path. A removed one may have lost it since. */
+  default List<Long> lanesSentTo(String path) throws FileSupply.Away {
+    View view = view();
+    if (view == null) {
+      throw new FileSupply.Away("this peer has not heard of the lane yet");
+    }
+    return view.poolConfig().lanes().leavesWithin("").stream()
+        .filter(lane -> lane.sentTo().equals(path))
+        .map(Lane::identity)
+        .toList();
+  }
+
+  /** As {@link #lane}, by a view that is no older than this call. */
   FileLane latestLane(long identity) throws FileSupply.Away;
 
   /** Throws if a shard is out of reach. A task that finishes meanwhile may come twice. */

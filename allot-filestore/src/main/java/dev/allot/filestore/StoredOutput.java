@@ -52,13 +52,12 @@ public final class StoredOutput {
     boolean isOf(Task task, int attempt, Output.Stream stream) {
       Result result = attempt == task.attempts() ? task.result() : null;
       List<String> peers = requireNonNullElse(task.peers(), List.of());
-      String ranOn =
-          result != null ? result.peer() : Iterables.get(peers, Math.max(0, attempt - 1), null);
+      String ranOn = result != null ? result.peer() : Iterables.get(peers, attempt - 1, null);
       if (peer != null && ranOn != null && !peer.equals(ranOn)) {
         return false;
       }
       Output tail = result == null || result.exitCode() == null ? null : result.output(stream, 0);
-      return attempt <= task.attempts() && (tail == null || pieces.isEmpty() || endsWith(tail));
+      return tail == null || pieces.isEmpty() || endsWith(tail);
     }
 
     private boolean endsWith(Output tail) {
@@ -154,10 +153,24 @@ public final class StoredOutput {
   }
 
   /** What the store has from the query's offset on, or null. */
-  public @Nullable Output read(FileLane lane, Task task, OutputQuery query) throws IOException {
+  public @Nullable Output read(Task task, OutputQuery query) throws IOException {
     int attempt = requireNonNullElse(query.attempt(), task.attempts());
+    if (attempt < 1 || attempt > task.attempts()) {
+      return null;
+    }
+    for (long lane : pool.lanesSentTo(task.lane())) {
+      Output found = read(lane, task, attempt, query);
+      if (found != null) {
+        return found;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Output read(long lane, Task task, int attempt, OutputQuery query)
+      throws IOException {
     String file = query.stream() == Output.Stream.STDOUT ? task.stdoutFile() : task.stderrFile();
-    String key = keyOf(lane.identity(), task.id(), task.acceptedAtMs(), attempt, query.stream());
+    String key = keyOf(lane, task.id(), task.acceptedAtMs(), attempt, query.stream());
     Copy copy = copyAt(key);
     if (copy == null || !copy.isOf(task, attempt, query.stream())) {
       lately.invalidate(key);

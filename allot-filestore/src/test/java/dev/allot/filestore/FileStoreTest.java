@@ -153,17 +153,17 @@ class FileStoreTest extends StoreCase {
       tasks.add(task);
       age();
       sweep();
-      assertThat(peer.get().read(LANE, task, query).bytes()).asString(UTF_8).isEqualTo("ext");
+      assertThat(peer.get().read(task, query).bytes()).asString(UTF_8).isEqualTo("ext");
       for (String ofOtherRun :
           List.of(
               "'peer': 'other', 'output': 'texttext'", "'peer': 'worker', 'output': 'textnext'")) {
         Task restored =
             task("1", "succeeded", "'attempts': 1, 'result': {'exit_code': 0, " + ofOtherRun + "}");
-        assertThat(peer.get().read(LANE, restored, query)).isNull();
+        assertThat(peer.get().read(restored, query)).isNull();
       }
       tasks.clear();
       sweep();
-      assertThat(peer.get().read(LANE, task, query)).isNull();
+      assertThat(peer.get().read(task, query)).isNull();
     }
   }
 

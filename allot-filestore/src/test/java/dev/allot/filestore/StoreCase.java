@@ -65,6 +65,11 @@ abstract class StoreCase {
         }
 
         @Override
+        public List<Long> lanesSentTo(String path) {
+          return List.of(2L, LANE.identity());
+        }
+
+        @Override
         public String self() {
           return "worker";
         }

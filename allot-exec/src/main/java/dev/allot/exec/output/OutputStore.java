@@ -144,14 +144,22 @@ public final class OutputStore implements AutoCloseable {
         });
   }
 
-  /** Hands over each stream of an ended run that its result cannot hold. */
-  public void offer(RunOutput output, FileSupply files) {
+  /** Hands over each stream of an ended run that no result may hold. */
+  public void offer(RunOutput output, Runner.Exit exit, FileSupply files) {
     Runner.Launch launch = output.launch();
+    boolean mayRunAgain =
+        exit.killed()
+            || (exit.peerFault() != null
+                ? exit.mayHaveRun()
+                : (exit.code() != 0 && launch.policy().retriesOrDefault() > 0));
     for (Output.Stream stream : Output.Stream.values()) {
-      if (!Tail.isWhole(output.of(stream).tail())) {
+      Tail tail = Tail.parse(output.of(stream).tail());
+      if (tail == null || tail.offset() > 0) {
         String lane = launch.lane();
         String name = fileName(launch, stream);
         files.keepOutput(launch, stream, offset -> archive.read(lane, name, offset));
+      } else if (mayRunAgain) {
+        files.keepOutput(launch, stream, _ -> new Runner.Output(0, tail.bytes(), true));
       }
     }
   }

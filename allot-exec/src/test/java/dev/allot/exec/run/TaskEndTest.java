@@ -3,15 +3,20 @@ package dev.allot.exec.run;
 import static dev.allot.exec.TestRunner.assertEnded;
 import static dev.allot.exec.TestRunner.await;
 import static dev.allot.exec.TestRunner.sleepers;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
 import dev.allot.exec.RunnerCase;
 import dev.allot.exec.TestRunner;
+import dev.allot.exec.config.FileSupply;
 import dev.allot.exec.isolation.Isolation;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -36,6 +41,22 @@ class TaskEndTest {
 
   @Nested
   class WithNoIsolation extends RunnerCase {
+    @Test
+    void evenShortOutputIsKeptOfAnAttemptThatMayNotGiveTheResult() {
+      List<String> kept = new CopyOnWriteArrayList<>();
+      peer.runner.useFileStore(
+          Reflection.newProxy(
+              FileSupply.class,
+              (_, _, arguments) -> {
+                var piece = (Runner.Output) ((LongFunction<?>) arguments[2]).apply(0);
+                return kept.add(new String(piece.bytes(), UTF_8));
+              }));
+      for (String script : List.of("printf failed; false", "printf succeeded")) {
+        peer.run(TestRunner.shell("a", script).toBuilder().retries(1).build());
+      }
+      assertThat(kept).containsExactly("failed", "");
+    }
+
     @Test
     void leftoversAreAwaitedAndThenKilled() throws IOException {
       try (var open = new TestRunner(folder.resolve("open"), Isolation.NONE)) {

@@ -52,6 +52,10 @@ public final class FileRoutes {
     T in(PeerFiles files, FileLane lane) throws IOException;
   }
 
+  private interface Blocking<T> {
+    T get() throws IOException;
+  }
+
   private interface Call {
     ApiResponse answer(LaneDepot depot, String digest) throws IOException;
   }
@@ -238,7 +242,8 @@ public final class FileRoutes {
   /** The store's copy of a task's output, where its peer has failed to give what was asked for. */
   CompletableFuture<Output> orStored(
       ApiRequest request, String id, OutputQuery query, CompletableFuture<Output> fromPeer) {
-    if (files == null || !files.reachable()) {
+    PeerFiles store = files;
+    if (store == null) {
       return fromPeer;
     }
     return fromPeer
@@ -246,21 +251,26 @@ public final class FileRoutes {
         .exceptionally(_ -> false)
         .thenCompose(
             served ->
-                served ? fromPeer : stored(request, id, query).exceptionallyCompose(_ -> fromPeer));
+                served
+                    ? fromPeer
+                    : stored(request, store, id, query)
+                        .thenCompose(
+                            copy -> copy.map(CompletableFuture::completedFuture).orElse(fromPeer)));
   }
 
-  private CompletableFuture<Output> stored(ApiRequest request, String id, OutputQuery query) {
+  /** It fails while the store is away, as the peer's answer would say that the output is lost. */
+  private CompletableFuture<Optional<Output>> stored(
+      ApiRequest request, PeerFiles store, String id, OutputQuery query) {
     return request
         .pool()
         .<Task>call((api, reply) -> api.task(id, 0, reply))
         .thenCompose(
             task ->
-                inLane(
+                inTurn(
                     request,
+                    store,
                     task.lane(),
-                    false,
-                    (store, lane) -> Optional.ofNullable(store.output().read(lane, task, query))))
-        .thenApply(Optional::orElseThrow);
+                    () -> Optional.ofNullable(store.output().read(task, query))));
   }
 
   private <T> CompletableFuture<T> inLane(
@@ -273,18 +283,20 @@ public final class FileRoutes {
     return request
         .pool()
         .<FileLane>call((api, reply) -> api.fileLane(path, write, reply))
-        .thenCompose(
-            lane ->
-                CompletableFuture.supplyAsync(
-                    () -> {
-                      try {
-                        requireCaller(request);
-                        return work.in(store, lane);
-                      } catch (IOException e) {
-                        throw new ApiException(
-                            ApiError.Code.UNAVAILABLE, String.valueOf(e.getMessage()));
-                      }
-                    },
-                    store.reachable() ? threads.of(lane.identity()) : refuser));
+        .thenCompose(lane -> inTurn(request, store, path, () -> work.in(store, lane)));
+  }
+
+  private <T> CompletableFuture<T> inTurn(
+      ApiRequest request, PeerFiles store, String lane, Blocking<T> work) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            requireCaller(request);
+            return work.get();
+          } catch (IOException e) {
+            throw new ApiException(ApiError.Code.UNAVAILABLE, String.valueOf(e.getMessage()));
+          }
+        },
+        store.reachable() ? threads.of(lane) : refuser);
   }
 }

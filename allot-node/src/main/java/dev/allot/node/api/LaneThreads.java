@@ -21,7 +21,7 @@ final class LaneThreads {
   }
 
   private final Executor threads;
-  private final Map<Long, Backlog> byLane = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<String, Backlog> byLane = new LinkedHashMap<>(16, 0.75f, true);
   private int free;
 
   LaneThreads(Executor threads, int count) {
@@ -29,11 +29,11 @@ final class LaneThreads {
     free = count;
   }
 
-  Executor of(long lane) {
+  Executor of(String lane) {
     return work -> add(lane, work);
   }
 
-  private synchronized void add(long lane, Runnable work) {
+  private synchronized void add(String lane, Runnable work) {
     byLane
         .computeIfAbsent(lane, _ -> new Backlog())
         .waiting
@@ -48,7 +48,7 @@ final class LaneThreads {
     startSome();
   }
 
-  private synchronized void ended(long lane) {
+  private synchronized void ended(String lane) {
     Backlog backlog = requireNonNull(byLane.get(lane));
     free++;
     if (--backlog.running == 0 && backlog.waiting.isEmpty()) {

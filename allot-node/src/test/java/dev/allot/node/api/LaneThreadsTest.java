@@ -10,19 +10,19 @@ class LaneThreadsTest {
   @Test
   void backlogsOfSomeLanesLeaveThreadsForAnother() {
     List<Runnable> started = new ArrayList<>();
-    List<Long> ran = new ArrayList<>();
+    List<String> ran = new ArrayList<>();
     var threads = new LaneThreads(started::add, 32);
-    for (long lane : List.of(1L, 2L, 3L)) {
+    for (String lane : List.of("a", "b", "c")) {
       for (int i = 0; i < 100; i++) {
         threads.of(lane).execute(() -> ran.add(lane));
       }
     }
-    threads.of(4).execute(() -> ran.add(4L));
+    threads.of("d").execute(() -> ran.add("d"));
 
     assertThat(started).hasSizeLessThanOrEqualTo(32);
     while (!started.isEmpty()) {
       started.removeLast().run();
     }
-    assertThat(ran).startsWith(4L).hasSize(301);
+    assertThat(ran).startsWith("d").hasSize(301);
   }
 }
