@@ -202,7 +202,7 @@ class Caller:
 
 def early_outcomes(task_id: str, printed: bytes, calls: Sequence[PickledCall]) -> list[Outcome]:
     """Those that a chunk printed when its time was up."""
-    _, *items = _parcel.unpack(base64.b64decode(printed), None)
+    _, *items = _parcel.unpack(base64.b64decode(printed, validate=True), None)
     each = zip(items[::2], items[1::2], (call.head.definitions for call in calls), strict=False)
     return [_load(f"task {task_id}", *one) for one in each]
 

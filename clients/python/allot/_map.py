@@ -155,7 +155,8 @@ class Map:
                         self._look_at(by_id[task.id], task.id)
 
     def _look_at(self, chunk: _Chunk, task_id: str) -> None:
-        with suppress(AllotError):
+        # With `stderr="/dev/stdout"`, the text may be what a call has printed.
+        with suppress(Exception):
             text, said, _ = self._client._piece(task_id, None, "stdout", 0).data.partition(b";")
             # Loading may import, so it holds no lock.
             early = early_outcomes(task_id, text, chunk.calls) if said else []

@@ -16,7 +16,7 @@ from urllib.parse import SplitResult, urlsplit
 
 from allot._scouts import LONGEST_STEP_S, Scouts
 from allot._watch import Waiter, Watch
-from allot.model import AllotError, Json
+from allot.model import TRANSIENT, AllotError, Json
 
 _CONNECT_LIMIT_S = 3.0
 REPLY_LIMIT_S = 15.0
@@ -232,13 +232,21 @@ def _read(response: http.client.HTTPResponse, peer: SplitResult) -> Reply:
     error = None
     if response.status != http.HTTPStatus.OK:
         cause = body.get("error", {})
-        message = cause.get("message", f"{peer.geturl()} answered HTTP {response.status}")
-        error = AllotError(cause.get("code", "unavailable"), message)
+        message = f"{peer.geturl()} answered HTTP {response.status}"
+        if not _is_from_a_peer(response.status, cause):
+            return Reply(None, {}, AllotError("unavailable", f"{message}: {cause!r:.200}"))
+        error = AllotError(cause.get("code", "unavailable"), cause.get("message", message))
     retry_after = response.getheader("Retry-After", "")
     retry_after_s = int(retry_after) if retry_after.isdigit() else 0
     slow = response.getheader("Allot-Slow") is not None
     owner = response.getheader("Allot-Owner")
     return Reply(response.status, body, error, retry_after_s=retry_after_s, slow=slow, owner=owner)
+
+
+def _is_from_a_peer(status: int, cause: object) -> bool:
+    """A gateway's own error says nothing of what became of the request."""
+    code = cause.get("code", "unavailable") if isinstance(cause, dict) else None
+    return code in TRANSIENT if status >= 500 or status == 429 else isinstance(code, str)
 
 
 def parse_url(text: str) -> SplitResult:

@@ -11,6 +11,8 @@ from contextlib import suppress
 from functools import partial
 from typing import Protocol
 
+# The functions of `random` would move on a generator that the program may have seeded.
+CHANCE = random.SystemRandom()
 LONGEST_STEP_S = 0.3
 _LEAST_STEP_S = 0.04
 _A_ROUND = 3
@@ -76,7 +78,7 @@ class Scouts:
         return True
 
     def _send(self, others: list[int]) -> None:
-        for index in random.sample(others, min(_A_ROUND, len(others))):
+        for index in CHANCE.sample(others, min(_A_ROUND, len(others))):
             _in_background(partial(self._scout, index))
 
     def found_since(self, since: float) -> int | None:

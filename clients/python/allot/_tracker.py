@@ -1,9 +1,10 @@
 """Takes an executor's futures through the pool: sends their calls, and collects the outcomes."""
 
+import contextvars
 import threading
 import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import Future, InvalidStateError
+from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
@@ -42,7 +43,13 @@ class TaskFuture(Future[_T]):
     def __init__(self, client: Client) -> None:
         super().__init__()
         self.task_id: str | None = None
+        self.has_generator = False
         self._client = client
+
+    def add_done_callback(self, fn: Callable[[Future[_T]], object]) -> None:
+        """It runs in the present context, so a call that it submits has that `decimal` context."""
+        context = contextvars.copy_context()
+        super().add_done_callback(lambda future: context.run(fn, future))
 
     def running(self) -> bool:
         """Asks the pool."""
@@ -74,6 +81,15 @@ class _Entry:
     def ended(self) -> bool:
         return self.result is not None and self.result.id == self.id
 
+    def to_send(self) -> TaskRequest:
+        """A call that is cancelled while in doubt is never sent again.
+
+        A stand-in takes its key, so that the pool refuses a copy which is still on its way.
+        """
+        if not self.future.done():
+            return self.request
+        return replace(self.request, command=["false"], stdin=None, fork_server=None, send=None)
+
 
 class Tracker:
     """An error settles only the calls that it is about."""
@@ -81,7 +97,12 @@ class Tracker:
     def __init__(self, client: Client, lane: str, job: str, caller: "Caller") -> None:
         self._client = client
         self._hasty = client._with_patience(_SEND_PATIENCE_S)
-        self._sends_by = self._hasty
+        # Set when a call that is being sent is cancelled, which ends the tries of its batch.
+        self._withdrawn = threading.Event()
+        self._sends_by = self._hasty_sender = client._with_patience(_SEND_PATIENCE_S)
+        self._patient_sender = client._with_patience(client._transport.patience_s)
+        for sender in self._hasty_sender, self._patient_sender:
+            sender._transport.is_withdrawn = self._withdrawn.is_set
         self._lane = lane
         self.job = job
         self._caller = caller
@@ -153,6 +174,7 @@ class Tracker:
     def _new_entry(self, name: str, calls: Sequence["PickledCall"], *, is_chunk: bool) -> _Entry:
         packed, request = self._caller.pack(f"{self.job}:{next(self._numbers)}", name, calls)
         entry = _Entry(TaskFuture(self._client), packed, request, is_chunk)
+        entry.future.has_generator = calls[0].head.has_generator
         entry.future.add_done_callback(lambda _: self._on_done(entry))
         return entry
 
@@ -216,10 +238,13 @@ class Tracker:
 
     def _release(self, entry: _Entry) -> None:
         """Ends what is left of a call whose future is done."""
-        if entry.id is None and entry.may_be_stored:
-            return  # It is sent again, to learn the id.
-        if entry.id is None:
+        # A task may succeed before its cancel arrives, and then would not fail the job itself.
+        may_succeed = entry.result is None or entry.result.state == "succeeded"
+        if entry.id is None or (entry.future.cancelled() and may_succeed):
             self._keeper.fail()
+        if entry.id is None and entry.may_be_stored:
+            self._withdrawn.set()
+            return
         self._unsent.pop(entry.key, None)
         self._to_fetch.pop(entry.key, None)
         self._keeper.close_unless(bool(self._unsent))
@@ -234,9 +259,11 @@ class Tracker:
 
     def _send(self, batch: list[_Entry]) -> bool:
         """Returns False if the pool cannot take them all now."""
+        self._withdrawn.clear()
         for entry in batch:
             try:
-                self._caller.store_modules(entry.call, self._sends_by)
+                if not entry.future.done():
+                    self._caller.store_modules(entry.call, self._sends_by)
             except AllotError as error:
                 if wait_out(self.job, error):
                     return False
@@ -247,26 +274,34 @@ class Tracker:
             doubts = [entry.may_be_stored for entry in batch]
             for entry in batch:
                 entry.may_be_stored = True
+            self._withdrawn.clear()
+            requests = [entry.to_send() for entry in batch]
         try:
-            submissions = self._sends_by.submit([entry.request for entry in batch])
+            submissions = self._sends_by.submit(requests)
         except Exception as error:
+            if wait_out(self.job, error):
+                return False
             if len(batch) > 1:
                 # Some of them may be stored, and only a resend of each can tell.
                 return all(self._send([entry]) for entry in batch)
-            self._refuse(batch[0], error)
+            # The error speaks only for the last try.
+            self._refuse(batch[0], error, may_run=True)
             return True
         for entry, in_doubt, submission in zip(batch, doubts, submissions, strict=True):
             self._record(entry, in_doubt, submission)
+        if self._withdrawn.is_set():
+            return False
         errors = [each.error for each in submissions if each.error is not None]
         # Where all peers are slow, only a patient client gets through.
         is_stuck = sum(error.code == "unavailable" for error in errors) == len(batch)
-        self._sends_by = self._client if is_stuck else self._hasty
+        self._sends_by = self._patient_sender if is_stuck else self._hasty_sender
         return not any(wait_out(self.job, error) for error in errors)
 
     def _record(self, entry: _Entry, was_in_doubt: bool, submission: Submission) -> None:
         error = submission.error
         if error is not None and error.code not in TRANSIENT:
-            self._refuse(entry, error)
+            # A stand-in is in conflict with its own call.
+            self._refuse(entry, error, may_run=was_in_doubt and entry.future.done())
             return
         with self._lock:
             if submission.stored:
@@ -283,10 +318,12 @@ class Tracker:
                 self._lone = {entry.key: entry.id}
                 self._waiter.wake()
 
-    def _refuse(self, entry: _Entry, error: Exception) -> None:
+    def _refuse(self, entry: _Entry, error: Exception, *, may_run: bool = False) -> None:
         with self._lock:
             entry.may_be_stored = False
             self._release(entry)
+            if may_run:
+                self._canceller.add(entry.key, partial(self._caller.clean_up, entry.call))
         self._settle(entry, None, error)
 
     def _await_lone(self, task_id: str) -> None:
@@ -398,8 +435,8 @@ class Tracker:
             return True
 
     def _settle(self, entry: _Entry, value: Any, error: BaseException | None) -> None:
-        # It may have been cancelled meanwhile, and a callback's `sys.exit` must not end the thread.
-        with self._settling, suppress(InvalidStateError, SystemExit, KeyboardInterrupt):
+        # It may be cancelled by now, and nothing that a callback raises may end the thread.
+        with self._settling, suppress(BaseException):
             if error is None:
                 entry.future.set_result(value)
             else:

@@ -1,14 +1,13 @@
 """Calls to any peer of a pool: keeps to one while it serves, and moves on when it does not."""
 
 import json
-import random
 import ssl
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 from allot._owners import Owners
 from allot._peer import REPLY_LIMIT_S, Peer, Reply, Request, parse_url
-from allot._scouts import Scouts
+from allot._scouts import CHANCE, Scouts
 from allot.model import AllotError, Json
 
 _FIRST_PAUSE_S = 0.05
@@ -39,8 +38,10 @@ class Transport:
         given = {url.geturl(): peer for url, peer in zip(parsed, self.peers, strict=True)}
         self.owners = Owners(given, token, tls if ca_file else None, self.scouts)
         self.patience_s = patience_s
-        self.current = random.randrange(len(self.peers))
+        self.current = CHANCE.randrange(len(self.peers))
         self.ever_connected = False
+        # Asked before each try. It ends a call as the end of patience does.
+        self.is_withdrawn: Callable[[], bool] = lambda: False
 
     def call(
         self,
@@ -135,7 +136,7 @@ class Attempts:
         transport = self._transport
         peers = len(transport.peers)
         pause_s = _FIRST_PAUSE_S
-        while True:
+        while not transport.is_withdrawn():
             yield
             found = transport.scouts.found_since(self._tried_at)
             if self._went_to_owner:
@@ -154,7 +155,7 @@ class Attempts:
             if not transport.ever_connected or left_s <= 0:
                 return
             if tries % min(peers, _PEERS_BETWEEN_PAUSES) == 0:
-                jittered_s = random.uniform(pause_s / 2, pause_s)
+                jittered_s = CHANCE.uniform(pause_s / 2, pause_s)
                 time.sleep(min(left_s, max(jittered_s, self._last.retry_after_s)))
                 pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
 

@@ -116,10 +116,10 @@ class Executor(futures.Executor):
         A `chunksize` makes one task of so many calls. They share one copy, as in a local pool, and
         the first of them to raise ends the task.
         """
-        rows = zip(*iterables, strict=False)
         if chunksize is None and self._may_chunk and not options:
             from allot._map import Map
 
+            rows = zip(*iterables, strict=False)
             return Map(self._tracker, self._client, self._lane, _name(fn)).start(fn, rows, timeout)
         if chunksize is not None and chunksize < 1:
             raise ValueError("chunksize must be at least 1")
@@ -131,6 +131,7 @@ class Executor(futures.Executor):
 
         call_each.__name__ = _name(fn)
         vars(call_each)["__wrapped__"] = fn
+        rows = zip(*iterables, strict=False)
         chunks = iter(lambda: list(itertools.islice(rows, chunksize)), [])
         lists = super().map(call_each, chunks, timeout=timeout, **options)
         return (value for values in lists for value in values)

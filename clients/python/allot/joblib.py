@@ -1,16 +1,19 @@
 """Importing this gives joblib the backend "allot"."""
 
 import os
+import queue
 import sys
+import weakref
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from dataclasses import replace
 from functools import partial
-from typing import Any
+from typing import Any, cast
 
 from joblib import register_parallel_backend
 from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
 
+from allot._tracker import TaskFuture
 from allot.client import Client
 from allot.executor import Executor
 from allot.model import TaskRequest
@@ -39,7 +42,10 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         self._open = partial(Executor, python=python, shared_folder=shared_folder, preload=preload)
         self._executor: Executor | None = None
         # Several of joblib's `Parallel` can use one backend at once, and may not end each other's.
-        self._users = 0
+        self._runs = 0
+        self._pending: weakref.WeakKeyDictionary[Any, set[Future[Any]]]
+        self._pending = weakref.WeakKeyDictionary()
+        self._has_generator = False
 
     def effective_n_jobs(self, n_jobs: int | None) -> int:
         """-1 stands for the pool's slots, but at least 2, as joblib runs one job by itself."""
@@ -52,14 +58,30 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
 
     def configure(self, n_jobs: int | None = 1, parallel: Any = None, **_: Any) -> int:
         self.parallel = parallel
-        self._users += 1
         return self.effective_n_jobs(n_jobs)
+
+    def start_call(self) -> None:
+        if not self._runs:
+            self._has_generator = False
+        self._runs += 1
+        self.reset_batch_stats()
+
+    def stop_call(self) -> None:
+        self._runs -= 1
+
+    def compute_batch_size(self) -> int:
+        """A global generator moves on with each batch, so the clock must not size those."""
+        return 1 if self._has_generator else int(super().compute_batch_size())
 
     def submit(
         self, func: Callable[[], Any], callback: Callable[[Future[Any]], object] | None = None
     ) -> Future[Any]:
         self._executor = self._executor or self._new_executor()
         future = self._executor.submit(func)
+        self._has_generator |= cast(TaskFuture[Any], future).has_generator
+        pending = self._pending.setdefault(getattr(callback, "parallel", self.parallel), set())
+        pending.add(future)
+        future.add_done_callback(pending.discard)
         if callback is not None:
             future.add_done_callback(callback)
         return future
@@ -68,13 +90,16 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         return future.result()
 
     def abort_everything(self, ensure_ready: bool = True) -> None:
-        if self._executor and self._users == 1:
+        if self._executor and self._runs == 1:
             executor, self._executor = self._executor, None
             executor.shutdown(wait=False, cancel_futures=True)
-
-    def terminate(self) -> None:
-        self._users = max(0, self._users - 1)
-        self.reset_batch_stats()
+        for parallel, pending in list(self._pending.items()):
+            if parallel._aborting:
+                # joblib would begin this object's next run with the batches that it has left.
+                with parallel._lock:
+                    parallel._ready_batches = queue.Queue()
+                for future in list(pending):
+                    future.cancel()
 
     def _new_executor(self) -> Executor:
         # As with joblib's own processes, a library starts no more threads than its task has slots.
