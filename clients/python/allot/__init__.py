@@ -1,5 +1,6 @@
 """A client for allot, the weighted fair-share scheduler. Start at `Client` or `Executor`."""
 
+from allot import _own_code
 from allot.client import Client
 from allot.executor import Executor
 from allot.files import LaneFiles
@@ -33,3 +34,5 @@ __all__ = [
     "Task",
     "TaskRequest",
 ]
+
+_own_code.watch()

@@ -1,24 +1,25 @@
 """Pickles a call, with what its script defines."""
 
-import copy
+import copyreg
 import enum
-import functools
+import gc
 import io
 import operator
 import os
 import pickle
-import random
 import sys
-import threading
 from collections.abc import Callable, Sequence
-from types import CodeType, FunctionType, ModuleType
+from types import CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
 import cloudpickle
 
 from allot import _environment, _globals, _pickler
+from allot._generators import Generators
+from allot._own_code import is_own_module
 from allot._parcel import Pieces, TooLargeError
 from allot._preload import module_of
+from allot._shared_arrays import SharedArrays
 
 cloudpickle.register_pickle_by_value(_pickler)
 cloudpickle.register_pickle_by_value(_globals)
@@ -26,8 +27,6 @@ cloudpickle.register_pickle_by_value(_globals)
 # Globals that a call does not name may well be unused, so they must not make it too large.
 _UNNAMED_GLOBALS_BYTES = 150_000
 _MOST_SHARED_CLASSES = 16
-# By process, as a fork can inherit a lock that is held.
-_locks: dict[int, threading.Lock] = {}
 
 
 class Head(NamedTuple):
@@ -54,14 +53,11 @@ class PickledCall(NamedTuple):
 
 def dumps(call: tuple[object, object, object], classes: Sequence[type] = ()) -> Head:
     """Its pieces refer to the call's large arrays, so they must be used before those change."""
-    pieces = Pieces()
-    pickler = _CallPickler(pieces)
-    pickler.take_stream(call[0])
-    decimal = sys.modules.get("decimal")
-    precision = decimal and _pickler.Step(decimal.setcontext, decimal.getcontext())
-    whole = _then(_then(call, lambda: classes) if classes else call, pickler.unnamed_globals)
-    # The lists are complete by the time that their turn comes.
-    pickler.dump((whole, pickler.definitions, pickler.hooks, precision))
+    generators, arrays = Generators(), SharedArrays()
+    generators.take(call[0])
+    (pickler := _CallPickler(pieces := Pieces(), generators, arrays)).dump_call(call, classes)
+    if arrays.plan():
+        (pickler := _CallPickler(pieces := Pieces(), generators, arrays)).dump_call(call, classes)
     _environment.refuse_copy(pieces)
     bases = (kind for kind in pickler.definitions if type.__subclasses__(kind))
     if pickler.lists_subclasses and (base := next(bases, None)):
@@ -77,7 +73,7 @@ def dumps(call: tuple[object, object, object], classes: Sequence[type] = ()) -> 
         pieces,
         pickler.definitions,
         frozenset(pickler.modules),
-        has_generator=bool(pickler.snapshots),
+        has_generator=bool(generators.snapshots),
         needs_new_process=not packages <= sys.stdlib_module_names,
     )
 
@@ -149,21 +145,33 @@ def _then(value: object, function: Callable[[], object]) -> object:
 
 
 class _CallPickler(_pickler.Pickler):
-    def __init__(self, file: object) -> None:
+    def __init__(self, file: object, generators: Generators, arrays: SharedArrays) -> None:
         super().__init__(file)
         self.definitions: list[type] = []
         self.modules: set[str] = set()
         self.lists_subclasses = False
-        self.snapshots: dict[int, Any] = {}
+        self._generators = generators
+        self._arrays = arrays
         # Inside a function or a class is what a fork would inherit. Outside are the arguments.
         self._open_definitions = 0
         self._readers_by_text: list[FunctionType] = []
         self._whole_namespaces: set[int] = set()
         self._travelling: dict[int, bool] = {}
 
+    def dump_call(self, call: object, classes: Sequence[type]) -> None:
+        decimal = sys.modules.get("decimal")
+        precision = decimal and _pickler.Step(decimal.setcontext, decimal.getcontext())
+        whole = _then(_then(call, lambda: classes) if classes else call, self.unnamed_globals)
+        # The lists are complete by the time that their turn comes.
+        self.dump((whole, self.definitions, self.hooks, precision, self._generators.of_modules))
+
     def reducer_override(self, value: Any) -> Any:
-        if id(value) in self.snapshots:
-            return self.snapshots[id(value)].__reduce_ex__(self.proto)
+        if id(value) in self._generators.snapshots:
+            return self._generators.reduce(value, self.proto)
+        if id(value) in self._arrays.reductions:
+            return self._arrays.reductions[id(value)]
+        if isinstance(value, (type, FunctionType)):
+            self._generators.follow(value)
         if isinstance(value, CodeType):
             self.lists_subclasses |= "__subclasses__" in value.co_names
         if value is sys.modules["__main__"]:
@@ -176,16 +184,27 @@ class _CallPickler(_pickler.Pickler):
         reduced = super().reducer_override(value)
         if reduced is NotImplemented:
             if self._open_definitions and not isinstance(value, (type, enum.Enum)):
-                return _globals.reduce_without_new(value, self.proto, self.travels)
+                return self._reduce_global(value)
             return reduced
-        if isinstance(value, FunctionType):
+        if isinstance(value, FunctionType) and not _pickler.is_dispatcher(value):
             self._note_globals(value, reduced[2][1]["__globals__"])
         elif isinstance(value, type) and len(reduced) > 2:
             self.definitions.append(value)
-        else:
+            self._arrays.hold(dict(vars(value)))
+        elif not (_pickler.is_dispatcher(value) or type(value) is _pickler.CACHED):
             return reduced
         self._open_definitions += 1
         return *reduced[:2], _then(reduced[2], self._close_definition), *reduced[3:]
+
+    def _reduce_global(self, value: object) -> Any:
+        self._arrays.note(value)
+        kind = type(value)
+        is_own = self.travels(kind) or is_own_module(str(kind.__module__))
+        if is_own or kind is SimpleNamespace:
+            self._arrays.hold(gc.get_referents(value))
+        if kind in copyreg.dispatch_table:
+            return NotImplemented
+        return _globals.reduce(value, self.proto, self.travels, is_own=is_own)
 
     def _close_definition(self) -> None:
         self._open_definitions -= 1
@@ -198,7 +217,9 @@ class _CallPickler(_pickler.Pickler):
 
     def _note_globals(self, function: FunctionType, named: dict[str, Any]) -> None:
         for used in named.values():
-            self.take_stream(used)
+            self._generators.take(used)
+        cells = gc.get_referents(*function.__closure__ or ())
+        self._arrays.hold((named, cells, function.__defaults__, function.__kwdefaults__))
         namespace, code = function.__globals__, function.__code__
         if namespace.get("__name__") == "__main__" and _globals.opens_main_module(code):
             raise _main_module_error()
@@ -214,18 +235,9 @@ class _CallPickler(_pickler.Pickler):
         reader = self._readers_by_text.pop()
         values = _what_can_travel(reader.__globals__)
         for value in values.values():
-            self.take_stream(value)
+            self._generators.take(value)
+        self._arrays.hold(values)
         return _then(_pickler.Step(_globals.set_all, reader, values), self.unnamed_globals)
-
-    def take_stream(self, used: Any) -> None:
-        if isinstance(used, functools.partial):
-            self.take_stream(used.func)
-        elif isinstance(used, FunctionType) and vars(used).get("__wrapped__", used) is not used:
-            self.take_stream(vars(used)["__wrapped__"])
-        value = used.__self__ if isinstance(used, _pickler.METHODS) else used
-        if _is_generator(value) and not _pickler.home_of(value) and id(value) not in self.snapshots:
-            with _locks.setdefault(os.getpid(), threading.Lock()):
-                self.snapshots[id(value)] = _split_off(value)
 
 
 def _main_module_error() -> Exception:
@@ -283,29 +295,3 @@ def _what_can_travel(namespace: dict[str, Any]) -> dict[str, Any]:
         message = f"the global {name} did not travel with the call: {cause}"
         values[name] = _pickler.Step(_globals.left_behind, message)
     return values
-
-
-def _is_generator(value: object) -> bool:
-    numpy = sys.modules.get("numpy.random")
-    kinds = (numpy.Generator, numpy.RandomState) if numpy else ()
-    return isinstance(value, (random.Random, *kinds))
-
-
-def _split_off(generator: Any) -> Any:
-    """Gives a copy, and moves the generator on as a call in a loop would.
-
-    The new seed comes from the generator itself, so a script that seeds it still repeats.
-    """
-    snapshot = copy.deepcopy(generator)
-    if isinstance(generator, random.Random):
-        generator.seed(generator.getrandbits(256))
-    elif hasattr(generator, "bit_generator"):
-        bits = generator.bit_generator
-        # What `spawn` gives follows from the first seed, and not from the state.
-        spawner = type(bits)([*generator.bytes(32)])
-        spawner.state = snapshot.bit_generator.state
-        snapshot = type(generator)(spawner)
-        bits.state = type(bits)([*generator.bytes(32)]).state
-    else:
-        generator.seed([*generator.bytes(32)])
-    return snapshot

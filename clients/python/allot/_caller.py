@@ -12,7 +12,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from allot import _call_pickle, _parcel, _preload, _program
+from allot import _arguments, _call_pickle, _parcel, _preload, _program
 from allot._call_pickle import PickledCall
 from allot._call_store import CallStore
 from allot._callee import MAX_OUTCOME_BYTES
@@ -115,7 +115,9 @@ class Caller:
         stem = self._stem(key)
         local = self._store.modules() if self._store else None
         sets = [*(self._template.send or ()), *([local.digest] if local else ())]
+        argv = _arguments.as_text(tuple(map(str, sys.argv)))
         context = f"{_PROGRAM_DIGEST}{sets}"
+        room = self._room - len(argv)
 
         def spill(data: Pieces) -> bytes:
             if stem or not self._store:
@@ -124,9 +126,9 @@ class Caller:
             return _parcel.IN_STORE + b"%d" % data.size
 
         try:
-            parcel = _parcel.pack(items, self._room, spill if stem or self._store else None)
+            parcel = _parcel.pack(items, room, spill if stem or self._store else None)
         except _parcel.TooLargeError as error:
-            size = f"has {error.args[0]:,} bytes compressed, and the limit is {self._room:,}"
+            size = f"has {error.args[0]:,} bytes compressed, and the limit is {room:,}"
             raise AllotError("too_large", f"the call of {name} {size}; {_FOLDER_ADVICE}") from None
         preloaded = [*self._preload, *_preload.choose(frozenset(named))]
         server = hashlib.sha256(f"{context}{preloaded}".encode()).hexdigest()[:32]
@@ -139,6 +141,7 @@ class Caller:
             stdin=pickle.dumps(
                 (*task, self._stored_from, bool(sets) and not self._has_own_files), protocol=4
             ),
+            env={**(self._template.env or {}), _arguments.VARIABLE: argv},
             fork_server=server,
             send=sets or None,
         )

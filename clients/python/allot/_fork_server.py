@@ -19,6 +19,7 @@ import time
 import traceback
 from typing import Any, NoReturn
 
+from allot._arguments import adopt_arguments
 from allot._callee import serve
 from allot._parcel import MODULES_FOLDER
 
@@ -35,6 +36,7 @@ def run(task: list[Any]) -> NoReturn:
     """`task` has the modules to import early, and then the arguments of `serve`."""
     modules = task.pop(0)
     _find_sent_modules()
+    adopt_arguments()
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
     connection = os.environ.pop("ALLOT_FORK_SERVER", None)
     if connection is None:
@@ -173,7 +175,7 @@ class _Sources:
         return self._is_settled and self._stamp_files() == self._stamps
 
 
-def _process_began_ns() -> int:
+def process_began_ns() -> int:
     with open("/proc/self/stat", "rb") as file:  # noqa: PTH123
         ticks = int(file.read().rpartition(b")")[2].split()[19])
     booted_ns = time.time_ns() - time.clock_gettime_ns(time.CLOCK_BOOTTIME)
@@ -187,7 +189,7 @@ class _Server:
         import ctypes
 
         self._signal = _signal
-        began_ns = int(os.environb.pop(_RESTARTED, 0)) or _process_began_ns()
+        began_ns = int(os.environb.pop(_RESTARTED, 0)) or process_began_ns()
         self._environment = dict(os.environb)
         self._variables = [name for name in os.environb if name.startswith(b"ALLOT_")]
         self._socket = _socket.socket(fileno=connection)

@@ -6,13 +6,26 @@ The functions that a pickle names travel in it, so they use only the standard li
 import copyreg
 import dis
 import functools
+import gc
+import importlib
 import itertools
+import operator
 import pickle
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable
-from types import CodeType, FunctionType, MemberDescriptorType
+from types import CodeType, FunctionType, MappingProxyType, MemberDescriptorType
 from typing import Any
 
 _IMMUTABLE = (tuple, str, bytes, int, float, complex)
+_CONTAINERS = (dict, OrderedDict, defaultdict, list, deque, set, bytearray)
+_VIEWS: dict[type, Any] = {
+    type(view(mapping)): view
+    for view in map(operator.methodcaller, ("keys", "values", "items"))
+    for mapping in ({0: 0}, OrderedDict({0: 0}))
+}
+_VIEWS[MappingProxyType] = MappingProxyType
+# The flag of a type that is written in C.
+_IMMUTABLE_TYPE = 1 << 8
 _OPERATORS = "add sub mul matmul truediv floordiv mod pow lshift rshift and or xor"
 _SPECIAL_METHODS = (
     "getattribute setattr call bool len iter next contains getitem setitem delitem enter exit eq"
@@ -61,7 +74,87 @@ def left_behind(cause: str) -> object:
     return type("LeftBehind", (), {f"__{name}__": refuse for name in names})()
 
 
-def reduce_without_new(value: Any, protocol: int, travels: Callable[[type], bool]) -> Any:
+def set_generator(module: str, name: str, given: Any) -> Any:
+    """In place, as the module may have handed its generator on while it was imported."""
+    namespace = vars(importlib.import_module(module))
+    found: Any = namespace.get(name)
+    found = getattr(found, "func", found)
+    found = getattr(found, "__self__", found)
+    own, new = (getattr(each, "bit_generator", each) for each in (found, given))
+    if own is None or type(own) is not type(new):
+        namespace[name] = given
+        return given
+    own.__setstate__(new.__getstate__())
+    return found
+
+
+def reduce(value: Any, protocol: int, travels: Callable[[type], bool], *, is_own: bool) -> Any:
+    """An object is its base's content and its fields, unless its class says how it is pickled.
+
+    Pickle would run a subclass's methods on that content again, and most bases drop the fields.
+    `is_own` says that its class is the program's.
+    """
+    kind = type(value)
+    if kind in _VIEWS:
+        return _VIEWS[kind], tuple(gc.get_referents(value))
+    base: Any = next(each for each in kind.__mro__ if each.__flags__ & _IMMUTABLE_TYPE)
+    if kind is base:
+        return NotImplemented
+    reducer = _reducer_of(kind)
+    if is_own and base in _CONTAINERS and reducer.__module__ in ("builtins", "collections"):
+        content = list(base.items(value) if isinstance(value, dict) else base.__iter__(value))
+        settings = {defaultdict: "default_factory", deque: "maxlen"}
+        setting = vars(base)[settings[base]].__get__(value) if base in settings else None
+        state = base, setting, content, _own_state(value)
+        return _make, (kind, base, (), None), state, None, None, _fill
+    reduced = _reduce_without_new(value, protocol, travels)
+    if reduced is not NotImplemented or not is_own or not _drops_fields(reducer):
+        return reduced
+    if isinstance(reduced := value.__reduce_ex__(protocol), str):
+        return NotImplemented
+    maker, arguments, first, items, pairs = (*reduced, None, None, None)[:5]
+    if maker is kind:
+        maker, arguments = _make, (kind, kind, arguments, reducer)
+    return maker, arguments, (first, _fields(value)), items, pairs, _set_state_and_fields
+
+
+def _drops_fields(reducer: type) -> bool:
+    """Whether its `__reduce__` knows nothing of a subclass."""
+    is_in_c = reducer is not object and bool(reducer.__flags__ & _IMMUTABLE_TYPE)
+    return is_in_c or reducer.__module__.partition(".")[0] in ("fractions", "pathlib", "random")
+
+
+def _own_state(value: Any) -> Any:
+    """What `__setstate__` gets if there is one, and otherwise the fields."""
+    kind = type(value)
+    if any("__getstate__" in vars(each) for each in kind.__mro__[:-1]):
+        state = value.__getstate__()
+        return state if hasattr(kind, "__setstate__") or type(state) is tuple else (state, {})
+    plain, slots = _fields(value)
+    return (plain or None) if hasattr(kind, "__setstate__") and not slots else (plain, slots)
+
+
+def _fill(value: Any, state: Any) -> None:
+    base, setting, content, own = state
+    if base is OrderedDict:
+        for key, each in content:
+            base.__setitem__(value, key, each)
+    else:
+        arguments = {defaultdict: (setting, content), deque: (content, setting)}
+        base.__init__(value, *arguments.get(base, (content,)))
+    if not hasattr(type(value), "__setstate__"):
+        _set_fields(value, own)
+    elif own is not None:
+        value.__setstate__(own)
+
+
+def _set_state_and_fields(value: Any, state: Any) -> None:
+    _set_fields(value, state[1])
+    if state[0] is not None and hasattr(type(value), "__setstate__"):
+        value.__setstate__(state[0])
+
+
+def _reduce_without_new(value: Any, protocol: int, travels: Callable[[type], bool]) -> Any:
     """An object's own `__new__` has run once, and what it did travels with the object.
 
     An imported one runs on the peer, whose module is new, unless it makes an immutable's content.
@@ -105,7 +198,7 @@ def _fields(value: object) -> tuple[dict[str, Any], dict[str, Any]]:
     members = (item for each in classes for item in vars(each).items())
     names = (name for name, member in members if type(member) is MemberDescriptorType)
     slots = {name: getattr(value, name) for name in names if hasattr(value, name)}
-    return getattr(value, "__dict__", {}), slots
+    return vars(value) if type(value).__dictoffset__ else {}, slots
 
 
 def _make(kind: type, base: Any, arguments: Any, filler: Any) -> Any:
@@ -117,7 +210,9 @@ def _make(kind: type, base: Any, arguments: Any, filler: Any) -> Any:
 
 def _set_fields(value: object, fields: tuple[dict[str, Any], dict[str, Any]]) -> None:
     plain, slots = fields
-    if plain:
+    if plain is value:
+        object.__setattr__(value, "__dict__", value)
+    elif plain:
         vars(value).update(plain)
     for name, each in slots.items():
         object.__setattr__(value, name, each)

@@ -1,12 +1,16 @@
 """Finds the modules that belong to this program, which a peer cannot be expected to have."""
 
 import ast
+import functools
 import sys
+import time
+import zipfile
 from collections.abc import Iterator
 from contextlib import suppress
 from importlib.machinery import ModuleSpec, PathFinder, all_suffixes
 from pathlib import Path
 
+from allot._own_code import LIBRARIES, NEVER_SENT, is_own, loaded_spec, places_of, source_of
 from allot.files import version_of
 
 # Packages often read small files beside their code, but some lie beside whole data sets.
@@ -14,100 +18,123 @@ _LARGEST_DATA_FILE_BYTES = 1 << 20
 _DATA_BYTES_OF_PACKAGE = 16 << 20
 _LARGEST_PACKAGE_BYTES = 64 << 20
 _MOST_FILES_OF_PACKAGE = 5000
-_INSTALLED = {"site-packages", "dist-packages"}
-_PREFIXES = sys.prefix, sys.base_prefix
-_LIBRARIES = {Path(prefix, name) for prefix in _PREFIXES for name in ("lib", sys.platlibdir)}
-_NEVER_SENT = {"__main__", "allot", *sys.builtin_module_names}
+# A file system's clock ticks, so a file this new can change again and keep its stamp.
+_SETTLING_NS = 50_000_000
 
 
 def own_folders() -> list[Path]:
     """Where this program finds modules besides its Python's own, such as the script's folder."""
     folders = (Path(entry).absolute() for entry in sys.path)
-    return [folder for folder in folders if not any(map(folder.is_relative_to, _LIBRARIES))]
+    return [folder for folder in folders if not any(map(folder.is_relative_to, LIBRARIES))]
 
 
 class LocalModules:
     """The files of those that the program has imported, or that it or they may import later.
 
-    Like Python itself, it reads a module again only when the program loads it again. A data file
-    is read again when it has changed.
+    A module that is loaded has the source that it was loaded from. Any other file is as it is now.
     """
 
     def __init__(self) -> None:
         self.files: dict[str, bytes] = {}
-        self._sent: set[str] = set()
+        self._packages: dict[str, _Package] = {}
         self._named: set[str] = set()
-        self._sought: dict[str, ModuleSpec | None] = {}
-        self._loaded: dict[str, ModuleSpec | None] = {}
-        self._data: dict[str, tuple[Path, object]] = {}
+        self._seen: object = None
         self._path: list[str] = []
-        self._count = 0
+        self._folders: list[Path] = []
         with suppress(OSError, AttributeError, TypeError):
             self._named = _imports_in(Path(str(sys.modules["__main__"].__file__)).read_bytes())
 
     def refresh(self) -> bool:
         """Returns whether the files have changed."""
-        return self._refresh_code() | self._refresh_data()
-
-    def _refresh_data(self) -> bool:
-        changed = {sent: file for sent, (file, seen) in self._data.items() if _stamp(file) != seen}
-        for sent, file in changed.items():
-            self._data[sent] = file, _stamp(file)
-            self.files.pop(sent, None)
-            with suppress(OSError):
-                if file.stat().st_size <= _LARGEST_DATA_FILE_BYTES:
-                    self.files[sent] = file.read_bytes()
-        return bool(changed)
-
-    def _refresh_code(self) -> bool:
         if self._path != sys.path:
-            self._path, self._sought = list(sys.path), {}
-        elif self._count == len(sys.modules) and all(
-            _loaded_spec(name) is spec for name, spec in self._loaded.items()
-        ):
+            self._path, self._folders = list(sys.path), own_folders()
+        seen = self._path, len(sys.modules), list(map(_stamp, self._folders))
+        current = {name: each for name, each in self._packages.items() if each.is_current()}
+        if seen == self._seen and len(current) == len(self._packages):
             return False
-        imported, before = list(sys.modules), dict(self.files)
-        self._count = len(imported)
-        self._named |= {name.partition(".")[0] for name in imported}
-        self._sought = {n: spec for n, spec in self._sought.items() if _loaded_spec(n) is spec}
-        self._add_named()
-        loaded = {n: _loaded_spec(n) for n in imported if n.partition(".")[0] in self._sent}
-        for name, spec in loaded.items():
-            if spec and spec is not self._loaded.get(name):
-                self._read_again(name, spec)
-        self._loaded = loaded
-        self._add_named()
+        loaded: dict[str, list[str]] = {}
+        for name in list(sys.modules):
+            loaded.setdefault(name.partition(".")[0], []).append(name)
+        packages = {}
+        named, sought = self._named | loaded.keys() | self._packages.keys(), set(NEVER_SENT)
+        while new := named - sought:
+            sought |= new
+            for name in new:
+                spec = loaded_spec(name) or PathFinder.find_spec(name)
+                if spec and any(map(is_own, places_of(spec))):
+                    modules, package = loaded.get(name, []), current.get(name)
+                    if not package or not package.is_of(spec, modules):
+                        package = _Package(spec, modules)
+                    packages[name] = package
+                    named |= package.imports
+        self._packages, self._seen, before = packages, seen, self.files
+        self.files = {n: data for each in packages.values() for n, data in each.files.items()}
         return self.files != before
 
-    def _add_named(self) -> None:
-        while new := self._named - self._sought.keys() - self._sent - _NEVER_SENT:
-            for name in new:
-                self._sought[name] = _loaded_spec(name)
-                if spec := self._sought[name] or PathFinder.find_spec(name):
-                    self._add(name, spec)
 
-    def _add(self, name: str, spec: ModuleSpec) -> None:
-        places = spec.submodule_search_locations or ([str(spec.origin)] * spec.has_location)
-        for top in filter(_is_own, map(Path, places)):
-            for file in _worth_sending(top, _DATA_BYTES_OF_PACKAGE if spec.origin else 0):
-                self._sent.add(name)
-                sent = Path(name + file.suffix) if file == top else name / file.relative_to(top)
-                if not _is_code(file):
-                    self._data[sent.as_posix()] = file, _stamp(file)
-                with suppress(OSError):
-                    content = file.read_bytes()
-                    self.files.setdefault(sent.as_posix(), content)
-                    self._named |= _imports_in(content) if file.suffix == ".py" else set()
+class _Package:
+    """The files of a package, or of a module that is in none, at one moment."""
 
-    def _read_again(self, name: str, spec: ModuleSpec) -> None:
-        file = Path(str(spec.origin))
-        ending = "/__init__.py" if spec.submodule_search_locations else ".py"
-        if file.suffix == ".py" and _is_own(file):
+    def __init__(self, spec: ModuleSpec, modules: list[str]) -> None:
+        self.files: dict[str, bytes] = {}
+        self._places = places_of(spec)
+        self._loaded = {name: loaded_spec(name) for name in modules}
+        self._stamps: dict[Path, object] = {}
+        on_disk: dict[str, Path] = {}
+        for top in map(Path, filter(is_own, self._places)):
+            if archive := next(filter(Path.is_file, top.parents), None):
+                self._unzip(archive, top)
+                continue
+            for file in _worth_sending(self._list(top), bool(spec.origin) * _DATA_BYTES_OF_PACKAGE):
+                inner = spec.name / file.relative_to(top)
+                on_disk.setdefault(inner.as_posix() + file.suffix * (file == top), file)
+        if not (on_disk or self.files):
+            self._stamps.clear()
+        for name, each in self._loaded.items() if on_disk else ():
+            if each and (source := source_of(each)) is not None:
+                ending = "/__init__.py" if each.submodule_search_locations else ".py"
+                self.files[name.replace(".", "/") + ending] = source
+        for sent in on_disk.keys() - self.files.keys():
+            self._watch(on_disk[sent])
             with suppress(OSError):
-                content, sent = file.read_bytes(), name.replace(".", "/") + ending
-                if self.files.get(sent) != content:
-                    self.files[sent] = content
-                    self._named |= _imports_in(content)
+                self.files[sent] = on_disk[sent].read_bytes()
+        sources = (data for name, data in self.files.items() if name.endswith(".py"))
+        self.imports = {name for source in sources for name in _imports_in(source)}
+
+    def is_of(self, spec: ModuleSpec, modules: list[str]) -> bool:
+        return self._places == places_of(spec) and self._loaded.keys() == set(modules)
+
+    def is_current(self) -> bool:
+        return all(loaded_spec(name) is spec for name, spec in self._loaded.items()) and all(
+            _stamp(path) == stamp for path, stamp in self._stamps.items()
+        )
+
+    def _watch(self, path: Path) -> None:
+        self._stamps[path] = _stamp(path)
+        with suppress(OSError):
+            if abs(time.time_ns() - path.stat().st_ctime_ns) < _SETTLING_NS:
+                self._stamps[path] = object()
+
+    def _list(self, path: Path, above: frozenset[Path] = frozenset()) -> Iterator[Path]:
+        with suppress(OSError):
+            if path.is_file():
+                yield path
+            elif (real := path.resolve()) not in above and not (path / "pyvenv.cfg").exists():
+                self._watch(path)
+                for child in sorted(path.iterdir()):
+                    if not child.name.startswith(".") and child.name != "__pycache__":
+                        yield from self._list(child, above | {real})
+
+    def _unzip(self, archive: Path, top: Path) -> None:
+        self._watch(archive)
+        inner = top.relative_to(archive)
+        with suppress(OSError, zipfile.BadZipFile), zipfile.ZipFile(archive) as opened:
+            files = (each for each in opened.infolist() if not each.is_dir())
+            chosen = [each for each in files if Path(each.filename).is_relative_to(inner)]
+            if not _is_too_large(len(chosen), sum(each.file_size for each in chosen)):
+                for each in chosen:
+                    sent = Path(each.filename).relative_to(inner.parent)
+                    self.files[sent.as_posix()] = opened.read(each)
 
 
 def _stamp(file: Path) -> object:
@@ -121,24 +148,14 @@ def _is_code(file: Path) -> bool:
     return file.name.endswith(tuple(all_suffixes()))
 
 
-def _is_own(path: Path) -> bool:
-    return _INSTALLED.isdisjoint(path.parts) and not any(map(path.is_relative_to, _LIBRARIES))
+def _is_too_large(count: int, size: int) -> bool:
+    return size > _LARGEST_PACKAGE_BYTES or count > _MOST_FILES_OF_PACKAGE
 
 
-def _loaded_spec(name: str) -> ModuleSpec | None:
-    """It says where a module came from, whatever has since become of `sys.path`."""
-    try:
-        # A plain lookup would make a lazy module load.
-        spec = object.__getattribute__(sys.modules.get(name), "__spec__")
-    except (AttributeError, TypeError):
-        return None
-    return spec if isinstance(spec, ModuleSpec) and spec.name == name else None
-
-
-def _worth_sending(top: Path, data_bytes: int) -> list[Path]:
+def _worth_sending(files: Iterator[Path], data_bytes: int) -> list[Path]:
     """Nothing of a package so large that it must be a library."""
     chosen, total = [], 0
-    for file in _files_of(top, frozenset()):
+    for file in files:
         size = max(file.stat().st_size, 4096)
         if not _is_code(file):
             if size > min(data_bytes, _LARGEST_DATA_FILE_BYTES):
@@ -146,21 +163,12 @@ def _worth_sending(top: Path, data_bytes: int) -> list[Path]:
             data_bytes -= size
         chosen.append(file)
         total += size
-        if total > _LARGEST_PACKAGE_BYTES or len(chosen) > _MOST_FILES_OF_PACKAGE:
+        if _is_too_large(len(chosen), total):
             return []
     return chosen
 
 
-def _files_of(path: Path, above: frozenset[Path]) -> Iterator[Path]:
-    with suppress(OSError):
-        if path.is_file():
-            yield path
-        elif (real := path.resolve()) not in above and not (path / "pyvenv.cfg").exists():
-            for child in sorted(path.iterdir()):
-                if not child.name.startswith(".") and child.name != "__pycache__":
-                    yield from _files_of(child, above | {real})
-
-
+@functools.lru_cache(maxsize=_MOST_FILES_OF_PACKAGE)
 def _imports_in(source: bytes) -> set[str]:
     names: set[str] = set()
     with suppress(SyntaxError, ValueError, RecursionError):

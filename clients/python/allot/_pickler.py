@@ -2,13 +2,14 @@
 
 import abc
 import contextlib
+import dis
 import enum
 import functools
 import io
 import pickle
 import sys
 import types
-from typing import Any
+from typing import Any, NewType
 
 import cloudpickle
 
@@ -16,7 +17,8 @@ from allot._parcel import Pieces
 
 ATOMS = frozenset((type(None), bool, int, float, str))
 METHODS = (types.MethodType, types.BuiltinMethodType)
-_CACHED = type(functools.cache(id))
+CACHED = type(functools.cache(id))
+_DISPATCHER: Any = functools.singledispatch(id)
 # Objects of which a process has one. With a copy of the first two, all calls would draw the same
 # numbers, and dataclasses know the others by identity.
 _SINGLETONS = {
@@ -58,6 +60,8 @@ class Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
     def __init__(self, file: object) -> None:
         super().__init__(file)
         self.hooks: list[Step] = []
+        # Each cell is kept beside the empty one that stands for it, so that its id is not reused.
+        self._cells: dict[int, tuple[types.CellType, types.CellType]] = {}
 
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, BaseException):
@@ -66,19 +70,50 @@ class Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
             import pkgutil
 
             return pkgutil.resolve_name, (home,)
-        # It is pickled by name, which is of no use where its function has to travel.
-        if type(value) is _CACHED and hasattr(value, "cache_parameters"):
-            is_importable = value.__module__ != "__main__" and "<locals>" not in value.__qualname__
-            if not is_importable:
-                return _cached, (value.__wrapped__, value.cache_parameters())
+        # These two are pickled by name, which is of no use where they have to travel.
+        if type(value) is CACHED and hasattr(value, "cache_parameters") and _is_local(value):
+            return _cached, (value.__wrapped__, value.cache_parameters()), _added_to(value)
+        if isinstance(value, NewType) and _is_local(value):
+            return NewType, (vars(value)["__name__"], value.__supertype__), vars(value)
+        if type(value) is io.TextIOWrapper:
+            return self._reduce_text_file(value)
         reduced = super().reducer_override(value)
         maker = None if reduced is NotImplemented else reduced[0].__name__
+        if maker and is_dispatcher(value):
+            state = dict(value.registry), _added_to(value)
+            return functools.singledispatch, (value.__wrapped__,), state, None, None, _register
+        if maker and isinstance(value, types.FunctionType):
+            return self._reduce_function(value, reduced)
         if maker == "_make_skeleton_class":
+            reduced[1][3].pop("__slots__", None)
             reduced[1][3].update(_first_namespace(value))
             return self._reduce_class(value, reduced)
         if maker == "_make_skeleton_enum":
             return _reduce_enum(value, self._reduce_class(value, reduced, value.__members__))
         return reduced
+
+    def _reduce_function(self, function: types.FunctionType, reduced: Any) -> Any:
+        """cloudpickle gives each function new cells, and misses what a class in it reads."""
+        *arguments, cells = reduced[1]
+        if function.__closure__:
+            pairs = zip(function.__closure__, cells, strict=True)
+            cells = tuple(self._cells.setdefault(id(pair[0]), pair)[1] for pair in pairs)
+        namespace = function.__globals__
+        for name in filter(namespace.__contains__, _read_by_classes(function.__code__)):
+            reduced[2][1]["__globals__"][name] = namespace[name]
+        return reduced[0], (*arguments, cells), *reduced[2:]
+
+    def _reduce_text_file(self, file: io.TextIOWrapper) -> Any:
+        """cloudpickle copies its text, but takes its position in bytes for one in characters."""
+        maker, arguments = self.dispatch_table[type(file)](file)
+        if isinstance(copy := arguments[0], io.StringIO):
+            if file.writable():
+                cause = f"what is written to {file.name} would be lost; open it where it is used"
+                raise pickle.PicklingError(cause)
+            position = file.tell()
+            copy.seek(len(copy.getvalue()) - len(file.read()))
+            file.seek(position)
+        return maker, arguments
 
     def _reduce_class(self, kind: type, reduced: Any, members: Any = ()) -> Any:
         """cloudpickle makes an empty class, loads its attributes, and only then sets them.
@@ -115,7 +150,7 @@ class Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
         members = (item for each in own if "__slots__" in vars(each) for item in vars(each).items())
         slots = (name for name, member in members if type(member) is types.MemberDescriptorType)
         fields = {name: getattr(value, name) for name in slots if hasattr(value, name)}
-        fields |= dict(*state, args=value.args)
+        fields |= _builtin_fields(value, builtin) | dict(*state, args=value.args)
         return _new_error, (type(value), builtin, arguments), fields, None, None, _set_fields
 
 
@@ -193,7 +228,7 @@ def _virtual_heirs(kind: type) -> list[type]:
 
 def _first_namespace(kind: type) -> dict[str, Any]:
     """What must be there as the class is made. An imported base's hook may read its constants."""
-    namespace: dict[str, Any] = {"__qualname__": kind.__qualname__}
+    namespace: dict[str, Any] = {"__qualname__": kind.__qualname__, "__module__": kind.__module__}
     # `typing.NamedTuple` sets its own, and refuses any that are given.
     if "__slots__" in vars(kind) and not {"_fields", "__orig_bases__"} <= vars(kind).keys():
         namespace["__slots__"] = vars(kind)["__slots__"]
@@ -219,6 +254,46 @@ def _mark_absent(kind: type, names: list[str]) -> None:
     absent = type("Absent", (), {"__get__": get})()
     for name in names:
         setattr(kind, name, call if name.endswith("__") else absent)
+
+
+@functools.lru_cache(maxsize=4096)
+def _read_by_classes(code: types.CodeType) -> list[str]:
+    """The names that the bodies of classes in it may look up among the globals."""
+    inner = (each for each in code.co_consts if isinstance(each, types.CodeType))
+    names = [name for each in inner for name in _read_by_classes(each)]
+    own, has_branched = {"__name__", "__annotations__"}, False
+    for step in dis.get_instructions(code) if "__qualname__" in code.co_names else ():
+        has_branched |= step.opcode in dis.hasjrel or step.opcode in dis.hasjabs
+        if step.opname == "STORE_NAME" and not has_branched:
+            own.add(step.argval)
+        elif step.opname in ("LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS") and step.argval not in own:
+            names.append(step.argval)
+    return names
+
+
+def _is_local(value: Any) -> bool:
+    """Whether a peer would not find it by its name."""
+    found = None if value.__module__ == "__main__" else sys.modules.get(value.__module__)
+    for name in value.__qualname__.split("."):
+        found = getattr(found, name, None)
+    return found is not value
+
+
+def is_dispatcher(value: object) -> bool:
+    return isinstance(value, types.FunctionType) and value.__code__ is _DISPATCHER.__code__
+
+
+def _added_to(wrapper: Any) -> dict[str, Any]:
+    """The attributes that the program has given to a wrapper of `functools`."""
+    made = ("cache_parameters",) if type(wrapper) is CACHED else vars(_DISPATCHER)
+    given = (item for item in vars(wrapper).items() if item[0] not in ("__wrapped__", *made))
+    return {n: each for n, each in given if getattr(wrapper.__wrapped__, n, made) is not each}
+
+
+def _register(dispatcher: Any, state: tuple[dict[type, Any], dict[str, Any]]) -> None:
+    for kind, function in state[0].items():
+        dispatcher.register(kind, function)
+    vars(dispatcher).update(state[1])
 
 
 def _cached(function: Any, parameters: dict[str, Any]) -> Any:
@@ -269,6 +344,15 @@ def _fill_enum(kind: Any, state: Any) -> None:
             by_value[value] = kind[name]
     by_value.update((value, kind[name]) for value, name in further_values)
     fill(kind, attributes)
+
+
+def _builtin_fields(error: BaseException, builtin: type) -> dict[str, Any]:
+    """Such as `errno`, which `args` lacks if it was set later."""
+    members = (item for each in builtin.__mro__[:-2] for item in vars(each).items())
+    names = {name for name, member in members if type(member) is types.MemberDescriptorType}
+    # The first may be anything, and the others cannot be set.
+    names -= {"obj", "message", "exceptions"}
+    return {name: each for name in sorted(names) if (each := getattr(error, name)) is not None}
 
 
 def _new_error(kind: Any, builtin: Any, arguments: Any) -> Any:

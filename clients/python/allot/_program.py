@@ -10,7 +10,7 @@ import ast
 import inspect
 import zlib
 
-from allot import _callee, _fork_server, _parcel, _pickler
+from allot import _arguments, _callee, _fork_server, _parcel, _pickler
 
 BOOT = (
     "import pickle,sys,zlib;s,*a=pickle.load(sys.stdin.buffer);"
@@ -35,5 +35,5 @@ class _Stripper(ast.NodeTransformer):
         return self.generic_visit(node)
 
 
-_TEXT = "".join(map(inspect.getsource, (_parcel, _pickler, _callee, _fork_server)))
+_TEXT = "".join(map(inspect.getsource, (_parcel, _arguments, _pickler, _callee, _fork_server)))
 SOURCE = zlib.compress(ast.unparse(_Stripper().visit(ast.parse(_TEXT))).encode(), 9)

@@ -67,8 +67,8 @@ class CallsInDoubtTest(PoolTestCase):
         self.assert_failed(executor)
 
     def test_one_that_is_cancelled_is_found_by_its_key_if_the_pool_has_it(self) -> None:
-        self.intercept(lambda deliver: deliver() and LOST)
         executor = self.executor(NEVER)
+        self.intercept(lambda deliver: deliver() and LOST)
         future = executor.submit(abs, 1)
         wait_until(lambda: list(self.client.tasks("batch", job=executor.job)))
         future.cancel()

@@ -7,10 +7,11 @@ import textwrap
 import unittest
 from pathlib import Path
 
+from tests import drawn_programs
 from tests.local_pool import PoolTestCase
 
 HEAD = """
-import concurrent.futures, multiprocessing, sys, allot
+import concurrent.futures, importlib, multiprocessing, pathlib, sys, textwrap, allot
 
 def new_pool():
     if sys.argv[1] == "allot":
@@ -20,6 +21,11 @@ def new_pool():
 def call(fn, *args):
     with new_pool() as pool:
         return pool.submit(fn, *args).result(100)
+
+def own_module(name, text):
+    pathlib.Path(__file__).with_name(name + ".py").write_text(textwrap.dedent(text))
+    importlib.invalidate_caches()
+    return importlib.import_module(name)
 
 def count_draws(fn):
     with new_pool() as pool:
@@ -39,6 +45,79 @@ class LikeALocalPoolTest(PoolTestCase):
                 program = self.python(HEAD + textwrap.dedent(script), Path(folder), kind)
                 self.addCleanup(program.kill)
                 self.assertEqual(program.communicate(timeout=120)[0], expected + "\n", kind)
+
+    def test_drawn_programs_give_the_same_values(self) -> None:
+        self.assert_prints("compared 12", drawn_programs.draw(seed=1, count=12), "local")
+
+    def test_a_module_reads_the_programs_arguments(self) -> None:
+        script = """
+            sys.argv += "--size", "caf\\udce9"
+            options = own_module("options", "import sys; GIVEN = sys.argv[2:]")
+            def read(): return options.GIVEN, sys.argv[0].endswith("main.py")
+            print(call(read))
+        """
+        self.assert_both_print("(['--size', 'caf\\udce9'], True)", script)
+
+    def test_arguments_are_sealed_and_too_many_fail_only_a_call_that_reads_them(self) -> None:
+        script = """
+            import os
+            sys.argv += (os.urandom(20).hex() for _ in range(2000))
+            with new_pool() as pool:
+                fine, failed = pool.submit(lambda: sys.argv[0]), pool.submit(lambda: sys.argv[1:])
+            shown = allot.Client().task(failed.task_id).request.env["EXECUTOR_PRIVATE_ARGV"]
+            print(fine.result() == sys.argv[0], "too long" in str(failed.exception()), shown[:12])
+        """
+        self.assert_prints("True True allot-sealed", script, "allot")
+
+    def test_a_seeded_generator_of_an_own_module_moves_on_with_the_calls_that_use_it(self) -> None:
+        script = """
+            dice = own_module("dice", '''
+                import random
+                own, idle = random.Random(7), random.Random(7)
+                def roll(): return own.random()
+                def twice(): return roll() + roll()
+                class Cup:
+                    def shake(self): return roll()
+            ''')
+            from dice import own
+            def by_attribute(): return dice.own.random()
+            def by_two_names(): return own.random() - dice.roll()
+            users = dice.roll, dice.twice, dice.Cup().shake, by_attribute, by_two_names
+            print(*map(count_draws, users), dice.idle.random() == type(own)(7).random())
+        """
+        self.assert_both_print("4 4 4 4 4 True", script)
+
+    def test_a_generator_in_an_argument_repeats_its_numbers(self) -> None:
+        script = """
+            import functools, random, types
+            def draw(holder): return holder.own.random()
+            print(count_draws(functools.partial(draw, types.SimpleNamespace(own=random.Random()))))
+        """
+        self.assert_both_print("1", script)
+
+    def test_a_map_has_the_globals_of_its_first_call(self) -> None:
+        script = """
+            def steps():
+                global STEP
+                for STEP in 1, 2, 3:
+                    yield 0
+            def read(_): return STEP
+            with new_pool() as pool:
+                print(*pool.map(read, steps()))
+        """
+        self.assert_both_print("1 1 1", script)
+
+    def test_modules_are_imported_anew_as_by_a_pool_that_spawns(self) -> None:
+        script = """
+            import string
+            def read(): return string.digits
+            if __name__ == "__main__":
+                string.digits = "changed"
+                spawn = multiprocessing.get_context("spawn")
+                with concurrent.futures.ProcessPoolExecutor(1, spawn) as local:
+                    print(local.submit(read).result(), call(read))
+        """
+        self.assert_prints("0123456789 0123456789", script, "allot")
 
     def test_objects_that_come_back_leave_their_classes_alone(self) -> None:
         script = """

@@ -1,0 +1,76 @@
+"""Global arrays that share memory share it on the peer too. NumPy pickles each as a copy."""
+
+import pickle
+import sys
+from collections.abc import Iterable, Iterator
+from types import SimpleNamespace
+from typing import Any
+
+
+class SharedArrays:
+    """That arrays overlap shows only once all are pickled, so the call is then pickled again."""
+
+    def __init__(self) -> None:
+        self.reductions: dict[int, Any] = {}
+        self._numpy: Any = sys.modules.get("numpy")
+        self._arrays: dict[int, Any] = {}
+        self._held: list[object] = []
+
+    def note(self, value: object) -> None:
+        if self._numpy and isinstance(value, self._numpy.ndarray) and value.size:
+            self._arrays[id(value)] = value
+
+    def hold(self, values: object) -> None:
+        """Only what the program itself holds counts. pandas, for one, copies before it writes."""
+        self._held.append(values)
+
+    def plan(self) -> bool:
+        """Returns whether any share memory."""
+        if any(_overlapping(self._arrays.values())):
+            for group, start, end in _overlapping(self._held_arrays()):
+                if any(each.flags.writeable for each in group):
+                    self._share(group, start, end)
+        return bool(self.reductions)
+
+    def _held_arrays(self) -> Iterator[Any]:
+        left, seen = list(self._held), set()
+        while left:
+            if id(value := left.pop()) not in seen:
+                seen.add(id(value))
+                if id(value) in self._arrays:
+                    yield value
+                elif isinstance(value, (dict, list, tuple)):
+                    left += dict.values(value) if isinstance(value, dict) else value
+
+    def _share(self, group: list[Any], start: int, end: int) -> None:
+        if any(type(each) is not self._numpy.ndarray or each.dtype.hasobject for each in group):
+            raise pickle.PicklingError(
+                "two global arrays share memory, which only plain arrays without objects can do"
+                " on a peer; make one a copy, or take the view inside the call"
+            )
+        interface = {"data": (start, False), "shape": (end - start,), "typestr": "|u1"}
+        memory = self._numpy.asarray(SimpleNamespace(__array_interface__=interface, owners=group))
+        for each in group:
+            layout = each.shape, each.dtype, memory, each.ctypes.data - start, each.strides
+            flag = each.flags.writeable, None, None, self._numpy.ndarray.setflags
+            self.reductions[id(each)] = self._numpy.ndarray, layout, *flag
+
+
+def _overlapping(arrays: Iterable[Any]) -> Iterator[tuple[list[Any], int, int]]:
+    """Each group of several, with the addresses that it spans."""
+    groups: list[tuple[list[Any], int, int]] = []
+    for array in sorted(arrays, key=_bounds):
+        start, end = _bounds(array)
+        group: list[Any] = []
+        if groups and start < groups[-1][2]:
+            group, start, last_end = groups.pop()
+            end = max(end, last_end)
+        group.append(array)
+        groups.append((group, start, end))
+    return (each for each in groups if len(each[0]) > 1)
+
+
+def _bounds(array: Any) -> tuple[int, int]:
+    reaches = [(size - 1) * step for size, step in zip(array.shape, array.strides, strict=True)]
+    start = array.ctypes.data + sum(each for each in reaches if each < 0)
+    return start, start + sum(map(abs, reaches)) + array.itemsize
