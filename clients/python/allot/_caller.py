@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+import json
 import os
 import pickle
 import secrets
@@ -24,6 +25,8 @@ from allot.files import PackedSet
 from allot.model import AllotError, Task, TaskRequest, is_cut
 
 _MAX_TASK_BYTES = 256 << 10
+# For a task's digests, and the pickle around its parcel.
+_ENVELOPE_BYTES = 300
 _LONGEST_DURABLE_LINE = len(base64.b64encode(bytes(_parcel.DURABLE_BYTES)))
 _FOLDER_ADVICE = "the pool has no file store, so give the Executor a shared_folder"
 _PROGRAM_DIGEST = hashlib.sha256(_program.SOURCE).hexdigest()
@@ -91,10 +94,8 @@ class Caller:
         env = {"PYTHONPATH": os.pathsep.join(map(str, own_folders())), "PYTHONHASHSEED": _HASH_SEED}
         env |= template.env or {}
         self._template = replace(template, command=[python, "-c", _program.BOOT], env=env)
-        # The slack is for the function's name, the key and the envelope.
-        self._room = (
-            _MAX_TASK_BYTES - len(_program.SOURCE) - len(f"{self._template}{folder}") - 1024
-        )
+        fields = json.dumps(self._template.to_json())
+        self._room = _MAX_TASK_BYTES - len(_program.SOURCE) - len(fields) - _ENVELOPE_BYTES
 
     @staticmethod
     def pickle(name: str, call: tuple[object, object, object]) -> PickledCall:
@@ -117,7 +118,8 @@ class Caller:
         sets = [*(self._template.send or ()), *([local.digest] if local else ())]
         argv = _arguments.as_text(tuple(map(str, sys.argv)))
         context = f"{_PROGRAM_DIGEST}{sets}"
-        room = self._room - len(argv)
+        preloaded = [*self._preload, *_preload.choose(frozenset(named))]
+        room = self._room - len(ascii((argv, name, key, key, stem, preloaded)))
 
         def spill(data: Pieces) -> bytes:
             if stem or not self._store:
@@ -130,7 +132,6 @@ class Caller:
         except _parcel.TooLargeError as error:
             size = f"has {error.args[0]:,} bytes compressed, and the limit is {room:,}"
             raise AllotError("too_large", f"the call of {name} {size}; {_FOLDER_ADVICE}") from None
-        preloaded = [*self._preload, *_preload.choose(frozenset(named))]
         server = hashlib.sha256(f"{context}{preloaded}".encode()).hexdigest()[:32]
         task = _program.SOURCE, preloaded, sys.implementation.cache_tag, key, parcel, stem
         request = replace(

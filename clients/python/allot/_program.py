@@ -8,6 +8,7 @@ what only some calls need where it is used.
 
 import ast
 import inspect
+import re
 import zlib
 
 from allot import _arguments, _callee, _fork_server, _parcel, _pickler
@@ -27,6 +28,9 @@ class _Stripper(ast.NodeTransformer):
     def visit_Expr(self, node: ast.Expr) -> ast.AST:
         return ast.Pass() if isinstance(node.value, ast.Constant) else node
 
+    def visit_AnnAssign(self, node: ast.AnnAssign) -> ast.AST:
+        return ast.Assign([node.target], node.value, lineno=0) if node.value else ast.Pass()
+
     def visit_arg(self, node: ast.arg) -> ast.AST:
         return ast.arg(node.arg)
 
@@ -36,4 +40,6 @@ class _Stripper(ast.NodeTransformer):
 
 
 _TEXT = "".join(map(inspect.getsource, (_parcel, _arguments, _pickler, _callee, _fork_server)))
-SOURCE = zlib.compress(ast.unparse(_Stripper().visit(ast.parse(_TEXT))).encode(), 9)
+_STRIPPED = ast.unparse(_Stripper().visit(ast.parse(_TEXT)))
+_NARROW = re.sub(r"\n+( *)", lambda indent: "\n" + indent[1][::4], _STRIPPED)
+SOURCE = zlib.compress(_NARROW.encode(), 9)

@@ -146,3 +146,11 @@ class TravellingGlobalsTest(unittest.TestCase):
             def use(): return FAILURE.errno, FAILURE.filename, EXIT.code
         """
         self.assert_gives("(2, 'a', 3)", script)
+
+    @unittest.expectedFailure
+    def test_a_nan_is_still_itself(self) -> None:
+        self.assert_gives("True", "NAN = float('nan'); GAPS = [NAN]; use = lambda: NAN in GAPS")
+
+    @unittest.expectedFailure
+    def test_a_module_has_what_the_scripts_top_level_set_in_it(self) -> None:
+        self.assert_gives("01", "import string; string.digits = '01'; use = lambda: string.digits")

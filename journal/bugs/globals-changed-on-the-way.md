@@ -1,0 +1,19 @@
+# Globals arrived with other content (calls-5, part of N62)
+
+**Found by.** A model tester of the clients.
+
+**How it showed.** A dict that scales what it is given was scaled twice. Subclasses of `Counter` and `Decimal` lost their fields, an open file skipped characters, and a view stopped following its array. `NewType` and `singledispatch` could not travel, nor could a `NamedTuple` with cloudpickle 2.2.
+
+**Cause.** A local pool inherits globals, and we pickle them. Pickle rebuilds an object through the subclass's methods, by a `__reduce__` that knows only the base.
+
+**Fix.** A global of the program's own class is its base's content plus its fields, and both are set without the subclass's methods. Arguments are still pickled as a local pool pickles them. Views of dicts are taken anew. Arrays that overlap are rebuilt on one buffer. A text file's position is counted in characters, and a writable one is refused.
+
+**What else was weighed.** Refusing arrays that overlap would refuse every script that uses both a table and a slice of it. Sharing all overlaps would reach into pandas, which counts on knowing who shares its memory. So only arrays that the program holds itself count.
+
+**What failed.** The program that goes with each task grew by 1.4 KB, and a call of 250 KB no longer fitted. It is now sent with narrower indents, and a call's room is computed from its real fields. About 300 bytes are left to spare.
+
+**Cost.** A call with overlapping arrays is pickled twice, and carries all the memory between them. A view of a dict brings the whole dict.
+
+**Left.** Pickle keeps no identity of floats, so `numpy.nan in LIST` turns false. A set may change its order, and NumPy changes the byte order of a strided array.
+
+**Tests.** `test_travelling_globals.py`, run on Python 3.10, 3.11 and 3.14, and with cloudpickle 2.2. The arrays ran only on 3.11.
