@@ -59,7 +59,7 @@ class ConnectionsTest(unittest.TestCase):
         with (
             socket.create_server(("127.0.0.1", 0)) as first,
             socket.create_server(("127.0.0.1", 0)) as second,
-            mock.patch("random.randrange", return_value=0),
+            mock.patch("allot._scouts.CHANCE.randrange", return_value=0),
         ):
             urls = [f"127.0.0.1:{paused.getsockname()[1]}" for paused in (first, second)]
             [outcome] = Client([*urls, self.serve()], "token").submit([TASK])
