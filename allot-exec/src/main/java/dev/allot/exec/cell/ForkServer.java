@@ -104,6 +104,15 @@ public final class ForkServer {
     list.call(Syscall.CLOSE, SERVERS_END);
   }
 
+  /** Adds the calls that take a report once all of it has come, in however many writes. */
+  static CallList.Call readReport(CallList list, int into, CallList.Label whole) {
+    CallList.Label partial = new CallList.Label();
+    list.peek(PEERS_END, Long.BYTES).comparedWith(list.words(Long.BYTES)).ifLess(partial);
+    CallList.Call read = list.call(Syscall.READ, PEERS_END, into, Long.BYTES).ifGreater(whole);
+    list.mark(partial);
+    return read;
+  }
+
   /** The first process does this as it reads its clock, so the cell runs only while it is timed. */
   public static CallList.Call setFrozen(CallList list, boolean frozen) {
     return list.call(Syscall.PWRITE64, FREEZER, list.text(frozen ? "1" : "0"), 1);

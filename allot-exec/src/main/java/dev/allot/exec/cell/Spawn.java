@@ -160,11 +160,7 @@ public final class Spawn {
     list.mark(waiting);
     reaped = list.call(Syscall.WAIT4, -1, status, ANY_CHILD | WNOHANG, usage);
     reaped.comparedWith(resumes ? list.words(serverPid) : mainPid).ifEqual(report);
-    readReport =
-        server == null
-            ? null
-            : list.call(Syscall.READ, ForkServer.PEERS_END, serversReport, Long.BYTES)
-                .ifGreater(reported);
+    readReport = server == null ? null : ForkServer.readReport(list, serversReport, reported);
     peekAtChildren().ifLess(report);
     ifSet(reapedAt, launchTold);
     ifSet(launchedAt, report).ifEqual(pause);

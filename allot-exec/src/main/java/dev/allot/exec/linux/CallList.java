@@ -33,6 +33,7 @@ public final class CallList {
   /** The proxy's connection to the peer. */
   public static final int CONNECTION = 3;
 
+  private static final int MSG_PEEK = 2;
   private static final int ARGUMENTS = 6;
   private static final int CALL_BYTES = 12 * Integer.BYTES;
 
@@ -230,6 +231,12 @@ public final class CallList {
             CONNECTION,
             words(Descriptor.messageHeader(vector, control, controlBytes)))
         .require("recvmsg");
+  }
+
+  /** Counts the bytes that wait in a socket, up to {@code most}, and leaves them there. */
+  public Call peek(int socket, int most) {
+    int vector = words(bytes(new byte[most]), most);
+    return call(Syscall.RECVMSG, socket, words(Descriptor.messageHeader(vector, 0, 0)), MSG_PEEK);
   }
 
   public Call open(int path, int flags) {

@@ -89,6 +89,21 @@ class ForkServerTest extends RunnerCase {
   }
 
   @Test
+  void aReportEndsATaskOnlyOnceItIsWhole() {
+    String inPieces =
+        """
+        def report(code=0):
+            os.closerange(0, 3)
+            for byte in struct.pack("<II", code, 0):
+                link.send(bytes([byte]))
+                time.sleep(0.02)
+        code = 7
+        """;
+    TestRunner.assertEnded(peer.run(task("a", inPieces).build()), 7, "1");
+    TestRunner.assertEnded(peer.run(task("a", "code = 8").build()), 8, "2");
+  }
+
+  @Test
   void onlyTasksThatAreAlikeShareOne() {
     assertThat(
             List.of(
