@@ -106,7 +106,7 @@ paths:
   /v1/tasks/{id}/cancel:
     post:
       operationId: cancel
-      summary: Cancel a task. Whichever result is recorded first stands.
+      summary: Cancel a task, unless it already has a result.
       description: A task with a long grace period may still be running in the answer, after 15 s. The cancel stands.
       parameters:
         - $ref: "#/components/parameters/id"

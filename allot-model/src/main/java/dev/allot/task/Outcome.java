@@ -108,13 +108,23 @@ public record Outcome(
    * peer's removal, it costs nothing, and the task runs again if it may.
    */
   public Outcome interrupted(boolean atMostOnce) {
+    return with(atMostOnce ? Kind.PEER_FAULT : Kind.DECLINED, reason);
+  }
+
+  /** As it is recorded after a cancel. If something else ended the run, the reason says what. */
+  public Outcome cancelled() {
+    String own = reason == null ? "it exited with " + exitCode + " before it was stopped" : reason;
+    return cause() == Cause.CANCELLED ? this : with(kind, Cause.CANCELLED.reason + "; " + own);
+  }
+
+  private Outcome with(Kind otherKind, @Nullable String otherReason) {
     return new Outcome(
         task,
         claim,
-        atMostOnce ? Kind.PEER_FAULT : Kind.DECLINED,
+        otherKind,
         exitCode,
         output,
-        reason,
+        otherReason,
         startedAtMs,
         finishedAtMs,
         meteredMs,

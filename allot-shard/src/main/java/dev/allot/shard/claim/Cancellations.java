@@ -37,6 +37,7 @@ public final class Cancellations {
   public static final long ANSWER_UNSTOPPED_MS = TaskRequest.DEFAULT_GRACE_MS + 5_000;
 
   static final String WHILE_WAITING = "cancelled while waiting";
+  static final String UNANSWERED = "cancelled while its peer did not answer";
 
   private static final long ASK_AGAIN_MS = 500;
 
@@ -136,7 +137,7 @@ public final class Cancellations {
         leftBeforeMs - ASK_AGAIN_MS / (slowed ? WorkerMessage.Check.MOST_GRACE_STRETCH : 1);
     long silentMs = claims.askAgain(claim) ? 0 : silentBeforeMs + ASK_AGAIN_MS;
     if (silentMs >= WORKER_PATIENCE_MS) {
-      claims.cancelUnanswered(claim, "cancelled while its peer did not answer");
+      claims.cancelUnanswered(claim, UNANSWERED);
     } else if (leftMs <= 0) {
       claims.cancelUnanswered(claim, "cancelled, but its peer could not end its processes");
     } else {

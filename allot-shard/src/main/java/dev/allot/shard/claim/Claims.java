@@ -369,8 +369,10 @@ public final class Claims {
     }
     OpenTask task = taskOf(claim);
     TaskQueue queue = state.queueOf(claim.task());
-    long chargeMs = outcome.kind() == Outcome.Kind.RAN ? outcome.meteredMs() : 0;
-    Claim again = Retries.after(claim, outcome, task.spec().policy());
+    boolean ran = outcome.kind() == Outcome.Kind.RAN;
+    long chargeMs = ran ? outcome.meteredMs() : 0;
+    Claim again =
+        ran && claim.stopAsked() ? null : Retries.after(claim, outcome, task.spec().policy());
     if (!queue.lanePart.purse().canRaise(chargeMs - claim.allowanceMs())) {
       return false;
     }
@@ -389,7 +391,9 @@ public final class Claims {
       pause(queue, claim.task(), Retries.pauseMs(again, outcome));
     }
     if (again == null) {
-      results.finish(task, outcome.ending(), claim, resultOf(claim, outcome, chargeMs));
+      // The cancel may have been answered, so it stands whatever the worker saw first.
+      Outcome last = claim.stopAsked() ? outcome.cancelled() : outcome;
+      results.finish(task, last.ending(), claim, resultOf(claim, last, chargeMs));
       if (!task.spec().process().isSleep()) {
         var result = new WorkerMessage.Decisive(claim.task(), claim.attempts().size());
         outbox.to(requireNonNull(claim.worker())).results().add(result);
@@ -501,7 +505,9 @@ public final class Claims {
                 : Retries.PEER_REMOVED);
     end(claim, 0, again ? claim.blameless().waitingSince(loop.wallMs(), lost) : null);
     pauseIfSuspect(state.claims.get(claim.task()));
-    if (task != null && !again) {
+    if (task != null && !again && claim.stopAsked()) {
+      results.finish(task, Task.State.CANCELLED, claim, verdict(claim, Cancellations.UNANSWERED));
+    } else if (task != null && !again) {
       results.finish(
           task,
           Task.State.LOST,

@@ -46,6 +46,31 @@ class GraceStoriesTest {
     assertThat(stage.runs(run -> run.id().equals(id))).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aCancelStandsThoughTheWorkerGivesAnotherCause(int retries) {
+    String id =
+        startOnWorker(
+            TaskRequest.builder("a").timeLimitMs(1_000L).graceMs(60_000L).retries(retries));
+    assertThat(cancel(id).state()).isEqualTo(Task.State.RUNNING);
+    stage.world.runForMs(60_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.CANCELLED);
+    assertThat(resultOf(stage.task(id)).reason())
+        .startsWith("cancelled while running; over its time limit");
+  }
+
+  @Test
+  void aCancelledTaskThatRunsAtMostOnceIsNotLostWithItsPeer() {
+    String id = startOnWorker(TaskRequest.builder("a").atMostOnce(true).graceMs(120_000L));
+    assertThat(cancel(id).state()).isEqualTo(Task.State.RUNNING);
+    worker.machine().crash();
+    stage.pool.start(worker);
+    stage.world.runForMs(30_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.CANCELLED);
+  }
+
   @Test
   void aWorkerThatFallsSilentIsNotWaitedFor() {
     String id = startOnWorker(120_000);
