@@ -47,6 +47,13 @@ public class SurroundingsTest extends RunnerCase {
   }
 
   @Test
+  void aSocketOfPythonsMultiprocessingFitsUnderTheScratchFolder() {
+    assertThat(peer.said("printf $TMPDIR/pymp-12345678/listener-12345678"))
+        .startsWith("/")
+        .hasSizeLessThanOrEqualTo(107);
+  }
+
+  @Test
   void aTaskDoesNotMeetTheFilesOfEarlierPids() {
     assertThat(IntStream.range(0, 100).mapToObj(n -> peer.run(shell("l" + n % 5, "echo $$"))))
         .map(exit -> exit.output())

@@ -1,10 +1,8 @@
 package dev.allot.exec.account;
 
 import dev.allot.exec.host.Stamp;
-import dev.allot.exec.linux.FileStatus;
 import dev.allot.exec.linux.UnixAccount;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -18,30 +16,16 @@ import org.jspecify.annotations.Nullable;
 final class NameService {
   private static final Duration FRESH_FOR = Duration.ofSeconds(10);
 
-  /**
-   * @param hasHome whether its home folder is on this host, and its own
-   */
-  record User(UnixAccount account, boolean hasHome) {}
-
-  private final Answers<User> users = new Answers<>(NameService::lookUp);
+  private final Answers<UnixAccount> users = new Answers<>(UnixAccount::named);
   private final Answers<Integer> groups = new Answers<>(UnixAccount::groupNumber);
 
   /** Null if there is none. Throws if the service has never answered. */
-  @Nullable User user(String name) throws IOException {
+  @Nullable UnixAccount user(String name) throws IOException {
     return users.get(name);
   }
 
   @Nullable Integer group(String name) throws IOException {
     return groups.get(name);
-  }
-
-  private static @Nullable User lookUp(String name) throws IOException {
-    UnixAccount account = UnixAccount.named(name);
-    if (account == null) {
-      return null;
-    }
-    FileStatus home = Stamp.of(Path.of(account.home())).status();
-    return new User(account, home != null && home.uid() == account.uid());
   }
 
   interface Source<T> {

@@ -1,12 +1,16 @@
 package dev.allot.exec.account;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.Sender;
 import dev.allot.env.Runner;
 import dev.allot.exec.host.Stamp;
 import dev.allot.exec.linux.FileStatus;
 import dev.allot.exec.mount.HiddenPaths;
+import dev.allot.exec.mount.Script;
 import dev.allot.spec.BindMount;
 import dev.allot.spec.ProcessSpec;
+import dev.allot.task.LaunchLimits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -27,8 +31,8 @@ record PoolOwner(Path home) {
   private static final int OTHERS_READ = 04;
 
   /**
-   * Whether they sent it, and the lane's identity could not write its folder or run its program. In
-   * an image, only its mounts count.
+   * Whether they sent it, and the lane's identity could not write its folder or reach its programs.
+   * In an image, only its mounts count.
    */
   boolean isNeededBy(Runner.Launch launch, int laneUid) {
     ProcessSpec process = launch.process();
@@ -36,10 +40,30 @@ record PoolOwner(Path home) {
       return Sender.ADMIN.equals(launch.sender())
           && process.image().binds().stream().anyMatch(bind -> isClosed(bind, laneUid));
     }
-    List<String> words = process.script() == null ? process.command() : null;
     return Sender.ADMIN.equals(launch.sender())
         && (isClosed(process.cwd(), laneUid, OTHERS_ENTER | OTHERS_WRITE)
-            || (words != null && isClosed(words.getFirst(), laneUid, OTHERS_ENTER)));
+            || programsOf(process).anyMatch(path -> isClosed(path, laneUid, OTHERS_ENTER)));
+  }
+
+  /**
+   * Where its program may be, and each folder of its {@code PATH}. Any of its processes would pass
+   * over a closed one in silence, and run another program of the same name.
+   */
+  private static Stream<String> programsOf(ProcessSpec process) {
+    List<String> words =
+        process.script() == null
+            ? requireNonNullElse(process.command(), List.<String>of())
+            : Script.of(process.script()).interpreter(false);
+    String program = words.isEmpty() ? "" : words.getFirst();
+    String path = process.env() == null ? null : process.env().get("PATH");
+    List<String> folders = path == null ? List.of() : LaunchLimits.foldersOf(path).toList();
+    Stream<String> files =
+        program.contains("/")
+            ? Stream.of(program)
+            : folders.stream().map(folder -> folder + "/" + program);
+    String cwd = process.cwd();
+    return Stream.concat(folders.stream(), files)
+        .map(name -> cwd == null || name.startsWith("/") ? name : cwd + "/" + name);
   }
 
   private static boolean isClosed(BindMount bind, int uid) {

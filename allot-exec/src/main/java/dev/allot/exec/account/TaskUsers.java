@@ -96,9 +96,9 @@ public final class TaskUsers {
     List<String> unknown = new ArrayList<>();
     for (String name : allowed) {
       try {
-        NameService.User user = name.startsWith(GROUP_MARK) ? null : names.user(name);
+        UnixAccount user = name.startsWith(GROUP_MARK) ? null : names.user(name);
         if (user != null) {
-          check("--allow-account", user.account());
+          check("--allow-account", user);
         } else if (groupOf(name) == null) {
           unknown.add(name);
         }
@@ -163,17 +163,12 @@ public final class TaskUsers {
   public TaskUser of(Runner.Launch launch) throws IOException, AccountRefused {
     Sender sender = launch.sender();
     if (sender != null && sender.account() != null) {
-      NameService.User person = requireAllowed("token", sender.account());
-      UnixAccount account = person.account();
+      UnixAccount account = requireAllowed("token", sender.account());
       String shell = account.shell().endsWith("sh") ? account.shell() : "/bin/sh";
-      return new TaskUser(
-          account,
-          Role.PERSON,
-          person.hasHome() ? Map.of("HOME", account.home(), "SHELL", shell) : Map.of(),
-          "");
+      return new TaskUser(account, Role.PERSON, Map.of("HOME", account.home(), "SHELL", shell), "");
     }
     if (launch.account() != null) {
-      return given(requireAllowed("lane", launch.account()).account(), Role.TEAM);
+      return given(requireAllowed("lane", launch.account()), Role.TEAM);
     }
     String subtree = nearest(launch.lane());
     if (subtree != null) {
@@ -197,7 +192,7 @@ public final class TaskUsers {
     return new TaskUser(account, role, Map.of(), TaskUser.PEER_IS_ROOT ? wayOut : "");
   }
 
-  private NameService.User requireAllowed(String namedBy, String name) throws AccountRefused {
+  private UnixAccount requireAllowed(String namedBy, String name) throws AccountRefused {
     try {
       if (isAllowed(name)) {
         return find(name);
@@ -224,8 +219,8 @@ public final class TaskUsers {
     }
     for (String entry : allowed) {
       Integer group = groupOf(entry);
-      NameService.User user = group == null ? null : names.user(name);
-      if (user != null && user.account().groups().contains(group)) {
+      UnixAccount user = group == null ? null : names.user(name);
+      if (user != null && user.groups().contains(group)) {
         return true;
       }
     }
@@ -240,7 +235,7 @@ public final class TaskUsers {
   private UnixAccount accountOf(String subtree) {
     UnixAccount last = requireNonNull(bySubtree.get(subtree));
     try {
-      UnixAccount found = find(last.name()).account();
+      UnixAccount found = find(last.name());
       bySubtree.put(subtree, found);
       return found;
     } catch (IOException | AccountRefused _) {
@@ -248,13 +243,13 @@ public final class TaskUsers {
     }
   }
 
-  private NameService.User find(String name) throws IOException, AccountRefused {
-    NameService.User user = names.user(name);
+  private UnixAccount find(String name) throws IOException, AccountRefused {
+    UnixAccount user = names.user(name);
     if (user == null) {
       throw new AccountRefused(
           noAccount(name) + "; add it there, or mend the host's directory service");
     }
-    String problem = problemWith(user.account());
+    String problem = problemWith(user);
     if (problem != null) {
       throw new AccountRefused(problem);
     }

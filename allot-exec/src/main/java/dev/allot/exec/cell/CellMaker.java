@@ -161,14 +161,19 @@ public final class CellMaker implements AutoCloseable {
     }
     boolean shared = isolation == Isolation.LANDLOCK;
     Path parent = shared ? Folders.claim(LANDLOCK_CELLS, CellFiles.MODE) : own;
-    String prefix = shared ? HiddenPaths.nameOf(own) + "-" : CELLS_PREFIX;
+    String prefix = shared ? HiddenPaths.nameOf(own).substring(0, 12) : CELLS_PREFIX;
     // What a power cut left, or what the last start's janitor is still removing.
     for (Path entry : Folders.list(parent)) {
       if (entry.getFileName().toString().startsWith(prefix)) {
         Folders.wipe(entry);
       }
     }
-    return Files.createTempDirectory(parent, prefix).toRealPath();
+    return Files.createDirectory(parent.resolve(prefix + shortName())).toRealPath();
+  }
+
+  /** Tasks name sockets under their scratch folders, and such a path may have only 107 bytes. */
+  private static String shortName() {
+    return UUID.randomUUID().toString().substring(0, 8);
   }
 
   /** Follows what changes on the host between tasks. */
@@ -225,7 +230,7 @@ public final class CellMaker implements AutoCloseable {
 
   Cell createCell(FilePlan plan, @Nullable Path image) throws IOException {
     String name = UUID.randomUUID().toString();
-    Path onHost = cells.resolve(name);
+    Path onHost = cells.resolve(shortName());
     CellFiles files =
         new CellFiles(
             onHost, isolation == Isolation.NAMESPACES ? MountPoint.find() : onHost, image);

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Whom a task runs as. */
@@ -70,7 +71,7 @@ public class TaskUsersTest extends RunnerCase {
     try (TestRunner people = peerWith(List.of("nobody"), allowed)) {
       assertEnded(
           people.start(launch(as("daemon", WHO), "bin")).exit().join(), 0, "daemon\n0027\n");
-      assertEnded(people.run(as("bin", shell("a", "[ $HOME = $TMPDIR ]"))), 0, "");
+      assertEnded(people.run(as("bin", shell("a", "[ $HOME = ~bin ] && [ ! -O $HOME ]"))), 0, "");
       assertDeclined(
           people.start(as("nobody", WHO)), "token's account is nobody, and this peer has no");
       assertDeclined(people.start(as("root", WHO)), "never run as root");
@@ -95,6 +96,24 @@ public class TaskUsersTest extends RunnerCase {
       String pry = "umount \"$1\" \"$2\"; cat \"$1\" \"$2/store\" \"/proc/1/root$1\"";
       assertThat(local.run(in(project, Sender.ADMIN, pry, local.key, local.data)).output())
           .isEmpty();
+    }
+  }
+
+  @Test
+  void theOwnerGetsTheProgramsOnTheirPath() throws IOException {
+    Path bin = Folders.create(folder.resolve("closed"), "rwx------");
+    Folders.replace(bin.resolve("uname"), "#!/bin/sh\necho mine", "rwxr-xr-x");
+    try (TestRunner local = peerWith(List.of(), List.of())) {
+      for (TaskRequest.Builder task :
+          List.of(
+              TaskRequest.builder("a").command(List.of("uname")),
+              TaskRequest.builder("a").command(List.of("sh", "-c", "uname")),
+              TaskRequest.builder("a").script("#!/usr/bin/env uname\n"))) {
+        task.env(Map.of("PATH", bin + ":/usr/bin:/bin"));
+        assertEnded(local.run(TestRunner.sentBy(Sender.ADMIN, task.build())), 0, "mine\n");
+      }
+      TaskRequest script = TaskRequest.builder("a").script("#!" + bin + "/uname\n").build();
+      assertEnded(local.run(TestRunner.sentBy(Sender.ADMIN, script)), 0, "mine\n");
     }
   }
 
