@@ -73,8 +73,8 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   private final AtomicBoolean everUsed = new AtomicBoolean();
 
   /**
-   * One thread for each live command, so the worker bounds it. Idle ones stay long, since making
-   * one holds up the loop for 0.4 ms.
+   * One thread for each live command, and one for each stream that is being copied, so the worker
+   * bounds it. Idle ones stay long, since making one holds up the loop for 0.4 ms.
    */
   private final Executor background =
       new ThreadPoolExecutor(
@@ -365,7 +365,8 @@ public final class ProcessRunner implements Runner, AutoCloseable {
               config.taskUsers(),
               cellMaker,
               new CellPool(cellMaker, config.slots(), background),
-              new ScratchWatch(cellMaker.cellsFolder(), config.limits().scratchMb(), timer));
+              new ScratchWatch(cellMaker.cellsFolder(), config.limits().scratchMb(), timer),
+              background);
       launcher = ready;
     }
     return ready;

@@ -485,7 +485,7 @@ final class TaskRun {
             kindOf(exit),
             stop == null ? exit.code() : stop.exitCode(),
             exit.output(),
-            stop != null ? reasonOf(stop) : fault != null ? fault : exit.reason(),
+            stop != null ? reasonOf(stop, exit) : fault != null ? fault : exit.reason(),
             startedAtMs,
             (startedAtWallMicros + last.atMicros() - startedAtMicros) / 1000,
             slotMs(chargedMicros),
@@ -498,10 +498,13 @@ final class TaskRun {
             process == null ? null : process.collected()));
   }
 
-  private String reasonOf(Stop told) {
+  private String reasonOf(Stop told, Runner.Exit exit) {
     String ofFiles = process == null ? null : process.uncollected();
+    // It may have been killed at another limit in its grace period.
+    String more =
+        exit.code() == KILLED_EXIT_CODE && exit.reason() != null ? exit.reason() : ofFiles;
     boolean givesResult = told.cause() == Cause.TIME_LIMIT || told.cause() == Cause.CANCELLED;
-    return ofFiles != null && givesResult ? told.reason() + "; " + ofFiles : told.reason();
+    return more != null && givesResult ? told.reason() + "; " + more : told.reason();
   }
 
   /** Time for which it was frozen without the clock knowing was not slowed, but suspended. */

@@ -23,6 +23,7 @@ public final class Descriptor implements AutoCloseable {
   private static final int SCM_RIGHTS = 1;
   private static final int O_RDWR = 2;
   private static final int F_SETFL = 4;
+  private static final int F_GETLK = 5;
   private static final int F_OFD_GETLK = 36;
   private static final int F_OFD_SETLK = 37;
   private static final short F_RDLCK = 0;
@@ -36,6 +37,7 @@ public final class Descriptor implements AutoCloseable {
   private static final int MFD_EXEC = 0x10;
   private static final short POLLIN = 1;
   private static final short POLLPRI = 2;
+  private static final short POLLOUT = 4;
   private static final int POLL_ENTRY_BYTES = 8;
   private static final int CONTROL_HEADER_BYTES = 16;
 
@@ -155,7 +157,15 @@ public final class Descriptor implements AutoCloseable {
 
   /** Whether one of the kernel's files tells of a change since the last call. */
   public boolean takeAlert() throws IOException {
-    Libc.buffer().putInt(number).putShort(POLLPRI).putShort((short) 0).putLong(0).putLong(0);
+    return isReadyFor(POLLPRI);
+  }
+
+  public boolean isWritable() throws IOException {
+    return isReadyFor(POLLOUT);
+  }
+
+  private boolean isReadyFor(short event) throws IOException {
+    Libc.buffer().putInt(number).putShort(event).putShort((short) 0).putLong(0).putLong(0);
     long entry = Libc.bufferAddress();
     return check("poll", syscall(Syscall.PPOLL, entry, 1, entry + POLL_ENTRY_BYTES)) > 0;
   }
@@ -202,6 +212,10 @@ public final class Descriptor implements AutoCloseable {
   /** Tries to lock or unlock the file against other processes, also those that share it. */
   public boolean setLocked(boolean locked) {
     return syscall(Syscall.FCNTL, number, F_SETLK, locked ? WHOLE_LOCK : WHOLE_UNLOCK) == 0;
+  }
+
+  public boolean isLockedByAnotherProcess() {
+    return lockBytes(F_GETLK, F_WRLCK, 0, 0) == F_WRLCK;
   }
 
   public void write(ByteBuffer bytes) throws IOException {

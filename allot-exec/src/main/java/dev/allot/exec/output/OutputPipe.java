@@ -1,16 +1,29 @@
 package dev.allot.exec.output;
 
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.ListenableFutureTask;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.allot.exec.linux.Descriptor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Carries one of a task's streams to its log. */
+/**
+ * Carries one of a task's streams to its log. That may block on the disk, so while the task lives
+ * its supervisor only watches the pipe, and hands it to another thread for each copy.
+ */
 public final class OutputPipe implements AutoCloseable {
   /** A pipe holds no more, so further bytes come from a process outside the task. */
   private static final int MOST_HELD_BYTES = 1 << 20;
 
   private static final int OTHERS_MAY_WRITE = 0602;
+
+  /** A shorter wait is the price of printing fast, and is the task's own time. */
+  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final Descriptor.Pair ends = Descriptor.pipe();
   private final OutputLog log;
@@ -18,9 +31,15 @@ public final class OutputPipe implements AutoCloseable {
   private volatile boolean heldBack;
   private final SpillFile spill;
   private boolean ended;
-  private boolean spilled;
+  private volatile boolean spilled;
+  private final Executor copier;
+  private @Nullable Future<?> copying;
+  private volatile boolean awaited;
+  private volatile long movedAtNanos;
 
-  public OutputPipe(OutputLog log, SpillFile spill, Runnable wake) throws IOException {
+  public OutputPipe(OutputLog log, SpillFile spill, Executor copier, Runnable wake)
+      throws IOException {
+    this.copier = copier;
     this.log = log;
     this.spill = spill;
     this.wake = wake;
@@ -33,7 +52,11 @@ public final class OutputPipe implements AutoCloseable {
   }
 
   /** Null while there is no use in reading. A task that must wait for its reader cannot spill. */
-  public @Nullable Descriptor toWatch() {
+  public @Nullable Descriptor toWatch() throws IOException {
+    if (copying != null && !copying.isDone()) {
+      return null;
+    }
+    awaitCopy();
     if (heldBack) {
       var _ = spill.tryLock();
     } else if (!spilled) {
@@ -58,7 +81,53 @@ public final class OutputPipe implements AutoCloseable {
   }
 
   public boolean canCopySpill() {
-    return spilled && !heldBack;
+    return spilled && !heldBack && copying == null;
+  }
+
+  /** Copies on another thread for as long as there are bytes and room, and then wakes this one. */
+  public void beginCopy() {
+    movedAtNanos = System.nanoTime();
+    awaited = false;
+    var task = ListenableFutureTask.create(this::copyAll);
+    task.addListener(wake, Runnable::run);
+    copier.execute(task);
+    copying = task;
+  }
+
+  private @Nullable Void copyAll() throws IOException, InterruptedException {
+    while (!awaited && !heldBack) {
+      if (!spill.tryLock()) {
+        Thread.sleep(1);
+      } else if (copy() > 0) {
+        movedAtNanos = System.nanoTime();
+      } else {
+        break;
+      }
+    }
+    return null;
+  }
+
+  /** Takes the pipe back from the other thread, which may mean waiting for the disk. */
+  public void awaitCopy() throws IOException {
+    Future<?> last = copying;
+    if (last != null) {
+      copying = null;
+      awaited = true;
+      try {
+        Uninterruptibles.getUninterruptibly(last);
+      } catch (ExecutionException e) {
+        throw new IOException(Throwables.getRootCause(e));
+      }
+    }
+  }
+
+  /**
+   * For how long a copy has been stuck, if that holds up the task's writes, or else the first
+   * process, which times the task. Otherwise 0.
+   */
+  public long stalledNanos() throws IOException {
+    long nanos = copying == null || copying.isDone() ? 0 : System.nanoTime() - movedAtNanos;
+    return nanos > STALL_NANOS && (!ends.far().isWritable() || spill.isBeingWritten()) ? nanos : 0;
   }
 
   /** Returns the count of bytes. */
@@ -68,8 +137,8 @@ public final class OutputPipe implements AutoCloseable {
     }
     ByteBuffer earlier = spill.take();
     spilled = earlier != null;
-    ByteBuffer bytes = spilled ? earlier : ends.near().read();
-    if (!spilled) {
+    ByteBuffer bytes = earlier != null ? earlier : ends.near().read();
+    if (earlier == null) {
       // Before the log's disk is used, where a stall is likeliest.
       spill.unlock();
     }
@@ -96,9 +165,13 @@ public final class OutputPipe implements AutoCloseable {
   }
 
   @Override
-  public void close() {
-    spill.unlock();
-    ends.near().close();
-    ends.far().close();
+  public void close() throws IOException {
+    try {
+      awaitCopy();
+    } finally {
+      spill.unlock();
+      ends.near().close();
+      ends.far().close();
+    }
   }
 }

@@ -106,6 +106,11 @@ public final class SpillFile implements AutoCloseable {
     return locked;
   }
 
+  /** Whether the first process has it. Any thread may ask. */
+  boolean isBeingWritten() {
+    return file.isLockedByAnotherProcess();
+  }
+
   void unlock() {
     locked = locked && !file.setLocked(false);
   }

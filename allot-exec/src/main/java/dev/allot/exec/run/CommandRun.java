@@ -27,6 +27,7 @@ import dev.allot.exec.limit.CpuShare;
 import dev.allot.exec.limit.DiskUse;
 import dev.allot.exec.limit.Leftovers;
 import dev.allot.exec.limit.ScratchWatch;
+import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.UnixAccount;
 import dev.allot.exec.output.RunOutput;
 import dev.allot.exec.staging.Staging;
@@ -40,9 +41,6 @@ import org.jspecify.annotations.Nullable;
 /** One attempt at a command: it finds a cell, runs there, and says truly how that ended. */
 public final class CommandRun implements Runner.Run {
   private static final String NO_SPACE = "No space left on device";
-
-  private static final Runner.Exit NEVER_BEGUN =
-      new Runner.Exit(Spawn.KILLED, "", "", null, 0, 0, null, true, true, 0, 0, 0);
 
   private final Runner.Launch launch;
   private final RunOutput output;
@@ -99,11 +97,13 @@ public final class CommandRun implements Runner.Run {
 
   @Override
   public void freeze() {
+    times.setSuspended(true);
     desired.setFreeze(true);
   }
 
   @Override
   public void thaw() {
+    times.setSuspended(false);
     desired.setFreeze(false);
   }
 
@@ -202,11 +202,8 @@ public final class CommandRun implements Runner.Run {
   /** Blocks until no process of the run is left. Throws if the peer, not the task, is at fault. */
   public Runner.Exit execute(Launcher launcher) throws IOException {
     try {
-      long waitingSince = System.nanoTime();
-      boolean wanted = desired.awaitStart();
-      times.postpone(System.nanoTime() - waitingSince);
-      if (!wanted || !fetchImage(launcher)) {
-        return NEVER_BEGUN;
+      if (!desired.awaitStart() || !fetchImage(launcher)) {
+        return neverBegun();
       }
       var tenant =
           new CellPool.Tenant(
@@ -283,13 +280,21 @@ public final class CommandRun implements Runner.Run {
       if (launch.process().needsFileStore()) {
         times.fetched();
       }
-      if (!fetched && (crowdedOut || desired.breach() != null)) {
-        throw new FileSupply.NotYet("its peer's disk filled up while its inputs were fetched");
-      }
       return fetched;
     } catch (ApiException e) {
       throw new CannotRun("its files could not be fetched: " + e.getMessage());
     }
+  }
+
+  /** The end of a run that was stopped before its command began. */
+  private Runner.Exit neverBegun() throws FileSupply.NotYet {
+    if (crowdedOut || desired.breach() != null) {
+      throw new FileSupply.NotYet(
+          "its peer's disk filled up "
+              + (staging == null ? "before it began" : "while its inputs were fetched"));
+    }
+    int code = desired.killWanted() ? Spawn.KILLED : 128 + Linux.SIGTERM;
+    return new Runner.Exit(code, "", "", null, 0, 0, null, true, true, 0, 0, 0);
   }
 
   private boolean stopWanted() {
@@ -331,16 +336,20 @@ public final class CommandRun implements Runner.Run {
       Command command = new Command(launch, tenant.user(), cell.files(), ofCell, image);
       cell.files().prepare(tenant.user().account(), launch.process().script());
       if (!fetchFiles(cell, tenant.user().account())) {
-        return NEVER_BEGUN;
+        return neverBegun();
       }
       Spawn spawn =
           cell.prepare(command, tenant.user(), launcher.cellMaker().priority(), desired.held());
+      // A hung disk may have held up the steps above until the task was given to another peer.
+      if (!desired.awaitStart()) {
+        return neverBegun();
+      }
       CpuShare share = new CpuShare(scratch.slots(), launcher.cellMaker().coresPerSlot());
       var limits = new LimitWatch(cell, desired, processLimit, launcher.cellMaker().marginBytes());
       Supervision begun =
           new Supervision(cell, spawn, desired, times, share, limits, new LeftoverGrace(launch));
       supervision = begun;
-      begun.run(launch.process().stdinBytes(), output);
+      begun.run(launch.process().stdinBytes(), output, launcher.background());
       Staging staged = staging;
       storing = staged != null && staged.collects();
       // It may stop this task for its scratch space, so it comes first.
@@ -396,6 +405,7 @@ public final class CommandRun implements Runner.Run {
     if (process.forkServer() == null
         || process.command() == null
         || process.script() != null
+        || process.image() != null
         || process.stdout() != null
         || process.stderr() != null
         || !launch.deviceVariables().values().stream().allMatch(String::isEmpty)) {
@@ -518,10 +528,9 @@ public final class CommandRun implements Runner.Run {
         megabytes(Math.max(seen.limits().peakBytes(), spawn.largestProcessBytes())),
         null,
         true,
-        breach == null
-            && (seen.terminated()
-                || stoppedWhileStoring
-                || (told && (code == Spawn.KILLED || seen.cutShort()))),
+        seen.terminated()
+            || (breach == null
+                && (stoppedWhileStoring || (told && (code == Spawn.KILLED || seen.cutShort())))),
         0,
         0,
         0);

@@ -122,10 +122,10 @@ public final class DesiredState {
 
   /** Waits while the run is frozen. Returns false if it is not to begin at all. */
   synchronized boolean awaitStart() throws InterruptedException {
-    while (freeze && !kill) {
+    while (freeze && !kill && !terminate) {
       wait();
     }
-    return !kill;
+    return !kill && !terminate;
   }
 
   synchronized List<Runnable> takeAskers() {

@@ -28,9 +28,12 @@ final class RunTimes {
   private boolean launched;
   private long fetchNanos;
   private boolean storing;
+  private boolean suspended;
+  private long suspendedAtNanos;
 
   /** Its time so far went into fetching its files. That is charged, but outside its time limit. */
   synchronized void fetched() {
+    skipSuspension();
     long now = System.nanoTime();
     fetchNanos += Math.max(0, now - askedAtNanos);
     askedAtNanos = now;
@@ -51,12 +54,20 @@ final class RunTimes {
     askedAtNanos = System.nanoTime();
   }
 
-  /** For time that it was frozen before it began, which is no fault of the peer. */
-  synchronized void postpone(long nanos) {
-    askedAtNanos += nanos;
+  synchronized void setSuspended(boolean next) {
+    skipSuspension();
+    suspended = next;
+  }
+
+  /** The worker's clock leaves a suspension out already, so it is no part of the wait to begin. */
+  private void skipSuspension() {
+    long now = System.nanoTime();
+    askedAtNanos += suspended && !began ? now - suspendedAtNanos : 0;
+    suspendedAtNanos = now;
   }
 
   synchronized void begin() {
+    skipSuspension();
     began = true;
     beganAtNanos = System.nanoTime();
     sentAtNanos = beganAtNanos;
@@ -85,14 +96,17 @@ final class RunTimes {
   /**
    * @param waitNanos how long the peer meant to be away
    * @param leftFrozen whether the peer had left it frozen, so that it lost nothing by an absence
+   * @param stalledNanos for how long the peer's disk has held up its output
    */
-  synchronized void look(long waitNanos, boolean leftFrozen) {
+  synchronized void look(long waitNanos, boolean leftFrozen, long stalledNanos) {
     long now = System.nanoTime();
     if (!leftFrozen && now - lookedAtNanos - waitNanos > LATE_NANOS) {
       blocked.beginAbsence(now);
       frozen.beginAbsence(now);
       leftAtNanos = lookedAtNanos;
       backAtNanos = now;
+    } else if (!leftFrozen && stalledNanos > 0) {
+      blocked.add(Math.min(stalledNanos, now - lookedAtNanos), now);
     }
     lookedAtNanos = now;
   }
@@ -128,6 +142,7 @@ final class RunTimes {
   }
 
   synchronized long heldUpMicros() {
+    skipSuspension();
     long untilNanos = began ? beganAtNanos : System.nanoTime();
     return TimeUnit.NANOSECONDS.toMicros(Math.max(0, untilNanos - askedAtNanos) + blocked.nanos());
   }
@@ -141,7 +156,7 @@ final class RunTimes {
     return atNanos == 0 ? 0 : TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - atNanos);
   }
 
-  /** Sums the last parts of the peer's absences, in which the command waited for it. */
+  /** Sums the command's waits: the last parts of the peer's absences, and stalls of its disk. */
   private final class Wait {
     private long earlierNanos;
     private long sinceNanos;
@@ -150,6 +165,11 @@ final class RunTimes {
     void beginAbsence(long endNanos) {
       earlierNanos = nanos();
       sinceNanos = endNanos;
+    }
+
+    void add(long nanos, long endNanos) {
+      earlierNanos += nanos;
+      middleNanos = endNanos - nanos / 2;
     }
 
     void since(long atNanos) {

@@ -16,10 +16,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Stays with a task's processes from their start until none is left, on one thread. */
+/**
+ * Stays with a task's processes from their start until none is left, on one thread. Meanwhile that
+ * thread uses no disk, so that a hung one cannot keep it from freezing or killing them.
+ */
 final class Supervision {
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long KILL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -123,9 +127,12 @@ final class Supervision {
   }
 
   /** Returns when the cell is empty, or must be destroyed to be sure of it. */
-  void run(byte[] input, RunOutput output) throws IOException, InterruptedException {
-    try (OutputPipe stdout = new OutputPipe(output.stdout(), cell.spillOf(1), desired::wake);
-        OutputPipe stderr = new OutputPipe(output.stderr(), cell.spillOf(2), desired::wake);
+  void run(byte[] input, RunOutput output, Executor copier)
+      throws IOException, InterruptedException {
+    try (OutputPipe stdout =
+            new OutputPipe(output.stdout(), cell.spillOf(1), copier, desired::wake);
+        OutputPipe stderr =
+            new OutputPipe(output.stderr(), cell.spillOf(2), copier, desired::wake);
         Descriptor stdin =
             input.length == 0 ? Descriptor.open(NO_INPUT) : Descriptor.sealed("stdin", input);
         Descriptor alarm = Descriptor.event()) {
@@ -135,6 +142,8 @@ final class Supervision {
       desired.setAlarm(alarm);
       try {
         follow(stdout, stderr, alarm);
+        stdout.awaitCopy();
+        stderr.awaitCopy();
         if (stdout.hasSpill() || stderr.hasSpill()) {
           passOnSpills(List.of(stdout, stderr), alarm);
         }
@@ -213,13 +222,13 @@ final class Supervision {
         stdout.expectSpill();
         stderr.expectSpill();
       }
-      if ((ready & 2) != 0 || stdout.canCopySpill()) {
-        var _ = stdout.copy();
+      if (!spawn.cellEmpty() && ((ready & 2) != 0 || stdout.canCopySpill())) {
+        stdout.beginCopy();
       }
-      if ((ready & 4) != 0 || stderr.canCopySpill()) {
-        var _ = stderr.copy();
+      if (!spawn.cellEmpty() && ((ready & 4) != 0 || stderr.canCopySpill())) {
+        stderr.beginCopy();
       }
-      times.look(waitNanos, leftFrozen);
+      times.look(waitNanos, leftFrozen, Math.max(stdout.stalledNanos(), stderr.stalledNanos()));
       if (spawn.pipeFull()) {
         times.blockedAfter(spawn.probedAfterNanos());
       }

@@ -90,6 +90,12 @@ class ImageTest extends RunnerCase {
   }
 
   @Test
+  void noForkServerKeepsOneTasksMountsForTheNext() {
+    var task = request("echo ${ALLOT_FORK_SERVER-cold}").toBuilder().forkServer("one");
+    TestRunner.assertEnded(peer.run(task.build()), 0, "cold\n");
+  }
+
+  @Test
   void aScriptRunsByTheShellThatTheImageHas() {
     var task =
         TaskRequest.builder("a").key("key").image(IMAGE).script("echo $1").command(List.of("hi"));

@@ -42,6 +42,18 @@ public class LimitsTest extends RunnerCase {
   }
 
   @Test
+  void oneThatPassesALimitAfterSigtermWasStillToldToEnd() throws Exception {
+    assumeCgroup("memory");
+    String greedy = "trap '" + taking(200) + "; exit' TERM; echo up; while :; do sleep 1; done";
+    TestRunner.Started task = peer.start(limited("a", 64, greedy));
+    TestRunner.await(() -> peer.printed(task).contains("up"));
+    task.run().terminate();
+
+    assertThat(task.exit().join().killed()).isTrue();
+    assertThat(task.exit().join().reason()).contains("memory");
+  }
+
+  @Test
   void aTaskFailsIfAnyOfItsProcessesIsKilledForMemory() throws IOException {
     assumeCgroup("memory");
     for (String rest : new String[] {"", " | wc -c", "; sleep 300"}) {
