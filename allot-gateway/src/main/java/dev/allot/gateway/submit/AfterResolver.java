@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -197,7 +198,7 @@ final class AfterResolver {
   private List<JobRef> kinOf(JobRef job) {
     return Stream.concat(
             siblingsOf(job).stream(),
-            Stream.ofNullable(originOf(job))
+            Optional.ofNullable(originOf(job)).stream()
                 .flatMap(origin -> siblingsOf(origin).stream())
                 .map(JobRef::nameOfRerun))
         .distinct()

@@ -1,5 +1,7 @@
 package dev.allot.sim.shares;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.allot.sim.swarm.Dice;
@@ -40,7 +42,9 @@ final class RandomTeams {
       int[] lengths = dice.oneOf(List.of(LENGTHS));
       ObjectNode stream = file.withArray("streams").addObject();
       stream.put("lane", lane).put("from_s", arrived * apartS);
-      stream.putObject("arrival").put("outstanding", 100 + Math.round(3 * shares.remove(lane)));
+      stream
+          .putObject("arrival")
+          .put("outstanding", 100 + Math.round(3 * requireNonNull(shares.remove(lane))));
       stream.putObject("duration_ms").putArray("log_uniform").add(lengths[0]).add(lengths[1]);
     }
     return file.toPrettyString();
