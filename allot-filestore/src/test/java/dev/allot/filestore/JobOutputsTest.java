@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobOutputsTest extends StoreCase {
   private static final JobInput MAP = JobInput.of("map").withJobId(7);
@@ -138,6 +139,31 @@ class JobOutputsTest extends StoreCase {
     age();
     sweep();
     assertThat(fileOf("input")).doesNotExist();
+  }
+
+  @Test
+  @ExpectedToFail("files-2: pins that cannot be written are held only in memory")
+  void aSweeperThatRestartsDuringAnOutageKeepsItsPins() throws IOException {
+    job("map", 7, "succeeded", "'succeeded': 1");
+    String set = item(7, 0, "part");
+    Path away = Files.move(root, local.resolve("away"));
+    new Pinner(store.unwatched(), pool).pin(LANE, MAP, true);
+    tasks.clear();
+    Files.move(away, root);
+    new Pinner(store.unwatched(), pool).writeHeld();
+    assertThat(find(MAP)).containsExactly(set);
+  }
+
+  @Test
+  @ExpectedToFail("N4: a pool keeps files for its backups only for a day")
+  void anOldBackupFindsItsTasksInputs() throws IOException {
+    String set = send("input");
+    tasks.add(task("1", "waiting", "'send': ['" + set + "']"));
+    sweep();
+    tasks.clear();
+    age();
+    sweep();
+    depot(LANE).requireWhole(set);
   }
 
   private void job(String name, long id, String state, String more) {
