@@ -18,3 +18,5 @@
 **Cost.** One more commit on the lane's shards for each removal. If a task arrives between the two counts, the lane's submissions wait for 2 s. It needs level 6.
 
 **Test.** `LaneRemovalStoriesTest`.
+
+The same tester noted that a task which goes with its paused lane said only "cancelled while waiting". Its reason now names the removal.

@@ -214,6 +214,14 @@ public final class Cancellations {
     }
   }
 
+  private String reasonOf(TaskQueue queue) {
+    return requireNonNullElse(
+        queue.gate.failure(),
+        state.lanes.stranded(queue.key().lane())
+            ? WHILE_WAITING + ", as its lane was removed while paused"
+            : WHILE_WAITING);
+  }
+
   private boolean resting() {
     return loop.nowMs() < restUntilMs;
   }
@@ -286,7 +294,7 @@ public final class Cancellations {
           break;
         } else {
           OpenTask task = backlog.take(held.getFirst());
-          claims.cancel(task, requireNonNullElse(held.getFirst().gate.failure(), WHILE_WAITING));
+          claims.cancel(task, reasonOf(held.getFirst()));
           bytes += task.row().length;
         }
       }

@@ -104,7 +104,9 @@ public final class JobHome {
   public void receive(Letter.Notify notify) {
     followers.receive(notify);
     if (records.find(notify.job()) == null
-        && !(waits.deleteSome(notify.job()) && successors.deleteSome(notify.job()))) {
+        && !(waits.deleteSome(notify.job())
+            && successors.deleteSome(notify.job())
+            && records.deleteSomeClosedParts(notify.job()))) {
       mail.post(state.shard, notify);
     }
   }

@@ -51,6 +51,9 @@ public final class JobRecord {
   /** The hashes of the latest names that were closed, which a late request must not open again. */
   private final List<Long> closedParts = new ArrayList<>();
 
+  /** Those that have left that list since it was read, and get rows of their own. */
+  final List<Long> partsToShelve = new ArrayList<>();
+
   /** The most tasks that a sender has said it has. */
   long size;
 
@@ -322,9 +325,15 @@ public final class JobRecord {
   }
 
   void openPart(String name, long remaining) {
-    if (!closedParts.contains(hash(name))) {
-      openParts.put(name, remaining);
-    }
+    openParts.put(name, remaining);
+  }
+
+  boolean hasLatelyClosed(String part) {
+    return closedParts.contains(hash(part));
+  }
+
+  boolean mayHaveClosedMore() {
+    return closedParts.size() == CLOSED_PARTS_KEPT;
   }
 
   /** Closes each part whose rest these keys complete. Any other key only keeps it open. */
@@ -340,10 +349,11 @@ public final class JobRecord {
 
   /** Names that differ only after their last slash are tries at sending the same tasks. */
   void closePart(String name) {
-    String stem = stemOf(name);
-    List<String> tries =
-        openParts.keySet().stream().filter(part -> stemOf(part).equals(stem)).toList();
-    Stream.concat(tries.stream(), Stream.of(name)).forEach(this::closeOne);
+    Stream.concat(triesAt(name).stream(), Stream.of(name)).forEach(this::closeOne);
+  }
+
+  List<String> triesAt(String name) {
+    return openParts.keySet().stream().filter(part -> stemOf(part).equals(stemOf(name))).toList();
   }
 
   private static String stemOf(String part) {
@@ -356,11 +366,11 @@ public final class JobRecord {
       closedParts.add(hash(name));
     }
     if (closedParts.size() > CLOSED_PARTS_KEPT) {
-      closedParts.removeFirst();
+      partsToShelve.add(closedParts.removeFirst());
     }
   }
 
-  private static long hash(String part) {
+  static long hash(String part) {
     return Hashing.murmur3_128().hashUnencodedChars(part).asLong();
   }
 

@@ -3,6 +3,7 @@ package dev.allot.shard.record;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Job;
+import dev.allot.api.Since;
 import dev.allot.codec.Codec;
 import dev.allot.env.Store;
 import dev.allot.shard.job.JobMail;
@@ -30,11 +31,15 @@ public final class RecordStore {
   private static final long RANDOM_COUNTS = 1L << 41;
 
   private static final int LONGEST_JUMP = 1 << 24;
+  private static final int ROWS_PER_DELETION = 500;
 
   /** More jobs than one shard makes between a backup and its restore. */
   private static final int LEAP = 1 << 30;
 
   private record Counter(long next) {}
+
+  @Since(6)
+  private record ClosedPart(long hash) {}
 
   /** The tasks of one of a record's gaps. */
   record GapRow(JobRef job, long request, List<DeclaredTask> tasks) {}
@@ -149,6 +154,24 @@ public final class RecordStore {
         : List.of();
   }
 
+  boolean hasClosed(JobRecord record, String part) {
+    return record.hasLatelyClosed(part)
+        || (record.mayHaveClosedMore()
+            && batch.get(RowKeys.closedPart(record.ref, JobRecord.hash(part)), ClosedPart.class)
+                != null);
+  }
+
+  /** Deletes some of a job that has no record any more, and answers whether that was all. */
+  boolean deleteSomeClosedParts(JobRef job) {
+    List<Store.Row> rows =
+        scan(
+            RowKeys.closedPart(job, 0),
+            RowKeys.justAfter(RowKeys.closedPart(job, -1)),
+            ROWS_PER_DELETION);
+    rows.forEach(batch::delete);
+    return rows.size() < ROWS_PER_DELETION;
+  }
+
   List<DeclaredTask> tasksOfGap(JobRecord record, long request) {
     byte[] key = keyOfGap(record, request, requireNonNull(record.gaps.get(request)));
     return Codec.PLAIN.decode(batch.require(key), GapRow.class).tasks();
@@ -203,6 +226,10 @@ public final class RecordStore {
     }
     beginCensus(record);
     moved |= before != null && before.over() != record.over();
+    if (state.level >= 6) {
+      record.partsToShelve.forEach(
+          part -> batch.put(RowKeys.closedPart(record.ref, part), new ClosedPart(part)));
+    }
     RecordRow row = record.row();
     if (!row.equals(record.stored)) {
       batch.put(RowKeys.jobRecord(record.ref.lane(), record.ref.job()), row);

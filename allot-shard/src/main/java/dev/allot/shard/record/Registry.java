@@ -52,6 +52,9 @@ public final class Registry {
   /** The latest settled requests, whose late copies must change nothing. */
   private final SequencedSet<Entry> settled = new LinkedHashSet<>();
 
+  /** The requests under way whose openings have named parts, and closed none. */
+  private final SequencedSet<Entry> closedNoPart = new LinkedHashSet<>();
+
   private record Entry(long request, int lane, String job) {
     Entry(long request, JobRef job) {
       this(request, job.lane(), job.job());
@@ -95,11 +98,12 @@ public final class Registry {
     if (!record.gaps.containsKey(request)) {
       records.setGap(record, request, RecordRow.Stage.UNDER_WAY, opening.size(), opening.tasks());
       checks.expect(record, request);
+      noteIfItClosesNoPart(request, opening, record);
     }
     for (OpenPart part : opening.parts()) {
       if (Boolean.TRUE.equals(part.last())) {
         record.closePart(part.part());
-      } else {
+      } else if (!records.hasClosed(record, part.part())) {
         record.openPart(part.part(), requireNonNullElse(part.remaining(), 0L));
         record.owedDigests.compute(part.part(), (_, _) -> part.remainingDigest());
       }
@@ -116,6 +120,22 @@ public final class Registry {
       older = true;
     }
     return new Opening.Answer(record, older && newWaits, partsBefore, null);
+  }
+
+  private void noteIfItClosesNoPart(long request, Opening opening, JobRecord record) {
+    if (!opening.parts().isEmpty()
+        && !opening.tasks().isEmpty()
+        && opening.parts().stream()
+            .filter(part -> Boolean.TRUE.equals(part.last()))
+            .allMatch(
+                part ->
+                    records.hasClosed(record, part.part())
+                        && record.triesAt(part.part()).isEmpty())) {
+      closedNoPart.add(new Entry(request, opening.name()));
+    }
+    if (closedNoPart.size() > SETTLED_KEPT) {
+      closedNoPart.removeFirst();
+    }
   }
 
   private static boolean onlyCloses(Opening opening) {
@@ -178,6 +198,17 @@ public final class Registry {
     if (!first || record == null || (gap != null && gap.stage().settled())) {
       return false;
     }
+    // An opening that got no answer may have come after its resend. It counts as if it had never
+    // come, unless its gap is all that keeps the job open.
+    boolean asIfLost =
+        closedNoPart.remove(new Entry(request, outcome.job()))
+            && outcome.job().id() == JobRef.UNRECORDED
+            && !outcome.unsure();
+    boolean keepsGap = outcome.keepsGap() && !asIfLost;
+    if (asIfLost && outcome.part() != null && gap != null) {
+      record.openParts.computeIfPresent(outcome.part(), (_, left) -> left + gap.tasks());
+      record.owedDigests.remove(outcome.part());
+    }
     boolean routine =
         gap != null
             && gap.tasks() == outcome.accepted().size()
@@ -209,7 +240,7 @@ public final class Registry {
       records.setGap(record, request, RecordRow.Stage.SETTLED, counts ? gap.size() : 0, List.of());
     }
     outcome.conflicts().forEach(task -> lacking.add(new DeclaredTask(null, task.digest())));
-    List<DeclaredTask> kept = outcome.keepsGap() ? lacking : List.of();
+    List<DeclaredTask> kept = keepsGap ? lacking : List.of();
     // A task that is refused again moves to the new gap, so that it is listed once.
     Set<String> listed =
         strikeOff(

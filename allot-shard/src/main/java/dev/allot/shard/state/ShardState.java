@@ -56,6 +56,7 @@ public final class ShardState {
   public final Map<TaskRef, Claim> claims = new LinkedHashMap<>();
 
   public LaneTree lanes;
+  public int level;
   public long ageMs;
   private long upgradedAtAgeMs;
   private long era;
@@ -115,6 +116,7 @@ public final class ShardState {
     ledgers.follow(poolConfig);
     closings.follow(poolConfig);
     restoredInEra = poolConfig.restoredInEra(shard);
+    level = poolConfig.level();
     if (poolConfig.lanes().version() != lanes.version()) {
       lanes = poolConfig.lanes();
       laneParts.values().forEach(lanePart -> lanePart.follow(lanes));

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import dev.allot.api.Since;
 import dev.allot.shard.model.JobRef;
 import dev.allot.spec.WaitKind;
 import dev.allot.task.TaskRef;
@@ -42,6 +43,7 @@ public final class RowKeys {
 
   private static final byte PARKED_OF_JOB = 'j';
   private static final byte PARKED_IN_LINE = 'l';
+  private static final byte CLOSED_PART = 'p';
   private static final byte PARKED = 'q';
   private static final byte SUCCESSOR = 's';
   private static final byte WAITS = 'u';
@@ -232,6 +234,11 @@ public final class RowKeys {
 
   public static byte[] successor(JobRef job, int lane, String name) {
     return Bytes.concat(ofJob(SUCCESSOR, job), Ints.toByteArray(lane), name.getBytes(UTF_8));
+  }
+
+  @Since(6)
+  public static byte[] closedPart(JobRef job, long hash) {
+    return Bytes.concat(ofJob(CLOSED_PART, job), Longs.toByteArray(hash));
   }
 
   public static byte[] edge(JobRef job, int awaitedLane, String awaited) {

@@ -61,6 +61,18 @@ class LaneRemovalStoriesTest {
   }
 
   @Test
+  void aTaskThatGoesWithItsPausedLaneSaysSo() {
+    stage.forceLanes(
+        Map.of("a", Stage.lane(1), "b", new Lanes.Node(1.0, null, true, null, null, null)));
+    String id = stage.submit(1, Stage.sleep("b", 1)).getFirst();
+
+    stage.forceLanes(ONLY_A.lanes());
+    stage.world.runForMs(15_000);
+
+    assertThat(Stage.resultOf(stage.task(id)).reason()).contains("lane was removed");
+  }
+
+  @Test
   void theLaneTakesTasksAgainIfThePeerThatWasRemovingItDies() {
     Machine remover = stage.pool.host(1).machine();
     List<Request> closings = new ArrayList<>();

@@ -1,0 +1,91 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.PipelineStage.job;
+import static dev.allot.sim.stories.PipelineStage.sleep;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.Job;
+import dev.allot.api.Lanes;
+import dev.allot.api.OpenPart;
+import dev.allot.api.Submission;
+import dev.allot.api.TaskBatch;
+import dev.allot.api.TaskRequest;
+import dev.allot.lane.Lane;
+import dev.allot.rpc.CallMessage;
+import dev.allot.rpc.Response;
+import dev.allot.shard.model.JobRef;
+import dev.allot.sim.pool.SimulatedHost;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Requests for a job that reach its home after their resends, or look like resends. */
+class LateOpeningStoriesTest {
+  private final Stage stage = PipelineStage.open();
+
+  @Test
+  void aPartStaysClosedHoweverManyFollowIt() {
+    stage.submit(1, sleep("j", 1).build());
+    for (int part = 0; part < 120; part++) {
+      stage.send(List.of(), new OpenPart("a", "j", "p" + part, null, true));
+    }
+
+    stage.send(List.of(), new OpenPart("a", "j", "p0", null, false));
+
+    assertThat(job(stage, "j").openParts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOpeningThatComesAfterItsResendLeavesNoGap(boolean last) {
+    OpenPart part = new OpenPart("a", "j", "p", 0L, last);
+    TaskRequest task = sleep("j", 2).build();
+    stage.send(List.of(sleep("j", 1).build()), new OpenPart("a", "j", "p", 1L, false));
+    stage.send(List.of(task), part);
+    // To the home it is all one whether the opening was late, or its answer is.
+    Lane lane = requireNonNull(stage.view().poolConfig().lanes().leaf("a"));
+    SimulatedHost home = stage.replicas(JobRef.named(lane, "j").homeIn(lane)).getFirst();
+    SimulatedHost gateway =
+        stage.pool.hosts().stream()
+            .skip(1)
+            .filter(host -> !host.equals(home))
+            .findFirst()
+            .orElseThrow();
+    stage
+        .world
+        .network()
+        .lose(
+            envelope ->
+                envelope.body() instanceof CallMessage.Answer answer
+                    && answer.response() instanceof Response.JobsOpened);
+
+    List<Submission> answers =
+        stage.call(
+            gateway,
+            (api, reply) -> api.submit(new TaskBatch(List.of(task), List.of(part)), null, reply));
+    stage.world.network().heal();
+    stage.world.runForMs(10_000);
+    stage.close("a", "j", "p");
+
+    assertThat(answers).map(Submission::status).containsExactly(Submission.Status.REFUSED);
+    assertThat(job(stage, "j").state()).isEqualTo(Job.State.SUCCEEDED);
+  }
+
+  @Test
+  @ExpectedToFail("a task with no key cannot be told from the resend of an identical one")
+  void anIdenticalTaskDoesNotFillAnothersGap() {
+    stage.forceLanes(Map.of("narrow", new Lanes.Node(1.0, null, null, 1, null, 1L)));
+    TaskRequest task = sleep("j", 1).lane("narrow").build();
+    stage.send(List.of(task, task));
+    stage.world.runForMs(1_000);
+
+    stage.send(List.of(task));
+    stage.world.runForMs(1_000);
+
+    assertThat(job(stage, "j").missing()).isEqualTo(1);
+  }
+}
