@@ -21,6 +21,8 @@ Clients read the revision once for all their tries. Our first design read it aga
 
 A worker counts each attempt's signals. A drain names its peer's incarnation, and a recovery the epoch too. Clients turn a key into an id before they cancel.
 
+This mend first left new clients unable to cancel through a peer of the release before, as a model tester showed (recheck-stops-1). They now name no revision to a peer that has none.
+
 **Cost.** One more request from the client, and for a cancel four more rounds between peers. No job can be cancelled while its home shard is away; before, the other shards' tasks were cancelled, and the answer was 503. Each cancelled job leaves a small row on its lane's shards until it expires. The fence needs level 6.
 
 **What is left.** A call that its caller gave up, and never repeated, may still touch tasks that were sent within 2 s of its read. Nothing can protect a plain HTTP call that names no revision, behind a proxy that keeps waiting.

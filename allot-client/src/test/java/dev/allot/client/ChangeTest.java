@@ -61,6 +61,16 @@ class ChangeTest {
   }
 
   @Test
+  void aPeerThatHasNoRevisionsStillTakesACancel() throws IOException {
+    AllotClient client = clientOfPoolThatAnswers(200);
+    server.removeContext("/v1/jobs/revision");
+    server.createContext("/v1/jobs/revision", exchange -> answer(exchange, 404));
+
+    assertThat(client.cancelJob("a", "j")).isEmpty();
+    assertThat(tries).singleElement().isNull();
+  }
+
+  @Test
   void aRefusalAfterATryInDoubtDoesNotDenyTheChange() throws IOException {
     PoolAdmin admin = adminOfPoolThatAnswers(503, 404, 404);
 
