@@ -19,7 +19,7 @@
 
 Clients read the revision once for all their tries. Our first design read it again after each 412, as changes of lanes do. That is linearizable, but a close that hung for 15 s would then have closed what another terminal had opened meanwhile. So that a lost answer is no failure, a stale call succeeds if it can change nothing that its caller has not seen.
 
-A worker counts each attempt's signals. A drain names its peer's incarnation, and a recovery the epoch too. Clients turn a key into an id before they cancel.
+A worker gives each signal a ticket, which is good once, and only until a later one is used. At first it only counted signals. A model tester showed that one of two senders' equal signals was then dropped, and that a resend could arrive twice (recheck-stops-4). A drain names its peer's incarnation, and a recovery the epoch too. Clients turn a key into an id before they cancel.
 
 This mend first left new clients unable to cancel through a peer of the release before, as a model tester showed (recheck-stops-1). They now name no revision to a peer that has none.
 

@@ -28,13 +28,13 @@ public sealed interface CallMessage extends Message {
   /** Asks a worker for a piece of an attempt's output. */
   record ReadOutput(long id, TaskName task, OutputQuery query) implements CallMessage {}
 
-  /** Asks a worker how many signals an attempt has been sent. */
+  /** Asks a worker to number the next signal to an attempt. */
   @Since(6)
   record CountSignals(long id, String task, int attempt) implements CallMessage {}
 
-  /** Asks a worker to signal an attempt, if that has been sent this many {@code earlier} ones. */
+  /** Asks a worker to signal an attempt, unless its ticket or a later one has been used. */
   record SignalRun(
-      long id, String task, int attempt, TaskSignal signal, @Since(6) @Nullable Long earlier)
+      long id, String task, int attempt, TaskSignal signal, @Since(6) @Nullable Long ticket)
       implements CallMessage {}
 
   /** Asks a worker to stop an attempt, so that its task waits again. */

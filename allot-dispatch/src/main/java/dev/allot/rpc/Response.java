@@ -191,9 +191,9 @@ public sealed interface Response {
   /** Null if the worker has done what it was asked. */
   record RunTold(@Nullable ApiError refusal) implements Response {}
 
-  /** How many signals users have sent the attempt. */
+  /** The ticket of the attempt's next signal. */
   @Since(6)
-  record SignalsCounted(long signals) implements Response {}
+  record SignalsCounted(long ticket) implements Response {}
 
   /** Null if the worker has no such output. */
   record Printed(Runner.@Nullable Output output) implements Response {}

@@ -135,14 +135,14 @@ final class Duties {
           answerForRun(
               from,
               call.id(),
-              worker.controls().signal(call.task(), call.attempt(), call.signal(), call.earlier()));
+              worker.controls().signal(call.task(), call.attempt(), call.signal(), call.ticket()));
       case CallMessage.CountSignals call ->
           router.send(
               from,
               new CallMessage.Answer(
                   call.id(),
                   new Response.SignalsCounted(
-                      worker.controls().signalsTo(call.task(), call.attempt()))));
+                      worker.controls().ticketFor(call.task(), call.attempt()))));
       case CallMessage.RequeueRun call ->
           answerForRun(from, call.id(), worker.controls().requeue(call.task(), call.attempt()));
       case CallMessage.FindCall find -> answer(() -> rpcServer.receive(from, find));

@@ -14,6 +14,7 @@ import dev.allot.task.Standing;
 import dev.allot.task.Urgency;
 import dev.allot.task.Victim;
 import dev.allot.task.WorkerMessage;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -47,7 +48,8 @@ final class Execution implements Tenant {
   /** It has asked for its first allowance, and so may be lost in a crash. */
   boolean asked;
 
-  RunControls.@Nullable Sent lastSignal;
+  int signalTickets;
+  final BitSet usedTickets = new BitSet(0);
 
   private final Context context;
   private final Runner runner;

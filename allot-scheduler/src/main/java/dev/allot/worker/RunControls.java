@@ -13,33 +13,32 @@ public final class RunControls {
 
   private final ShardLinks links;
 
-  /** A signal, and its place among those to its attempt. */
-  record Sent(long number, TaskSignal signal) {}
-
   RunControls(ShardLinks links) {
     this.links = links;
   }
 
-  public long signalsTo(String task, int attempt) {
+  /** Numbers a signal that is about to be sent. No attempt takes 0. */
+  public long ticketFor(String task, int attempt) {
     Execution execution = find(task, attempt);
-    Sent last = execution == null ? null : execution.lastSignal;
-    return last == null ? 0 : last.number();
+    return execution == null ? 0 : ++execution.signalTickets;
   }
 
-  /** {@code earlier} is how many signals its sender knows of, so that a late copy does nothing. */
+  /** A ticket is good for one signal, and only until a later ticket has been used. */
   public @Nullable ApiError signal(
-      String task, int attempt, TaskSignal signal, @Nullable Long earlier) {
+      String task, int attempt, TaskSignal signal, @Nullable Long ticket) {
     Execution execution = find(task, attempt);
     if (execution == null) {
       return NOT_HERE;
     }
-    long sent = signalsTo(task, attempt);
-    if (earlier != null && earlier != sent) {
-      return new Sent(earlier + 1, signal).equals(execution.lastSignal)
-          ? null
-          : TaskSignal.OVERTAKEN;
+    if (ticket != null) {
+      if (ticket < 1 || ticket > execution.signalTickets) {
+        return TaskSignal.OVERTAKEN;
+      }
+      if (ticket < execution.usedTickets.length()) {
+        return execution.usedTickets.get(ticket.intValue()) ? null : TaskSignal.OVERTAKEN;
+      }
+      execution.usedTickets.set(ticket.intValue());
     }
-    execution.lastSignal = new Sent(sent + 1, signal);
     execution.run().signal(signal);
     return null;
   }

@@ -32,9 +32,9 @@ public final class RunCalls {
   /**
    * What a sender of a signal has seen of a task.
    *
-   * @param signals how many the attempt has been sent; null while workers do not count them
+   * @param ticket the signal's place among those to the attempt; null at level 5
    */
-  private record Seen(String task, int attempt, @Nullable Long signals) {
+  private record Seen(String task, int attempt, @Nullable Long ticket) {
     private static final Pattern TEXT = Pattern.compile("([^.]+)\\.(\\d{1,9})(?:\\.(\\d{1,18}))?");
 
     static Seen parse(String text) {
@@ -49,7 +49,7 @@ public final class RunCalls {
     }
 
     String text() {
-      return task + "." + attempt + (signals == null ? "" : "." + signals);
+      return task + "." + attempt + (ticket == null ? "" : "." + ticket);
     }
   }
 
@@ -74,7 +74,7 @@ public final class RunCalls {
               task,
               call -> new CallMessage.CountSignals(call, task.id(), task.attempts()),
               Response.SignalsCounted.class,
-              reply.mapping(counted -> new Seen(task.id(), task.attempts(), counted.signals())));
+              reply.mapping(counted -> new Seen(task.id(), task.attempts(), counted.ticket())));
         };
     tasks.read(id, 0, Reply.of(count, reply::fail));
   }
@@ -112,7 +112,7 @@ public final class RunCalls {
                 task,
                 call ->
                     new CallMessage.SignalRun(
-                        call, task.id(), seen.attempt(), signal, seen.signals()),
+                        call, task.id(), seen.attempt(), signal, seen.ticket()),
                 reply);
           }
         };

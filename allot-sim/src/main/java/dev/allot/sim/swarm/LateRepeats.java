@@ -1,5 +1,7 @@
 package dev.allot.sim.swarm;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.api.ApiError;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
@@ -40,6 +42,10 @@ final class LateRepeats {
   private final SimulatedPool pool;
   private final ViewCheck views;
   private final LanePlan lanes;
+
+  /** Held tasks could fill any other, which would then refuse the rest for ever. */
+  private final List<String> roomyLanes;
+
   private final TaskCheck tasks;
   private final Dice dice;
   private final SwarmSubmitter submitter;
@@ -50,6 +56,10 @@ final class LateRepeats {
     this.pool = pool;
     this.views = views;
     this.lanes = lanes;
+    roomyLanes =
+        lanes.leaves().stream()
+            .filter(leaf -> requireNonNull(lanes.nodes().get(leaf)).maxWaiting() == null)
+            .toList();
     this.tasks = tasks;
     this.dice = dice;
     submitter = new SwarmSubmitter(pool, tasks, dice, new HashMap<>());
@@ -57,7 +67,7 @@ final class LateRepeats {
 
   void joinStorm() {
     // Shards compare revisions only from this level on.
-    if (dice.chance(0.3) && views.latest().level() >= 6) {
+    if (dice.chance(0.3) && views.latest().level() >= 6 && !roomyLanes.isEmpty()) {
       new Story().play();
     }
   }
@@ -79,7 +89,7 @@ final class LateRepeats {
   }
 
   private final class Story {
-    private final String lane = dice.oneOf(lanes.leaves());
+    private final String lane = dice.oneOf(roomyLanes);
     private final String job = "redone" + begun++;
     private final List<BiConsumer<PoolApi, Reply<List<Job>>>> kept = new ArrayList<>();
     private final Deque<Runnable> steps = new ArrayDeque<>();

@@ -230,15 +230,17 @@ class LateJobChangeStoriesTest {
                 (api, reply) -> api.signal(id, new TaskSignal(name, null), revision, reply));
     String first = read.get();
 
-    signal.accept("WINCH", first);
-    signal.accept("WINCH", first);
-    assertThat(read.get()).isEqualTo(id + ".1.1");
+    String second = read.get();
+    assertThat(second).isNotEqualTo(first);
+
+    signal.accept("WINCH", second);
     signal.accept("URG", read.get());
+    signal.accept("WINCH", second);
     Stage.assertFails(() -> signal.accept("WINCH", first), ApiError.Code.OVERTAKEN);
 
     stage.<Task>call((api, reply) -> api.requeue(id, 1, reply));
     stage.world.runForMs(5_000);
-    assertThat(read.get()).isEqualTo(id + ".2.0");
+    assertThat(read.get()).isEqualTo(id + ".2.1");
     Stage.assertFails(() -> signal.accept("WINCH", first), ApiError.Code.OVERTAKEN);
   }
 
