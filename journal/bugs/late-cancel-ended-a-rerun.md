@@ -21,7 +21,7 @@ Clients read the revision once for all their tries. Our first design read it aga
 
 A worker gives each signal a ticket, which is good once, and only until a later one is used. At first it only counted signals. A model tester showed that one of two senders' equal signals was then dropped, and that a resend could arrive twice (recheck-stops-4). A drain names its peer's incarnation, and a recovery the epoch too. Clients turn a key into an id before they cancel.
 
-This mend first left new clients unable to cancel through a peer of the release before, as a model tester showed (recheck-stops-1). They now name no revision to a peer that has none.
+This mend first left new clients unable to cancel through a peer of the release before, as a model tester showed (recheck-stops-1). They now name no revision to a peer that has none. The refusal also said "not carried out" after a first try whose answer was lost (recheck-stops-5). Even one try can be overtaken halfway, so the peer's own words now allow for that.
 
 **Cost.** One more request from the client, and for a cancel four more rounds between peers. No job can be cancelled while its home shard is away; before, the other shards' tasks were cancelled, and the answer was 503. Each cancelled job leaves a small row on its lane's shards until it expires. The fence needs level 6.
 

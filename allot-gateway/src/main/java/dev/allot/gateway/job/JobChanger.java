@@ -41,7 +41,7 @@ public final class JobChanger {
   public static final ApiError OVERTAKEN =
       new ApiError(
           ApiError.Code.OVERTAKEN,
-          "revision: the job has changed since this call began, so it was not carried out; repeat it if it is still meant");
+          "revision: the job has changed since this call began, so it left the later work alone. A try may have been carried out before that; read the job, and repeat the call if it is still meant");
 
   private static final int MOST_TRIES = 10;
   private static final long CANCEL_HOLD_MS = 20_000;

@@ -4,6 +4,7 @@ import static dev.allot.sim.stories.PipelineStage.cancel;
 import static dev.allot.sim.stories.PipelineStage.job;
 import static dev.allot.sim.stories.PipelineStage.sleep;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
@@ -171,6 +172,17 @@ class LateJobChangeStoriesTest {
                 (api, reply) -> api.rerunJob(rerun, revision, Sender.ADMIN, reply)),
         ApiError.Code.OVERTAKEN);
     assertThat(stage.jobs("j.rerun-1")).isEmpty();
+  }
+
+  @Test
+  void aResendThatIsOvertakenDoesNotDenyItsFirstTry() {
+    String revision = revision();
+    BiConsumer<PoolApi, Reply<List<Job>>> cancel =
+        (api, reply) -> api.cancelJob("a", "j", revision, reply);
+    stage.call(cancel);
+    stage.submit(1, sleep("j", 1).build());
+
+    assertThatThrownBy(() -> stage.call(cancel)).hasMessageContaining("may have been carried out");
   }
 
   @Test
