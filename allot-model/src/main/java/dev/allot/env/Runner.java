@@ -290,6 +290,14 @@ public interface Runner {
     long heldUpMicros();
 
     /**
+     * The time from the runner's hearing of its start until its end or now, or 0 if unknown. The
+     * caller's own clock shows more if its thread stood still on the way to or from the runner.
+     */
+    default long spanMicros() {
+      return 0;
+    }
+
+    /**
      * The part of that for which it was frozen, lest it pass its ceiling while the peer was away.
      */
     default long frozenInAbsenceMicros() {

@@ -378,7 +378,14 @@ final class TaskRun {
   }
 
   private long limitLeftMicros(Runner.Run run) {
-    return limitLeftMicros(now(), run.keptFromCpuMs(), run.heldUpMicros());
+    RunClock.Reading now = now();
+    return limitLeftMicros(now, run.keptFromCpuMs(), run.heldUpMicros() + handOverMicros(now));
+  }
+
+  /** What this thread lost on the way to or from the runner, which cannot know of it. */
+  private long handOverMicros(RunClock.Reading until) {
+    long spanMicros = process == null ? 0 : process.spanMicros();
+    return spanMicros <= 0 ? 0 : Math.max(0, until.atMicros() - startedAtMicros - spanMicros);
   }
 
   private long limitLeftMicros(RunClock.Reading reading, long keptFromCpuMs, long heldUpMicros) {
@@ -428,19 +435,19 @@ final class TaskRun {
     }
     // What it ran between its limit and being told to end is the peer's doing, as is a late launch.
     RunClock.Reading told = stop == null ? last : stop.told();
-    long overMicros =
-        Math.max(0, -limitLeftMicros(told, exit.keptFromCpuMs(), exit.heldUpMicros()));
+    long heldUpMicros = exit.heldUpMicros() + handOverMicros(last);
+    long overMicros = Math.max(0, -limitLeftMicros(told, exit.keptFromCpuMs(), heldUpMicros));
     if (process != null && !stopsForItself() && overMicros > 0 && exit.peerFault() == null) {
       stop = new Stop(Cause.TIME_LIMIT, overLimit(), TIME_LIMIT_EXIT_CODE, told);
     }
     double givenMicros = last.givenMicros();
     double ownMicros = process == null ? 0 : last.activeMicros() - exit.keptFromCpuMs() * 1e3;
-    if (overMicros + exit.heldUpMicros() >= STALL_MICROS) {
+    if (overMicros + heldUpMicros >= STALL_MICROS) {
       givenMicros -=
           told.givenMicros()
               - givenInFirst(told.activeMicros() - overMicros, told)
-              + givenWhileHeldUp(exit.heldUpMicros(), last);
-      ownMicros -= (double) (overMicros + exit.heldUpMicros());
+              + givenWhileHeldUp(heldUpMicros, last);
+      ownMicros -= (double) (overMicros + heldUpMicros);
       ownMicros = withWorkBehindAFullPipe(ownMicros, exit);
     }
     finish(exit, last, Math.max(0, Math.max(givenMicros, ownMicros)));

@@ -145,6 +145,17 @@ class TaskRunTest {
   }
 
   @Test
+  void aStallBetweenTheWorkerAndItsRunnerIsFreeAndFailsNoTimeLimit() {
+    start(COMMAND.toBuilder().timeLimitMs(1_000L).build(), 1);
+    loop.stallMs(4_200);
+    figures.put("spanMicros", 400_000L);
+    exit(false, 0, 0);
+
+    assertThat(outcome().exitCode()).isZero();
+    assertThat(outcome().meteredMs()).isEqualTo(400);
+  }
+
+  @Test
   void theGracePeriodLeavesOutTimeKeptFromACpuAndTimeSuspended() {
     TaskRun run = start(COMMAND.toBuilder().graceMs(6_000L).build(), 0.5);
     figures.put("keptFromCpuMs", 50_000L);

@@ -146,6 +146,11 @@ public final class CommandRun implements Runner.Run {
   }
 
   @Override
+  public long spanMicros() {
+    return times.spanMicros();
+  }
+
+  @Override
   public long frozenInAbsenceMicros() {
     return times.frozenMicros();
   }

@@ -12,6 +12,7 @@ final class RunTimes {
   private final Wait blocked = new Wait();
   private final Wait frozen = new Wait();
   private long askedAtNanos = System.nanoTime();
+  private long goAtNanos = askedAtNanos;
 
   /** Until its launch is known, this is when that was last seen to be still ahead. */
   private long beganAtNanos;
@@ -52,6 +53,7 @@ final class RunTimes {
   synchronized void ask() {
     fetchNanos = 0;
     askedAtNanos = System.nanoTime();
+    goAtNanos = askedAtNanos;
   }
 
   synchronized void setSuspended(boolean next) {
@@ -145,6 +147,11 @@ final class RunTimes {
     skipSuspension();
     long untilNanos = began ? beganAtNanos : System.nanoTime();
     return TimeUnit.NANOSECONDS.toMicros(Math.max(0, untilNanos - askedAtNanos) + blocked.nanos());
+  }
+
+  synchronized long spanMicros() {
+    long untilNanos = storing || endedAtNanos == 0 ? System.nanoTime() : endedAtNanos;
+    return TimeUnit.NANOSECONDS.toMicros(untilNanos - goAtNanos);
   }
 
   /** 0 if its end was not seen. */
