@@ -5,8 +5,9 @@ import java.util.SequencedSet;
 import java.util.Set;
 
 /**
- * Bounds how often one peer's tiny lanes ask for prices, and lets them do so in turn. A price costs
- * its worker a pass over all its tasks, and there may be far more such lanes than slots.
+ * Bounds the questions for prices that may come from very many of a peer's lanes at once, and lets
+ * those ask in turn. They are tiny, or look only for overserved lanes. A price costs its worker a
+ * pass over all its tasks.
  */
 final class AskingTurns {
   private static final int ROUNDS_IN_TICK = 16;

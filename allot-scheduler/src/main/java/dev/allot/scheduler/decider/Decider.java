@@ -140,7 +140,10 @@ final class Decider {
           reserve(queue, queue.search.reserved.stream().limit(wanted).toList());
         }
       }
-      if (seeks && queue.search.mayAsk(queue.fit) && loop.nowMs() >= askAgainAtMs && takesTurn()) {
+      if (seeks
+          && queue.search.mayAsk(queue.fit)
+          && loop.nowMs() >= askAgainAtMs
+          && takesTurn(queue)) {
         askPrices(queue);
       }
       searches += queue.search.hopeful() ? 1 : 0;
@@ -345,8 +348,8 @@ final class Decider {
     return Math.max(account.sure, pool.due(lane)) < 1;
   }
 
-  private boolean takesTurn() {
-    return !tiny() || peer.turns.take(lane);
+  private boolean takesTurn(ShapeQueue queue) {
+    return (!tiny() && order.maySlowAny(queue)) || peer.turns.take(lane);
   }
 
   private void askPrices(ShapeQueue queue) {

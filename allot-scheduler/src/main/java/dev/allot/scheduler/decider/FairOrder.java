@@ -27,6 +27,15 @@ final class FairOrder {
   /** It does so only if at least this many slots change hands between two rounds of gossip. */
   private static final double MANY_OFFERS = 20;
 
+  /** A lane that is further behind the others is not short by chance. */
+  private static final double CHANCE_LAG_MS = 2_000;
+
+  /**
+   * An overserved lane takes every slot that others leave for a moment, as their tasks end. So they
+   * may hold this part more than they can pay for beside it.
+   */
+  private static final double CURBS_BEYOND = 0.1;
+
   /** A decider that takes over a backlog waits this long for all its shards to report. */
   private static final long SHARDS_AWAITED_MS = 2_000;
 
@@ -376,15 +385,19 @@ final class FairOrder {
     return owed(queue) && (modest(queue) || !queue.fluid() || (shortOfOthers() && !awaitsOffers()));
   }
 
-  /** What a small lane has too much is too little for a large one to count as short. */
+  /** What a small lane has too much is too little for any other to count as short. */
   boolean curbsOverserved(ShapeQueue queue) {
-    return pool.curbs(lane) && queue.fluid() && halfwayFill(1) < 1 + PATIENCE;
+    return pool.anyOverserved()
+        && queue.fluid()
+        && account.due >= 1
+        && halfwayFill(1) < 1 + CURBS_BEYOND;
   }
 
   /** A lane that is short by chance alone is soon made up by the ends of others' tasks. */
   private boolean awaitsOffers() {
     return pool.slotsMeanwhile() >= MANY_OFFERS
         && loop.nowMs() < patientUntilMs
+        && account.boundedMs() - pool.commonLagMs() < CHANCE_LAG_MS
         && account.due - account.used() <= Math.sqrt(account.due);
   }
 

@@ -1,6 +1,5 @@
 package dev.allot.scheduler.decider;
 
-import com.google.common.collect.Comparators;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -19,7 +18,6 @@ import dev.allot.view.Member;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,17 +40,11 @@ public final class PoolPicture implements LaneReadings {
 
   private static final double FAR_AHEAD_MS = 2_500;
 
-  /** Each lane that looks for overserved ones asks for prices in every tick. */
-  private static final int MOST_CURBING = 16;
-
   private final Map<Long, SureShares> sureBySlots = new HashMap<>();
   private final Map<Integer, LaneSettings> settings = new HashMap<>();
 
   /** The scarce peers that some lane needs, and finds no room on. */
   private final BitSet awaited = new BitSet();
-
-  /** The lanes that start tasks beside overserved ones. */
-  private final BitSet curbing = new BitSet();
 
   private final BooleanSupplier complete;
   private LaneTree tree;
@@ -73,6 +65,7 @@ public final class PoolPicture implements LaneReadings {
   private double stretch = 1;
   private boolean slotsToSpare;
   private boolean anyFarAhead;
+  private boolean anyOverserved;
   private boolean anyOverDue;
   private boolean anyEvictable;
   private @Nullable Vacancies vacancies;
@@ -134,7 +127,7 @@ public final class PoolPicture implements LaneReadings {
     Arrays.fill(entitlements, Double.NaN);
     heldUpLanes = heard.stream().filter(LaneReport::lacksRoom).count();
     anyEvictable = heard.stream().anyMatch(report -> report.evictable() != null);
-    chooseCurbing();
+    anyOverserved = heard.stream().anyMatch(LaneReport::overserved);
     measureDrift();
     measureStretch(closedInUse);
     anyOverDue = heard.stream().anyMatch(this::overDue);
@@ -147,26 +140,6 @@ public final class PoolPicture implements LaneReadings {
       }
     }
     vacancies = null;
-  }
-
-  /** One task more matters least to the largest lanes, however small they are in the pool. */
-  private void chooseCurbing() {
-    curbing.clear();
-    if (heard.stream().anyMatch(LaneReport::overserved)) {
-      heard.stream()
-          .filter(
-              report -> !report.overserved() && report.bids().stream().anyMatch(PoolPicture::fluid))
-          .map(LaneReport::lane)
-          .collect(
-              Comparators.greatest(
-                  MOST_CURBING,
-                  Comparator.comparingDouble(this::due).thenComparingInt(lane -> lane)))
-          .forEach(curbing::set);
-    }
-  }
-
-  private static boolean fluid(Bid bid) {
-    return bid.width() == 1 && !bid.guaranteed();
   }
 
   /** Each shape keeps to the limit on tasks that are never slowed, but they all share it. */
@@ -371,9 +344,8 @@ public final class PoolPicture implements LaneReadings {
     return anyFarAhead;
   }
 
-  /** Whether some lane is overserved, and this is one of those that start tasks beside it. */
-  boolean curbs(int lane) {
-    return curbing.get(lane);
+  boolean anyOverserved() {
+    return anyOverserved;
   }
 
   /** The work that the lane has lost to evictions, and that still counts against its budget. */

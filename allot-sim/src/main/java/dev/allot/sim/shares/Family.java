@@ -11,7 +11,9 @@ public enum Family {
   /** Some dozens of machines of up to 128 slots, whose GPUs are counted. */
   LARGE_MACHINES,
   /** Sixty similar teams with plain tasks, and no warm-up. */
-  MANY_TEAMS;
+  MANY_TEAMS,
+  /** A few teams, each with tasks of many sizes and priorities. */
+  MANY_SIZES;
 
   public String json(long seed) {
     return switch (this) {
@@ -19,6 +21,7 @@ public enum Family {
       case LARGE_POOL -> RandomMix.onLargePool(seed);
       case LARGE_MACHINES -> RandomMix.onLargeMachines(seed);
       case MANY_TEAMS -> RandomTeams.json(seed);
+      case MANY_SIZES -> RandomSizes.json(seed);
     };
   }
 

@@ -47,6 +47,12 @@ final class RandomTeams {
           .put("outstanding", 100 + Math.round(3 * requireNonNull(shares.remove(lane))));
       stream.putObject("duration_ms").putArray("log_uniform").add(lengths[0]).add(lengths[1]);
     }
+    // A slot then changes hands slowly, and slowed tasks have it meanwhile.
+    int syncMs = dice.oneOf(List.of(0, 10, 30, 80));
+    if (syncMs > 0) {
+      ObjectNode fault = file.withArray("faults").addObject();
+      fault.put("at_s", 0).put("do", "slow_disk").put("count", peers).put("ms", syncMs);
+    }
     return file.toPrettyString();
   }
 

@@ -42,6 +42,30 @@ class SmallTeamsStoriesTest {
                 assertThat(stage.slotsUsed(120_000, team)).isCloseTo(3.25, withinPercentage(5)));
   }
 
+  /** Slots then change hands slowly, and slowed tasks have them meanwhile. */
+  @Test
+  @Tag("sweep")
+  void soItIsAmongSixtyTeamsOnSlowDisks() {
+    Stage stage = new Stage(2, teams(60), peers(4, 33));
+    stage.world.machines().forEach(machine -> machine.disk().setSyncDelayMs(30));
+    stage.submit(60, sleep("t0", 600_000));
+    stage.world.runForMs(2_000);
+    Random random = new Random(1);
+    for (int team = 1; team < 60; team++) {
+      String lane = "t" + team;
+      long meanMs = team % 3 == 0 ? 500 : 10_000;
+      stage.submit(
+          IntStream.range(0, (int) (500_000 / meanMs) + 100)
+              .mapToObj(i -> sleep(lane, random.nextLong(2 * meanMs)).withKey("b" + i))
+              .toList());
+    }
+    stage.world.runForMs(130_000);
+
+    assertThat(teams(60).keySet())
+        .allSatisfy(
+            team -> assertThat(stage.slotsUsed(120_000, team)).isCloseTo(2.2, withinPercentage(5)));
+  }
+
   @Test
   @Tag("sweep")
   void tinyLanesAskForPricesInTurn() {

@@ -42,7 +42,8 @@ public record TaskStream(
     boolean watchWait,
     Map<String, Integer> devices,
     boolean preemptible,
-    @Nullable String job) {
+    @Nullable String job,
+    @Nullable Integer priority) {
   private static final int DEFAULT_MEMORY_MB = 100;
 
   /** What a task does for its duration. */
@@ -102,7 +103,8 @@ public record TaskStream(
         watchWait,
         devices,
         true,
-        job);
+        job,
+        priority);
   }
 
   public int slotsOrDefault() {

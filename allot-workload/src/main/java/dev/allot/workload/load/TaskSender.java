@@ -231,6 +231,7 @@ final class TaskSender {
         .preemptible(stream.preemptible() ? true : null)
         .near(stream.near())
         .job(stream.job())
+        .priority(stream.priority())
         .slots(stream.slots())
         .needs(needs)
         .devices(stream.devices().isEmpty() ? null : stream.devices())
