@@ -6,7 +6,7 @@
 
 **Cause.** The lane was then within its sure share, so all three were owed full speed. A worker serves such tasks in order, and left the last ones nothing.
 
-**Fix.** Each leaves the later ones a tenth of their slots.
+**Fix.** Each that is itself slowed leaves the later ones a tenth of their slots. At first tasks at full speed did so too, which slowed a lane that had never left its sure share. `WholeTaskStoriesTest` caught that.
 
 **Test.** `FloorStoriesTest.slowedTasksKeepTheirFloorOnceTheirLaneHasShrunkToItsSureShare`.
 

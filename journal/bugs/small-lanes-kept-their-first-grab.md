@@ -24,4 +24,10 @@
 | All, up to 5% more, with the third cause mended | +3.7% | +2.6% | 23%; 14% | 99.84%; 99.86% |
 | **The same, up to 10% more** | 1.7% | 2.0% | 24%; 14% | 99.84%; 99.86% |
 
+With that, two lanes of `many-light-lanes.json` were 5.7% short, having lost lag at its bound. Lanes that are due under a slot may now be 24 s behind, as they could be ahead. We judged that on the file's own seed alone.
+
 **A wrong guess.** We thought that the lane's own account missed its lead, because its due was stale. The trace showed that it saw most of it, and that the bound then threw it away.
+
+**The find's measure overstates slowed lanes.** It spreads each task's work evenly over its time. A task that was slowed in the window, and ran at full speed while the script cancelled the others, is so counted inside. In a window of 4 s it counted 453 slots in a pool of 384, and the workers' run records 382. After the fix, with teams arriving 0.3 s apart, it called a lane with 105 slowed tasks 39% over. `allot usage` had that lane at 99.7% of its due, and all sixty between 99.1 and 100.3%.
+
+We first believed that figure, and blamed stalls. So we had a worker keep freed slots for 2 s from a lane that is far ahead. The script failed as before, and the rule was dropped.

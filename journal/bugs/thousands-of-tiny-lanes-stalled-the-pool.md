@@ -8,7 +8,7 @@
 
 **Fix.** Lanes that are due less than a slot ask in turn, 16 for each peer and tick. On a peer with over 200 busy lanes they take part in every fourth tick. The tree has an index of the leaves under each path, the families of caps are rebuilt only when they change, and a small worker with very many tasks sets speeds in batches as a large one does.
 
-**What failed.** With 64 questions in a tick and nothing else, 9 of 11 tasks of the other lane still failed. With 16 and the index none of 17 did, but each took about 2 s.
+**What failed.** With 64 questions in a tick and nothing else, 9 of 11 tasks of the other lane still failed. With 16 and the index none of 17 did, but each took about 2 s. With the whole fix none of 23 failed, and each took about 1 s.
 
 **Test.** `SmallTeamsStoriesTest.tinyLanesAskForPricesInTurn`.
 

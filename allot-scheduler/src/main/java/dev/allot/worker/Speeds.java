@@ -60,15 +60,15 @@ final class Speeds {
 
   /**
    * The same for tasks that are each owed full speed, which the first get. A lane can shrink to its
-   * sure share while its tasks are slowed, so the last keep their floors.
+   * sure share while its tasks are slowed, so those leave each other their floors.
    */
   static double[] inOrder(List<? extends Tenant> tasks, double room) {
     int laterSlots = tasks.stream().mapToInt(Tenant::slots).sum();
-    double floor = Math.min(Standing.FLOOR, room / Math.max(1, laterSlots));
     double left = room;
     double[] speeds = new double[tasks.size()];
     for (int i = 0; i < speeds.length; i++) {
       int slots = tasks.get(i).slots();
+      double floor = tasks.get(i).speed() < 1 ? Math.min(Standing.FLOOR, left / laterSlots) : 0;
       laterSlots -= slots;
       double given = Math.clamp(left - floor * laterSlots, 0, slots);
       speeds[i] = given / slots;

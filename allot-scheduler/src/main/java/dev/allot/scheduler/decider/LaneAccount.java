@@ -24,7 +24,10 @@ final class LaneAccount {
   /** So does one that holds this many times its due, before its tasks can be slowed. */
   private static final double MANY_DUES = 8;
 
-  /** Such lanes may be this far ahead, which is 4% of ten minutes. */
+  /**
+   * Such lanes may be this far ahead, which is 4% of ten minutes, and as far behind if due under a
+   * slot.
+   */
   private static final double SMALL_AHEAD_MS = 24_000;
 
   /** Lag beyond the bound fades by this much of the due. */
@@ -117,7 +120,8 @@ final class LaneAccount {
     double smallMs =
         due < SMALL_DUE || held > MANY_DUES * due ? SMALL_AHEAD_MS * usualDue / scale() : 0;
     double aheadMs = memory == Memory.SHORT ? Math.max(fadedMs, smallMs) : ROUNDING_BOUND_MS;
-    double mostMs = memory == Memory.LONG ? ROUNDING_BOUND_MS : fadedMs;
+    double mostMs =
+        memory == Memory.LONG ? ROUNDING_BOUND_MS : due < 1 ? Math.max(fadedMs, smallMs) : fadedMs;
     lagMs = Math.clamp(nextMs, -aheadMs * scale(), mostMs * scale());
     wasBehindMs = behindMs();
     undelegatedMs = lagMs - inLedgersMs;
