@@ -39,10 +39,13 @@ final class JobServer {
           default -> IntStream.empty();
         };
     boolean byId = call.request() instanceof Request.FindJobs find && !find.ids().isEmpty();
-    if (!lanes.allMatch(jobs::hasRecordsOf) || (byId && !jobs.restoreChecks.allowsAllReads())) {
+    // A follower does not wait for a job that is found to have succeeded.
+    boolean judges = call.request() instanceof Request.FindJobs;
+    if (!lanes.allMatch(judges ? jobs::mayJudge : jobs::hasRecordsOf)
+        || (byId && !jobs.restoreChecks.done())) {
       return "shard "
           + shard.id()
-          + " is still reading its jobs after a restore, a recovery or an upgrade";
+          + " must hear from its lanes' other shards after a restore, a recovery or an upgrade; see `allot status`";
     }
     // It could be a late copy of one that an earlier owner has seen settled.
     if (call.request() instanceof Request.OpenJobs && call.epoch() < shard.openedInEpoch()) {

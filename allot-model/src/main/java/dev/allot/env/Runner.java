@@ -334,7 +334,7 @@ public interface Runner {
 
     /**
      * Whether the peer fault that ended it says nothing of the peer's other runs: its account is
-     * missing, or it was killed for what others use.
+     * missing, a later attempt has begun, or it was killed for what others use.
      */
     default boolean evicted() {
       return false;

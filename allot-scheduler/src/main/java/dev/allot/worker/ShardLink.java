@@ -57,6 +57,15 @@ final class ShardLink {
         || abandoned.contains(claim);
   }
 
+  @Nullable Execution runOf(TaskRef task) {
+    for (Execution execution : executions.values()) {
+      if (execution.started() && execution.assignment.task().equals(task)) {
+        return execution;
+      }
+    }
+    return null;
+  }
+
   /** Reports nothing of a run, yet keeps its claim: an unknown one is given back as unstarted. */
   void abandon(long claim) {
     executions.remove(claim);

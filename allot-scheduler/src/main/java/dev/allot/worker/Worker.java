@@ -332,6 +332,14 @@ public final class Worker {
       links.giveBack(link, assignment.task(), assignment.claim(), null);
       return;
     }
+    Execution forgotten = link.runOf(assignment.task());
+    if (forgotten != null) {
+      // The shard has gone back in time, and the two runs might have one name.
+      stop(forgotten, Outcome.Cause.CANCELLED, "", 0);
+      links.giveBack(link, assignment.task(), assignment.claim(), null);
+      offers.settleSoon();
+      return;
+    }
     if (failures.shouldWarn(assignment)) {
       links.finish(
           link,

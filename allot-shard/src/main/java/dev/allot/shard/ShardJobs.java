@@ -176,7 +176,8 @@ public final class ShardJobs {
     return !mark.toImport().contains(lane) && restoreChecks.allowsReads(lane);
   }
 
-  private boolean mayJudge(int lane) {
+  /** Whether the lane's records may say that a job has ended. */
+  public boolean mayJudge(int lane) {
     return hasRecordsOf(lane) && restoreChecks.allowsVerdicts(lane);
   }
 

@@ -51,6 +51,7 @@ public final class Command {
   private final List<String> words = new ArrayList<>();
   private final Map<String, String> environment = new TreeMap<>();
   private final List<Step> steps = new ArrayList<>();
+  private final List<CallList.Call> fences = new ArrayList<>();
   private final List<Candidate> candidates = new ArrayList<>();
 
   public Command(
@@ -157,7 +158,9 @@ public final class Command {
     BiConsumer<CallList.Call, String> needed = neededOr(failed);
     needed.accept(
         list.call(Syscall.CHDIR, list.text(folder)), "enter the working folder " + folder);
-    new OutputFiles(launch, list, needed).addCalls(folder);
+    var outputs = new OutputFiles(launch, list, needed);
+    outputs.addCalls(folder);
+    fences.addAll(outputs.fences);
   }
 
   /**
@@ -205,7 +208,8 @@ public final class Command {
   @Nullable CannotRun failure(CallList.Reply reply, boolean gaveUp) {
     for (Step step : steps) {
       if (reply.of(step.call()) < 0) {
-        return new CannotRun(step.purpose() + ": " + describe(reply.of(step.call())));
+        String reason = step.purpose() + ": " + describe(reply.of(step.call()));
+        return fences.contains(step.call()) ? CannotRun.asOvertaken(reason) : new CannotRun(reason);
       }
     }
     return gaveUp ? notRun(reply) : null;

@@ -38,6 +38,9 @@ final class OutputFiles {
   private final CallList list;
   private final BiConsumer<CallList.Call, String> needed;
 
+  /** The calls that fail if a later attempt has begun. */
+  final List<CallList.Call> fences = new ArrayList<>();
+
   /**
    * @param needed takes a call whose failure is the task's, and what its account then cannot do
    */
@@ -99,8 +102,9 @@ final class OutputFiles {
     CallList.Label latest = new CallList.Label();
     list.call(Syscall.FACCESSAT, Linux.AT_FDCWD, kept).ifLess(latest);
     // Only a call that fails can give a reason.
+    fences.add(list.open(kept, WRITING | Linux.O_CREAT | O_EXCL));
     need(
-        list.open(kept, WRITING | Linux.O_CREAT | O_EXCL),
+        fences.getLast(),
         "take %s from a later attempt, which has made %s"
             .formatted(Command.absolute(folder, file), Command.absolute(folder, keptFile)));
     list.mark(latest);

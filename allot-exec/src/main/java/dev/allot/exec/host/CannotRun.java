@@ -8,14 +8,29 @@ public final class CannotRun extends Exception {
   private static final long serialVersionUID = 1;
 
   private final int code;
+  private final boolean overtaken;
 
   public CannotRun(String reason) {
     this(CODE, reason);
   }
 
   public CannotRun(int code, String reason) {
+    this(code, reason, false);
+  }
+
+  private CannotRun(int code, String reason, boolean overtaken) {
     super(shortened(reason), null, false, false);
     this.code = code;
+    this.overtaken = overtaken;
+  }
+
+  public static CannotRun asOvertaken(String reason) {
+    return new CannotRun(CODE, reason, true);
+  }
+
+  /** Whether only this attempt cannot run, as one with a higher number has begun. */
+  public boolean overtaken() {
+    return overtaken;
   }
 
   /** It can quote a task's own words, between what failed and why. */

@@ -366,6 +366,13 @@ public final class CommandRun implements Runner.Run {
         refusedByCell = true;
         throw new IOException(spawn.peerFault());
       }
+      CannotRun refusal = spawn.refusal();
+      if (refusal != null && refusal.overtaken()) {
+        // Its shard may have forgotten later attempts, and will then give it the next number.
+        refusedByCell = true;
+        evicted = true;
+        return faulted(String.valueOf(refusal.getMessage()));
+      }
       // One that was being stopped anyway has that for its end.
       if (shortage != null && !begun.terminated()) {
         evicted = true;

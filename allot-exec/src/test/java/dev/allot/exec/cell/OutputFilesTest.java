@@ -112,7 +112,9 @@ class OutputFilesTest extends RunnerCase {
       assertThat(shared.resolve("out")).hasContent("out3");
       assertThat(shared.resolve("err")).hasContent("err3");
       assertThat(exit.code()).isEqualTo(126);
-      assertThat(exit.reason()).contains("later attempt");
+      // After a restore it is the present attempt, and the task must get another.
+      assertThat(exit.peerFault()).contains("later attempt");
+      assertThat(exit.mayHaveRun()).isFalse();
     }
   }
 

@@ -141,12 +141,41 @@ public final class RestoreCalls {
           } else if (refusal.equals(Response.Restored.NOT_EMPTY)) {
             ApiError named =
                 new ApiError(refusal.code(), "shard " + shard + ": " + refusal.message());
-            abandon(shard, condition, Reply.of(_ -> reply.fail(named), reply::fail));
+            abandon(
+                shard,
+                condition,
+                Reply.of(
+                    poolConfig -> {
+                      reply.fail(named);
+                      abandonThoseWithRows(poolConfig, condition);
+                    },
+                    reply::fail));
           } else {
             reply.fail(refusal);
           }
         },
         failure -> reply.fail(failure.toError()));
+  }
+
+  /**
+   * A caller stops at the first refusal, and others that it named may serve from their disks too.
+   */
+  private void abandonThoseWithRows(PoolConfig poolConfig, Precondition condition) {
+    for (ShardRestore restore : poolConfig.restores()) {
+      if (restore.pending()) {
+        rpc.call(
+            restore.shard(),
+            new Request.LoadPage(restore.backup(), new byte[0]),
+            0,
+            Response.Restored.class,
+            answer -> {
+              if (Response.Restored.NOT_EMPTY.equals(answer.refusal())) {
+                abandon(restore.shard(), condition, Reply.of(_ -> {}, _ -> {}));
+              }
+            },
+            _ -> {});
+      }
+    }
   }
 
   /** The shard waits no longer, and deletes what it has been sent. */

@@ -141,7 +141,7 @@ public final class Claims {
             queue.key().jobId(),
             Retries.preemptible(
                 claim, task.spec().policy(), state.lanes.preemptible(queue.lanePart.lane()))));
-    if (task.spec().policy().runsAtMostOnce() && state.cameFromBackup(task.ref())) {
+    if (task.spec().policy().runsAtMostOnce() && state.mayHaveForgottenRunOf(task.ref())) {
       // It has no allowance, so it cannot start, and its worker's answer frees the slots.
       Claim stopping = claim.stopped();
       state.setClaim(task.ref(), stopping);
@@ -151,7 +151,7 @@ public final class Claims {
           waiting,
           verdict(
               waiting,
-              "it was restored from a backup and may have run since, and it may run at most once"));
+              "it was restored from a backup or an old disk and may have run since, and it may run at most once"));
       check(stopping);
     }
   }

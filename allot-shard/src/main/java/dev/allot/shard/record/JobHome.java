@@ -225,6 +225,7 @@ public final class JobHome {
     return resultsAreGone(record)
         && (settled || resting)
         && record.followers == 0
+        && (!records.lostWritesOf(record) || record.over())
         && !RecordImport.awaitsFollowers(record, state.ageMs)
         && (record.mend == null || record.mend.over())
         && !isRerunOfAJobThatStays(record);

@@ -226,6 +226,10 @@ public final class RecordStore {
     }
     beginCensus(record);
     moved |= before != null && before.over() != record.over();
+    if (moved && lostWritesOf(record) && record.over()) {
+      // Its tallies cannot say when its results expire, so it rests from its end.
+      record.sentAtAgeMs = state.ageMs;
+    }
     if (state.level >= 6) {
       record.partsToShelve.forEach(
           part -> batch.put(RowKeys.closedPart(record.ref, part), new ClosedPart(part)));
@@ -240,6 +244,11 @@ public final class RecordStore {
       mail.post(state.shard, new Letter.Notify(record.ref, 0, 0));
     }
     return moved || (record.origin != null && record.becameWhole());
+  }
+
+  /** Whether its damage may be from a shard that has gone back in time. */
+  boolean lostWritesOf(JobRecord record) {
+    return state.era() > 0 && record.total().damaged();
   }
 
   private void beginCensus(JobRecord record) {

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * recovery has then taken some shard back in time. {@link RecordRepair} draws the conclusions.
  *
  * <p>Until a lane's records have been checked, nobody reads them and they give no verdict. If a
- * shard waits for its disks, they are checked without it and may be read. Verdicts wait for a
+ * shard waits for its disks, they are checked without it and may take requests. Verdicts wait for a
  * second check with it.
  */
 public final class RestoreChecks {
@@ -53,9 +53,14 @@ public final class RestoreChecks {
    *
    * @param shards those that were restored since the last check
    * @param firstBlock this shard's first block of results since then
+   * @param forcedInEra the last era in which it was opened by force
    */
   private record Mark(
-      long era, List<Integer> shards, List<Integer> lanes, @Since(6) @Nullable Long firstBlock) {}
+      long era,
+      List<Integer> shards,
+      List<Integer> lanes,
+      @Since(6) @Nullable Long firstBlock,
+      @Since(6) @Nullable Long forcedInEra) {}
 
   private final ShardState state;
   private final ShardBatch batch;
@@ -81,7 +86,8 @@ public final class RestoreChecks {
     mark =
         requireNonNullElse(
             batch.get(RowKeys.restoreChecks(), Mark.class),
-            new Mark(0, List.of(), List.of(), null));
+            new Mark(0, List.of(), List.of(), null, null));
+    state.noteForcedIn(requireNonNullElse(mark.forcedInEra(), 0L));
     unchecked = new TreeSet<>(mark.lanes());
   }
 
@@ -93,8 +99,8 @@ public final class RestoreChecks {
     return allowsVerdicts(lane) || readable.contains(lane);
   }
 
-  public boolean allowsAllReads() {
-    return readable.size() == unchecked.size();
+  public boolean done() {
+    return unchecked.isEmpty();
   }
 
   long firstBlockOfEra() {
@@ -149,18 +155,29 @@ public final class RestoreChecks {
         .filter(lane -> lane.firstShards().contains(state.shard))
         .map(Lane::id)
         .forEach(unchecked::add);
-    save(state.era(), List.copyOf(restored), view.level() >= 6 ? Long.valueOf(firstBlock) : null);
+    Long forcedInEra = mark.forcedInEra();
+    boolean opening = source == null;
+    if (opening && view.shards().set(state.shard).forced()) {
+      forcedInEra = state.era();
+      state.noteForcedIn(forcedInEra);
+    }
+    if (view.level() >= 6) {
+      save(state.era(), List.copyOf(restored), firstBlock, forcedInEra);
+    } else {
+      save(state.era(), List.copyOf(restored), null, null);
+    }
   }
 
   /** Call it before each batch is appended. */
   public void seal() {
     if (unchecked.size() != mark.lanes().size()) {
-      save(mark.era(), mark.shards(), mark.firstBlock());
+      save(mark.era(), mark.shards(), mark.firstBlock(), mark.forcedInEra());
     }
   }
 
-  private void save(long era, List<Integer> restored, @Nullable Long firstBlock) {
-    mark = new Mark(era, restored, List.copyOf(unchecked), firstBlock);
+  private void save(
+      long era, List<Integer> restored, @Nullable Long firstBlock, @Nullable Long forcedInEra) {
+    mark = new Mark(era, restored, List.copyOf(unchecked), firstBlock, forcedInEra);
     batch.put(RowKeys.restoreChecks(), mark);
   }
 

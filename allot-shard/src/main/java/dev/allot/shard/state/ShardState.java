@@ -67,6 +67,8 @@ public final class ShardState {
   /** Queues with lower numbers came from a backup. */
   private long restoredInEra;
 
+  private long forcedInEra;
+
   /** Null in a new shard. */
   private @Nullable List<PeerId> replicas;
 
@@ -140,9 +142,13 @@ public final class ShardState {
         shape -> view.members().stream().anyMatch(peer -> peer.takesTasks() && shape.fits(peer)));
   }
 
-  /** Whether the task may have run since a backup, without the shard knowing. */
-  public boolean cameFromBackup(TaskRef task) {
-    return task.queue() < restoredInEra;
+  /** Whether the task may have run since a backup or an old disk, without the shard knowing. */
+  public boolean mayHaveForgottenRunOf(TaskRef task) {
+    return task.queue() < Math.max(restoredInEra, forcedInEra);
+  }
+
+  public void noteForcedIn(long someEra) {
+    forcedInEra = someEra;
   }
 
   public long era() {

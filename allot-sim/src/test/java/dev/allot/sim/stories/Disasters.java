@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Disk;
+import dev.allot.testkit.Machine;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -41,6 +42,14 @@ final class Disasters {
       }
       case EMPTY -> () -> destroy(stage, shard).forEach(each -> force(stage, each));
     };
+  }
+
+  /** Every shard then waits to be forced, though none has lost anything. */
+  static void tearAllLogs(Stage stage) {
+    stage.world.machines().forEach(Machine::crash);
+    stage.world.machines().forEach(machine -> machine.disk().tearLog(machine.disk().snapshot()));
+    stage.pool.hosts().forEach(stage.pool::start);
+    stage.world.runForMs(40_000);
   }
 
   static void force(Stage stage, int shard) {

@@ -8,6 +8,8 @@ import static dev.allot.sim.stories.Stage.peers;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.allot.api.ApiError;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
@@ -15,20 +17,30 @@ import dev.allot.api.Lanes;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.shard.model.JobRef;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.sim.stories.Disasters.Kind;
 import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One shard goes back in time, and workers and other shards remember what it has forgotten. */
+@Tag("sweep")
 class LostWritesStoriesTest {
   private static final Map<String, Lanes.Node> LANES = Map.of("a", lane(1), "b", lane(1));
 
@@ -59,6 +71,42 @@ class LostWritesStoriesTest {
     assertThat(stage.runs(run -> !crashed.contains(run.machine())))
         .isNotEmpty()
         .allMatch(run -> run.toMs() < Long.MAX_VALUE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REFILL", "OLD_COPY"})
+  void aWorkerNeverHasTwoRunsOfOneTask(Kind kind) {
+    String job = jobAt(kept);
+    TaskRequest task =
+        TaskRequest.builder("a").job(job).command(List.of("stubborn", "3600")).hold(true).build();
+    List<String> ids = stage.submit(Stream.generate(() -> on(lost, task)).limit(40).toList());
+    Runnable goBack = Disasters.prepare(stage, kind, lost);
+    List<Machine> crashed = stage.replicas(lost).stream().map(SimulatedHost::machine).toList();
+    SetMultimap<Machine, String> alive = HashMultimap.create();
+    List<String> doubled = new ArrayList<>();
+    stage.world.watch(
+        new Observer() {
+          @Override
+          public void runStarted(
+              Machine on, PeerId peer, String id, int attempt, TaskRequest request) {
+            if (!crashed.contains(on) && !alive.put(on, id)) {
+              doubled.add(id);
+            }
+          }
+
+          @Override
+          public void runEnded(Machine on, PeerId peer, String id, int attempt, boolean killed) {
+            alive.remove(on, id);
+          }
+        });
+    hold(job, false);
+    stage.world.runForMs(5_000);
+
+    goBack.run();
+    stage.world.runForMs(25_000);
+
+    assertThat(doubled).isEmpty();
+    assertThat(stage.states(ids)).containsOnly(Task.State.RUNNING);
   }
 
   @ParameterizedTest
@@ -229,6 +277,160 @@ class LostWritesStoriesTest {
     stage.world.runForMs(10_000);
 
     assertThat(stage.task(id).state()).isEqualTo(Task.State.LOST);
+  }
+
+  @Test
+  void aRefusedRefillLeavesNoShardThatServesWaitingForIt() {
+    SimulatedBackup backup = SimulatedBackup.take(stage, _ -> {});
+    Disasters.tearAllLogs(stage);
+
+    String refill = backup.refill(stage, List.of(lost, kept));
+    Stage.assertFails(() -> backup.send(stage, refill, lost, () -> {}), ApiError.Code.CONFLICT);
+    stage.world.runForMs(20_000);
+
+    assertThat(stage.view().poolConfig().restores()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REFILL", "OLD_COPY"})
+  void aTaskThatMayRunOnceDoesNotRunAgainOnceItsRunIsForgotten(Kind kind) {
+    String job = jobAt(kept);
+    String id = insist(on(lost, sleep(job, 10).hold(true).atMostOnce(true).build()));
+    String other = jobAt(kept);
+    String sound = insist(on(kept, sleep(other, 10).hold(true).atMostOnce(true).build()));
+    Runnable goBack = Disasters.prepare(stage, kind, lost);
+    hold(job, false);
+    stage.world.runForMs(5_000);
+
+    goBack.run();
+    hold(other, false);
+    String later = insist(on(lost, sleep(other, 10).atMostOnce(true).build()));
+    stage.world.runForMs(20_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.LOST);
+    assertThat(stage.states(List.of(sound, later))).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REFILL", "OLD_COPY"})
+  void aJobThatHadExpiredDoesNotHideALaterOneOfItsName(Kind kind) {
+    String job = jobAt(lost);
+    stage.<Lanes>call((api, reply) -> api.setLanes(new Lanes(LANES, "30s"), false, reply));
+    insist(on(lost, sleep(job, 10).build()));
+    Runnable goBack = Disasters.prepare(stage, kind, lost);
+    stage.world.runForMs(60_000);
+    assertThat(stage.jobs(null)).isEmpty();
+    insist(on(kept, sleep(job, 3_600_000).build()));
+    long id = job(stage, job).id();
+
+    goBack.run();
+
+    assertThat(endOfFollower(job)).isEqualTo(Task.State.CANCELLED);
+    assertThat(job(stage, job).id()).isEqualTo(id);
+    // A damaged record stays for as long as the job has tasks or results.
+    stage.world.runForMs(60_000);
+    PipelineStage.cancel(stage, job);
+    stage.world.runForMs(20_000);
+    assertThat(job(stage, job).id()).isEqualTo(id);
+    stage.world.runForMs(40_000);
+    assertThat(stage.jobs(null)).isEmpty();
+  }
+
+  @Test
+  void jobsAreTakenButNotJudgedWhileAnotherShardIsYetToBeForced() {
+    String job = jobAt(kept);
+    String early = jobAt(kept);
+    insist(on(kept, sleep(early, 10).build()));
+    stage.world.runForMs(5_000);
+    Disasters.tearAllLogs(stage);
+
+    Disasters.force(stage, kept);
+
+    insist(on(kept, sleep(job, 10).build()));
+    stage.world.runForMs(5_000);
+    TaskRequest follower = on(kept, Stage.sleep("a", 10).toBuilder().after(List.of(early)).build());
+    assertThat(stage.send(List.of(follower)))
+        .map(Submission::status)
+        .containsExactly(Submission.Status.REFUSED);
+    IntStream.range(0, 8)
+        .filter(each -> each != kept)
+        .forEach(each -> Disasters.force(stage, each));
+    stage.world.runForMs(30_000);
+    assertThat(stage.jobs(null))
+        .map(Job::state)
+        .containsExactly(Job.State.SUCCEEDED, Job.State.SUCCEEDED);
+  }
+
+  @Test
+  @ExpectedToFail("N15: a follower whose wait was met does not wait again")
+  void aFollowerThatHasNotStartedWaitsAgainForAForgottenResult() {
+    String job = jobAt(kept);
+    String next = jobAt(kept);
+    insist(on(lost, sleep(job, 60_000).build()));
+    String id = insist(on(kept, sleep(next, 10).after(List.of(job)).hold(true).build()));
+    Runnable goBack = Disasters.prepare(stage, Kind.REFILL, lost);
+    stage.world.runForMs(65_000);
+
+    goBack.run();
+    hold(next, false);
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
+  }
+
+  static IntStream seeds() {
+    return IntStream.rangeClosed(1, Integer.getInteger("lostWrites.seeds", 6));
+  }
+
+  /**
+   * Each request has a task on a shard that is kept, as nothing can tell of one that is all lost.
+   */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void whateverWasForgottenEveryJobEndsAndOnlyWholeOnesSucceed(int seed) {
+    var random = new SplittableRandom(seed);
+    List<Integer> shards = leaf("a").shards();
+    Map<String, List<String>> idsByJob = new LinkedHashMap<>();
+    for (int i = 0; i < 16; i++) {
+      idsByJob.put(jobAt(shards.get(i % shards.size())), new ArrayList<>());
+    }
+    Runnable traffic =
+        () ->
+            idsByJob.forEach(
+                (job, ids) -> {
+                  TaskRequest task =
+                      sleep(job, random.nextLong(1, 3_000)).hold(random.nextInt(4) == 0).build();
+                  TaskRequest other = random.nextInt(4) == 0 ? failing(job).build() : task;
+                  if (random.nextBoolean()) {
+                    int shard = shards.get(random.nextInt(shards.size()));
+                    ids.addAll(stage.submit(List.of(on(kept, task), on(shard, other))));
+                  } else if (!ids.isEmpty()) {
+                    hold(job, random.nextBoolean());
+                  }
+                  stage.world.runForMs(random.nextInt(200));
+                });
+    traffic.run();
+    Runnable goBack = Disasters.prepare(stage, Kind.values()[seed % Kind.values().length], lost);
+    traffic.run();
+    traffic.run();
+
+    goBack.run();
+    List<String> held = new ArrayList<>();
+    idsByJob.forEach(
+        (job, ids) -> {
+          ids.add(insist(on(kept, sleep(job, 10).hold(true).build())));
+          held.add(ids.getLast());
+        });
+    stage.world.runForMs(10_000);
+    assertThat(stage.states(held)).containsOnly(Task.State.WAITING);
+    idsByJob.keySet().forEach(job -> hold(job, false));
+    stage.world.runForMs(20_000);
+
+    assertThat(stage.jobs(null))
+        .allMatch(job -> job.state().ended() && job.unfinished() == 0)
+        .filteredOn(job -> job.state() == Job.State.SUCCEEDED)
+        .isNotEmpty()
+        .allSatisfy(job -> assertThat(idsByJob.get(job.job())).hasSize((int) job.succeeded()));
   }
 
   private Task.State endOfFollower(String job) {
