@@ -69,7 +69,7 @@ enum PlantedBug {
       Promise.PROGRESS),
   SLOW_AGAINST_ITS_WISH(
       "worker/Execution",
-      "return shape.slowable() && pausable() && canSlow;",
+      "return slowableShape && pausable() && canSlow;",
       "return true;",
       Promise.SUSPENSION),
   LET_THE_TIME_LIMIT_RUN_ON(
