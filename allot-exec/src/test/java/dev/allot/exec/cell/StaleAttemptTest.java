@@ -1,0 +1,54 @@
+package dev.allot.exec.cell;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.TaskRequest;
+import dev.allot.env.Runner;
+import dev.allot.exec.RunnerCase;
+import dev.allot.exec.TestRunner;
+import dev.allot.exec.host.Folders;
+import dev.allot.spec.TaskSpec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The open cases in which an attempt that begins after a later one reaches that one's file. */
+class StaleAttemptTest extends RunnerCase {
+  private Path out;
+  private TaskRequest.Builder task;
+
+  @BeforeEach
+  void makeTask() throws IOException {
+    Path shared = Folders.create(folder.resolve("shared"), "rwxrwxrwx");
+    out = shared.resolve("out");
+    task = TestRunner.shell("a", "echo $ALLOT_ATTEMPT").toBuilder().cwd(shared.toString());
+    task.stdout("out");
+  }
+
+  @Test
+  @ExpectedToFail("N6: attempts that append leave no mark")
+  void itAppendsNothing() {
+    task.append(true);
+    run(2);
+    run(1);
+
+    assertThat(out).hasContent("2");
+  }
+
+  @Test
+  @ExpectedToFail("N6: an attempt looks for the marks of only the next ten")
+  void itLeavesTheFileOfAMuchLaterAttempt() {
+    run(20);
+    run(1);
+
+    assertThat(out).hasContent("20");
+  }
+
+  private void run(int attempt) {
+    TaskSpec spec = TaskSpec.of(task.build());
+    peer.start(Runner.Launch.of("7-1", 0, attempt, spec, 1, Map.of(), 1, null, 256)).exit().join();
+  }
+}

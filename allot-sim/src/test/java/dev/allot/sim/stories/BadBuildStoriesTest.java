@@ -1,0 +1,63 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.StopRequest;
+import dev.allot.api.Stops;
+import dev.allot.api.TaskRequest;
+import dev.allot.sim.pool.SimulatedHost;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The open cases in which a roll mistakes a bad build for a good one, or a good one for bad. */
+@Tag("sweep")
+class BadBuildStoriesTest {
+  private final Stage stage =
+      new Stage(2, Map.of("a", lane(1)), peers(3, 0), peers(6, 1).asWorkerOnly());
+  private final List<SimulatedHost> workers = stage.pool.hosts().subList(3, 9);
+  private final List<SimulatedHost> reached = new ArrayList<>();
+
+  @Test
+  @ExpectedToFail("N48: a roll watches only whether peers stay up")
+  void aBuildThatStartsNoCommandDoesNotReachEveryPeer() {
+    stage.submit(2_000, TaskRequest.builder("a").command(List.of("sleep", "2")).build());
+
+    roll(host -> host.machine().setLaunchesFail(true));
+
+    assertThat(reached).hasSizeLessThan(workers.size());
+  }
+
+  @Test
+  @ExpectedToFail("a worker that vanishes just after its restart looks like a bad build")
+  void aRollGoesOnThoughOneWorkerVanishes() {
+    roll(
+        host -> {
+          if (reached.size() == 1) {
+            stage.world.afterMs(2_000, host.machine()::crash);
+          }
+        });
+
+    assertThat(reached).hasSameElementsAs(workers);
+  }
+
+  private void roll(Consumer<SimulatedHost> afterRestart) {
+    for (SimulatedHost host : workers) {
+      host.setServiceManager(
+          () -> {
+            reached.add(host);
+            stage.pool.start(host);
+            afterRestart.accept(host);
+          });
+    }
+    var all = StopRequest.of(workers.stream().map(SimulatedHost::name).toArray(String[]::new));
+    stage.<Stops>call((api, reply) -> api.planStops(StopRequest.Action.RESTART, all, reply));
+    stage.world.runForMs(300_000);
+  }
+}

@@ -1,0 +1,108 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.inJob;
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.OpenPart;
+import dev.allot.api.PoolStatus;
+import dev.allot.api.TaskRequest;
+import dev.allot.api.Usage;
+import dev.allot.gateway.PoolApi;
+import dev.allot.sim.pool.SimulatedHost;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Open bugs in the figures and causes that the pool reports. */
+class MisleadingReportsStoriesTest {
+  /** It takes a shard that changes its owner, so three sets of peers are tried. */
+  @Test
+  @Tag("sweep")
+  @ExpectedToFail("screens-1: what was due in an outage is booked to the minute before it")
+  void noMoreSlotsAreDueThanThePoolHas() {
+    for (int first = 2; first >= 0; first--) {
+      Stage stage = new Stage(8, Map.of("a", lane(1)), peers(5, 4));
+      stage.submit(1_500, Stage.sleep("a", 20_000));
+      List<SimulatedHost> struck = stage.pool.hosts().subList(first, first + 3);
+      for (SimulatedHost host : struck) {
+        stage.world.runForMs(134_000);
+        host.machine().crash();
+      }
+      stage.world.runForMs(300_000);
+      struck.forEach(stage.pool::start);
+      stage.world.runForMs(15_000);
+
+      Usage usage = stage.call((api, reply) -> api.usage(900_000, 15, reply));
+      assertThat(usage.lanes().getFirst().dueMs())
+          .allSatisfy(dueMs -> assertThat(dueMs / usage.stepMs()).isLessThanOrEqualTo(21));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("screens-4: the status takes a shard's serving from the last view")
+  void shardsThatAreOutOfReachAreNotSaidToServe() {
+    Stage stage = new Stage(8, Map.of("a", lane(1)), peers(5, 4));
+    for (SimulatedHost host : stage.pool.hosts().subList(2, 5)) {
+      stage.world.runForMs(40_000);
+      host.machine().crash();
+    }
+
+    for (int look = 0; look < 20; look++) {
+      stage.world.runForMs(500);
+      PoolStatus status = stage.call(PoolApi::status);
+      if (status.shards().stream().allMatch(shard -> shard.serving())) {
+        assertThat(String.join(" ", status.waitingFor())).doesNotContain("out of reach");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("N27: a part counts only what its own sender has brought")
+  void tasksThatAnotherSenderBroughtAreNotMissing() {
+    Stage stage = new Stage(2, Map.of("a", lane(1)), peers(3, 4));
+    List<TaskRequest> all =
+        IntStream.range(0, 20).mapToObj(i -> inJob("a", "j").withKey("j:" + i)).toList();
+    long rest = IntStream.range(10, 20).mapToLong(i -> OpenPart.digestOf("j:" + i)).sum();
+    stage.send(all.subList(0, 10), new OpenPart("a", "j", "first", 10L, null, rest));
+
+    stage.send(all.subList(10, 19));
+    stage.world.runForMs(5_000);
+
+    assertThat(PipelineStage.job(stage, "j").missing()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail("N27: a refill writes off what the lost shard held")
+  void aPoolThatRanNothingHasSpentNothingAfterARefill() {
+    Stage stage = new Stage(4, Map.of("a", lane(1)), peers(12, 1));
+    int shard =
+        IntStream.range(0, 4)
+            .filter(each -> !stage.replicas(each).contains(stage.pool.host(0)))
+            .findFirst()
+            .orElseThrow();
+
+    Disasters.prepare(stage, Disasters.Kind.REFILL, shard).run();
+    stage.world.runForMs(20_000);
+
+    assertThat(stage.call(PoolApi::ledger).spentMs()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("N28: a worker takes the refusals of another pool for silence")
+  void aWorkerThatRanThroughARefoundNamesTheCause() {
+    Stage stage = new Stage(2, Map.of("a", lane(1)), peers(3, 1), peers(1, 1).asWorkerOnly());
+    for (SimulatedHost host : stage.pool.stableHosts()) {
+      host.machine().crash();
+      host.editFolder(state -> state.refounded("again"));
+    }
+    stage.pool.stableHosts().forEach(stage.pool::start);
+    stage.world.runForMs(60_000);
+
+    assertThat(stage.waitingFor(stage.pool.host(3))).contains("another pool");
+  }
+}

@@ -1,0 +1,77 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.inJob;
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.AuditPage;
+import dev.allot.api.AuditQuery;
+import dev.allot.api.Job;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.api.TaskSignal;
+import dev.allot.api.Token;
+import dev.allot.shard.audit.AuditFilter;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Open bugs in what the audit log records, and in what one team can learn of another. */
+class OversightStoriesTest {
+  private final Stage stage = new Stage(2, Map.of("a", lane(1), "b", lane(1)), peers(3, 1));
+
+  @Test
+  @ExpectedToFail("N41: a call that stores nothing has no entry")
+  void aBackupIsEntered() {
+    SimulatedBackup.take(stage, _ -> {});
+
+    assertEntered();
+  }
+
+  @Test
+  @ExpectedToFail("N41: a call that stores nothing has no entry")
+  void aSignalIsEntered() {
+    String id = runningTask();
+    stage.<Task>call((api, reply) -> api.signal(id, new TaskSignal("KILL", null), null, reply));
+
+    assertEntered();
+  }
+
+  @Test
+  @ExpectedToFail("N41: a call that stores nothing has no entry")
+  void aRequeueIsEntered() {
+    String id = runningTask();
+    stage.<Task>call((api, reply) -> api.requeue(id, 1, reply));
+
+    assertEntered();
+  }
+
+  @Test
+  @ExpectedToFail("N41: a job is found by its id before its lane is checked")
+  void anotherTeamsJobLooksLikeNone() {
+    stage.addToken(new Token("bob", "b", null));
+    stage.submit(1, inJob("a", "private"));
+    long id = PipelineStage.job(stage, "private").id();
+
+    Stage.assertFails(
+        () -> stage.<Job>as("bob", (api, reply) -> api.job(id, reply)), ApiError.Code.NOT_FOUND);
+  }
+
+  private String runningTask() {
+    TaskRequest task =
+        TaskRequest.builder("a").command(List.of("sleep", "600")).requeueable(true).build();
+    String id = stage.submit(1, task).getFirst();
+    stage.world.runForMs(1_000);
+    return id;
+  }
+
+  private void assertEntered() {
+    stage.world.runForMs(5_000);
+    var all = new AuditFilter(AuditQuery.ALL, 0, Long.MAX_VALUE, false);
+    AuditPage page = stage.call((api, reply) -> api.audit(all, null, reply));
+    assertThat(page.entries()).isNotEmpty();
+  }
+}

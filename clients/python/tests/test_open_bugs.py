@@ -1,0 +1,105 @@
+"""Open bugs that need real peers. Each test asserts the right behaviour."""
+
+import json
+import shutil
+import subprocess
+import threading
+import unittest
+from functools import partial
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Any, ClassVar
+
+from .local_pool import PoolTestCase
+
+
+class QuietHandler(SimpleHTTPRequestHandler):
+    def log_message(self, *_: object) -> None:
+        pass
+
+
+class OpenBugs(PoolTestCase):
+    lanes = "lanes: {a: {weight: 1}, b: {weight: 1}}"
+    registry: ClassVar[str]
+    served: ClassVar[Path]
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        served = TemporaryDirectory(prefix="allot-registry")
+        cls.addClassCleanup(served.cleanup)
+        cls.served = Path(served.name)
+        handler = partial(QuietHandler, directory=served.name)
+        server = ThreadingHTTPServer(("127.0.0.1", 0), handler)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        cls.addClassCleanup(server.server_close)
+        cls.addClassCleanup(server.shutdown)
+        cls.registry = f"127.0.0.1:{server.server_port}"
+        super().setUpClass()
+
+    @classmethod
+    def allot(cls, *arguments: str) -> str:
+        founds = arguments[0] == "up" and len(arguments) > 1
+        for_peers = ("--", "--insecure-registry", cls.registry) if founds else ()
+        return super().allot(*arguments, *for_peers)
+
+    def read(self, *arguments: str) -> Any:
+        return json.loads(self.allot(*arguments, "--json"))
+
+    def assert_no_success(self, *arguments: str) -> None:
+        with self.assertRaises(subprocess.CalledProcessError):
+            self.fail(f"it succeeded, and printed {self.allot(*arguments)!r}")
+
+    @unittest.expectedFailure
+    def test_output_outlasts_its_peer(self) -> None:
+        """N5: all but the last 4 KiB is on one disk."""
+        words = ("--lane=a", "--key=long", "--", "seq", "5000")
+        task_id = self.allot("submit", *words).strip()
+        self.allot("submit", "--wait", *words)
+        task = self.read("task", task_id)
+        addresses = {peer["id"]: peer["address"] for peer in self.read("peers")["peers"]}
+        plans = json.loads((self.folder / "allot/pool/pool.json").read_text())["peers"]
+        indexes = {plan["address"]: plan["index"] for plan in plans}
+        self.kill_peer(indexes[addresses[task["result"]["peer"]]])
+        self.assertEqual(len(self.allot("logs", task_id).split()), 5000)
+
+    @unittest.skipUnless(shutil.which("skopeo"), "it needs skopeo")
+    @unittest.expectedFailure
+    def test_a_job_has_one_image_in_all_its_lanes(self) -> None:
+        """N21: each lane asks the registry for itself."""
+        manifest = self.served / "v2/app/manifests/v1"
+        manifest.parent.mkdir(parents=True)
+        digests = []
+        for lane in "ab":
+            manifest.write_text(json.dumps({"schemaVersion": 2, "annotations": {"build": lane}}))
+            options = f"--lane={lane} --job=spread --hold --image={self.registry}/app:v1"
+            task = self.allot("submit", *options.split(), "--", "true").strip()
+            digests.append(self.read("task", task)["tags"]["allot.image_digest"])
+        self.assertEqual(digests[0], digests[1])
+
+    @unittest.expectedFailure
+    def test_a_script_that_imports_mpi_is_not_run_as_lone_copies(self) -> None:
+        """N24: srun looks only at what the program is linked to."""
+        (self.folder / "mpi4py.py").write_text("MPI = 'a stand-in'")
+        script = self.folder / "ranks.py"
+        script.write_text("from mpi4py import MPI; print(MPI)")
+        self.assert_no_success("slurm", "srun", "-Aa", "-n2", "-inone", "python3", str(script))
+
+    @unittest.expectedFailure
+    def test_the_braces_of_jq_are_not_taken_for_the_item(self) -> None:
+        """N25: bare braces always stand for the item."""
+        self.assert_no_success("submit", "--lane=a", "--array=1-2", "--hold", "--", "jq", "{}")
+
+    @unittest.expectedFailure
+    def test_a_stored_script_does_not_succeed_without_its_index(self) -> None:
+        """N25: only the text that is sent is checked."""
+        script = self.served / "element.sh"
+        script.write_text('test -z "$SLURM_ARRAY_TASK_ID" && echo "part-$SLURM_ARRAY_TASK_ID"')
+        options = ("--lane=a", "--array=1-2", "--wait", f"--cwd={self.served}")
+        self.assert_no_success("submit", *options, "--", "sh", script.name)
+
+    @unittest.expectedFailure
+    def test_a_leftover_that_fails_fails_its_task(self) -> None:
+        """N25: only the main process's exit code counts."""
+        script = "(sleep 0.2; exit 3) &"
+        self.assert_no_success("submit", "--lane=a", "--wait", "--", "sh", "-c", script)
