@@ -1,6 +1,7 @@
 package dev.allot.peer;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.env.Address;
 import dev.allot.env.Context;
@@ -12,11 +13,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.DoubleConsumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The peer's loop, with the pool's date in place of the machine's. That is the machine's own unless
- * it is far from the median of it and its neighbours', so a minority of wrong clocks dates nothing.
+ * The peer's loop, with the pool's date in place of the machine's. That date moves only if most of
+ * its own and its neighbours' clocks say so, so neither a minority of wrong clocks nor a tie dates
+ * anything.
  */
 final class PoolClock implements Loop {
   private static final long TICK_MS = 1_000;
@@ -31,12 +34,12 @@ final class PoolClock implements Loop {
   private @Nullable View view;
   private @Nullable Address address;
 
-  // The offsets between which this machine's would be the median.
-  private long lowest = Long.MIN_VALUE;
-  private long highest = Long.MAX_VALUE;
+  private List<PeerId> neighbourIds = List.of();
 
-  /** The offset is from this peer's monotonic clock, which a jump of its date leaves alone. */
-  private record Reading(long offsetMicros, long atMicros) {}
+  /** Offsets are from this peer's monotonic clock, which a jump of its date leaves alone. */
+  private long poolOffsetMicros;
+
+  private record Reading(long offsetMicros, long poolOffsetMicros, long atMicros) {}
 
   PoolClock(Context context) {
     this.context = context;
@@ -48,6 +51,7 @@ final class PoolClock implements Loop {
     boolean first = view == null;
     view = later;
     if (first) {
+      poolOffsetMicros = loop.wallMicros() - nowMicros();
       address = requireNonNull(later.member(context.self())).address();
       ask();
       loop.everyMs(TICK_MS, this::ask);
@@ -57,11 +61,24 @@ final class PoolClock implements Loop {
   void receive(PeerId from, ClockMessage message) {
     switch (message) {
       case ClockMessage.AskDate(long askedAt, Address replyTo) ->
-          context.send(replyTo, from, new ClockMessage.TellDate(askedAt, loop.wallMicros()));
-      case ClockMessage.TellDate(long askedAt, long wall)
-          when nowMicros() - askedAt <= TOLERANCE_MICROS -> {
-        readings.put(from, new Reading(wall - (askedAt + nowMicros()) / 2, nowMicros()));
-        findMedian();
+          context.send(
+              replyTo,
+              from,
+              new ClockMessage.TellDate(
+                  askedAt,
+                  loop.wallMicros(),
+                  requireNonNull(view).level() >= 6 ? Long.valueOf(wallMicros()) : null));
+      case ClockMessage.TellDate(long askedAt, long wall, Long pool)
+          when nowMicros() - askedAt <= TOLERANCE_MICROS && neighbourIds.contains(from) -> {
+        long readAt = (askedAt + nowMicros()) / 2;
+        readings.put(
+            from, new Reading(wall - readAt, requireNonNullElse(pool, wall) - readAt, nowMicros()));
+        // The clocks have the last word. In a tie, a newcomer takes the date that the others hold.
+        follow(readings.values().stream().mapToLong(Reading::poolOffsetMicros));
+        follow(
+            LongStream.concat(
+                readings.values().stream().mapToLong(Reading::offsetMicros),
+                LongStream.of(loop.wallMicros() - nowMicros())));
       }
       default -> {}
     }
@@ -71,7 +88,9 @@ final class PoolClock implements Loop {
   private void ask() {
     View known = requireNonNull(view);
     List<Member> neighbours = known.neighboursOf(requireNonNull(known.member(context.self())));
-    readings.keySet().retainAll(neighbours.stream().map(Member::id).toList());
+    neighbourIds = neighbours.stream().map(Member::id).toList();
+    readings.keySet().retainAll(neighbourIds);
+
     boolean outvoted = correctionMicros(loop.wallMicros()) != 0;
     for (Member neighbour : neighbours) {
       Reading last = readings.get(neighbour.id());
@@ -85,18 +104,18 @@ final class PoolClock implements Loop {
     }
   }
 
-  /** One other clock outvotes nothing, so with fewer than two the last verdict stands. */
-  private void findMedian() {
-    long[] offsets = readings.values().stream().mapToLong(Reading::offsetMicros).sorted().toArray();
-    if (offsets.length >= 2) {
-      lowest = offsets[offsets.length / 2 - 1];
-      highest = offsets[offsets.length - offsets.length / 2];
+  /** Moves the date only as far as a majority is ahead of it, or behind. Silence is no vote. */
+  private void follow(LongStream offsetsMicros) {
+    long[] offsets = offsetsMicros.sorted().toArray();
+    int majority = (neighbourIds.size() + 1) / 2 + 1;
+    if (offsets.length >= majority) {
+      poolOffsetMicros =
+          Math.clamp(poolOffsetMicros, offsets[offsets.length - majority], offsets[majority - 1]);
     }
   }
 
   private long correctionMicros(long ownMicros) {
-    long offset = ownMicros - nowMicros();
-    long correction = Math.clamp(offset, lowest, highest) - offset;
+    long correction = view == null ? 0 : poolOffsetMicros + nowMicros() - ownMicros;
     return Math.abs(correction) > TOLERANCE_MICROS ? correction : 0;
   }
 

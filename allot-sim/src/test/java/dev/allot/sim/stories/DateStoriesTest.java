@@ -6,6 +6,7 @@ import static dev.allot.sim.stories.Stage.sleep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Charges;
+import dev.allot.api.Lanes;
 import dev.allot.api.Usage;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.World;
@@ -15,6 +16,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A pool has one date, which a minority of wrong clocks does not move. */
 class DateStoriesTest {
@@ -83,6 +85,31 @@ class DateStoriesTest {
 
       assertThat(five.view().gone().getFirst().sinceMs()).isBetween(nowMs, nowMs + 60_000);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTieOfClocksStartsNoTaskEarly(boolean aWrongOneRestarts) {
+    Stage five = new Stage(16, Map.of("a", new Lanes.Node(1.0, null, null, 16, null)), peers(5, 4));
+    five.pool
+        .hosts()
+        .subList(3, 5)
+        .forEach(host -> host.machine().moveWallClockMs(Duration.ofDays(1).toMillis()));
+    five.world.runForMs(15_000);
+    long inAnHourMs = World.START_WALL_MICROS / 1000 + Duration.ofHours(1).toMillis();
+    five.submit(100, Stage.inJob("a", "j").toBuilder().beginAtMs(inAnHourMs).build());
+
+    five.pool.host(2).machine().crash();
+    five.world.runForMs(30_000);
+    if (aWrongOneRestarts) {
+      five.pool.host(4).machine().crash();
+      five.pool.start(five.pool.host(4));
+      five.world.runForMs(30_000);
+    }
+    five.pool.start(five.pool.host(2));
+    five.world.runForMs(30_000);
+
+    assertThat(five.runs(_ -> true)).isEmpty();
   }
 
   private long receivedMs(SimulatedHost asked, long sinceMs) {
