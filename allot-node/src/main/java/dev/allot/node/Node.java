@@ -184,7 +184,12 @@ public final class Node implements AutoCloseable {
     routes.addAll(Page.routes());
 
     var tokens =
-        new Tokens(pool, keys::operatorTokens, snapshot::adminTokenHash, snapshot::isTeamToken);
+        new Tokens(
+            pool,
+            keys::operatorTokens,
+            snapshot::adminTokenHash,
+            snapshot::isTeamToken,
+            peer::cutOff);
     HttpServer http = own(new HttpServer(routes, tokens, snapshot::slow, metrics, log));
     var tls =
         endpoint.secure()

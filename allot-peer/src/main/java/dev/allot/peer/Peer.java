@@ -107,6 +107,13 @@ public final class Peer implements Network.Listener {
         && !plannedStop.outlivedPoolStop();
   }
 
+  /**
+   * Whether it is a member that has not lately heard, from most voters, that its view is theirs.
+   */
+  public boolean cutOff() {
+    return present.duties() != null && present.membership.outlookIfCutOff() != null;
+  }
+
   /** Whether it is ready, the shards have their copies, and it is not about to stop. */
   public boolean caughtUp() {
     return ready() && present.caughtUp() && !plannedStop.goingAway();

@@ -1,22 +1,33 @@
 package dev.allot.gateway.lane;
 
+import dev.allot.api.ApiError;
 import dev.allot.api.Reply;
-import dev.allot.env.Countdown;
 import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
 import dev.allot.gateway.call.WholeViews;
+import dev.allot.membership.detector.VoterLiveness;
+import dev.allot.membership.rules.Quorums;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.view.Member;
 import dev.allot.view.PoolConfig;
 import dev.allot.view.View;
-import java.util.Collection;
-import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
+import java.util.Set;
 
-/** Waits until the members have a revision, as each judges tokens by its own view. */
+/**
+ * Waits until no member judges tokens by a view from before a revision. A member takes tokens only
+ * while it has lately heard that most voters have no later view. So once most of them have the
+ * revision, any other member soon has it too, or knows that it is cut off.
+ */
 public final class RevisionWatch {
-  /** A member that is silent for this long counts as cut off. */
-  private static final long PATIENCE_MS = 5_000;
+  private static final long PATIENCE_MS = VoterLiveness.ADRIFT_MS + 500;
+
+  private static final ApiError UNCONFIRMED =
+      new ApiError(
+          ApiError.Code.UNAVAILABLE,
+          "the change is agreed, but most voters have not confirmed it, so some peers may still take the old tokens; see `allot status`");
 
   private static final long ATTEMPT_MS = 1_000;
   private static final long FIRST_PAUSE_MS = 5;
@@ -34,43 +45,74 @@ public final class RevisionWatch {
   /** Passes a changed configuration on once the members have it. */
   public Reply<PoolConfig> holding(Reply<PoolConfig> reply) {
     return Reply.of(
-        poolConfig -> await(poolConfig.revision(), () -> reply.ok(poolConfig)), reply::fail);
-  }
-
-  private void await(long revision, Runnable done) {
-    whole.get(Reply.of(view -> await(view.members(), revision, done), _ -> done.run()));
-  }
-
-  private void await(Collection<Member> members, long revision, Runnable done) {
-    Countdown left = new Countdown(members.size(), done);
-    long deadlineMs = loop.nowMs() + PATIENCE_MS;
-    members.forEach(member -> ask(member, revision, FIRST_PAUSE_MS, deadlineMs, left));
-  }
-
-  /** A fleet nearly always has some worker that has just vanished, so those are not waited for. */
-  private void ask(
-      @Nullable Member member, long revision, long pauseMs, long deadlineMs, Countdown left) {
-    if (member == null
-        || (member.workerOnly() && member.state() == Member.State.SUSPECT)
-        || loop.nowMs() >= deadlineMs) {
-      left.done();
-      return;
-    }
-    rpc.ask(
-        member.id(),
-        CallMessage.ReadRevision::new,
-        ATTEMPT_MS,
-        answer -> {
-          if (answer instanceof Response.AtRevision(long known) && known >= revision) {
-            left.done();
-          } else {
-            long nextPauseMs = Math.min(2 * pauseMs, ATTEMPT_MS);
-            Reply<View> again =
+        poolConfig ->
+            whole.get(
                 Reply.of(
-                    view -> ask(view.member(member.id()), revision, nextPauseMs, deadlineMs, left),
-                    _ -> left.done());
-            loop.afterMs(pauseMs, () -> whole.get(again));
-          }
-        });
+                    view -> new Wait(poolConfig, view, reply).begin(view),
+                    _ -> reply.fail(UNCONFIRMED))),
+        reply::fail);
+  }
+
+  private final class Wait {
+    private final PoolConfig poolConfig;
+    private final Reply<PoolConfig> reply;
+    private final Set<PeerId> lacking;
+    private final Set<PeerId> votersLacking;
+    private final int majority;
+    private Loop.Timer deadline;
+    private boolean over;
+
+    Wait(PoolConfig poolConfig, View view, Reply<PoolConfig> reply) {
+      this.poolConfig = poolConfig;
+      this.reply = reply;
+      lacking = new HashSet<>(view.members().stream().map(Member::id).toList());
+      votersLacking = new HashSet<>(view.voters().stream().map(Member::id).toList());
+      majority = Quorums.majority(votersLacking.size());
+      deadline = loop.afterMs(PATIENCE_MS, this::end);
+    }
+
+    void begin(View view) {
+      view.members().forEach(member -> ask(member.id(), FIRST_PAUSE_MS));
+    }
+
+    private void ask(PeerId member, long pauseMs) {
+      if (over) {
+        return;
+      }
+      rpc.ask(
+          member,
+          CallMessage.ReadRevision::new,
+          ATTEMPT_MS,
+          answer -> {
+            if (answer instanceof Response.AtRevision(long known)
+                && known >= poolConfig.revision()
+                && !over) {
+              confirmedBy(member);
+            } else {
+              loop.afterMs(pauseMs, () -> ask(member, Math.min(2 * pauseMs, ATTEMPT_MS)));
+            }
+          });
+    }
+
+    private void confirmedBy(PeerId member) {
+      lacking.remove(member);
+      if (votersLacking.remove(member) && votersLacking.size() == majority - 1) {
+        deadline.cancel();
+        deadline = loop.afterMs(PATIENCE_MS, this::end);
+      }
+      if (lacking.isEmpty()) {
+        end();
+      }
+    }
+
+    private void end() {
+      over = true;
+      deadline.cancel();
+      if (lacking.isEmpty() || votersLacking.size() < majority) {
+        reply.ok(poolConfig);
+      } else {
+        reply.fail(UNCONFIRMED);
+      }
+    }
   }
 }

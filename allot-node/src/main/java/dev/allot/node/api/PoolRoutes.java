@@ -73,14 +73,16 @@ final class PoolRoutes {
         Route.post("/v1/lanes/preview", Access.TEAM, PoolRoutes::previewLanes)
             .withQuery("force")
             .asCostly(),
-        Route.get("/v1/peers", Access.TEAM, in -> in.pool().json(PoolApi::peers, Peers::peers)),
-        Route.get("/v1/targets", Access.TEAM, PoolRoutes::scrapeTargets),
+        Route.get("/v1/peers", Access.TEAM, in -> in.pool().json(PoolApi::peers, Peers::peers))
+            .evenIfCutOff(),
+        Route.get("/v1/targets", Access.TEAM, PoolRoutes::scrapeTargets).evenIfCutOff(),
         Route.get(
             "/v1/ledger",
             Access.TEAM,
             in -> in.pool().json(PoolApi::ledger, LedgerReport::holders)),
         Route.get(
-            "/v1/status", Access.TEAM, in -> in.pool().json(PoolApi::status, PoolStatus::lanes)),
+                "/v1/status", Access.TEAM, in -> in.pool().json(PoolApi::status, PoolStatus::lanes))
+            .evenIfCutOff(),
         Route.get("/v1/usage", Access.TEAM, PoolRoutes::usage).withQuery("since", "steps"),
         Route.get("/v1/demand", Access.TEAM, in -> in.pool().json(PoolApi::demand, Demand::shapes)),
         Route.get("/v1/waits", Access.TEAM, PoolRoutes::waits).withQuery("since", "lane"),
@@ -88,7 +90,7 @@ final class PoolRoutes {
         Route.post("/v1/upgrade/finish", Access.ADMIN, PoolRoutes::finishUpgrade)
             .withQuery(Revisions.PARAMETER),
         Route.post("/v1/init", Access.OPERATOR, this::found).withQuery("shards"),
-        Route.post("/v1/recover", Access.ADMIN, PoolRoutes::recover),
+        Route.post("/v1/recover", Access.ADMIN, PoolRoutes::recover).evenIfCutOff(),
         Route.post("/v1/cordon", Access.ADMIN, in -> cordon(in, true))
             .withQuery(Revisions.PARAMETER),
         Route.post("/v1/uncordon", Access.ADMIN, in -> cordon(in, false))
@@ -99,7 +101,7 @@ final class PoolRoutes {
         Route.post("/v1/stop", Access.ADMIN, in -> planStops(in, StopRequest.Action.STOP)),
         Route.post(
             "/v1/stops/cancel", Access.ADMIN, in -> planStops(in, StopRequest.Action.CANCEL)),
-        Route.post("/v1/drain", Access.ADMIN, this::drain).withQuery("within"));
+        Route.post("/v1/drain", Access.ADMIN, this::drain).evenIfCutOff().withQuery("within"));
   }
 
   private static Lanes lanesOf(ApiRequest request) {

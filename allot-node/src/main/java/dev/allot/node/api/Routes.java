@@ -52,21 +52,24 @@ public final class Routes {
     routes.addAll(BackupRoutes.routes());
     routes.add(
         Route.get(
-            "/v1/keys",
-            Access.TEAM,
-            in -> in.pool().<Keys>json((_, reply) -> reply.ok(new Keys(keyIds.get())))));
+                "/v1/keys",
+                Access.TEAM,
+                in -> in.pool().<Keys>json((_, reply) -> reply.ok(new Keys(keyIds.get()))))
+            .evenIfCutOff());
     routes.add(Route.get("/healthz", Access.ANYONE, _ -> health()));
     routes.add(Route.get("/readyz", Access.ANYONE, _ -> readiness(ready)));
     routes.add(
         Route.get(
-            "/metrics",
-            Access.TEAM,
-            in ->
-                in.pool()
-                    .call(PoolApi::readings)
-                    .thenCompose(
-                        peer ->
-                            demandFor(peer, in).thenApply(demand -> metrics.page(peer, demand)))));
+                "/metrics",
+                Access.TEAM,
+                in ->
+                    in.pool()
+                        .call(PoolApi::readings)
+                        .thenCompose(
+                            peer ->
+                                demandFor(peer, in)
+                                    .thenApply(demand -> metrics.page(peer, demand))))
+            .evenIfCutOff());
     return routes;
   }
 

@@ -36,7 +36,7 @@ final class TokenRoutes {
 
   static List<Route> routes() {
     return List.of(
-        Route.get("/v1/rights", Access.TEAM, TokenRoutes::rights),
+        Route.get("/v1/rights", Access.TEAM, TokenRoutes::rights).evenIfCutOff(),
         Route.get(
             "/v1/tokens",
             Access.ADMIN,

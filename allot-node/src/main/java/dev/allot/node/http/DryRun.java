@@ -40,7 +40,7 @@ public final class DryRun {
   /** Returns the last reply, as it would be sent. */
   public static String submitJobs(List<Route> routes, Log log) {
     var pool = new PoolCalls(Runnable::run, Reflection.newProxy(PoolApi.class, DryRun::answer));
-    var tokens = new Tokens(pool, () -> List.of("operator"), () -> "admin", _ -> true);
+    var tokens = new Tokens(pool, () -> List.of("operator"), () -> "admin", _ -> true, () -> false);
     try (var server = new HttpServer(routes, tokens, () -> false, (_, _, _) -> {}, log)) {
       var channel = new EmbeddedChannel();
       server.accept(channel, null);

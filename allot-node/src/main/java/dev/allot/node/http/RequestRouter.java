@@ -131,7 +131,7 @@ final class RequestRouter {
           route,
           parameters,
           hashOf(route.access() == Access.ANYONE ? null : token),
-          tokens.admit(route.access(), token));
+          tokens.admit(route, token));
     } catch (ApiException e) {
       return new Refusal(route.path(), ApiResponse.error(e.error()));
     }

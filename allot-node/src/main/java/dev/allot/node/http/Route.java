@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
  * @param takesBytes its body is never parsed as JSON
  * @param costly it changes nothing and can take long on the protocol loop, so a token gets one such
  *     call at a time
+ * @param servedCutOff a peer that is cut off answers it, by the tokens that it last knew, as it is
+ *     needed to see or mend that
  */
 public record Route(
     HttpMethod method,
@@ -20,7 +22,8 @@ public record Route(
     List<String> query,
     Handler handler,
     boolean takesBytes,
-    boolean costly) {
+    boolean costly,
+    boolean servedCutOff) {
 
   /** Runs off the protocol loop and must not block. It may throw {@link ApiException}. */
   public interface Handler {
@@ -28,30 +31,35 @@ public record Route(
   }
 
   public static Route get(String path, Access access, Handler handler) {
-    return new Route(HttpMethod.GET, path, access, List.of(), handler, false, false);
+    return new Route(HttpMethod.GET, path, access, List.of(), handler, false, false, false);
   }
 
   public static Route post(String path, Access access, Handler handler) {
-    return new Route(HttpMethod.POST, path, access, List.of(), handler, false, false);
+    return new Route(HttpMethod.POST, path, access, List.of(), handler, false, false, false);
   }
 
   public static Route put(String path, Access access, Handler handler) {
-    return new Route(HttpMethod.PUT, path, access, List.of(), handler, false, false);
+    return new Route(HttpMethod.PUT, path, access, List.of(), handler, false, false, false);
   }
 
   public static Route delete(String path, Access access, Handler handler) {
-    return new Route(HttpMethod.DELETE, path, access, List.of(), handler, false, false);
+    return new Route(HttpMethod.DELETE, path, access, List.of(), handler, false, false, false);
   }
 
   public Route withQuery(String... names) {
-    return new Route(method, path, access, List.of(names), handler, takesBytes, costly);
+    return new Route(
+        method, path, access, List.of(names), handler, takesBytes, costly, servedCutOff);
   }
 
   public Route takingBytes() {
-    return new Route(method, path, access, query, handler, true, costly);
+    return new Route(method, path, access, query, handler, true, costly, servedCutOff);
   }
 
   public Route asCostly() {
-    return new Route(method, path, access, query, handler, takesBytes, true);
+    return new Route(method, path, access, query, handler, takesBytes, true, servedCutOff);
+  }
+
+  public Route evenIfCutOff() {
+    return new Route(method, path, access, query, handler, takesBytes, costly, true);
   }
 }

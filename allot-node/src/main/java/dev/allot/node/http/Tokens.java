@@ -15,6 +15,7 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,13 @@ public final class Tokens {
           ApiError.Code.UNAUTHORIZED,
           "this call needs the pool key that is in the peer's --key file");
 
+  private static final ApiError CUT_OFF =
+      new ApiError(
+          ApiError.Code.UNAVAILABLE,
+          "this peer is cut off from most of the pool, so it cannot tell whether the token still holds; try another peer, or see `allot status`");
+
   private final PoolCalls pool;
+  private final BooleanSupplier cutOff;
   private final Supplier<List<String>> operatorTokens;
   private final Supplier<@Nullable String> adminHash;
   private final Predicate<String> isTeamHash;
@@ -37,12 +44,15 @@ public final class Tokens {
   /**
    * @param adminHash null until this peer has first seen its pool
    * @param isTeamHash may be a turn of the loop out of date, either way
+   * @param cutOff is asked on the loop
    */
   public Tokens(
       PoolCalls pool,
       Supplier<List<String>> operatorTokens,
       Supplier<@Nullable String> adminHash,
-      Predicate<String> isTeamHash) {
+      Predicate<String> isTeamHash,
+      BooleanSupplier cutOff) {
+    this.cutOff = cutOff;
     this.isTeamHash = isTeamHash;
     this.pool = pool;
     this.operatorTokens = operatorTokens;
@@ -63,7 +73,8 @@ public final class Tokens {
    * The pool as the Authorization header may use it. This first look only spares reading a
    * stranger's body, and needs the loop only for an unknown token. Fails with {@link ApiException}.
    */
-  CompletableFuture<PoolCalls> admit(Access needed, @Nullable String header) {
+  CompletableFuture<PoolCalls> admit(Route route, @Nullable String header) {
+    Access needed = route.access();
     if (needed == Access.ANYONE) {
       return CompletableFuture.completedFuture(pool);
     }
@@ -72,7 +83,7 @@ public final class Tokens {
           ApiError.Code.UNAUTHORIZED, "no token: send the header `Authorization: Bearer TOKEN`");
     }
     String given = hash(header.substring(BEARER.length()).strip());
-    PoolCalls calls = pool.judgedBy((api, allowed) -> judge(needed, given, api, allowed));
+    PoolCalls calls = pool.judgedBy((api, allowed) -> judge(route, given, api, allowed));
     if (isOperator(given)) {
       return CompletableFuture.completedFuture(calls);
     }
@@ -93,12 +104,15 @@ public final class Tokens {
     return calls.change((_, reply) -> reply.ok(calls));
   }
 
-  private void judge(Access needed, String given, PoolApi api, Reply<PoolApi> reply) {
+  private void judge(Route route, String given, PoolApi api, Reply<PoolApi> reply) {
+    Access needed = route.access();
     String admin = adminHash.get();
     if (isOperator(given)) {
       reply.ok(api.onlyIf(new Precondition.Named(_ -> requireOperator(given), Sender.OPERATOR)));
     } else if (needed == Access.OPERATOR) {
       reply.fail(NEEDS_KEY);
+    } else if (!route.servedCutOff() && cutOff.getAsBoolean()) {
+      reply.fail(CUT_OFF);
     } else if (admin != null && same(given, admin)) {
       reply.ok(api.onlyIf(Precondition.adminIs(given)));
     } else {

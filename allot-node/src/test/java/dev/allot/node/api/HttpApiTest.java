@@ -246,6 +246,20 @@ class HttpApiTest {
   }
 
   @Test
+  void aPeerThatIsCutOffTakesATokenOnlyToSayHowItIs() throws IOException {
+    String wanted = "{\"name\": \"ci\", \"lane\": \"b\"}";
+    String team = json(server.send("POST", "/v1/tokens", ADMIN, wanted)).get("token").asText();
+    server.cutOff = true;
+
+    for (String token : List.of(team, ADMIN)) {
+      HttpResponse<String> refused = server.send("GET", "/v1/results?lane=b", token, "");
+      assertThat(refused.statusCode()).isEqualTo(503);
+      assertThat(refused.body()).contains("cut off");
+      assertThat(server.send("GET", "/v1/status", token, "").statusCode()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void anEmptyValueLiftsNoLimit() throws IOException {
     String noLane = "{\"name\": \"ci\", \"lane\": \"\", \"read_only\": true}";
 

@@ -37,6 +37,7 @@ final class TestServer implements AutoCloseable {
   final CannedPool pool = new CannedPool();
   final AtomicBoolean ready = new AtomicBoolean(true);
   final AtomicBoolean draining = new AtomicBoolean();
+  volatile boolean cutOff;
   final AtomicReference<String> adminHash = new AtomicReference<>(Tokens.hash(ADMIN));
   final AtomicReference<List<String>> operatorTokens = new AtomicReference<>(List.of(OPERATOR));
   final Set<String> knownTeamHashes = ConcurrentHashMap.newKeySet();
@@ -69,7 +70,12 @@ final class TestServer implements AutoCloseable {
     server =
         new HttpServer(
             served,
-            new Tokens(calls, operatorTokens::get, adminHash::get, knownTeamHashes::contains),
+            new Tokens(
+                calls,
+                operatorTokens::get,
+                adminHash::get,
+                knownTeamHashes::contains,
+                () -> cutOff),
             () -> false,
             metrics,
             test.log);

@@ -33,7 +33,7 @@ class IdleConnectionTest {
     var reply = new ApiResponse(200, "text/plain", () -> new byte[REPLY_BYTES], 1, Map.of());
     Route large = Route.get("/large", Access.ANYONE, _ -> CompletableFuture.completedFuture(reply));
     var pool = new PoolCalls(Runnable::run, Reflection.newProxy(PoolApi.class, (_, _, _) -> null));
-    var tokens = new Tokens(pool, List::of, () -> "admin", _ -> false);
+    var tokens = new Tokens(pool, List::of, () -> "admin", _ -> false, () -> false);
     server =
         new HttpServer(
             List.of(large), tokens, () -> false, (_, _, _) -> {}, new Log(_ -> {}), IDLE);

@@ -23,6 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Changes of lanes, tokens and cordons that meet other changes, or members that lag. */
 class ChangeStoriesTest {
@@ -129,5 +131,25 @@ class ChangeStoriesTest {
     stage.<List<Token>>call((api, reply) -> api.revokeToken("ci", reply));
 
     assertThat(stage.world.nowMs() - fromMs).isLessThan(8_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aMemberThatMissesAConfirmedRevocationKnowsThatItIsCutOff(boolean workerOnly, boolean split) {
+    SimulatedHost behind =
+        stage.pool.add(workerOnly ? Stage.peers(1, 1).asWorkerOnly() : Stage.peers(1, 1));
+    stage.pool.start(behind);
+    stage.addToken(new Token("ci", "a", null));
+    stage.world.runForMs(20_000);
+    if (split) {
+      stage.world.network().split(List.of(behind.machine()));
+    } else {
+      stage.world.network().setViewLagMs(behind.machine(), 60_000);
+    }
+
+    stage.<List<Token>>call((api, reply) -> api.revokeToken("ci", reply));
+
+    assertThat(behind.peer().view().poolConfig().tokens()).isNotEmpty();
+    assertThat(behind.peer().cutOff()).isTrue();
   }
 }

@@ -1,0 +1,17 @@
+# A revocation was confirmed though a silent peer still took the token (N40)
+
+**Found by.** A model that listed the project's known limits. The manual stated it.
+
+**How it showed.** A peer that was cut off, or behind with its views, went on accepting a revoked token for as long as that lasted. The revocation had succeeded after 5 s.
+
+**Cause.** Each peer judged tokens by its own view, however old. The call gave up on a silent member, and did not wait at all for a suspect worker, or if it could not get the list of members.
+
+**Fix.** A member already knows when it last heard that most voters have no later view. That is now a lease: after 6 s without such news it answers 503 to every token. A revocation waits until every member has confirmed it, or for 6.5 s after most voters have. If they do not, it fails and says that the change is agreed. The same holds for a new admin token, and for a lane that is removed by force.
+
+**Other options.** Naming the silent members in the reply would miss a peer that is removed and does not know it. A read of the voters every few seconds by each peer with clients is a lease too, but costs them 800 reads a second in a full pool.
+
+**Cost.** A revocation takes 6.5 s while any member is silent, which in a large fleet is often. A cut-off peer serves no output or files.
+
+**Still open.** Such a peer answers status, peers, targets, metrics, keys, rights, drain and recover by the tokens that it last knew. Otherwise a pool that has lost its majority could be neither watched nor recovered with a token. A peer of the earlier release has no lease. A restore or a forced recovery can still bring a token back, as a backup cannot know what came later.
+
+**Tests.** `ChangeStoriesTest.aMemberThatMissesAConfirmedRevocationKnowsThatItIsCutOff` and `HttpApiTest.aPeerThatIsCutOffTakesATokenOnlyToSayHowItIs`.
