@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The limits on a weight tree. */
 public final class LaneRules {
   /** Counts the removed lanes that have not died yet, as every view carries them. */
-  private static final int MAX_LIVING = 60_000;
+  static final int MAX_LIVING = 60_000;
 
   private static final int MAX_LANES = 5_000;
   private static final int MAX_DEPTH = 8;

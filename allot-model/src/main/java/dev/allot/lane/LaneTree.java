@@ -1,5 +1,6 @@
 package dev.allot.lane;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -53,7 +54,9 @@ public final class LaneTree {
       long version, List<Lane> lanes, int size, long lastSerial, List<Long> usedIdentities) {
     Stored {
       usedIdentities = requireNonNullElse(usedIdentities, List.of());
-      size = Math.max(size, lanes.getLast().id() + 1);
+      size =
+          Math.max(
+              size, Math.incrementExact(lanes.stream().mapToInt(Lane::id).max().orElseThrow()));
       lastSerial = Math.max(lastSerial, lanes.stream().mapToLong(Lane::serial).max().orElseThrow());
     }
   }
@@ -63,6 +66,8 @@ public final class LaneTree {
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   LaneTree(Stored stored) {
+    // Ids are used again, and each takes memory here.
+    checkArgument(stored.size() <= 2 * LaneRules.MAX_LIVING, "no tree has %s ids", stored.size());
     this.stored = stored;
     for (Lane lane : stored.lanes()) {
       vacateUpTo(lane.id());

@@ -139,4 +139,10 @@ class LaneTreeTest {
           .hasMessageStartingWith("a/x: weight must be");
     }
   }
+
+  @Test
+  void aStoredSizeThatNoTreeCanHaveIsRefused() {
+    var stored = new LaneTree.Stored(0, LaneTree.empty().all(), 200_000, 0, List.of());
+    assertThatThrownBy(() -> new LaneTree(stored)).hasMessageContaining("200000 ids");
+  }
 }
