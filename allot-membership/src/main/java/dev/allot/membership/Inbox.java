@@ -86,7 +86,10 @@ final class Inbox {
       case Decided decided -> parts.feed.receive(decided);
       case WholeView(AgreedView view) when unasked(from, view) -> parts.feed.decline();
       case WholeView whole -> parts.feed.receive(whole);
-      case NewerView newer -> parts.feed.heardOf(newer.epoch(), newer.holder());
+      case NewerView newer -> {
+        parts.checkIns.calledBy(from);
+        parts.feed.heardOf(newer.epoch(), newer.holder());
+      }
       case FetchView fetch -> parts.feed.receive(from, fetch);
       case Dismissed(Address by, boolean drained) -> {
         dismissedAsDrained = drained;

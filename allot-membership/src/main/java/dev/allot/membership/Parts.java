@@ -14,6 +14,7 @@ import dev.allot.membership.detector.OwnLoss;
 import dev.allot.membership.detector.RemovalPolicy;
 import dev.allot.membership.detector.Sentinel;
 import dev.allot.membership.detector.Sluggishness;
+import dev.allot.membership.detector.SuspectCalls;
 import dev.allot.membership.detector.SuspicionPolicy;
 import dev.allot.membership.detector.VoterLiveness;
 import dev.allot.membership.detector.WatchedWorkers;
@@ -38,6 +39,7 @@ public final class Parts {
   public final Heartbeats heartbeats;
   public final CheckIns checkIns;
   public final WatchedWorkers watchedWorkers;
+  final SuspectCalls suspectCalls;
   public final Briefings briefings;
   final ViewFeed feed;
   public final Joiner joiner;
@@ -61,6 +63,7 @@ public final class Parts {
     checkIns = new CheckIns(self, health, liveness);
     briefings = new Briefings(self);
     watchedWorkers = new WatchedWorkers(self, health, liveness, briefings, this::submit);
+    suspectCalls = new SuspectCalls(self, health);
     feed = new ViewFeed(self, briefings, heartbeats::neighbours, install);
     joiner = new Joiner(self, health);
     acceptor = new Acceptor(self, feed, joiner);

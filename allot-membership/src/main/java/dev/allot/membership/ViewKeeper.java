@@ -143,6 +143,7 @@ public final class ViewKeeper implements Membership {
     parts.liveness.tick();
     parts.heartbeats.tick();
     parts.checkIns.tick();
+    parts.suspectCalls.tick();
     parts.standing.tick();
     ticks++;
     watchSuspects(elapsedMs);
@@ -354,7 +355,8 @@ public final class ViewKeeper implements Membership {
 
   @Override
   public boolean strainedBySuspects() {
-    return Quorums.strainedBySuspects(self.view());
+    return Quorums.strainedBySuspects(
+        self.view(), voter -> parts.liveness.unheardSinceJoining(voter.id()));
   }
 
   @Override

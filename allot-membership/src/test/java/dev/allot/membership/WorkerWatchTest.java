@@ -102,6 +102,18 @@ class WorkerWatchTest {
   }
 
   @Test
+  void aWorkerThatReachesOnlyItsLastVoterStaysAMember() {
+    PeerId id = pool.host(worker).id();
+    List<Member> ranked = pool.latest().watchers().rankedBy(id);
+    pool.world.network().cut(List.of(worker), machinesOf(ranked.subList(0, ranked.size() - 1)));
+
+    pool.world.runForMs(120_000);
+
+    assertThat(pool.latest().trusts(id)).isTrue();
+    assertThat(inTouch(worker)).isTrue();
+  }
+
+  @Test
   void aWorkerThatDiesWithBothItsWatchersIsStillRemoved() {
     PeerId id = pool.host(worker).id();
     machinesOf(watchersOf(worker)).forEach(Machine::powerOff);

@@ -126,7 +126,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
     // Shards that this view takes away are closed before anything acts on it.
     duties.router.viewChanged(view);
     replication.viewChanged(view);
-    couldSpareAVoter |= replication.caughtUp() && !membership.strainedBySuspects();
+    noteSpareVoter();
     duties.viewChanged(view);
     onView.accept(requireNonNull(view.member(context.self())));
   }
@@ -157,17 +157,25 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
     }
   }
 
+  private void noteSpareVoter() {
+    couldSpareAVoter =
+        couldSpareAVoter
+            || (duties != null && replication.caughtUp() && !membership.strainedBySuspects());
+  }
+
   /** See {@link Peer#caughtUp}. */
   boolean caughtUp() {
+    noteSpareVoter();
     return duties() != null && membership.inTouch() && replication.caughtUp() && couldSpareAVoter;
   }
 
   List<String> waitingFor() {
     List<String> sentences = new ArrayList<>(membership.waitingFor());
     sentences.addAll(replication.waitingFor());
+    noteSpareVoter();
     if (replication.caughtUp() && !couldSpareAVoter) {
       sentences.add(
-          "A silent peer still has a vote. Until it is removed, this peer is not ready; take no other down.");
+          "A silent peer still has a vote. Until it answers or is removed, this peer is not ready; take no other down.");
     }
     if (duties != null && !config.workerOnly()) {
       sentences.addAll(new StopList(duties.router.view(), clock.wallMs()).heldBy());

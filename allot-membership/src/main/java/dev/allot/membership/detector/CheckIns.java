@@ -44,6 +44,7 @@ public final class CheckIns {
   private final VoterLiveness liveness;
   private final Map<PeerId, Link> links = new LinkedHashMap<>();
   private List<Member> ranked = List.of();
+  private PeerId caller = PeerId.ANY;
   private long warmAtMs = NEVER;
   private long answeredAtMs;
   private long secondDueAtMs = NEVER;
@@ -88,7 +89,8 @@ public final class CheckIns {
       boolean usual = rank < Watchers.PER_WORKER;
       boolean trusted = watcher.state() != Member.State.SUSPECT;
       boolean wanted = trusted && hopeful < needed;
-      if (!usual && !(wanted && (standInsLeft-- > 0 || answeredBy(watcher.id())))) {
+      boolean inReach = answeredBy(watcher.id()) || watcher.id().equals(caller);
+      if (!usual && !(wanted && (standInsLeft-- > 0 || inReach))) {
         links.remove(watcher.id());
         continue;
       }
@@ -182,6 +184,11 @@ public final class CheckIns {
     if (!link.hears) {
       tick();
     }
+  }
+
+  /** A voter that reaches this worker is worth a try, whatever its rank. */
+  public void calledBy(PeerId voter) {
+    caller = voter;
   }
 
   public void refused(Address address) {

@@ -25,6 +25,7 @@ public final class VoterLiveness {
   private long[] heardAtMs = {};
   private int ownSeat = -1;
   private long majorityAtMs;
+  private long joinedAtMs = Long.MIN_VALUE;
 
   public VoterLiveness(Self self) {
     this.self = self;
@@ -34,6 +35,10 @@ public final class VoterLiveness {
     List<PeerId> next = self.view().voterIds();
     if (voters.isEmpty()) {
       majorityAtMs = self.nowMs();
+      // The founders have all just answered, and no vote depends on a worker.
+      if (self.epoch() > 1 && !self.workerOnly()) {
+        joinedAtMs = self.nowMs();
+      }
     }
     if (!next.equals(voters)) {
       heardAtMs = next.stream().mapToLong(this::lastHeard).toArray();
@@ -93,6 +98,11 @@ public final class VoterLiveness {
       silences.put(voters.get(seat), self.nowMs() - heardAtMs[seat]);
     }
     return silences;
+  }
+
+  /** Such a voter may have died just before, and not be a suspect yet. */
+  public boolean unheardSinceJoining(PeerId voter) {
+    return !voter.equals(self.id()) && lastHeard(voter) <= joinedAtMs;
   }
 
   /** Whether the voter has long been silent, by every path, while a majority was heard. */

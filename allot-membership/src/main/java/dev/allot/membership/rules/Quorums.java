@@ -33,16 +33,20 @@ public final class Quorums {
     return Math.max(MIN, voters) / 2 + 1;
   }
 
-  /** Whether the seats of suspects are all that keeps the pool from sparing one more voter. */
-  public static boolean strainedBySuspects(AgreedView view) {
-    Headcount now = Headcount.afterFailureOf(_ -> false, view.roster().stable(), view.voters());
+  /**
+   * Whether the seats of suspects, and of peers that may be dead, are all that keeps the pool from
+   * sparing one more voter.
+   */
+  public static boolean strainedBySuspects(AgreedView view, Predicate<Member> unheard) {
+    Headcount now = Headcount.afterFailureOf(unheard, view.roster().stable(), view.voters());
+    int trusted =
+        Headcount.afterFailureOf(_ -> false, view.roster().stable(), view.voters()).votes();
     int stopped =
         (int)
             view.voters().stream()
                 .filter(voter -> voter.stopping() && !view.trusts(voter.id()))
                 .count();
-    Headcount later =
-        Headcount.afterRedraw(now.votes(), now.votes() + stoppedSeats(now.votes(), stopped));
+    Headcount later = Headcount.afterRedraw(trusted, trusted + stoppedSeats(trusted, stopped));
     return later.less(1).hasMajority() && !now.less(1).hasMajority();
   }
 

@@ -335,6 +335,12 @@ class ReplacedDiskStoriesTest {
     replaceEveryMachine(3, 2_000, 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 0", "3, 2000", "4, 0", "4, 2000"})
+  void aNewcomerCountsOnNoVoterThatItHasNotHeard(int size, long gapMs) {
+    replaceEveryMachine(size, gapMs, size);
+  }
+
   /** It asks at once, while the machine before may still be a voter. */
   private static void stopWithLeave(Stage stage, SimulatedHost host, SimulatedHost asked) {
     StopRequest request = StopRequest.of(host.name());
