@@ -4,10 +4,12 @@ import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an operator says about a peer. {@code join} may include {@code listen}.
  *
+ * @param ownUrl what others should list if they have the same url, unless its address will do
  * @param devices the names of its devices, by kind
  */
 public record PeerConfig(
@@ -21,7 +23,8 @@ public record PeerConfig(
     Map<String, List<String>> devices,
     NodeId node,
     boolean workerOnly,
-    Release release) {
+    Release release,
+    @Nullable String ownUrl) {
 
   /** Only a simulated peer runs another release than this build's. */
   public PeerConfig(
@@ -35,7 +38,8 @@ public record PeerConfig(
       Map<String, List<String>> devices,
       NodeId node,
       boolean workerOnly) {
-    this(listen, join, slots, labels, zone, host, url, devices, node, workerOnly, Release.OWN);
+    this(
+        listen, join, slots, labels, zone, host, url, devices, node, workerOnly, Release.OWN, null);
   }
 
   /** A peer whose machine goes by the name in its address, as does its node id. */

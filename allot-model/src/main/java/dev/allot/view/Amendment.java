@@ -8,4 +8,9 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface Amendment
-    permits ProbationChange, AccountsRefused, ConfigAmendment, ShardAmendment, StopAmendment {}
+    permits ProbationChange,
+        AccountsRefused,
+        ConfigAmendment,
+        ShardAmendment,
+        StopAmendment,
+        OwnUrl {}

@@ -2,6 +2,7 @@ package dev.allot.view;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Since;
 import dev.allot.env.Address;
 import dev.allot.env.Contact;
 import dev.allot.env.NodeId;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param location unused; it keeps a place that data format 4 filled
  * @param node null if data formats before 5 stored the member
  * @param workerOnly whether it holds no shard, no vote and no duty. Any other peer is stable.
+ * @param ownUrl where it serves clients under no shared name, if its address does not tell that
  */
 public record Member(
     PeerId id,
@@ -52,7 +54,8 @@ public record Member(
     boolean workerOnly,
     Probation probation,
     Release release,
-    PlannedStop plannedStop) {
+    PlannedStop plannedStop,
+    @Since(6) @Nullable String ownUrl) {
 
   /**
    * Stands among the refused accounts of a peer that cannot reach the file store. No account has
@@ -117,7 +120,8 @@ public record Member(
         workerOnly,
         Probation.NONE,
         Release.OWN,
-        PlannedStop.none(0));
+        PlannedStop.none(0),
+        null);
   }
 
   public Member(
@@ -223,7 +227,7 @@ public record Member(
 
   private Member with(
       State newState, boolean cordon, long atMs, List<String> refused, boolean stops) {
-    return with(newState, cordon, atMs, refused, stops, probation, plannedStop);
+    return with(newState, cordon, atMs, refused, stops, probation, plannedStop, ownUrl);
   }
 
   public Member asStaying() {
@@ -248,11 +252,15 @@ public record Member(
   }
 
   public Member planning(PlannedStop stop) {
-    return with(state, cordoned, sinceMs, refusedAccounts, stopping, probation, stop);
+    return with(state, cordoned, sinceMs, refusedAccounts, stopping, probation, stop, ownUrl);
   }
 
   public Member on(Probation stage) {
-    return with(state, cordoned, sinceMs, refusedAccounts, stopping, stage, plannedStop);
+    return with(state, cordoned, sinceMs, refusedAccounts, stopping, stage, plannedStop, ownUrl);
+  }
+
+  public Member servingAt(String own) {
+    return with(state, cordoned, sinceMs, refusedAccounts, stopping, probation, plannedStop, own);
   }
 
   private Member with(
@@ -262,7 +270,8 @@ public record Member(
       List<String> refused,
       boolean stops,
       Probation stage,
-      PlannedStop stop) {
+      PlannedStop stop,
+      @Nullable String own) {
     return new Member(
         id,
         address,
@@ -285,7 +294,8 @@ public record Member(
         workerOnly,
         stage,
         release,
-        stop);
+        stop,
+        own);
   }
 
   /**

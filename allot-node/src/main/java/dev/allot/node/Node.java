@@ -117,7 +117,7 @@ public final class Node implements AutoCloseable {
     DataFolder data = own(DataFolder.open(config.data(), log));
     own(new FolderWatch(data, crash));
     config.checkHiddenPaths();
-    PeerConfig peerConfig = config.peerConfig(machine, endpoint.url());
+    PeerConfig peerConfig = config.peerConfig(machine, endpoint);
     NettyLoop loop = own(new NettyLoop(crash));
     var network =
         own(

@@ -6,6 +6,7 @@ import com.google.common.net.InetAddresses;
 import dev.allot.env.Address;
 import dev.allot.env.NodeId;
 import dev.allot.env.PeerConfig;
+import dev.allot.env.Release;
 import dev.allot.exec.account.TaskUsers;
 import dev.allot.exec.config.ExecConfig;
 import dev.allot.exec.config.TaskLimits;
@@ -112,9 +113,20 @@ public record NodeConfig(
   }
 
   /** The data folder must exist. */
-  PeerConfig peerConfig(String host, String url) throws IOException {
+  PeerConfig peerConfig(String host, HttpEndpoint endpoint) throws IOException {
     NodeId node = nodeName == null ? new NodeIdFile(nodeIdFile).idOf(data) : NodeId.named(nodeName);
     return new PeerConfig(
-        advertised(), join, slots, labels, zone, host, url, devices, node, workerOnly);
+        advertised(),
+        join,
+        slots,
+        labels,
+        zone,
+        host,
+        endpoint.url(),
+        devices,
+        node,
+        workerOnly,
+        Release.OWN,
+        endpoint.ownUrl());
   }
 }

@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three peers that talk on 10.0.0.0/24, and all give a load balancer's name. None is started. */
 class HttpEndpointTest {
@@ -32,7 +31,6 @@ class HttpEndpointTest {
   }
 
   @Test
-  @ExpectedToFail("recheck-votes-3: the view does not hold the address at which a peer serves")
   void eachIsListedWhereItServesClientsOnAnotherNetwork() throws IOException {
     assertThat(listedUrls("10.9.9."))
         .containsExactly("https://10.9.9.1:7401", "https://10.9.9.2:7401", "https://10.9.9.3:7401");
@@ -43,7 +41,9 @@ class HttpEndpointTest {
     for (int peer = 1; peer <= 3; peer++) {
       Address listen = new Address("10.0.0." + peer, 7400);
       NodeConfig config = config(listen, new Address(clientsNetwork + peer, 7401));
-      members.add(member(peer, listen, HttpEndpoint.of(config, "node" + peer).url()));
+      HttpEndpoint endpoint = HttpEndpoint.of(config, "node" + peer);
+      Member member = member(peer, listen, endpoint.url());
+      members.add(endpoint.ownUrl() == null ? member : member.servingAt(endpoint.ownUrl()));
     }
     Lanes lanes = new Lanes(Map.of("a", Lanes.Node.of(1)));
     AgreedView view = AgreedView.founded(ViewDraft.founding(1, members, lanes, "", 1));

@@ -23,6 +23,7 @@ import dev.allot.rpc.RpcServer;
 import dev.allot.shard.ShardReadings;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.WorkerMessage;
+import dev.allot.view.OwnUrl;
 import dev.allot.view.View;
 import dev.allot.worker.HostAccounts;
 import dev.allot.worker.Worker;
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What an incarnation does once a view has admitted it: work, own shards, and answer calls. */
 final class Duties {
+  private static final long TELL_URL_MS = 500;
+
   private final Context context;
   private final PoolClock clock;
   final Router router;
@@ -60,6 +63,9 @@ final class Duties {
     context = machine.on(clock);
     router = new Router(context, view, this::receive, membership::doubt);
     HostAccounts accounts = new HostAccounts(context, runner, router, membership::propose);
+    if (config.ownUrl() instanceof String url) {
+      context.loop().everyMs(TELL_URL_MS, () -> tellOwnUrl(context.self(), url));
+    }
     worker = new Worker(context, runner, router, membership::inTouch, config, accounts);
     dispatcher = new Dispatcher(context, router, membership::propose);
     rpcServer = new RpcServer(context.loop(), router, dispatcher, runner);
@@ -89,6 +95,12 @@ final class Duties {
     rpcServer.viewChanged(view);
     worker.viewChanged();
     keeper.viewChanged(view);
+  }
+
+  private void tellOwnUrl(PeerId self, String url) {
+    if (router.view().level() >= 6 && requireNonNull(router.view().member(self)).ownUrl() == null) {
+      membership.propose(new OwnUrl(self, url));
+    }
   }
 
   PeerReadings readings(int waitingFor) {

@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,20 +44,29 @@ public record PeerList(View view, Membership.@Nullable Outlook outlook, long wal
   }
 
   List<Peers.Peer> members() {
-    return withOwnUrls(view.members().stream().map(this::member).toList());
+    Map<String, String> told =
+        view.members().stream()
+            .filter(peer -> peer.ownUrl() != null)
+            .collect(Collectors.toMap(peer -> peer.id().toString(), Member::ownUrl));
+    return withOwnUrls(view.members().stream().map(this::member).toList(), told);
   }
 
-  /** A name that several peers give is a load balancer's. Each also answers under its address. */
-  static List<Peers.Peer> withOwnUrls(List<Peers.Peer> peers) {
+  /**
+   * A name that several peers give is a load balancer's. Each also answers under its address, or
+   * where it has told.
+   */
+  static List<Peers.Peer> withOwnUrls(List<Peers.Peer> peers, Map<String, String> toldById) {
     Multiset<String> urls = HashMultiset.create(Lists.transform(peers, Peers.Peer::url));
     return peers.stream()
         .map(
             peer ->
-                peer.url().startsWith(HTTPS) && urls.count(peer.url()) > 1 ? atAddress(peer) : peer)
+                peer.url().startsWith(HTTPS) && urls.count(peer.url()) > 1
+                    ? atOwnUrl(peer, toldById)
+                    : peer)
         .toList();
   }
 
-  private static Peers.Peer atAddress(Peers.Peer peer) {
+  private static Peers.Peer atOwnUrl(Peers.Peer peer, Map<String, String> toldById) {
     int port = HostAndPort.fromString(peer.url().substring(HTTPS.length())).getPort();
     String host = HostAndPort.fromString(peer.address()).getHost();
     return new Peers.Peer(
@@ -66,7 +77,7 @@ public record PeerList(View view, Membership.@Nullable Outlook outlook, long wal
         peer.labels(),
         peer.zone(),
         peer.host(),
-        HTTPS + HostAndPort.fromParts(host, port),
+        toldById.getOrDefault(peer.id(), HTTPS + HostAndPort.fromParts(host, port)),
         peer.devices(),
         peer.cordoned(),
         peer.sinceMs(),

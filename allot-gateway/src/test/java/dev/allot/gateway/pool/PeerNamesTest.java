@@ -36,7 +36,7 @@ class PeerNamesTest {
             peer("d4", "node4", "10.0.0.4:7400", "http://127.0.0.1:7401"),
             peer("e5", "node5", "10.0.0.5:7400", "http://127.0.0.1:7401"));
 
-    assertThat(PeerList.withOwnUrls(peers))
+    assertThat(PeerList.withOwnUrls(peers, Map.of()))
         .map(Peers.Peer::url)
         .containsExactly(
             "https://10.0.0.1:7401",

@@ -102,7 +102,8 @@ public final class Self {
         workerOnly(),
         Member.Probation.NONE,
         release(),
-        PlannedStop.none(0));
+        PlannedStop.none(0),
+        null);
   }
 
   public void hold(AgreedView next) {

@@ -15,6 +15,7 @@ import dev.allot.view.ConfigAmendment;
 import dev.allot.view.Decree;
 import dev.allot.view.Member;
 import dev.allot.view.Member.State;
+import dev.allot.view.OwnUrl;
 import dev.allot.view.PlannedStop;
 import dev.allot.view.PlannedStop.Kind;
 import dev.allot.view.PlannedStop.Stage;
@@ -322,6 +323,12 @@ public final class ViewDraft {
           Member member = member(peer);
           if (member != null && !member.refusedAccounts().equals(accounts)) {
             changed.put(peer, member.refusing(accounts));
+          }
+        }
+        case OwnUrl(PeerId peer, String url) -> {
+          Member member = member(peer);
+          if (member != null && member.ownUrl() == null) {
+            changed.put(peer, member.servingAt(url));
           }
         }
         case StopAmendment _ -> {}

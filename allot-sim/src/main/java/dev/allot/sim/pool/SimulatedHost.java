@@ -38,6 +38,7 @@ public final class SimulatedHost {
   private @Nullable Peer peer;
   private List<Address> join = List.of();
   private @Nullable String ownName;
+  private @Nullable String ownUrl;
   private NodeId node;
   private @Nullable Address advertised;
   private boolean hibernating;
@@ -86,6 +87,11 @@ public final class SimulatedHost {
   /** From its next start it has that host's node id, as a clone of its image would. */
   public void takeNodeIdOf(SimulatedHost other) {
     node = other.node;
+  }
+
+  /** From its next start it serves clients there, behind a load balancer. */
+  public void serveAt(String url) {
+    ownUrl = url;
   }
 
   /** From its next start it gives this address, wherever that leads. */
@@ -148,11 +154,12 @@ public final class SimulatedHost {
             group.labels(),
             group.zone(),
             name(),
-            "",
+            ownUrl == null ? "" : "https://pool.example:7401",
             devices,
             node,
             group.workerOnly(),
-            release.get());
+            release.get(),
+            ownUrl);
     Peer started = machine.start(environment -> new Peer(config, environment));
     peer = started;
     leftWithLeave = false;

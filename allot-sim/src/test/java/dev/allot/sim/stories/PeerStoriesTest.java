@@ -235,4 +235,19 @@ class PeerStoriesTest {
   private int runsOn(SimulatedHost host) {
     return stage.runs(run -> run.machine().equals(host.machine())).size();
   }
+
+  @Test
+  void peersBehindOneNameAreListedWhereEachServesClients() {
+    Stage balanced =
+        new Stage(
+            1,
+            Map.of("a", Stage.lane(1)),
+            host -> host.serveAt("https://outer-" + host.name() + ":7401"),
+            Stage.peers(3, 1),
+            Stage.peers(1, 1).asWorkerOnly());
+
+    assertThat(balanced.call(PoolApi::peers).peers())
+        .hasSize(4)
+        .allMatch(peer -> peer.url().equals("https://outer-" + peer.host() + ":7401"));
+  }
 }
