@@ -10,6 +10,6 @@
 
 **Cost.** In a small pool, such a peer is ready up to 13 s later.
 
-**Still open.** A machine that loses power is not a suspect for its first few seconds, and a peer that joins then is ready at once. The first version of the test showed this, and is kept. To wait out that time would delay every start, and was not tried.
+**Left open, and [mended later](ready-before-a-dead-voter-was-suspected.md).** A machine that loses power is not a suspect for its first few seconds, and a peer that joins then is ready at once. The first version of the test showed this, and is kept. To wait out that time would delay every start, and was not tried.
 
 **Tests.** In `ReplacedDiskStoriesTest`, `soCanMachinesBeReplacedByOthersAtNewAddresses`, and the expected failure `evenIfEachComesRightAfterAPowerCut`.

@@ -1,0 +1,30 @@
+# Waits and risks of membership that stay
+
+A model that mended the bugs of stops and votes went through these again. All that follows is reasoned from the code, and no fix was built.
+
+## No safe fix
+
+**Old copies put back without a refound (N2).** Take a pool that has lost power, and one whose folders were all put back. A folder that joined after the copies were made sees the same in both: voters' disks with an earlier view. In the first case they only lag, and must adopt its view or lose confirmed changes. No rule can be right in both. A counter kept outside the folder would tell them apart, but a restored machine image brings that back too, and a stale one would keep a sound peer out. Only the operator knows, and `allot folder refound` is how to say it. Two stories in `ReplacedDiskStoriesTest` are expected to fail.
+
+**A copy of a folder that has no node id (N7).** Such a folder and its copy are the same bytes, and `allot folder moved` exists to let the next machine take it. If the original is not running, nothing can say which is which.
+
+**Two lost disks of three or four (N51).** The two that remain are also what one side of a split sees. [Letting them decide made two pools](half-of-four-made-two-pools.md).
+
+**A failure during a restart in a pool of four or five (the rest of N49).** Three must run, so there is no second peer to spare.
+
+## Left as they are
+
+**A folder that is restored from before it was emptied (N50).** Its shards wait for the disk that came in between, until `allot forget`. The old folder could stand for that disk, as an empty one does. But the view does not remember where a replaced disk was. So this looks just like a folder that was moved to that machine, whose own disk is only late, and may have the last writes. A fix needs a list of each node's earlier disks in the view. Its story is expected to fail.
+
+**Busy peers taken for silent on starved cores (N52).** It was not reproduced or traced.
+
+**Seeds 1389, 1977 and 2054 (N47).** They fail only on old commits, and were not replayed. The last two have the message of seed 1521, whose cause, [an owed restart](called-off-stop-left-a-peer-cordoned.md), is gone.
+
+**A grant that is taken back, and then cancelled.** If its peer is cut off from both and removed, it takes the removal for its leave, and exits.
+
+## Leads
+
+- `ReplicaSet.earlier` grows with every term until the set is whole, so a peer in a crash loop beside shards that wait makes the view ever larger. Dropping a set whose disks a later one repeats is not safe: the later set's owner alone seals it, even if it never opened, and knows nothing of the dropped term's writes. This needs a model first.
+- `HistoryPacer` asks again after 250 ms, and a piece has 128 KiB. Repeats can pile up only on a link slower than about 4 Mbit/s.
+- The day for which a stopped peer keeps its vote is counted in the proposer's memory, so a restart begins it again. A date would count a pool's downtime too, and end the seat just when it is needed. The status now shows the vote, and `allot forget` ends it.
+- A draining peer whose disk cannot be written does not step down. It now [loses its shards](drain-pinned-a-full-disk.md), and then leaves by its drain.
