@@ -10,6 +10,8 @@
 
 The same review showed that a name which the pool already had changed nothing and succeeded, so the copies stayed in the live pool. `allot folder refound` now refuses it for a folder that has run since.
 
+**A bug of the fix (recheck-stops-7).** A model tester refounded a half-rolled pool with each machine's own release, and got two pools. For a folder of level 5, the printed command now has `--one-release`, which the earlier release refuses, and a name without it is refused here (`FolderCommandTest`).
+
 **Cost.** All copies must be refounded by one release. Two names give one id with a chance of one in four billion.
 
 **Test.** `CopiedFolderStoriesTest.aRefoundedPoolThatHasGrownIsRefoundedAsOne`.

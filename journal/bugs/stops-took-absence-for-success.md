@@ -17,6 +17,6 @@ Ids: rolls-1, rolls-3, N14. A model tester of stops and restarts found the first
 
 **Cost.** `allot restart --all` now fails if a worker vanishes without a drain before its restart. `allot stops cancel --all` makes a view that changes every member.
 
-**At level 5** a request is dropped with its member, and the command fails, except for a worker under `--all`. A peer that missed its grant still asks again by itself, as the view then shows that nobody has cancelled.
+**At level 5** a request is dropped with its member, and the command fails. The first fix excused any missing worker under `--all`, at level 5 too, where it may be only cut off (recheck-stops-2). It also confirmed a stop of a peer that was away for a restart, and dropped it (recheck-stops-3). A model tester of the fix found both. Such a worker now fails the command, even if it has drained, and such a stop is refused. A peer that missed its grant still asks again by itself, as the view then shows that nobody has cancelled.
 
 **Tests.** `StopRequestStoriesTest`, `StopVerdictTest`, and `RestartStoriesTest.aPeerThatWasCutOffFromTheRequestRestartsToo`, which was expected to fail.

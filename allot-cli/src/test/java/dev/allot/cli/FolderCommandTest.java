@@ -53,6 +53,16 @@ class FolderCommandTest {
   }
 
   @Test
+  void aNameThatTheEarlierReleaseMayHaveUsedIsRefused() throws IOException {
+    var shell = new Shell(home);
+    String folder = folder("of level 5", 7);
+
+    assertThat(shell.run("folder refound --as name", folder).err()).contains("--one-release");
+    assertThat(stateOf(folder).pool()).isEqualTo(7);
+    assertThat(shell.ok("folder refound", folder)).contains("--one-release DIR");
+  }
+
+  @Test
   void aMistakeIsNamedAndChangesNoFolder() throws IOException {
     var shell = new Shell(home);
     String sound = folder("sound", 7);

@@ -96,8 +96,13 @@ final class StopOrder {
 
   /** No request reaches a peer that is gone, so it must have this one, or be known to be down. */
   private static void requireNeedless(Member gone, Kind kind) {
-    if (gone.plannedStop().is(kind)) {
+    if (gone.plannedStop().is(kind) && !gone.plannedStop().failing()) {
       return;
+    }
+    if (gone.stopping() && gone.plannedStop().is(Kind.RESTART)) {
+      throw conflict(
+          gone.name()
+              + " is away for a restart; ask again once it is back, or stop it on its machine");
     }
     if (gone.state() == Member.State.SUSPECT) {
       throw conflict(

@@ -53,9 +53,13 @@ public final class DataFolder implements AutoCloseable {
    * Whether the folder's pool is at a level, or of a data format, that this release does not speak.
    */
   public static boolean hasAnotherFormat(Path root) throws IOException {
-    Path format = root.resolve(FORMAT);
-    Integer stamp = Files.exists(format) ? stampIn(format) : null;
+    Integer stamp = stampOf(root);
     return stamp != null && !Release.OWN.speaks(stamp);
+  }
+
+  static @Nullable Integer stampOf(Path root) throws IOException {
+    Path format = root.resolve(FORMAT);
+    return Files.exists(format) ? stampIn(format) : null;
   }
 
   /** Null if the file is damaged. */

@@ -43,6 +43,11 @@ public final class StoppedFolder implements Closeable {
     return state;
   }
 
+  /** Whether a release before level 6 could open it too. */
+  public boolean predatesLevel6() throws IOException {
+    return requireNonNull(DataFolder.stampOf(folder.root())) < 6;
+  }
+
   public void store(FolderState next) throws IOException {
     if (next.node() == null) {
       Files.deleteIfExists(folder.root().resolve(NodeIdFile.NOTE));

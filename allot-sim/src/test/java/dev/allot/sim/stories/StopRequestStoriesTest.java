@@ -177,6 +177,16 @@ class StopRequestStoriesTest {
   }
 
   @Test
+  void aPeerThatIsAwayForARestartCannotBeStopped() {
+    SimulatedHost host = formWithLast(true);
+    plan(Action.RESTART, StopRequest.of("m4"));
+    assertThat(stage.pool.await(host::stoppedWithLeave, 30_000)).isTrue();
+
+    assertThatThrownBy(() -> plan(Action.STOP, StopRequest.of("m4")))
+        .hasMessageContaining("away for a restart");
+  }
+
+  @Test
   void nothingWaitsBehindADrainThatCannotEnd() {
     form(peers(3, 1));
     plan(Action.RESTART, StopRequest.of("m2"));

@@ -69,6 +69,12 @@ public final class FolderCommand extends Subcommand {
         description = "The same for all the copies, and never used before. Default: a random one.")
     @Nullable String name;
 
+    @Option(
+        names = "--one-release",
+        description =
+            "No copy is refounded by a release before level 6, which makes another pool of the same name.")
+    boolean oneRelease;
+
     @Override
     void change(List<StoppedFolder> folders) throws IOException {
       if (name != null && name.isBlank()) {
@@ -85,11 +91,24 @@ public final class FolderCommand extends Subcommand {
           > 1) {
         throw usage("the folders are of different pools");
       }
+      // The earlier release does not know the option, and so refuses the printed command.
+      boolean mayBeMixed = oneRelease;
+      for (StoppedFolder folder : folders) {
+        mayBeMixed |= folder.predatesLevel6();
+      }
+      if (mayBeMixed && name != null && !oneRelease) {
+        throw usage(
+            "the pool's upgrade is not finished, and the earlier release makes another pool of the same name. If that has refounded a copy, use it for all; otherwise add --one-release");
+      }
       for (StoppedFolder folder : folders) {
         folder.store(folder.state().refounded(as));
       }
       out().println("Before you start any peer, run this for each of the pool's other copies:");
-      out().println("  allot folder refound --as " + Text.printable(as) + " DIR");
+      out()
+          .println(
+              "  allot folder refound --as "
+                  + Text.printable(as)
+                  + (mayBeMixed ? " --one-release DIR" : " DIR"));
     }
   }
 }

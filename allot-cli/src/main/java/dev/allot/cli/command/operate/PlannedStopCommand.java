@@ -11,6 +11,7 @@ import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import dev.allot.client.PoolAdmin;
 import dev.allot.gateway.pool.PeerNames;
+import dev.allot.view.PlannedStop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -47,6 +48,11 @@ abstract class PlannedStopCommand extends Subcommand {
   @Mixin final OperatorKey key = new OperatorKey();
 
   /**
+   * Whether a peer that is missing is known to have left in good order, and nobody has named it.
+   */
+  boolean drainsExcused;
+
+  /**
    * What has become of the named peers.
    *
    * @param lastSeen by disk, also of those that the pool lists no more
@@ -78,6 +84,9 @@ abstract class PlannedStopCommand extends Subcommand {
                 .distinct()
                 .toList();
     AllotClient client = connection.openWithSpares(peers.peers(), host(), key.file);
+    // At level 5 a member that was cut off leaves no more trace than one that has drained.
+    drainsExcused =
+        request.all() && client.admin().upgrade().level() >= PlannedStop.KEPT_FROM_LEVEL;
     Stops stops = ask(client.admin(), taskWait == null ? request : request.withTaskWait(taskWait));
     if (noWait) {
       err().println("The pool has the request. `allot stops` shows how far it is.");

@@ -56,7 +56,10 @@ public final class RestartCommand extends PlannedStopCommand {
             .map(
                 peer ->
                     StopVerdict.ofRestart(
-                        peer, last.lastSeen().get(peer.disk()), members.get(peer.disk()), all))
+                        peer,
+                        last.lastSeen().get(peer.disk()),
+                        members.get(peer.disk()),
+                        drainsExcused))
             .toList();
     int exitCode = report(verdicts);
     int restarted = Collections.frequency(verdicts, StopVerdict.DONE);

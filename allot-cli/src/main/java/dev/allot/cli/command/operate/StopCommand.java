@@ -69,7 +69,7 @@ public final class StopCommand extends PlannedStopCommand {
             .map(
                 peer ->
                     all
-                        ? StopVerdict.ofPoolStop(peer, listed.get(peer.disk()))
+                        ? StopVerdict.ofPoolStop(peer, listed.get(peer.disk()), drainsExcused)
                         : StopVerdict.ofStop(
                             peer,
                             listed.get(peer.disk()),

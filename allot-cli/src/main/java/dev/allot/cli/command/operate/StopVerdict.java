@@ -13,9 +13,14 @@ record StopVerdict(boolean failed, String remark) {
   private static final Set<String> STAGES_OF_AN_EXIT = Set.of("granted", "away", "failing");
 
   static StopVerdict ofRestart(
-      Peers.Peer asked, Stops.@Nullable Stop lastSeen, Peers.@Nullable Peer now, boolean amongAll) {
+      Peers.Peer asked,
+      Stops.@Nullable Stop lastSeen,
+      Peers.@Nullable Peer now,
+      boolean drainsExcused) {
     if (now == null) {
-      return lastSeen != null && lastSeen.fellSilent() ? silent(asked) : missing(asked, amongAll);
+      return lastSeen != null && lastSeen.fellSilent()
+          ? silent(asked)
+          : missing(asked, drainsExcused);
     }
     boolean exited =
         now.restartedAtMs() != null
@@ -24,7 +29,7 @@ record StopVerdict(boolean failed, String remark) {
       return DONE;
     }
     return now.state().equals("draining")
-        ? of(asked, !(amongAll && asked.workerOnly()), "is draining, and was not restarted.")
+        ? of(asked, !(drainsExcused && asked.workerOnly()), "is draining, and was not restarted.")
         : of(
             asked,
             true,
@@ -43,9 +48,10 @@ record StopVerdict(boolean failed, String remark) {
             "may still run. Its stop was called off, or it was restarted, drained or cut off.");
   }
 
-  static StopVerdict ofPoolStop(Peers.Peer asked, Stops.@Nullable Stop listed) {
+  static StopVerdict ofPoolStop(
+      Peers.Peer asked, Stops.@Nullable Stop listed, boolean drainsExcused) {
     if (listed == null) {
-      return missing(asked, true);
+      return missing(asked, drainsExcused);
     }
     return listed.fellSilent() || listed.restart()
         ? of(
@@ -63,9 +69,9 @@ record StopVerdict(boolean failed, String remark) {
   }
 
   /** A fleet's workers leave all the time, and nobody has named this one. */
-  private static StopVerdict missing(Peers.Peer asked, boolean amongAll) {
+  private static StopVerdict missing(Peers.Peer asked, boolean drainsExcused) {
     boolean expected = asked.workerOnly() || asked.state().equals("draining");
-    return of(asked, !(amongAll && expected), "is no longer a member.");
+    return of(asked, !(drainsExcused && expected), "is no longer a member.");
   }
 
   private static StopVerdict of(Peers.Peer peer, boolean failed, String what) {

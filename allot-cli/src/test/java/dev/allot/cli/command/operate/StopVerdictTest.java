@@ -40,7 +40,7 @@ class StopVerdictTest {
   @ParameterizedTest
   @CsvSource({"granted, true", "away, true", "silent, false"})
   void aStopOfThePoolNamesAPeerThatItMissed(String stage, boolean succeeds) {
-    assertThat(StopVerdict.ofPoolStop(ASKED, at(stage)).failed()).isEqualTo(!succeeds);
+    assertThat(StopVerdict.ofPoolStop(ASKED, at(stage), true).failed()).isEqualTo(!succeeds);
   }
 
   private static Stops.Stop at(String stage) {
