@@ -63,7 +63,8 @@ final class Duties {
     context = machine.on(clock);
     router = new Router(context, view, this::receive, membership::doubt);
     HostAccounts accounts = new HostAccounts(context, runner, router, membership::propose);
-    if (config.ownUrl() instanceof String url) {
+    String url = config.ownUrl();
+    if (url != null) {
       context.loop().everyMs(TELL_URL_MS, () -> tellOwnUrl(context.self(), url));
     }
     worker = new Worker(context, runner, router, membership::inTouch, config, accounts);
