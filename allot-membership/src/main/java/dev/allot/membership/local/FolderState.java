@@ -66,14 +66,22 @@ public record FolderState(
    */
   public FolderState refounded(String name) {
     long next = poolNamed(name);
-    return next == pool
-        ? this
-        : released(next, Stream.concat(refoundedFrom.stream(), Stream.of(pool)).toList());
+    return next == pool ? this : released(next, pools());
   }
 
   /** Whether a peer has run on it since it got this name, which thus makes no new pool. */
   public boolean hasRunAs(String name) {
-    return node != null && (pool == poolNamed(name) || refoundedFrom.contains(poolNamed(name)));
+    return node != null && pools().contains(poolNamed(name));
+  }
+
+  /** Whether some pool has had them all. */
+  public static boolean ofOnePool(List<FolderState> folders) {
+    return folders.getFirst().pools().stream()
+        .anyMatch(id -> folders.stream().allMatch(folder -> folder.pools().contains(id)));
+  }
+
+  private List<Long> pools() {
+    return Stream.concat(refoundedFrom.stream(), Stream.of(pool)).toList();
   }
 
   private long poolNamed(String name) {

@@ -4,6 +4,7 @@ import com.google.common.io.Closer;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.output.Text;
 import dev.allot.log.Log;
+import dev.allot.membership.local.FolderState;
 import dev.allot.node.disk.StoppedFolder;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -87,8 +88,7 @@ public final class FolderCommand extends Subcommand {
       if (folders.stream().anyMatch(folder -> folder.state().hasRunAs(as))) {
         throw usage("the pool has had that name before; refound all the copies under a new one");
       }
-      if (folders.stream().map(folder -> folder.state().refounded(as).pool()).distinct().count()
-          > 1) {
+      if (!FolderState.ofOnePool(folders.stream().map(StoppedFolder::state).toList())) {
         throw usage("the folders are of different pools");
       }
       // The earlier release does not know the option, and so refuses the printed command.
