@@ -24,7 +24,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Judges each start, change of speed, suspension and resumption of a task as it happens. */
 public final class RunCheck implements Observer {
@@ -38,6 +37,7 @@ public final class RunCheck implements Observer {
   private final Map<Machine, Set<PeerId>> workersOfProcess = new HashMap<>();
   private final Set<PeerId> crashed = new HashSet<>();
   private final Map<TaskStory.Run, Suspended> suspended = new LinkedHashMap<>();
+  private final Map<PeerId, TaskWait> taskWaits = new HashMap<>();
   private int repeatedRuns;
   private int runsCutShort;
   private int suspensions;
@@ -45,6 +45,8 @@ public final class RunCheck implements Observer {
 
   /** A task that is slowed, or suspended on a peer that is in touch. */
   public record Suspended(TaskStory story, Machine machine) {}
+
+  private record TaskWait(long epoch, long endsAtMs) {}
 
   private record Attempt(String taskId, int attempt) {}
 
@@ -58,20 +60,39 @@ public final class RunCheck implements Observer {
 
   @Override
   public void fact(Machine machine, PeerId peer, Record fact) {
-    if (fact instanceof MembershipFact.ViewInstalled(AgreedView view)
-        && isUnderTaskWait(view.member(peer))) {
-      running.values().forEach(run -> run.underTaskWait |= run.peer.equals(peer));
+    Member self =
+        fact instanceof MembershipFact.ViewInstalled(AgreedView view) ? view.member(peer) : null;
+    if (self == null) {
+      return;
+    }
+    PlannedStop stop = self.plannedStop();
+    TaskWait before = taskWaits.get(peer);
+    if (before != null && before.epoch() == stop.epoch() && stop.is(PlannedStop.Kind.POOL)) {
+      return;
+    }
+    if (taskWaitIsOver(peer)) {
+      // A sleep ends at once, but a command may have had SIGTERM, and still be in its grace.
+      running
+          .values()
+          .forEach(
+              run ->
+                  run.underTaskWait |=
+                      run.peer.equals(peer) && run.story.request().sleepMs() == null);
+    }
+    Long waitMs = stop.terms() == null ? null : stop.terms().taskWaitMs();
+    if (waitMs != null && (stop.granted() || stop.is(PlannedStop.Kind.POOL))) {
+      // The peer counts whole milliseconds of its own.
+      taskWaits.put(
+          peer,
+          new TaskWait(stop.epoch(), pool.world().nowMs() + (stop.granted() ? 0 : waitMs - 1)));
+    } else {
+      taskWaits.remove(peer);
     }
   }
 
-  private static boolean isUnderTaskWait(@Nullable Member peer) {
-    if (peer == null) {
-      return false;
-    }
-    PlannedStop.Terms terms = peer.plannedStop().terms();
-    return terms != null
-        && terms.taskWaitMs() != null
-        && (peer.plannedStop().granted() || terms.kind() == PlannedStop.Kind.POOL);
+  private boolean taskWaitIsOver(PeerId peer) {
+    TaskWait wait = taskWaits.get(peer);
+    return wait != null && pool.world().nowMs() >= wait.endsAtMs();
   }
 
   @Override
@@ -214,6 +235,7 @@ public final class RunCheck implements Observer {
     running.remove(new Attempt(taskId, attempt));
     run.endMicros = pool.world().nowMicros();
     run.stopped = killed;
+    run.underTaskWait |= taskWaitIsOver(peer);
     runsCutShort += gone(peer) ? 1 : 0;
     suspensionsCutShort += suspended.remove(run) != null && killed ? 1 : 0;
     vacate(run);

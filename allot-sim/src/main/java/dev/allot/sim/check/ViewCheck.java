@@ -144,7 +144,7 @@ public final class ViewCheck implements Observer {
           member.state() == Member.State.SUSPECT
               && before != null
               && before.voterIds().contains(member.id())
-              && !(member.stopping() && view.voters().size() >= before.voters().size());
+              && !(member.stopping() && wouldHaveGrownToFourOrEight(before, view));
       Promise.PROGRESS.require(
           view.voterIds().contains(member.id())
               || !(member.state() == Member.State.UP || keepsSeat),
@@ -152,6 +152,13 @@ public final class ViewCheck implements Observer {
           member.id(),
           view.epoch());
     }
+  }
+
+  private static boolean wouldHaveGrownToFourOrEight(AgreedView before, AgreedView view) {
+    int seats = before.voters().size();
+    int claims = view.roster().stable().size() + view.stoppedVoters().size();
+    return view.voters().size() >= seats
+        && ((seats < 4 && claims >= 4) || (seats < 8 && claims >= 8));
   }
 
   private static void requireWorkersHoldNothing(AgreedView view) {

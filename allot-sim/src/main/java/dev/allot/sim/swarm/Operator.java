@@ -10,6 +10,7 @@ import dev.allot.api.Reply;
 import dev.allot.api.Task;
 import dev.allot.env.Address;
 import dev.allot.gateway.PoolApi;
+import dev.allot.membership.local.FolderState;
 import dev.allot.sim.check.Promise;
 import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.pool.SimulatedHost;
@@ -109,7 +110,22 @@ final class Operator {
         .flatMap(complaint -> ADVICE_ON_A_STOP.matcher(complaint).results())
         .map(advice -> advice.group(1))
         .distinct()
-        .forEach(disk -> forget(hostToRead(), disk));
+        .forEach(
+            disk -> {
+              Promise.PROGRESS.require(
+                  !inService(disk), "a stop waits for the disk %s, which is not lost", disk);
+              forget(hostToRead(), disk);
+            });
+  }
+
+  private boolean inService(String disk) {
+    for (SimulatedHost host : pool.stableHosts()) {
+      byte[] state = host.machine().disk().file(FolderState.FILE);
+      if (state != null && Member.diskName(FolderState.decode(state).disk()).equals(disk)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** As the manual says, restarts the workers outside the pool whose `--join` leads nowhere. */
