@@ -1,18 +1,85 @@
 # Bugs
 
-Each file tells of one cause: who found it, how it showed, why, what was done, and which test shows it. A bug that is still open has a test that is marked as expected to fail, and a line among the [known issues](../../docs/known-issues.md).
+Each file tells of one cause: who found it, how it showed, why, what was done, and which test shows it. The bugs that are still open are listed below, and users find them among the [known issues](../../docs/known-issues.md).
 
-To find a bug, search this folder for its id. `K1` to `K92` number what was already known or suspected at 0.5.0. Ids such as `history-10` name a tester's part and the find's number in it, and those that begin with `recheck-` come from attempts to break the mends. All testers were models.
+To find a bug, search this folder for its id. `K1` to `K92` number what was already known or suspected at 0.5.0, and `N1` to `N110` at 0.7.0. Ids such as `history-10` name a tester's part and the find's number in it, and those that begin with `recheck-` come from attempts to break the mends. All testers were models.
 
-## Known, with no test
+## Open, with a test
+
+Each test asserts the right behaviour, and is marked as expected to fail.
+
+| Id | What | Test |
+| --- | --- | --- |
+| N4 | [An old backup's files are deleted.](backup-outlives-its-inputs.md) | `JobOutputsTest` |
+| files-2, in part | [A follower loses its files in a long outage.](waiting-taker-loses-its-files.md) | `JobOutputsTest` |
+| N2, N50 | [Old folders that are put back are overruled, or wait.](waits-of-membership-that-stay.md) | `ReplacedDiskStoriesTest` |
+| N5, K2 | Long output is on one disk. | `test_open_bugs.py` |
+| N6 | [A stale attempt reaches a later one's file.](slurm-output-had-no-fence.md) | `StaleAttemptTest`, for `--append` and ten attempts |
+| N19, K7 | [A suspension cuts a call short.](suspension-cuts-calls-short.md) | `KernelLimitsTest` |
+| N20 | [A task takes a step after a limit.](next-step-after-memory-kill.md) | `KernelLimitsTest` |
+| N26 | [Charges are too high on crowded cores.](charges-on-crowded-cores.md) | `KernelLimitsTest` |
+| N13 | [An identical task fills another's gap.](identical-task-fills-anothers-gap.md) | `LateOpeningStoriesTest` |
+| N15 | [A follower does not wait again after a restore.](attempts-after-going-back.md) | `LostWritesStoriesTest` |
+| N21 | Each lane of a job resolves a tag for itself. | `test_open_bugs.py` |
+| N25 | `jq {}`, a stored script with no index and a failed leftover all pass. | `test_open_bugs.py` |
+| N17 | [A call lacks changes to modules](calls-lost-the-context-and-arguments.md), and [a NaN's identity](globals-changed-on-the-way.md). | `test_travelling_globals.py` |
+| field-4 | [An element's id is no use as a seed.](element-ids-are-too-large.md) | `test_habits.py` |
+| N24 | [Late MPI, `--exclusive` and `sinfo` differ from Slurm.](a-steps-children-ran-on.md) | `test_open_bugs.py`, `ExclusiveTaskStoriesTest`, `test_habits.py` |
+| N32 | [Variables are stored unencrypted.](sbatch-passed-the-wrong-variables.md) | `test_choices.py` |
+| N41 | The audit log has gaps, and a job's id can be probed. | `OversightStoriesTest` |
+| N42 | One lane's images evict another's. | `SharedImageCacheTest` |
+| N63, N64, N71 | [Shares are missed on some mixes.](shares-missed-on-some-mixes.md) | `MissedSharesTest` |
+| N65, shares-4 | Sleeping commands are not held back. | `WaitingCommandsStoriesTest` |
+| N67 | GPU tasks and small ones keep each other out, and GPUs are repaid late. | `UnfairStoriesTest`, `GpuRepaymentStoriesTest` |
+| N72 | Busy owners delay other lanes, and pacing wastes starts. | `BusyOwnersTest`, `SharedStartsTest` |
+| N73 | Linux leaves a lane short of CPU. | `SpeedTest` |
+| levels-3, levels-4 | A job of 0.6.0 [stays incomplete](old-keyless-job-stays-incomplete.md), or [gives tasks no id](old-jobs-tasks-have-no-job-id.md). | `OldJobStoriesTest` |
+| backup-5, in part | [Old followers are not rerun.](old-followers-are-not-rerun.md) | `OldFollowerStoriesTest` |
+| N46 | Tasks wait for their own lane for ever. | `NestedTasksStoriesTest` |
+| N48 | A roll misses a bad build, or halts for a vanished worker. | `BadBuildStoriesTest` |
+| N56 | One absent shard holds up jobs, and `--no-suspend` tasks. | `JobHomeAwayStoriesTest`, `CapsInASplitStoriesTest` |
+| contracts-12, in part | [A layer of `pzstd` fails.](whiteout-followed-a-link.md) | `ImageTest` |
+| screens-1 | [Too many slots are due after an outage.](usage-after-an-outage.md) | `MisleadingReportsStoriesTest` |
+| N27, N28 | `missing` is stale, a refill inflates `spent`, and a worker names a false cause. | `MisleadingReportsStoriesTest` |
+| screens-3 to screens-9 | [The page misleads.](the-page-misleads.md) | `dead-peer.test.js`, `misleading.test.js` |
+| K37 | Each waiting lane costs CPU. | `WaitingLanesStoriesTest` |
+| | [Placing a task takes too many messages.](fan-out-test-passed-by-luck.md) | `FanOutTest` |
+
+## Open, with no test
+
+| Id | What | Why there is no test |
+| --- | --- | --- |
+| recheck-files-4 | [A neighbour's upload drops a cancelled task's files.](neighbours-upload-drops-a-checkpoint.md) | It was found too late to write one. |
+| recheck-files-1, recheck-files-2, recheck-files-5 | [Files' times broke resends, old clients and large folders.](times-of-files-break-the-upgrade.md) | The same |
+| recheck-files-3 | [Followers wait in their slots.](followers-wait-in-their-slots.md) | The same |
+| recheck-files-6 | [A whiteout follows a hard link.](whiteout-follows-a-hard-link.md) | The same |
+| field-9, field-11, N62 | [Some valid images do not run](two-valid-images-do-not-run.md), nor do layers with `urls`. Loose data files do not travel. | There was no time. |
+| levels-6 | [An upgrade on full disks stalls.](import-on-full-disks-stalls.md) | It needs a very large pool of 0.6.0, and real CPU time. |
+| N8, N15, N40 | [A restore forgets](record-kept-what-shards-forgot.md) cancels, revocations and requests, and repeats attempts' numbers. | Nothing that survives knows of the first three. There was no time for the last. |
+| N40 | [A peer that is cut off takes old tokens for eight calls.](revocation-confirmed-beside-a-silent-peer.md) | There was no time. |
+| N22, N23, N57, core-12 in part | Followers [start early](link-to-a-rerun-vanished.md), and [jobs stay open](late-opening-kept-a-job-open.md). [Late changes](late-cancel-ended-a-rerun.md) have a window of 2 s. | There was no time. |
+| N16, N17, N18 | Calls differ from a local pool in [order, hashes](globals-changed-on-the-way.md) and [hidden generators](random-numbers-of-calls.md). | There was no time. |
+| N29 | A single task of 0.5.0 is added again if it is resent. Slurm's [fence](attempts-after-going-back.md) may fail a restored attempt. | Neither was reproduced. |
+| N27 | `/v1/demand` counts too many tasks of parked jobs and `--no-suspend`. The page's counts of slowing are low. | Stories with 1,000 and 5,000 limited jobs got the right demand. There was no time for the rest. |
+| N28 | `sacct` named a false cause while peers were paused. `submit` can take new tasks for old. | The first was seen once. There was no time for the second. |
+| N42, N55 | Idle interpreters are free, a quota can be passed for a minute, a full lane cannot delete, and ended tasks keep GPUs. | There was no time. |
+| N54 | A backup of a very busy shard fails. | There was no time. |
+| | A job avoids a peer for ten minutes after one failure (`FailingPeers.avoids`). | There was no time. |
+| N66, N68, N70, N74 to N76 | Shares are missed in single workloads or seeds. | They were not rerun after the scheduler's mends, which shift every seed. |
+| N69, N52, N53, N86, N87 | On starved cores, shares and waits are off, peers are taken for silent, and checks of real peers fail. [`main-job` swings.](main-job-shares-swing.md) | They depend on the load of real cores. |
+| N7, N47, N49, N51, N59 | [Waits and risks of membership](waits-of-membership-that-stay.md) | Most have no safe fix. The seeds of N47 were not replayed. |
+| N30, N33, N35 to N39 | Workers hold the pool key, and isolation has [limits](limits-of-isolation.md). | The manual states them. They were not gone through again. |
+| N9, N10, N78 to N81, N83, N84 | Suspicions about copies and levels, and places where the manual's times or wording promise too much | They were not gone through again. |
+
+[The testers' leads](../testing-after-0.7.md) are not among these.
+
+## Known from before 0.7.0, with no test
 
 These have no expected failure, for the reason given. None was mended unless a file here names it.
 
 | Id | What | Why there is no test |
 | --- | --- | --- |
-| K2 | Output beyond the last 4 KiB is on one disk, and can be lost with it. | It is a [stated limit](../../docs/tasks.md), and the loss is reported. |
 | K3 | A replica that is far behind is emptied before it is copied. | By argument it breaks no promise. Footprints are kept from the last whole set on, so a copy is emptied only if that set did without it, or a later copy is whole besides. Three other disks then have its rows, unless they are lost. |
-| K7 | A task that is suspended for memory can see EINTR, or a short read: `dd count=1` once copied 45 MiB of 300 from `/dev/zero`, and succeeded. | That is how the kernel's freezer works. The other choice is to kill it. |
 | K9 | Three black-box scenarios were 0.1 to 0.2 s off. | It is unconfirmed, and needs 13 quiet cores. |
 | K11 | A task can lose its user name for 2 to 7 ms at a `useradd`. | It is a race that needs `nss-systemd`. |
 | K16 | `usage --by job` can be low for a job that was once among the smallest of over 100. | It is a stated limit of bounded storage. [The rest of K16](small-faults-in-reports.md) did not reproduce. |

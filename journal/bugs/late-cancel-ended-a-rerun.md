@@ -1,4 +1,4 @@
-# A late cancel, release or close undid later work (record-1, record-2, record-4, calls-13)
+# A late cancel, release or close undid later work (record-1, record-2, record-4, calls-13, core-7)
 
 **Found by.** The model tester who [checked the promises](../checking-the-promises-for-0.7.md), and then model testers of the record and of Python's calls.
 
