@@ -71,7 +71,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N30, N33, N35 to N39 | Workers hold the pool key, and isolation has [limits](limits-of-isolation.md). | The manual states them. They were not gone through again. |
 | N9, N10, N78 to N81, N83, N84 | Suspicions about copies and levels, and places where the manual's times or wording promise too much | They were not gone through again. |
 
-[The testers' leads](../testing-after-0.7.md) are not among these.
+[The testers' leads](../testing-after-0.7.md) are not among these. [The mend of fair-5](small-lanes-kept-their-first-grab.md) is only partly confirmed on real peers. On one fresh seed, the worst lane was 4.6% off by the workers' records, and 19% by the find's own measure, which overstates slowed lanes.
 
 ## Known from before 0.7.0, with no test
 
