@@ -25,6 +25,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommitCheck implements Observer {
   private final ViewCheck views;
+  private final Predicate<Task> endedByTaskWait;
   private final Map<Integer, ShardModel> shards = new HashMap<>();
   private final Map<Term, Long> fencedEpochs = new HashMap<>();
   private final Set<Grant> grants = new HashSet<>();
@@ -44,7 +46,13 @@ public final class CommitCheck implements Observer {
 
   private record Grant(String taskId, int attempt, PeerId worker) {}
 
+  /** For a pool whose stops end no task. */
   public CommitCheck(ViewCheck views) {
+    this(views, _ -> false);
+  }
+
+  public CommitCheck(ViewCheck views, Predicate<Task> endedByTaskWait) {
+    this.endedByTaskWait = endedByTaskWait;
     this.views = views;
   }
 
@@ -136,7 +144,10 @@ public final class CommitCheck implements Observer {
     }
     PeerId peer = new PeerId(HexFormat.fromHexDigitsToLong(worker));
     if (task.state() == Task.State.LOST) {
-      ONE_RESULT.require(views.removed(peer), "lost, though its peer is a member: %s", task);
+      ONE_RESULT.require(
+          views.removed(peer) || endedByTaskWait.test(task),
+          "lost, though its peer is a member: %s",
+          task);
     } else {
       long fencedEpoch = requireNonNull(fencedEpochs.get(term));
       RECOVERY.require(!views.removedBy(peer, fencedEpoch), "a fenced peer spent on %s", task);

@@ -6,6 +6,7 @@ import static dev.allot.sim.check.Promise.SUSPENSION;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
@@ -38,6 +39,7 @@ public final class RunCheck implements Observer {
   private final Set<PeerId> crashed = new HashSet<>();
   private final Map<TaskStory.Run, Suspended> suspended = new LinkedHashMap<>();
   private final Map<PeerId, TaskWait> taskWaits = new HashMap<>();
+  private final Set<Attempt> killedByTaskWait = new HashSet<>();
   private int repeatedRuns;
   private int runsCutShort;
   private int suspensions;
@@ -236,6 +238,9 @@ public final class RunCheck implements Observer {
     run.endMicros = pool.world().nowMicros();
     run.stopped = killed;
     run.underTaskWait |= taskWaitIsOver(peer);
+    if (killed && run.underTaskWait) {
+      killedByTaskWait.add(new Attempt(taskId, attempt));
+    }
     runsCutShort += gone(peer) ? 1 : 0;
     suspensionsCutShort += suspended.remove(run) != null && killed ? 1 : 0;
     vacate(run);
@@ -248,6 +253,11 @@ public final class RunCheck implements Observer {
     int before = suspended.size();
     suspended.values().removeIf(each -> each.machine().equals(machine));
     suspensionsCutShort += before - suspended.size();
+  }
+
+  /** Whether its last run was killed once a stop's task wait was over. */
+  public boolean endedByTaskWait(Task task) {
+    return killedByTaskWait.contains(new Attempt(task.id(), task.attempts()));
   }
 
   public List<Suspended> suspended() {

@@ -125,7 +125,7 @@ public final class Trial {
     Copies copies = new Copies();
     fingerprint = new Fingerprint(world);
     views = new ViewCheck(silent ? _ -> {} : narrator::adopted);
-    commits = new CommitCheck(views);
+    commits = new CommitCheck(views, this::endedByTaskWait);
     tasks = new TaskCheck(copies, views, commits);
     runs = new RunCheck(pool, tasks, views, scenario.lanes().caps());
     jobs = new JobCheck(tasks, runs);
@@ -197,6 +197,10 @@ public final class Trial {
     } catch (RuntimeException | StackOverflowError e) {
       return trial.verdict(e);
     }
+  }
+
+  private boolean endedByTaskWait(Task task) {
+    return runs.endedByTaskWait(task);
   }
 
   private void heed(ApiError refusal) {

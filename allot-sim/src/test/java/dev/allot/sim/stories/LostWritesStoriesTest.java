@@ -49,7 +49,7 @@ class LostWritesStoriesTest {
   private final int kept =
       leaf("a").shards().stream()
           .min(
-              Comparator.comparing(
+              Comparator.comparingLong(
                   shard ->
                       stage.replicas(shard).stream()
                           .filter(stage.replicas(lost)::contains)
@@ -410,7 +410,8 @@ class LostWritesStoriesTest {
                   stage.world.runForMs(random.nextInt(200));
                 });
     traffic.run();
-    Runnable goBack = Disasters.prepare(stage, Kind.values()[seed % Kind.values().length], lost);
+    Runnable goBack =
+        Disasters.prepare(stage, List.of(Kind.values()).get(seed % Kind.values().length), lost);
     traffic.run();
     traffic.run();
 
