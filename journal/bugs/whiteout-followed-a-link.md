@@ -1,4 +1,4 @@
-# A whiteout deleted the wrong file (contracts-8, contracts-12)
+# A whiteout deleted the wrong file (contracts-8, contracts-12, recheck-files-6)
 
 **Found by.** A model tester of what allot assumes of registries and layers.
 
@@ -14,6 +14,8 @@
 | Cut those entries out before umoci runs | Built, as `LayerRepair`. All other bytes stay as they are. |
 
 The entries are found by `LayerIndex`, and not by a library. This runs in the peer's own heap, so it must keep a bounded amount of any header.
+
+The first fix looked only for symbolic links. A second model tester got past it with a hard link to one, so hard links now count too.
 
 **Cost.** Each layer is decompressed once more in a pull. That was not timed.
 

@@ -35,10 +35,16 @@ final class HeapBudget {
 
     /**
      * For a list that is still growing. It asks only once, so that two never wait for each other.
+     * It may overdraw the budget by its own size, or it would wait for all of its lane's uploads.
      */
     void growTo(long listBytes) throws InterruptedIOException {
       if (bytes == 0 && listBytes > SHORT_BYTES) {
-        resize(FileSet.MAX_BYTES);
+        synchronized (HeapBudget.this) {
+          resize(listBytes);
+          long most = Math.min(FileSet.MAX_BYTES, totalBytes / 2);
+          add(lane, most - bytes);
+          bytes = most;
+        }
       }
     }
 

@@ -116,7 +116,9 @@ final class LayerRepair {
         last = name;
       }
     }
-    var _ = entry.type() == '2' ? links.add(path) : links.remove(path);
+    // A hard link may be one to a symbolic link.
+    boolean isLink = entry.type() == '1' || entry.type() == '2';
+    var _ = isLink ? links.add(path) : links.remove(path);
     return entry.type() == 'g' || (underLink && last.startsWith(".wh."));
   }
 

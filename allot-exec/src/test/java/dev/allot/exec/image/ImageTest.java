@@ -226,6 +226,18 @@ class ImageTest extends RunnerCase {
   }
 
   @Test
+  void norDoesItFollowAHardLinkToALink() throws IOException {
+    onHost(
+        """
+        mkdir old new up; echo 1 >old/rate; echo 2 >new/rate; tar cf 1.tar old new
+        touch old/.wh.rate; ln -s new up/first; ln -P up/first up/old
+        tar cf 2.tar -C up first old -C .. old/.wh.rate
+        for n in 1 2; do umoci raw add-layer --image oci:x $n.tar; done
+        """);
+    TestRunner.assertEnded(run("cat /new/rate"), 0, "2\n");
+  }
+
+  @Test
   void aLayerMayHaveAGlobalHeader() throws IOException {
     onHost(
         """
