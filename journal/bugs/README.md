@@ -49,10 +49,8 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 
 | Id | What | Why there is no test |
 | --- | --- | --- |
-| recheck-files-4 | [A neighbour's upload drops a cancelled task's files.](neighbours-upload-drops-a-checkpoint.md) | It was found too late to write one. |
-| recheck-files-1, recheck-files-2, recheck-files-5 | [Files' times broke resends, old clients and large folders.](times-of-files-break-the-upgrade.md) | The same |
+| recheck-files-1, recheck-files-2, recheck-files-5 | [Files' times broke resends, old clients and large folders.](times-of-files-break-the-upgrade.md) | They were found too late to write one. |
 | recheck-files-3 | [Followers wait in their slots.](followers-wait-in-their-slots.md) | The same |
-| recheck-files-6 | [A whiteout follows a hard link.](whiteout-follows-a-hard-link.md) | The same |
 | field-9, field-11, N62 | [Some valid images do not run](two-valid-images-do-not-run.md), nor do layers with `urls`. Loose data files do not travel. | There was no time. |
 | levels-6 | [An upgrade on full disks stalls.](import-on-full-disks-stalls.md) | It needs a very large pool of 0.6.0, and real CPU time. |
 | N8, N15, N40 | [A restore forgets](record-kept-what-shards-forgot.md) cancels, revocations and requests, and repeats attempts' numbers. | Nothing that survives knows of the first three. There was no time for the last. |

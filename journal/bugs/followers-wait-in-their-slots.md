@@ -6,6 +6,6 @@
 
 **Cause.** [A follower now waits again](taker-gets-other-files.md), where it took a part of the files. It does so on its worker, in `PeerFiles.listPatiently`, and not at its shard's gate. By reading, it fails for good after 200 attempts.
 
-**Fix.** None was tried.
+**Fix.** None was tried. The change stays, as the bug that it ended was worse.
 
 **Test.** None yet.

@@ -10,6 +10,6 @@
 
 **Cause.** [The mend for `make`](make-keeps-a-stale-product.md) adds a time to each entry from level 6 on. So the same files have another digest, the old `FileSets.read` refuses the list, and each entry takes 25 bytes more of an unchanged `FileSet.MAX_BYTES`. By reading, `--collect` meets that limit too.
 
-**Fix.** None was tried. The upgrade's steps now go around the first two, which mends neither.
+**Fix.** None was tried. The change stays, as the bug that it ended was worse. The upgrade's steps now go around the first two, which mends neither.
 
 **Test.** None yet.
