@@ -54,7 +54,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | field-9, field-11, N62 | [Some valid images do not run](two-valid-images-do-not-run.md), nor do layers with `urls`. Loose data files do not travel. | There was no time. |
 | levels-6 | [An upgrade on full disks stalls.](import-on-full-disks-stalls.md) | It needs a very large pool of 0.6.0, and real CPU time. |
 | N8, N15, N40 | [A restore forgets](record-kept-what-shards-forgot.md) cancels, revocations and requests, and repeats attempts' numbers. | Nothing that survives knows of the first three. There was no time for the last. |
-| N40 | [A peer that is cut off takes old tokens for eight calls.](revocation-confirmed-beside-a-silent-peer.md) | There was no time. |
+| N40 | [A peer that is cut off takes old tokens for nine calls.](revocation-confirmed-beside-a-silent-peer.md) | There was no time. |
 | N22, N23, N57, core-12 in part | Followers [start early](link-to-a-rerun-vanished.md), and [jobs stay open](late-opening-kept-a-job-open.md). [Late changes](late-cancel-ended-a-rerun.md) have a window of 2 s. | There was no time. |
 | N16, N17, N18 | Calls differ from a local pool in [order, hashes](globals-changed-on-the-way.md) and [hidden generators](random-numbers-of-calls.md). | There was no time. |
 | N29 | A single task of 0.5.0 is added again if it is resent. Slurm's [fence](attempts-after-going-back.md) may fail a restored attempt. | Neither was reproduced. |

@@ -12,6 +12,6 @@
 
 **Cost.** A revocation takes 6.5 s while any member is silent, which in a large fleet is often. A cut-off peer serves no output or files.
 
-**Still open.** Such a peer answers status, peers, targets, metrics, keys, rights, drain and recover by the tokens that it last knew. Otherwise a pool that has lost its majority could be neither watched nor recovered with a token. A peer of the earlier release has no lease. A restore or a forced recovery can still bring a token back, as a backup cannot know what came later.
+**Still open.** Such a peer answers status, peers, ledger, targets, metrics, keys, rights, drain and recover by the tokens that it last knew. Otherwise a pool that has lost its majority could be neither watched nor recovered with a token. A peer of the earlier release has no lease. A restore or a forced recovery can still bring a token back, as a backup cannot know what came later.
 
 **Tests.** `ChangeStoriesTest.aMemberThatMissesAConfirmedRevocationKnowsThatItIsCutOff` and `HttpApiTest.aPeerThatIsCutOffTakesATokenOnlyToSayHowItIs`.

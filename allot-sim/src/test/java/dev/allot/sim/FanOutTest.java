@@ -21,10 +21,12 @@ class FanOutTest {
   @Test
   @Tag("sweep")
   void busyOwnersPlaceBriefTasksFast() {
-    Report report = run(1, new Counts());
+    Counts counts = new Counts();
+    Report report = run(1, counts);
 
     assertThat(report.violations()).isEmpty();
     assertThat(report.tasksPerS()).isGreaterThan(5_000);
+    assertThat(counts.messages / (10 * report.tasksPerS())).isLessThan(2.2);
   }
 
   @Test

@@ -77,9 +77,10 @@ final class PoolRoutes {
             .evenIfCutOff(),
         Route.get("/v1/targets", Access.TEAM, PoolRoutes::scrapeTargets).evenIfCutOff(),
         Route.get(
-            "/v1/ledger",
-            Access.TEAM,
-            in -> in.pool().json(PoolApi::ledger, LedgerReport::holders)),
+                "/v1/ledger",
+                Access.TEAM,
+                in -> in.pool().json(PoolApi::ledger, LedgerReport::holders))
+            .evenIfCutOff(),
         Route.get(
                 "/v1/status", Access.TEAM, in -> in.pool().json(PoolApi::status, PoolStatus::lanes))
             .evenIfCutOff(),
