@@ -1,5 +1,6 @@
 package dev.allot.api;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,13 @@ public record Submission(
   }
 
   /** Only {@code UNKNOWN} leaves open whether the task is stored. */
+  /** The answers to a request of which nothing was stored. */
+  public static List<Submission> refusals(List<TaskRequest> tasks, ApiError error) {
+    return tasks.stream()
+        .map(task -> new Submission(null, task.key(), Status.REFUSED, error))
+        .toList();
+  }
+
   public enum Status {
     ACCEPTED,
     DUPLICATE,

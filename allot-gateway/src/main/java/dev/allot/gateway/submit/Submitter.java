@@ -2,7 +2,6 @@ package dev.allot.gateway.submit;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.OpenPart;
@@ -84,13 +83,8 @@ public final class Submitter {
     } else if (tasks.isEmpty() || windows.hasRoom(tasks.getFirst().lane())) {
       new Sending(batch, caller, rerun, condition, reply).check(0, true);
     } else {
-      reply.ok(refusals(tasks, RpcClient.Failure.OVERLOADED.toError()));
+      reply.ok(Submission.refusals(tasks, RpcClient.Failure.OVERLOADED.toError()));
     }
-  }
-
-  private static List<Submission> refusals(List<TaskRequest> tasks, ApiError error) {
-    return Lists.transform(
-        tasks, task -> new Submission(null, task.key(), Submission.Status.REFUSED, error));
   }
 
   /** One request, from its check to its last answer. */
@@ -239,7 +233,7 @@ public final class Submitter {
         reply.fail(error);
       } else {
         windows.answered(window, tasks.size(), false);
-        reply.ok(refusals(tasks, error));
+        reply.ok(Submission.refusals(tasks, error));
       }
     }
 

@@ -32,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -113,6 +114,7 @@ final class TaskRoutes {
     flooded.check(request);
     TaskBatch batch = batchOf(request);
     List<TaskRequest> tasks = batch.tasks();
+    var begun = new AtomicBoolean();
     return files
         .requireStored(request, tasks)
         .thenCompose(_ -> images.resolve(request, batch))
@@ -121,7 +123,10 @@ final class TaskRoutes {
                 request
                     .pool()
                     .<List<Submission>>change(
-                        (api, reply) -> api.submit(resolved, Sender.ADMIN, reply)))
+                        (api, reply) -> {
+                          begun.set(true);
+                          api.submit(resolved, Sender.ADMIN, reply);
+                        }))
         .thenApply(
             answers -> {
               if (!tasks.isEmpty()) {
@@ -130,7 +135,19 @@ final class TaskRoutes {
               return tasks.size() == 1
                   ? namingOwner(tasks.getFirst().lane(), answers)
                   : outcomes(answers);
-            });
+            })
+        .exceptionallyCompose(
+            failure ->
+                begun.get() ? CompletableFuture.failedFuture(failure) : refuse(tasks, failure));
+  }
+
+  /** A bare 503 would leave the sender in doubt, as a proxy's does. */
+  private static CompletableFuture<ApiResponse> refuse(List<TaskRequest> tasks, Throwable failure) {
+    return !tasks.isEmpty()
+            && failure.getCause() instanceof ApiException e
+            && e.error().code() == ApiError.Code.UNAVAILABLE
+        ? CompletableFuture.completedFuture(outcomes(Submission.refusals(tasks, e.error())))
+        : CompletableFuture.failedFuture(failure);
   }
 
   /** Several tasks would have several owners, so only a single one gains by going there. */

@@ -260,6 +260,22 @@ class HttpApiTest {
   }
 
   @Test
+  void aPeerThatIsCutOffSaysThatItStoredNoTask() throws IOException {
+    server.cutOff = true;
+    String two =
+        """
+        {"tasks": [{"lane": "b", "key": "k", "command": ["true"]}, {"lane": "b", "command": ["true"]}]}
+        """;
+
+    HttpResponse<String> answer = server.send("POST", "/v1/tasks", ADMIN, two);
+
+    assertThat(answer.statusCode()).isEqualTo(503);
+    assertThat(json(answer).findValuesAsText("status")).containsExactly("refused", "refused");
+    assertThat(json(answer).at("/tasks/0/key").asText()).isEqualTo("k");
+    assertThat(json(answer).at("/error/message").asText()).contains("cut off");
+  }
+
+  @Test
   void anEmptyValueLiftsNoLimit() throws IOException {
     String noLane = "{\"name\": \"ci\", \"lane\": \"\", \"read_only\": true}";
 
