@@ -694,7 +694,11 @@ paths:
           required: true
           schema: {type: string}
       responses:
-        "200": {$ref: "#/components/responses/Tokens"}
+        "200":
+          description: The token is revoked.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Revocation"}
         default: {$ref: "#/components/responses/Failure"}
   /v1/admin-token:
     post:
@@ -707,11 +711,7 @@ paths:
           description: The new admin token, shown only this once.
           content:
             application/json:
-              schema:
-                type: object
-                required: [token]
-                properties:
-                  token: {type: string}
+              schema: {$ref: "#/components/schemas/NewAdminToken"}
         default: {$ref: "#/components/responses/Failure"}
   /v1/init:
     post:
@@ -1742,6 +1742,21 @@ components:
         tasks: {type: integer}
         charged_ms: {type: integer, description: Slot-milliseconds.}
         cpu_ms: {type: integer}
+    Revocation:
+      type: object
+      required: [tokens, silent_peers]
+      properties:
+        tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
+        silent_peers:
+          description: The hosts of the members that did not confirm a token's end. While they are cut off, they take it for the few calls that show or mend that.
+          type: array
+          items: {type: string}
+    NewAdminToken:
+      type: object
+      required: [token, silent_peers]
+      properties:
+        token: {type: string}
+        silent_peers: {description: As in a Revocation., type: array, items: {type: string}}
     Token:
       type: object
       required: [name, lane]

@@ -8,10 +8,12 @@
 
 **Fix.** A member already knows when it last heard that most voters have no later view. That is now a lease: after 6 s without such news it answers 503 to every token. A revocation waits until every member has confirmed it, or for 6.5 s after most voters have. If they do not, it fails and says that the change is agreed. The same holds for a new admin token, and for a lane that is removed by force.
 
-**Other options.** Naming the silent members in the reply would miss a peer that is removed and does not know it. A read of the voters every few seconds by each peer with clients is a lease too, but costs them 800 reads a second in a full pool.
+The answer also names the silent members, in `silent_peers`, and the command line prints them.
 
-**Cost.** A revocation takes 6.5 s while any member is silent, which in a large fleet is often. A cut-off peer serves no output or files.
+**Other options.** Naming the silent members, with no lease, would miss a peer that is removed and does not know it. A read of the voters every few seconds by each peer with clients is a lease too, but costs them 800 reads a second in a full pool.
 
-**Still open.** Such a peer answers status, peers, ledger, targets, metrics, keys, rights, drain and recover by the tokens that it last knew. Otherwise a pool that has lost its majority could be neither watched nor recovered with a token. A peer of the earlier release has no lease. A restore or a forced recovery can still bring a token back, as a backup cannot know what came later.
+**Cost.** A revocation takes 6.5 s while any member is silent, which in a large fleet is often. A cut-off peer serves no output or files. The lease at first [left submissions in doubt](cut-off-peer-left-submissions-in-doubt.md).
+
+**What no fix can lift.** Such a peer answers status, peers, ledger, targets, metrics, keys, rights, drain and recover by the tokens that it last knew. Otherwise a pool that has lost its majority could be neither watched nor recovered with a token. From inside, a peer that is cut off cannot tell its case from that one. A peer of the earlier release has no lease. A restore or a forced recovery can still bring a token back, as a backup cannot know what came later.
 
 **Tests.** `ChangeStoriesTest.aMemberThatMissesAConfirmedRevocationKnowsThatItIsCutOff` and `HttpApiTest.aPeerThatIsCutOffTakesATokenOnlyToSayHowItIs`.

@@ -383,8 +383,10 @@ class Client:
         """Each token's lane, by its name."""
         return {token["name"]: token["lane"] for token in self._get("/v1/tokens")["tokens"]}
 
-    def revoke_token(self, name: str) -> None:
-        self._transport.change("DELETE", "/v1/tokens/" + quote(name, safe=""))
+    def revoke_token(self, name: str) -> list[str]:
+        """Returns the hosts of the members that did not confirm it."""
+        answer = self._transport.change("DELETE", "/v1/tokens/" + quote(name, safe=""))
+        return list(answer.get("silent_peers", []))
 
     def lanes(self) -> Json:
         return self._get("/v1/lanes")

@@ -1,6 +1,8 @@
 package dev.allot.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.allot.api.Lanes;
+import dev.allot.api.NewAdminToken;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.StopRequest;
@@ -90,7 +92,13 @@ public final class PoolAdmin {
    * operator's token.
    */
   public String replaceAdminToken() {
-    return failover.change(Call.post("/v1/admin-token", Map.of())).body().path("token").asText();
+    return newAdminToken().token();
+  }
+
+  /** As {@link #replaceAdminToken}, and also names the members that did not confirm it. */
+  public NewAdminToken newAdminToken() {
+    JsonNode body = failover.change(Call.post("/v1/admin-token", Map.of())).body();
+    return new NewAdminToken(body.path("token").asText(), silentPeers(body));
   }
 
   /** As {@link AllotClient#setLanes}, and even removes lanes that have tasks or tokens. */
@@ -103,8 +111,13 @@ public final class PoolAdmin {
     return failover.send(Call.post("/v1/lanes/preview", lanes).with("force", true)).as(Lanes.class);
   }
 
-  public void revokeToken(String name) {
-    failover.change(Call.delete("/v1/tokens/" + Call.escape(name)));
+  /** Returns the hosts of the members that did not confirm it. */
+  public List<String> revokeToken(String name) {
+    return silentPeers(failover.change(Call.delete("/v1/tokens/" + Call.escape(name))).body());
+  }
+
+  private static List<String> silentPeers(JsonNode answer) {
+    return answer.path("silent_peers").valueStream().map(JsonNode::asText).toList();
   }
 
   /**

@@ -20,6 +20,7 @@ import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
 import dev.allot.api.ResultPage;
+import dev.allot.api.Revocation;
 import dev.allot.api.Sender;
 import dev.allot.api.StopRequest;
 import dev.allot.api.Stops;
@@ -399,11 +400,11 @@ public final class Gateway {
     tokens.add(wanted, hash, condition, reply);
   }
 
-  public void revokeToken(String name, Precondition condition, Reply<List<Token>> reply) {
+  public void revokeToken(String name, Precondition condition, Reply<Revocation> reply) {
     tokens.revoke(name, condition, reply);
   }
 
-  public void replaceAdminToken(String hash, Precondition condition, Reply<Boolean> reply) {
+  public void replaceAdminToken(String hash, Precondition condition, Reply<Revocation> reply) {
     tokens.replaceAdmin(hash, condition, reply);
   }
 

@@ -18,6 +18,7 @@ import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
 import dev.allot.api.ResultPage;
+import dev.allot.api.Revocation;
 import dev.allot.api.Sender;
 import dev.allot.api.StopRequest;
 import dev.allot.api.Stops;
@@ -177,11 +178,10 @@ public interface PoolApi {
   /** The caller makes the secret, and gives only its hex SHA-256. */
   void addToken(Token wanted, String hash, Reply<Token> reply);
 
-  /** Answers with the tokens that are left. */
-  void revokeToken(String name, Reply<List<Token>> reply);
+  void revokeToken(String name, Reply<Revocation> reply);
 
   /** Ends the admin token, and puts the one with this hash in its place. */
-  void replaceAdminToken(String hash, Reply<Boolean> reply);
+  void replaceAdminToken(String hash, Reply<Revocation> reply);
 
   /** Answers with these calls as far as a token allows them, or fails as unauthorized. */
   void forTeam(String tokenHash, Reply<PoolApi> reply);

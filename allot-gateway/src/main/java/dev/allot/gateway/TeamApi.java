@@ -24,6 +24,7 @@ import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
 import dev.allot.api.ResultPage;
+import dev.allot.api.Revocation;
 import dev.allot.api.Sender;
 import dev.allot.api.StopRequest;
 import dev.allot.api.Stops;
@@ -38,6 +39,7 @@ import dev.allot.api.Token;
 import dev.allot.api.Upgrade;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
+import dev.allot.gateway.job.JobCalls;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.pool.PeerReadings;
 import dev.allot.lane.FileLane;
@@ -226,8 +228,7 @@ public final class TeamApi implements PoolApi {
           if (Lane.within(job.lane(), subtree)) {
             reply.ok(job);
           } else {
-            forbid(
-                reply, "id: this token is for lane " + subtree + ", and the job is another team's");
+            reply.fail(JobCalls.absent(id));
           }
         };
     pool.job(id, Reply.of(ifOwn, reply::fail));
@@ -412,12 +413,12 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
-  public void revokeToken(String name, Reply<List<Token>> reply) {
+  public void revokeToken(String name, Reply<Revocation> reply) {
     adminOnly(reply);
   }
 
   @Override
-  public void replaceAdminToken(String hash, Reply<Boolean> reply) {
+  public void replaceAdminToken(String hash, Reply<Revocation> reply) {
     adminOnly(reply);
   }
 

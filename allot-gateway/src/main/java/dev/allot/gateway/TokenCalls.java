@@ -3,6 +3,7 @@ package dev.allot.gateway;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
+import dev.allot.api.Revocation;
 import dev.allot.api.Sender;
 import dev.allot.api.Token;
 import dev.allot.env.Loop;
@@ -99,10 +100,10 @@ public final class TokenCalls {
         Stream.concat(poolConfig.tokens().stream(), Stream.of(token)).toList());
   }
 
-  public void revoke(String name, Precondition condition, Reply<List<Token>> reply) {
+  public void revoke(String name, Precondition condition, Reply<Revocation> reply) {
     editor.change(
         condition.guard(ConfigEditor.Edit.of(poolConfig -> without(poolConfig, name))),
-        watch.holding(reply.mapping(TokenCalls::tokensOf)));
+        watch.holding(reply.mapping(TokenCalls::revocation)));
   }
 
   private static Revision without(PoolConfig poolConfig, String name) {
@@ -117,10 +118,14 @@ public final class TokenCalls {
     return Revision.ofTokens(rest);
   }
 
-  public void replaceAdmin(String hash, Precondition condition, Reply<Boolean> reply) {
+  public void replaceAdmin(String hash, Precondition condition, Reply<Revocation> reply) {
     editor.change(
         condition.guard(ConfigEditor.Edit.of(_ -> Revision.ofAdminToken(hash))),
-        watch.holding(reply.mapping(_ -> true)));
+        watch.holding(reply.mapping(TokenCalls::revocation)));
+  }
+
+  private static Revocation revocation(RevisionWatch.Spread spread) {
+    return new Revocation(tokensOf(spread.poolConfig()), spread.silentPeers());
   }
 
   /** Answers with the part of the pool that a token allows. One made a moment ago works too. */

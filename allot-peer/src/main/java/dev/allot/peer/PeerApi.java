@@ -21,6 +21,7 @@ import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
 import dev.allot.api.ResultPage;
+import dev.allot.api.Revocation;
 import dev.allot.api.Sender;
 import dev.allot.api.StopRequest;
 import dev.allot.api.Stops;
@@ -366,12 +367,12 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
-  public void revokeToken(String name, Reply<List<Token>> reply) {
+  public void revokeToken(String name, Reply<Revocation> reply) {
     serve(reply, (gateway, once) -> gateway.revokeToken(name, condition, once));
   }
 
   @Override
-  public void replaceAdminToken(String hash, Reply<Boolean> reply) {
+  public void replaceAdminToken(String hash, Reply<Revocation> reply) {
     serve(reply, (gateway, once) -> gateway.replaceAdminToken(hash, condition, once));
   }
 

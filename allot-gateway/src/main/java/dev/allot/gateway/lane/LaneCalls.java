@@ -46,7 +46,7 @@ public final class LaneCalls {
     editor.change(
         condition.guard((poolConfig, revision) -> draft(poolConfig, lanes, force, true, revision)),
         // Only force can end tokens.
-        force ? watch.holding(changed) : changed);
+        force ? watch.holding(changed.mapping(RevisionWatch.Spread::poolConfig)) : changed);
   }
 
   public void preview(Lanes lanes, boolean force, Reply<Lanes> reply) {

@@ -13,7 +13,10 @@ import dev.allot.rpc.RpcClient;
 import dev.allot.view.Member;
 import dev.allot.view.PoolConfig;
 import dev.allot.view.View;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -42,8 +45,14 @@ public final class RevisionWatch {
     this.rpc = rpc;
   }
 
+  /**
+   * @param silentPeers the hosts of the members that did not confirm it, and are cut off if they
+   *     lack it
+   */
+  public record Spread(PoolConfig poolConfig, List<String> silentPeers) {}
+
   /** Passes a changed configuration on once the members have it. */
-  public Reply<PoolConfig> holding(Reply<PoolConfig> reply) {
+  public Reply<PoolConfig> holding(Reply<Spread> reply) {
     return Reply.of(
         poolConfig ->
             whole.get(
@@ -55,17 +64,17 @@ public final class RevisionWatch {
 
   private final class Wait {
     private final PoolConfig poolConfig;
-    private final Reply<PoolConfig> reply;
-    private final Set<PeerId> lacking;
+    private final Reply<Spread> reply;
+    private final Map<PeerId, String> lacking = new HashMap<>();
     private final Set<PeerId> votersLacking;
     private final int majority;
     private Loop.Timer deadline;
     private boolean over;
 
-    Wait(PoolConfig poolConfig, View view, Reply<PoolConfig> reply) {
+    Wait(PoolConfig poolConfig, View view, Reply<Spread> reply) {
       this.poolConfig = poolConfig;
       this.reply = reply;
-      lacking = new HashSet<>(view.members().stream().map(Member::id).toList());
+      view.members().forEach(member -> lacking.put(member.id(), member.host()));
       votersLacking = new HashSet<>(view.voters().stream().map(Member::id).toList());
       majority = Quorums.majority(votersLacking.size());
       deadline = loop.afterMs(PATIENCE_MS, this::end);
@@ -109,7 +118,7 @@ public final class RevisionWatch {
       over = true;
       deadline.cancel();
       if (lacking.isEmpty() || votersLacking.size() < majority) {
-        reply.ok(poolConfig);
+        reply.ok(new Spread(poolConfig, lacking.values().stream().sorted().toList()));
       } else {
         reply.fail(UNCONFIRMED);
       }

@@ -3,6 +3,8 @@ package dev.allot.node.api;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiException;
+import dev.allot.api.NewAdminToken;
+import dev.allot.api.Revocation;
 import dev.allot.api.Times;
 import dev.allot.api.Token;
 import dev.allot.gateway.PoolApi;
@@ -25,8 +27,6 @@ final class TokenRoutes {
       @Nullable Boolean readOnly,
       @Nullable String expiresIn,
       @Nullable String account) {}
-
-  private record AdminToken(String token) {}
 
   private record Listing(List<Token> tokens) {}
 
@@ -91,14 +91,14 @@ final class TokenRoutes {
   private static CompletableFuture<ApiResponse> replaceAdmin(ApiRequest request) {
     String secret = Tokens.newToken();
     return Revisions.namedIn(request)
-        .<Boolean>change((api, reply) -> api.replaceAdminToken(Tokens.hash(secret), reply))
-        .thenApply(_ -> ApiResponse.json(new AdminToken(secret)));
+        .<Revocation>change((api, reply) -> api.replaceAdminToken(Tokens.hash(secret), reply))
+        .thenApply(old -> ApiResponse.json(new NewAdminToken(secret, old.silentPeers())));
   }
 
   private static CompletableFuture<ApiResponse> revoke(ApiRequest request) {
     return Revisions.namedIn(request)
-        .<List<Token>>change((api, reply) -> api.revokeToken(request.path("name"), reply))
-        .thenApply(TokenRoutes::listing);
+        .<Revocation>change((api, reply) -> api.revokeToken(request.path("name"), reply))
+        .thenApply(ApiResponse::json);
   }
 
   private static ApiResponse listing(List<Token> tokens) {

@@ -22,6 +22,7 @@ import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
 import dev.allot.api.Result;
 import dev.allot.api.ResultPage;
+import dev.allot.api.Revocation;
 import dev.allot.api.Sender;
 import dev.allot.api.StopRequest;
 import dev.allot.api.Stops;
@@ -488,15 +489,15 @@ final class CannedPool implements PoolApi {
   }
 
   @Override
-  public void revokeToken(String name, Reply<List<Token>> reply) {
+  public void revokeToken(String name, Reply<Revocation> reply) {
     teamHash = null;
-    reply.ok(List.of());
+    reply.ok(new Revocation(List.of(), List.of("far")));
   }
 
   @Override
-  public void replaceAdminToken(String hash, Reply<Boolean> reply) {
+  public void replaceAdminToken(String hash, Reply<Revocation> reply) {
     asked.add(hash);
-    reply.ok(true);
+    reply.ok(new Revocation(List.of(), List.of("far")));
   }
 
   @Override

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.allot.api.Explanation;
+import dev.allot.api.Revocation;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
@@ -78,7 +79,7 @@ class AccountStoriesTest {
     refuse("ann", 0, 1, 2, 3);
     stage.addToken(new Token("ann", "a", null, null, null, "ann"));
     List<String> ids = submitAs("ann", 8, "0");
-    stage.<List<Token>>call((api, reply) -> api.revokeToken("ann", reply));
+    stage.<Revocation>call((api, reply) -> api.revokeToken("ann", reply));
     stage.world.machines().forEach(Machine::powerOff);
     machine(1).commands().refuseAccounts();
     stage.pool.hosts().forEach(stage.pool::start);

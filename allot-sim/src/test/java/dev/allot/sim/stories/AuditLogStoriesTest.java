@@ -14,6 +14,7 @@ import dev.allot.api.Job;
 import dev.allot.api.JobChange;
 import dev.allot.api.Peers;
 import dev.allot.api.Reply;
+import dev.allot.api.Revocation;
 import dev.allot.api.StopRequest;
 import dev.allot.api.Stops;
 import dev.allot.api.Task;
@@ -66,7 +67,7 @@ class AuditLogStoriesTest {
     String host = stage.pool.host(3).name();
     stage.<List<Peers.Peer>>call((api, reply) -> api.cordon(host, true, reply));
     stage.<List<Peers.Peer>>call((api, reply) -> api.cordon(host, false, reply));
-    stage.<List<Token>>call((api, reply) -> api.revokeToken("ann", reply));
+    stage.<Revocation>call((api, reply) -> api.revokeToken("ann", reply));
     stage.world.machines().forEach(Machine::crash);
     stage.pool.hosts().forEach(stage.pool::start);
     stage.world.runForMs(30_000);

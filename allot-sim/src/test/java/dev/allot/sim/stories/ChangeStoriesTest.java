@@ -12,6 +12,7 @@ import dev.allot.api.Job;
 import dev.allot.api.Lanes;
 import dev.allot.api.Peers;
 import dev.allot.api.Reply;
+import dev.allot.api.Revocation;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
@@ -46,10 +47,11 @@ class ChangeStoriesTest {
         () -> stage.<Token>call((api, reply) -> api.onlyIf(stale).addToken(other, "x", reply)),
         OVERTAKEN);
     assertFails(
-        () -> stage.<List<Token>>call((api, reply) -> api.onlyIf(stale).revokeToken("ci", reply)),
+        () -> stage.<Revocation>call((api, reply) -> api.onlyIf(stale).revokeToken("ci", reply)),
         OVERTAKEN);
     assertFails(
-        () -> stage.<Boolean>call((api, reply) -> api.onlyIf(stale).replaceAdminToken("x", reply)),
+        () ->
+            stage.<Revocation>call((api, reply) -> api.onlyIf(stale).replaceAdminToken("x", reply)),
         OVERTAKEN);
     assertFails(
         () ->
@@ -69,7 +71,7 @@ class ChangeStoriesTest {
       stage
           .pool
           .host(host)
-          .<Boolean>call(
+          .<Revocation>call(
               (api, reply) ->
                   api.forTeam(
                       old, Reply.of(admin -> admin.replaceAdminToken(hash, reply), reply::fail)),
@@ -91,7 +93,7 @@ class ChangeStoriesTest {
     stage
         .pool
         .host(0)
-        .<List<Token>>call(
+        .<Revocation>call(
             (api, reply) -> api.revokeToken("ci", reply),
             Reply.of(
                 _ -> knownToAll.add(lagging.peer().view().poolConfig().tokens().isEmpty()),
@@ -109,7 +111,7 @@ class ChangeStoriesTest {
     TaskRequest task = TaskRequest.builder("a").key("k").job("j").sleepMs(600_000L).build();
     String id = stage.submit(List.of(task)).getFirst();
     PoolApi team = stage.call((api, reply) -> api.forTeam("ci", reply));
-    stage.<List<Token>>call((api, reply) -> api.revokeToken("ci", reply));
+    stage.<Revocation>call((api, reply) -> api.revokeToken("ci", reply));
 
     assertFails(
         () -> stage.<List<Job>>call((_, reply) -> team.cancelJob("a", "j", reply)), UNAUTHORIZED);
@@ -128,7 +130,7 @@ class ChangeStoriesTest {
     stage.pool.host(4).machine().pause();
     long fromMs = stage.world.nowMs();
 
-    stage.<List<Token>>call((api, reply) -> api.revokeToken("ci", reply));
+    stage.<Revocation>call((api, reply) -> api.revokeToken("ci", reply));
 
     assertThat(stage.world.nowMs() - fromMs).isLessThan(8_000);
   }
@@ -147,8 +149,10 @@ class ChangeStoriesTest {
       stage.world.network().setViewLagMs(behind.machine(), 60_000);
     }
 
-    stage.<List<Token>>call((api, reply) -> api.revokeToken("ci", reply));
+    Revocation answer = stage.call((api, reply) -> api.revokeToken("ci", reply));
 
+    assertThat(answer.silentPeers())
+        .containsExactly(stage.view().member(behind.peer().id()).host());
     assertThat(behind.peer().view().poolConfig().tokens()).isNotEmpty();
     assertThat(behind.peer().cutOff()).isTrue();
   }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.FirstSender;
+import dev.allot.api.Revocation;
 import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
@@ -34,7 +35,7 @@ class ResendStoriesTest {
   void theAdminsRerunRunsAsTheFirstSender() {
     TaskRequest anns = cancelledTaskOf("ann");
     TaskRequest teams = cancelledTaskOf("team");
-    stage.<List<Token>>call((api, reply) -> api.revokeToken("ann", reply));
+    stage.<Revocation>call((api, reply) -> api.revokeToken("ann", reply));
 
     stage.submit(List.of(anns.withKey("again1"), teams.withKey("again2")), Sender.ADMIN);
     stage.world.runForMs(2_000);
@@ -63,7 +64,7 @@ class ResendStoriesTest {
             .key("again")
             .firstSender(new FirstSender("ann", null, null))
             .build();
-    stage.<List<Token>>call((api, reply) -> api.revokeToken("ann", reply));
+    stage.<Revocation>call((api, reply) -> api.revokeToken("ann", reply));
     stage.addToken(new Token("ann", "a", null));
 
     assertFails(() -> send("team", old), ApiError.Code.FORBIDDEN);

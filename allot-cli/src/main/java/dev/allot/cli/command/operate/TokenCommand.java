@@ -2,6 +2,7 @@ package dev.allot.cli.command.operate;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.NewAdminToken;
 import dev.allot.api.Token;
 import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.LocalPools;
@@ -12,6 +13,7 @@ import dev.allot.cli.output.Table;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,14 @@ public final class TokenCommand extends Subcommand {
   @Override
   public Integer call() {
     throw usage("say what to do: create, list, revoke or replace-admin");
+  }
+
+  private static void nameSilent(PrintWriter err, List<String> hosts, String uses) {
+    if (!hosts.isEmpty()) {
+      err.printf(
+          "These peers did not answer: %s. While they are cut off, they may take the old token to %s.%n",
+          String.join(", ", hosts), uses);
+    }
   }
 
   abstract static class AdminReport<T> extends ReportCommand<T> {
@@ -119,8 +129,9 @@ public final class TokenCommand extends Subcommand {
 
     @Override
     public Integer call() throws IOException {
-      connection.open(host(), key.file).admin().revokeToken(name);
+      List<String> silent = connection.open(host(), key.file).admin().revokeToken(name);
       err().println("Revoked.");
+      nameSilent(err(), silent, "show the pool's state");
       return OK;
     }
   }
@@ -135,7 +146,8 @@ public final class TokenCommand extends Subcommand {
     @Override
     public Integer call() throws IOException {
       AllotClient client = connection.open(host(), key.file);
-      String token = client.admin().replaceAdminToken();
+      NewAdminToken made = client.admin().newAdminToken();
+      String token = made.token();
       out().println(token);
       new LocalPools(host())
           .current()
@@ -144,6 +156,7 @@ public final class TokenCommand extends Subcommand {
       err()
           .println(
               "The old admin token no longer works. Wherever ALLOT_TOKEN holds it, put this one.");
+      nameSilent(err(), made.silentPeers(), "show the pool's state, to drain and to recover");
       return OK;
     }
   }
