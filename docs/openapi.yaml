@@ -2,7 +2,7 @@ openapi: 3.1.0
 info:
   title: allot
   version: "1"
-  description: Any peer answers any call. docs/http.md explains tokens, TLS, limits and retries.
+  description: Any stable peer answers any call. docs/http.md explains tokens, TLS, limits and retries.
 servers:
   - url: "{scheme}://{peer}"
     description: Any peer's URL, as `allot peers` shows it.
@@ -85,7 +85,7 @@ paths:
               schema: {$ref: "#/components/schemas/Outcomes"}
         default:
           description: >-
-            With `tasks`, at least one is in conflict (409), refused (429, 503) or unknown (503).
+            With `tasks`, at least one is in conflict (409), refused (400, 409, 429, 503) or unknown (503).
             Without, the request failed as a whole.
           content:
             application/json:
@@ -1437,7 +1437,7 @@ components:
         account: {type: string, description: The Unix account that its tasks run under. Inherited in the same way.}
         preemptible: {type: boolean, description: "If true, its tasks may be evicted while it borrows. Lanes under it inherit this, unless they have their own."}
         file_quota: {type: string, description: "The most that it keeps in the file store, such as 2T. Each lane under it inherits this. By default 100G."}
-        suspend: {type: boolean, description: "If false, its tasks and those of all lanes under it are never slowed or paused. They may still borrow."}
+        suspend: {type: boolean, description: "If false, its tasks and those of all lanes under it are never slowed or suspended for another task. They may still borrow. A peer that loses contact still suspends them."}
         shards: {type: integer, description: "How many shards the lane has at least. It can only grow, to a multiple."}
         lanes: {type: object, additionalProperties: {$ref: "#/components/schemas/Lanes.Node"}}
     Peers:
