@@ -14,7 +14,7 @@
 | X9, X11, X12, X14, X18 | The sweeping sentence now has the exception that another page gave. [The limits of isolation](limits-of-isolation.md) have the reason for X12. |
 | X10, X13, X19 | The pages agree now. A task may name 100 jobs in each field, and a request many more. |
 | X16 | A cached file is now checked, and [attempts after a restore](attempts-after-going-back.md) have their own entry. |
-| X17, N79 | A hung peer is suspected after some seconds, and removed 40 s later. The manual's 0.2 s for a takeover came from the simulator, and separate machines took up to 0.8 s. It now says a second. That corrects a figure, and makes nothing faster. |
+| X17, N79 | A hung peer is suspected after some seconds, and removed 40 s later. The manual gave 0.2 s for a takeover, but separate machines took up to 0.8 s. It now says a second. That corrects a figure, and makes nothing faster. |
 | N80 | A pool of three has too few disks to accept a task while one peer restarts. Larger pools can refuse one for a moment, and the clients send it again. |
 | N81 | The kernel counts no task's wait for a CPU exactly, and cannot say whether a task's other processes depend on one that waits for its peer. So those times are estimates, in the task's favour. |
 | N84 | No check can see what bytes mean. CONTRIBUTING.md makes that the author's duty, and the manual says to go up one level at a time. |
