@@ -17,4 +17,7 @@ endif
 SHELL := env ALLOT_MAKE_PID=$(shell exec sh -c 'echo $$PPID') $(SUBMIT) $(SHELL)
 # With this, an interrupted make cancels its tasks, and leaves no half-made target.
 export ALLOT_MAKE_TARGET = $@
+# Make works this out once for a recipe, so every line knows how the first one found the target.
+export ALLOT_MAKE_TARGET_MS = $(foreach SHELL,sh,$(foreach .SHELLFLAGS,-c,\
+  $(shell date -r '$(subst ','\'',$@)' +%s%3N 2>/dev/null || echo 0)))
 endif

@@ -311,6 +311,21 @@ class LocalPoolTest {
 
   @Test
   @Tag("sweep")
+  void aKilledLineLeavesNoTargetThatAnEarlierLineBegan(@TempDir Path dir)
+      throws IOException, InterruptedException {
+    Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxrwxrwx"));
+    String killed = "\t@sh -c 'kill -9 $$$$'; exit $$?\n";
+
+    assertThat(make(dir, "it's:\n\t@echo half >\"$@\"\n" + killed).waitFor()).isEqualTo(2);
+    assertThat(dir.resolve("it's")).doesNotExist();
+
+    Files.writeString(dir.resolve("it's"), "whole");
+    assertThat(make(dir, ".PHONY: it's\nit's:\n\t@true\n" + killed).waitFor()).isEqualTo(2);
+    assertThat(dir.resolve("it's")).as("which no line changed").hasContent("whole");
+  }
+
+  @Test
+  @Tag("sweep")
   void aShellFunctionRunsBesideMakeAndALineKnowsItsLevel(@TempDir Path dir)
       throws IOException, InterruptedException {
     Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxrwxrwx"));

@@ -18,7 +18,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -63,6 +65,27 @@ class StandInPoolTest {
     assertThat(run(SlurmTool.SBATCH, Duration.ofSeconds(5), "--parsable", "--wrap", "true"))
         .isEqualTo("7\n");
     assertThat(keys).hasSize(1);
+  }
+
+  @Test
+  @Tag("sweep")
+  void sbatchWaitsForItsJobThroughAnOutageThatOutlastsItsPatience() throws IOException {
+    answer(
+        "/v1/tasks",
+        _ -> "{'tasks': [{'id': '1-0-0', 'key': 'k', 'status': 'accepted', 'job_id': 7}]}");
+    var over = new CompletableFuture<Boolean>();
+    answer(
+        "/v1/results",
+        _ ->
+            !over.completeOnTimeout(true, 7, TimeUnit.SECONDS).isDone()
+                ? null
+                : """
+                {'next': 'n', 'tasks': [{'id': '1-0-0', 'key': 'k', 'lane': 'batch', 'state': 'succeeded',
+                  'attempts': 1, 'peers': [], 'accepted_at_ms': 1}]}
+                """);
+
+    assertThat(run(SlurmTool.SBATCH, Duration.ofSeconds(5), "-W", "--parsable", "--wrap", "true"))
+        .isEqualTo("7\n");
   }
 
   @Test

@@ -1,9 +1,11 @@
 package dev.allot.slurm.common;
 
 import dev.allot.client.AllotClient;
+import dev.allot.client.ClientConfig;
 import java.io.InputStream;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -36,6 +38,21 @@ public record SlurmCaller(
 
   public AllotClient client() {
     return pool.get();
+  }
+
+  /**
+   * For awaiting a job. Tools take the end of such a wait for the end of the job, so it outlasts
+   * any outage.
+   */
+  public AllotClient patientClient() {
+    ClientConfig usual = client().config();
+    return new AllotClient(
+        new ClientConfig(usual.urls(), usual.token(), usual.caPem(), Duration.ofDays(3_650)),
+        cause -> {
+          if (!readsBothAsOne) {
+            say("allot: waiting for the pool, as the job may still run: " + cause);
+          }
+        });
   }
 
   /** An empty variable counts as unset. */

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.client.AllotClient;
 import dev.allot.slurm.common.ShellText;
 import dev.allot.slurm.common.SlurmCaller;
 import dev.allot.slurm.common.SlurmError;
@@ -151,14 +152,13 @@ public final class Sbatch implements SlurmProgram {
 
   /** Gives the highest exit code, where a job that was killed or never ran counts as 1. */
   private int await(long id, List<TaskRequest> tasks) {
+    AllotClient client = caller.patientClient();
     int highest = 0;
     String cursor = null;
     for (int left = tasks.size(); left > 0; ) {
       ResultPage page =
-          caller
-              .client()
-              .results(
-                  tasks.getFirst().lane(), tasks.getFirst().job(), cursor, Duration.ofSeconds(5));
+          client.results(
+              tasks.getFirst().lane(), tasks.getFirst().job(), cursor, Duration.ofSeconds(5));
       for (Task task : page.tasks()) {
         if (task.state() != Task.State.SUCCEEDED) {
           highest =

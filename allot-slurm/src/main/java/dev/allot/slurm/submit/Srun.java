@@ -238,7 +238,7 @@ public final class Srun implements SlurmProgram {
       result =
           requireNonNull(
               caller
-                  .client()
+                  .patientClient()
                   .await(id, this::print, OutputSink.everyAttempt(caller.err()))
                   .result());
     } catch (IOException e) {

@@ -1,6 +1,9 @@
 package dev.allot.cli.command.task;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Submission;
@@ -28,6 +31,9 @@ import java.util.function.Supplier;
 final class MakeLine {
   private static final String NOTE_PREFIX = ".allot-unfinished-";
 
+  /** The target's time before its recipe's first line, which examples/make/pool.mk sets. */
+  private static final String TIME_VARIABLE = "ALLOT_MAKE_TARGET_MS";
+
   private final AllotClient client;
   private final PrintWriter err;
   private final String target;
@@ -52,7 +58,8 @@ final class MakeLine {
     this.client = client;
     this.err = err;
     this.target = target;
-    modifiedAtMs = new File(target).lastModified();
+    Long beforeRecipe = Longs.tryParse(environment.getOrDefault(TIME_VARIABLE, "").strip());
+    modifiedAtMs = requireNonNullElse(beforeRecipe, new File(target).lastModified());
   }
 
   int run(Supplier<Submission> submit, TaskWaiter waiter, TaskRequest request) throws IOException {
@@ -66,6 +73,10 @@ final class MakeLine {
         leave();
       }
       return exitCode;
+    } finally {
+      if (sent.getNow(Optional.empty()).isEmpty()) {
+        setAsideIfChanged(target, modifiedAtMs, "unsent");
+      }
     }
   }
 
@@ -151,16 +162,20 @@ final class MakeLine {
         throw e;
       }
     } finally {
-      File file = new File(line.target());
-      if (file.lastModified() != line.modifiedAtMs()) {
-        setAside(file, line.id());
-      }
+      setAsideIfChanged(line.target(), line.modifiedAtMs(), line.id());
       // Nobody knew them when the line began, so nothing tells whether they have changed.
       for (String other : mayHaveRun ? line.others() : List.<String>of()) {
         setAside(new File(other), line.id());
       }
     }
     Files.deleteIfExists(note);
+  }
+
+  private void setAsideIfChanged(String name, long timeMs, String id) throws IOException {
+    File file = new File(name);
+    if (file.lastModified() != timeMs) {
+      setAside(file, id);
+    }
   }
 
   /** It is not deleted, as it may be one that the Makefile calls precious. */
