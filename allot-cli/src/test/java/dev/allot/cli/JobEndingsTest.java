@@ -3,6 +3,7 @@ package dev.allot.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.allot.api.ApiException;
 import dev.allot.api.Job;
 import dev.allot.api.Json;
@@ -15,6 +16,10 @@ import dev.allot.client.ClientConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -94,6 +99,54 @@ class JobEndingsTest {
     assertThat(wait.join().err()).endsWith("1 succeeded, 2 tasks not sent\n");
 
     shell.typing(ONE_OF_THREE.repeat(3)).ok("submit --lane a --job half --wait --json-lines -");
+  }
+
+  @Test
+  void theLogsOfAnAbandonedJobAreNotWhole() throws Exception {
+    shell.ok("submit --lane a --job dropped --wait --sleep 1ms");
+    try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      http.send(
+          HttpRequest.newBuilder(URI.create(pool().urls().getFirst() + "/v1/jobs/close"))
+              .header("Authorization", "Bearer " + pool().token())
+              .header("Content-Type", "application/json")
+              .POST(
+                  HttpRequest.BodyPublishers.ofString(
+                      "{\"lane\": \"a\", \"job\": \"dropped\", \"abandon\": true}"))
+              .build(),
+          HttpResponse.BodyHandlers.discarding());
+    }
+
+    assertThat(shell.fails("job logs dropped")).contains("gave up on some of its tasks");
+  }
+
+  @Test
+  void indexesThatAnotherSubmissionBroughtAreNotMissing() {
+    sendUntilInterrupted("shared");
+
+    shell.run(largeTasks + " --job shared --array 5-8");
+
+    assertThat(shell.ok("job list shared")).contains("(2 tasks not sent)");
+  }
+
+  @Test
+  void tasksThatOnlyAnEarlierTryStoredAreNew() throws IOException {
+    HttpServer relay =
+        PeerRelay.start(
+            pool().urls().getFirst().toString(), path -> path.endsWith("/tasks") ? 2 : 1);
+    try {
+      Shell twice =
+          shell
+              .with("ALLOT_URL", "http://127.0.0.1:" + relay.getAddress().getPort())
+              .with("ALLOT_TOKEN", pool().token());
+      String submit = "submit --lane a --job twice --sleep 1ms";
+
+      assertThat(twice.run(submit + " --array 1-2").err()).isEqualTo("2 tasks accepted.\n");
+      assertThat(twice.run(submit + " --array 2-3").err()).contains("1 of them earlier");
+      assertThat(twice.run(submit).err()).isEmpty();
+      assertThat(twice.run(submit).err()).contains("already");
+    } finally {
+      relay.stop(0);
+    }
   }
 
   @Test
@@ -180,8 +233,12 @@ class JobEndingsTest {
         .endsWith("20 succeeded\n");
   }
 
+  private static LocalPool pool() {
+    return LocalPool.open(home.resolve(".local/state/allot/pool"));
+  }
+
   private static AllotClient client() {
-    LocalPool pool = LocalPool.open(home.resolve(".local/state/allot/pool"));
+    LocalPool pool = pool();
     return new AllotClient(
         new ClientConfig(pool.urls(), pool.token(), null, ClientConfig.DEFAULT_PATIENCE));
   }

@@ -1,16 +1,9 @@
 package dev.allot.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -89,36 +82,7 @@ class JobsOverLanesTest {
 
   /** Passes on every request, but only so many reruns. */
   private static HttpServer relay(String peer, AtomicInteger reruns) throws IOException {
-    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext(
-        "/",
-        call -> {
-          try (call;
-              var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            int status = 403;
-            String body = "{\"error\": {\"code\": \"forbidden\", \"message\": \"stopped\"}}";
-            byte[] sent = call.getRequestBody().readAllBytes();
-            if (!call.getRequestURI().getPath().endsWith("rerun") || reruns.getAndDecrement() > 0) {
-              HttpResponse<String> reply =
-                  http.send(
-                      HttpRequest.newBuilder(URI.create(peer + call.getRequestURI()))
-                          .header(
-                              "Authorization", call.getRequestHeaders().getFirst("Authorization"))
-                          .header("Content-Type", "application/json")
-                          .method(
-                              call.getRequestMethod(), HttpRequest.BodyPublishers.ofByteArray(sent))
-                          .build(),
-                      HttpResponse.BodyHandlers.ofString());
-              status = reply.statusCode();
-              body = reply.body();
-            }
-            call.sendResponseHeaders(status, 0);
-            call.getResponseBody().write(body.getBytes(UTF_8));
-          } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-          }
-        });
-    server.start();
-    return server;
+    return PeerRelay.start(
+        peer, path -> !path.endsWith("rerun") || reruns.getAndDecrement() > 0 ? 1 : 0);
   }
 }

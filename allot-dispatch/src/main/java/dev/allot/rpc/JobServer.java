@@ -1,5 +1,6 @@
 package dev.allot.rpc;
 
+import com.google.common.collect.Lists;
 import dev.allot.api.AuditAction;
 import dev.allot.api.JobChange;
 import dev.allot.lane.LaneTree;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,22 +27,32 @@ final class JobServer {
   /** Why the shard cannot serve the call yet, or null. */
   static @Nullable String obstacle(Shard shard, CallMessage.Call call) {
     ShardJobs jobs = shard.jobs();
-    IntStream lanes =
+    boolean hasRecords =
         switch (call.request()) {
-          case Request.OpenJobs open -> open.jobs().stream().mapToInt(job -> job.name().lane());
-          case Request.CloseJob close -> IntStream.of(close.name().lane());
-          case Request.CancelJob cancel -> IntStream.of(cancel.lane());
-          case Request.FindJobs find -> find.names().stream().mapToInt(JobRef::lane);
-          case Request.ReadSuccessors read -> read.names().stream().mapToInt(JobRef::lane);
-          case Request.ReadWaits read -> read.names().stream().mapToInt(JobRef::lane);
-          case Request.CountJobs count -> count.lanes().stream().mapToInt(Integer::intValue);
-          default -> IntStream.empty();
+          case Request.OpenJobs open ->
+              hasLanesOf(jobs, Lists.transform(open.jobs(), Opening::name));
+          case Request.CloseJob close -> jobs.hasRecordOf(close.name().lane(), null);
+          case Request.CancelJob cancel -> jobs.hasRecordOf(cancel.lane(), cancel.job());
+          case Request.FindJobs find ->
+              // A follower does not wait for a job that is found to have succeeded.
+              (find.ids().isEmpty() || jobs.restoreChecks.done())
+                  && find.names().stream()
+                      .allMatch(
+                          job ->
+                              jobs.restoreChecks.allowsVerdicts(job.lane())
+                                  && jobs.hasRecordOf(job.lane(), job.job()));
+          case Request.ReadSuccessors read -> hasLanesOf(jobs, read.names());
+          case Request.ReadWaits read -> hasLanesOf(jobs, read.names());
+          case Request.CountJobs count ->
+              count.lanes().stream().allMatch(lane -> jobs.hasRecordOf(lane, count.job()));
+          default -> true;
         };
-    boolean byId = call.request() instanceof Request.FindJobs find && !find.ids().isEmpty();
-    // A follower does not wait for a job that is found to have succeeded.
-    boolean judges = call.request() instanceof Request.FindJobs;
-    if (!lanes.allMatch(judges ? jobs::mayJudge : jobs::hasRecordsOf)
-        || (byId && !jobs.restoreChecks.done())) {
+    if (!hasRecords && !jobs.lanesToImport().isEmpty() && !jobs.hasRoomToImport(false)) {
+      return "shard "
+          + shard.id()
+          + " has a full disk, and must import the jobs of an earlier release; free some space, or name one job";
+    }
+    if (!hasRecords) {
       return "shard "
           + shard.id()
           + " must hear from its lanes' other shards after a restore, a recovery or an upgrade; see `allot status`";
@@ -54,6 +64,10 @@ final class JobServer {
     return call.request() instanceof Request.Deliver mail && !jobs.canTake(mail.letters())
         ? "shard " + shard.id() + " cannot take letters now"
         : null;
+  }
+
+  private static boolean hasLanesOf(ShardJobs jobs, List<JobRef> names) {
+    return names.stream().allMatch(job -> jobs.hasRecordOf(job.lane(), null));
   }
 
   static void open(ShardJobs jobs, Request.OpenJobs open, Consumer<Response> reply) {
@@ -193,7 +207,8 @@ final class JobServer {
                 find.names().stream().map(jobs.home.records::rowNamed),
                 find.ids().stream().map(jobs.home.records::rowWithId))
             .filter(Objects::nonNull)
-            .toList());
+            .toList(),
+        jobs.ageToTellMs());
   }
 
   static Response readWaits(ShardJobs jobs, Request.ReadWaits read) {

@@ -93,7 +93,7 @@ public sealed interface Response {
   record JobsOpened(List<Opening.Answer> jobs) implements Response {}
 
   /** Leaves out the jobs that have none. */
-  record Records(List<RecordRow> rows) implements Response {}
+  record Records(List<RecordRow> rows, @Since(6) @Nullable Long homesAgeMs) implements Response {}
 
   /** For each job in order, the names of those that it waits for. */
   record WaitsRead(List<List<JobRef>> awaited) implements Response {}

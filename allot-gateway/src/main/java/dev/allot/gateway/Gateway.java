@@ -63,6 +63,7 @@ import dev.allot.gateway.pool.UpgradeCalls;
 import dev.allot.gateway.pool.UsageReader;
 import dev.allot.gateway.pool.WaitsReader;
 import dev.allot.gateway.rerun.ChainRerunner;
+import dev.allot.gateway.rerun.RerunTerms;
 import dev.allot.gateway.rerun.Rerunner;
 import dev.allot.gateway.submit.KeyConflicts;
 import dev.allot.gateway.submit.Submitter;
@@ -151,6 +152,7 @@ public final class Gateway {
             context.loop(),
             router,
             jobs,
+            lister,
             new Rerunner(context.loop(), jobs, lister, submitter, conflicts));
     changer = new JobChanger(context.loop(), router, rpc, jobs);
     auditor = new Auditor(context.loop(), router, rpc, fresh);
@@ -323,7 +325,10 @@ public final class Gateway {
       Precondition condition,
       Reply<RerunProgress> reply) {
     JobRevision seen = revision == null ? null : JobRevision.parse(revision);
-    inLatestView(condition, reply, () -> rerunner.rerun(rerun, seen, caller, condition, reply));
+    inLatestView(
+        condition,
+        reply,
+        () -> rerunner.rerun(rerun, new RerunTerms(seen, caller, condition), reply));
   }
 
   private JobChanger.Terms terms(@Nullable String revision, Precondition condition) {

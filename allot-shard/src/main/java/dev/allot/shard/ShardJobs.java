@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.allot.env.Context;
 import dev.allot.env.Room;
+import dev.allot.env.Store;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.audit.AuditRows;
@@ -34,6 +35,7 @@ import dev.allot.shard.state.Parking;
 import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
+import dev.allot.shard.upgrade.LaneImport;
 import dev.allot.shard.upgrade.OldRows;
 import dev.allot.view.View;
 import java.util.List;
@@ -79,6 +81,8 @@ public final class ShardJobs {
   private final JobRows rows;
   private final Cancellations cancellations;
   private final RandomGenerator random;
+  private final Store ownStore;
+  private final Map<Integer, LaneImport> imports = new TreeMap<>();
   private Mark mark;
   private @Nullable Recovery recovery;
 
@@ -99,11 +103,11 @@ public final class ShardJobs {
     this.rows = rows;
     this.cancellations = cancellations;
     random = context.random();
+    ownStore = context.store();
     mail = new JobMail(term, batch, context.loop());
     home = new JobHome(state, batch, mail, shardCount, flush, context.loop());
     this.auditRows = auditRows;
-    restoreChecks = new RestoreChecks(state, batch, home, random);
-    traces = new JobTraces(state, rows, restoreChecks);
+
     counts = new JobCounts(state, batch, rows, home.records, results, context.loop());
     oldRows = new OldRows(state, batch, rows, flush, home::retentionMs);
     reports = new JobReports(state, batch, rows, mail);
@@ -111,6 +115,8 @@ public final class ShardJobs {
     watches = new ItemWatches(state, batch, parking, rows, results, mail);
     gates = new Gates(state, parking, mail, cancellations, items);
     controls = new Controls(state, batch, parking, mail);
+    restoreChecks = new RestoreChecks(state, batch, home, rows, controls, random);
+    traces = restoreChecks.traces;
     beginTimes = new BeginTimes(state, batch, parking, context.loop());
     results.onFinish(
         (queue, task) -> {
@@ -118,6 +124,7 @@ public final class ShardJobs {
           gates.finished(queue);
           watches.finished(queue, task);
         });
+    state.onStopped(reports::stopped);
     Mark stored = batch.get(RowKeys.jobsMark(), Mark.class);
     mark = stored != null ? stored : firstMark();
     if (stored == null) {
@@ -145,7 +152,21 @@ public final class ShardJobs {
     return mark.toImport();
   }
 
-  public void imported(int lane) {
+  public void startImport(LaneTree lanes, int lane, LaneImport.Source source) {
+    var work = new LaneImport(home, lanes, lanes.get(lane), source, () -> imported(lane));
+    imports.put(lane, work);
+    work.start();
+  }
+
+  /** A full disk's reserve is for cancels, and can spare only a lane's first page. */
+  public boolean hasRoomToImport(boolean firstPage) {
+    Room least = firstPage ? Room.RESERVE : Room.SCARCE;
+    // So soon after a start, the view may not show yet that a disk is full.
+    return batch.room().atLeast(least) && ownStore.room().atLeast(least);
+  }
+
+  private void imported(int lane) {
+    imports.remove(lane);
     setMark(mark.era(), mark.toImport().stream().filter(each -> each != lane).toList());
   }
 
@@ -172,13 +193,22 @@ public final class ShardJobs {
                     });
   }
 
-  public boolean hasRecordsOf(int lane) {
-    return !mark.toImport().contains(lane) && restoreChecks.allowsReads(lane);
+  /** Whether that job of the lane, or with null any, has the record here that it is due. */
+  public boolean hasRecordOf(int lane, @Nullable String job) {
+    LaneImport work = imports.get(lane);
+    return restoreChecks.allowsReads(lane)
+        && (!mark.toImport().contains(lane)
+            || (job != null && work != null && (!isHomeOf(lane, job) || work.isDoneWith(job))));
+  }
+
+  private boolean isHomeOf(int lane, String name) {
+    JobRef job = JobRef.named(state.lanes.get(lane), name);
+    return job.livesIn(state.lanes) && job.homeIn(state.lanes) == state.shard;
   }
 
   /** Whether the lane's records may say that a job has ended. */
-  public boolean mayJudge(int lane) {
-    return hasRecordsOf(lane) && restoreChecks.allowsVerdicts(lane);
+  private boolean mayJudge(int lane) {
+    return hasRecordOf(lane, null) && restoreChecks.allowsVerdicts(lane);
   }
 
   /**
@@ -212,6 +242,11 @@ public final class ShardJobs {
     }
     RecordRow record = home.records.rowNamed(job);
     return record == null || !record.ref().equals(job);
+  }
+
+  /** The shard's age, if the level lets an answer carry it. */
+  public @Nullable Long ageToTellMs() {
+    return state.level >= 6 ? Long.valueOf(state.ageMs) : null;
   }
 
   public List<JobTally> talliesOf(List<JobRef> jobs) {
@@ -257,6 +292,7 @@ public final class ShardJobs {
       recovery = new Recovery();
       if (state.era() > 0) {
         home.records.skipIds(random);
+        recover();
       }
     }
   }
@@ -265,6 +301,10 @@ public final class ShardJobs {
     beginTimes.tick();
     items.askSome();
     home.tick(retentionMs);
+    recover();
+  }
+
+  private void recover() {
     if (recovery != null && recovery.step()) {
       setMark(recovery.era, mark.toImport());
       recovery = null;

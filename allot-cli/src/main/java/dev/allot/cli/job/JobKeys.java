@@ -8,6 +8,7 @@ import dev.allot.api.Task;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongPredicate;
@@ -50,11 +51,11 @@ final class JobKeys {
     return Hashing.murmur3_128().hashString(lane + "\0" + rest, UTF_8).asLong();
   }
 
-  /** Whether these tasks of the job include all of the part's, whoever sent them. */
-  static boolean complete(Stream<Task> tasks, String job, String part) {
+  /** How many of the part's tasks these lack, whoever sent them. Empty if that is not known. */
+  static OptionalLong lacking(Stream<Task> tasks, String job, String part) {
     Matcher name = PART.matcher(part);
     if (!name.matches()) {
-      return false;
+      return OptionalLong.empty();
     }
     record Key(long item, long hash) {}
     Predicate<Task> mayBelong = task -> task.item() != null;
@@ -76,8 +77,13 @@ final class JobKeys {
                         hash(task.lane(), requireNonNull(task.key()), job)))
             .sorted(Comparator.comparingLong(Key::item))
             .mapToLong(Key::hash)
+            .distinct()
             .toArray();
-    return new JobKeys(stored, new long[0]).include(part);
+    if (new JobKeys(stored, new long[0]).include(part)) {
+      return OptionalLong.of(0);
+    }
+    long left = Long.parseLong(name.group(1)) - stored.length;
+    return name.group(3) != null && left > 0 ? OptionalLong.of(left) : OptionalLong.empty();
   }
 
   String newPart() {

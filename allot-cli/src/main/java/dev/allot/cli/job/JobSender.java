@@ -116,12 +116,7 @@ public final class JobSender {
       throw ApiException.invalid("max_running: a job that has a limit must be in one lane");
     }
     String job = name != null ? name : newName();
-    List<Job> earlier =
-        name == null && withOwnKeys < total
-            ? List.of()
-            : unsentByLane.keySet().stream()
-                .flatMap(lane -> JobWatcher.inLane(client, lane, job).stream())
-                .toList();
+    List<Job> earlier = name == null && withOwnKeys < total ? List.of() : inItsLanes(job);
     if (total > 1
         && (withOwnKeys > 0 || !earlier.isEmpty() || (name != null && total <= BATCH_TASKS))) {
       inBatches(source, () -> check(job));
@@ -144,7 +139,30 @@ public final class JobSender {
           "allot: another submission of the job has not finished. If it has stopped, repeat it, or"
               + " give up its rest with `allot job close`.");
     }
-    return new SentJob(job, unsentByLane.keySet(), stored.get(), known);
+    return new SentJob(job, unsentByLane.keySet(), stored.get(), knownBefore(job, earlier));
+  }
+
+  private List<Job> inItsLanes(String job) {
+    return unsentByLane.keySet().stream()
+        .flatMap(lane -> JobWatcher.inLane(client, lane, job).stream())
+        .toList();
+  }
+
+  /** A task is also a duplicate if this command's own try stored it, and got no answer. */
+  private long knownBefore(String job, List<Job> earlier) {
+    long before = earlier.stream().mapToLong(Job::total).sum();
+    long most = Math.min(known, before);
+    try {
+      return most == 0
+          ? 0
+          : Math.clamp(
+              stored.get() + before - inItsLanes(job).stream().mapToLong(Job::total).sum(),
+              0,
+              most);
+    } catch (ApiException _) {
+      // All is stored, so the command must not fail.
+      return most;
+    }
   }
 
   /** Returns whether the job has open parts besides, whose tasks this submission may lack. */
@@ -170,9 +188,8 @@ public final class JobSender {
   /** This submission may have brought the rest of others. Returns whether that leaves none open. */
   private boolean closeCompletedParts(String job) {
     SetMultimap<String, String> lanesByPart = LinkedHashMultimap.create();
-    client
-        .jobs(null, job)
-        .forEach(one -> one.openParts().forEach(open -> lanesByPart.put(open, one.lane())));
+    List<Job> jobs = client.jobs(null, job);
+    jobs.forEach(one -> one.openParts().forEach(open -> lanesByPart.put(open, one.lane())));
     boolean all = true;
     for (String open : lanesByPart.keySet()) {
       Set<String> lanes = lanesByPart.get(open);
@@ -186,14 +203,17 @@ public final class JobSender {
                       client
                           .allTasks(TaskQuery.ALL.inLane(lane).ofJob(job))
                           .filter(task -> task.lane().equals(lane)));
-      if (JobKeys.complete(tasks, job, open)) {
+      long left = JobKeys.lacking(tasks, job, open).orElse(Long.MAX_VALUE);
+      all &= left == 0;
+      // Its own sender's count is stale. Expired tasks are not listed, so it is only ever lowered.
+      if (left == 0 || (lanes.size() == 1 && left < JobWatcher.sum(jobs).missing())) {
         var _ =
             client.submit(
                 new TaskBatch(
                     List.of(),
-                    lanes.stream().map(lane -> new OpenPart(lane, job, open, 0L, true)).toList()));
-      } else {
-        all = false;
+                    lanes.stream()
+                        .map(lane -> new OpenPart(lane, job, open, left, left == 0))
+                        .toList()));
       }
     }
     return all;

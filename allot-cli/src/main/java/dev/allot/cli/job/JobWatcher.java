@@ -174,7 +174,7 @@ public final class JobWatcher {
     } else if (ended.state() == Job.State.UNKNOWN) {
       err.println("allot: " + JobText.IN_DOUBT);
     } else if (JobText.isAbandoned(ended)) {
-      err.println("allot: the job failed, as its sender gave up on some of its tasks");
+      err.println("allot: " + JobText.ABANDONED);
     } else if (ended.failed() > 0) {
       tellOfSlowing(client, ended.job(), parts.get().stream().map(Job::lane).toList(), err);
     }

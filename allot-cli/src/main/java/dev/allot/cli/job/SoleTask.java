@@ -40,8 +40,10 @@ public final class SoleTask {
     int atOnce =
         Math.clamp(
             MOST_CHARS_TRIED_AT_ONCE / (1 + TaskRules.size(task)), 1, MOST_KEYS_TRIED_AT_ONCE);
-    String firstKey =
-        mustSearch(client, task) ? knownKey(client, task, stem, atOnce).orElse(stem + 0) : stem + 0;
+    Job job = JobWatcher.inLane(client, task.lane(), requireNonNull(task.job())).orElse(null);
+    boolean searched = job != null && mustSearch(client, job);
+    Optional<String> known = searched ? knownKey(client, task, stem, atOnce) : Optional.empty();
+    String firstKey = known.orElse(stem + 0);
     Submission sent = client.submit(task.withKey(firstKey));
     for (int next = firstKey.equals(stem + 0) ? 1 : 0;
         sent.status() == Submission.Status.CONFLICT; ) {
@@ -53,17 +55,20 @@ public final class SoleTask {
       sent = client.submit(tries.get(free));
       next += free + 1;
     }
-    return sent;
+    // This command's own try may have stored it, and got no answer.
+    boolean isNew = job == null || (searched && known.isEmpty());
+    return isNew && sent.status() == Submission.Status.DUPLICATE
+        ? new Submission(sent.id(), sent.key(), Submission.Status.ACCEPTED, null, sent.jobId())
+        : sent;
   }
 
   /**
    * A number below the task's own is free again once its task has expired. Until that can have
    * happened, a search would find nothing new.
    */
-  private static boolean mustSearch(AllotClient client, TaskRequest task) {
-    Job job = JobWatcher.inLane(client, task.lane(), requireNonNull(task.job())).orElse(null);
-    if (job == null || job.total() <= TaskQuery.MAX_LIMIT) {
-      return job != null;
+  private static boolean mustSearch(AllotClient client, Job job) {
+    if (job.total() <= TaskQuery.MAX_LIMIT) {
+      return true;
     }
     String given = client.lanes().retention();
     Duration retention =

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Jobs for people. */
 public final class JobText {
+  public static final String ABANDONED =
+      "the job failed, as its sender gave up on some of its tasks";
+
   private static final Comparator<Job> UNFINISHED_THEN_LATEST =
       Comparator.comparing((Job job) -> job.state().ended())
           .thenComparingLong(job -> -requireNonNullElse(job.acceptedAtMs(), 0L));

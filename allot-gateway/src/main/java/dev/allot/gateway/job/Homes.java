@@ -1,5 +1,6 @@
 package dev.allot.gateway.job;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -12,6 +13,7 @@ import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.record.JobRecord;
+import dev.allot.shard.record.RecordRow;
 import dev.allot.shard.record.RecordStore;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -161,7 +163,11 @@ public final class Homes {
   private static Map<JobRef, JobRecord> recordsIn(Map<?, Response.Records> answers) {
     Map<JobRef, JobRecord> found = new LinkedHashMap<>();
     for (Response.Records answer : answers.values()) {
-      answer.rows().forEach(row -> found.put(row.ref().name(), new JobRecord(row)));
+      for (RecordRow row : answer.rows()) {
+        JobRecord record = new JobRecord(row);
+        record.readAtAgeMs = requireNonNullElse(answer.homesAgeMs(), 0L);
+        found.put(row.ref().name(), record);
+      }
     }
     return found;
   }

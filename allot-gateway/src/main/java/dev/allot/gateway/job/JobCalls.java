@@ -103,6 +103,10 @@ public final class JobCalls {
     }
   }
 
+  public int level() {
+    return router.view().level();
+  }
+
   public LaneTree lanes() {
     return router.view().poolConfig().lanes();
   }

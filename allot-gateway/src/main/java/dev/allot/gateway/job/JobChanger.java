@@ -150,7 +150,7 @@ public final class JobChanger {
 
     /** A caller that still waits after the read has done nothing since, so it needs no revision. */
     private void compare(List<JobRecord> line) {
-      if (seen != null && !isSafe(line, JobRevision.of(line), seen)) {
+      if (seen != null && !isSafe(line, JobRevision.asOfReading(line), seen)) {
         reply.fail(OVERTAKEN);
       } else if (terms.recheck().passes(reply::fail)) {
         line.forEach(job -> noteVersion(job.ref.id(), job.control().version()));

@@ -149,7 +149,11 @@ public final class JobErrands {
         new LaneImport.Source() {
           @Override
           public void page(Lane lane, String from, Consumer<List<OldRows.Shares>> then) {
-            export(shard, List.of(lane), null, from, then);
+            if (shard.jobs().hasRoomToImport(from.isEmpty())) {
+              export(shard, List.of(lane), null, from, then);
+            } else {
+              shard.scope().afterMs(ASK_AGAIN_MS, () -> page(lane, from, then));
+            }
           }
 
           @Override
@@ -157,9 +161,7 @@ public final class JobErrands {
             export(shard, lanes, job, "", then);
           }
         };
-    new LaneImport(
-            shard.jobs().home, lanes(), lanes().get(id), source, () -> shard.jobs().imported(id))
-        .start();
+    shard.jobs().startImport(lanes(), id, source);
   }
 
   private void export(

@@ -1,23 +1,27 @@
 package dev.allot.gateway.rerun;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.SetMultimap;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Job;
 import dev.allot.api.JobRerun;
 import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
-import dev.allot.api.Sender;
 import dev.allot.api.Task;
 import dev.allot.env.Loop;
 import dev.allot.gateway.job.JobCalls;
-import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.submit.Senders;
+import dev.allot.gateway.task.TaskLister;
 import dev.allot.routing.Router;
 import dev.allot.shard.model.JobRef;
-import dev.allot.shard.record.JobRevision;
 import dev.allot.task.Reruns;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -36,6 +40,7 @@ public final class ChainRerunner {
   private final Loop loop;
   private final Router router;
   private final JobCalls jobs;
+  private final TaskLister lister;
   private final Rerunner rerunner;
 
   /**
@@ -45,22 +50,19 @@ public final class ChainRerunner {
    */
   record Cursor(@Nullable Long tasks, @Nullable JobRef follower, @Nullable String rerun) {}
 
-  public ChainRerunner(Loop loop, Router router, JobCalls jobs, Rerunner rerunner) {
+  public ChainRerunner(
+      Loop loop, Router router, JobCalls jobs, TaskLister lister, Rerunner rerunner) {
     this.loop = loop;
     this.router = router;
     this.jobs = jobs;
+    this.lister = lister;
     this.rerunner = rerunner;
   }
 
   /** The caller must have seen the latest view. */
-  public void rerun(
-      JobRerun request,
-      @Nullable JobRevision seen,
-      @Nullable Sender caller,
-      Precondition condition,
-      Reply<RerunProgress> reply) {
+  public void rerun(JobRerun request, RerunTerms terms, Reply<RerunProgress> reply) {
     if (!Boolean.TRUE.equals(request.followers())) {
-      rerunner.rerun(request, seen, caller, condition, reply);
+      rerunner.rerun(request, terms, reply);
       return;
     }
     JobRef first = jobs.nameOf(request.lane(), request.job());
@@ -71,17 +73,15 @@ public final class ChainRerunner {
         request.cursor() == null
             ? new Cursor(null, null, null)
             : Rerunner.parse(request.cursor(), Cursor.class);
-    String visible = Senders.visibleTo(caller, request.lane(), router.view().poolConfig());
-    Call call = new Call(first, seen, visible, at, caller, condition, reply);
+    String visible = Senders.visibleTo(terms.caller(), request.lane(), router.view().poolConfig());
+    Call call = new Call(first, visible, at, terms, reply);
     if (at.tasks() != null) {
       call.plan(at.tasks());
       return;
     }
     rerunner.rerun(
         request.from(at.rerun()),
-        seen,
-        caller,
-        condition,
+        terms,
         Reply.of(
             progress -> {
               if (progress.next() == null) {
@@ -95,34 +95,32 @@ public final class ChainRerunner {
 
   private final class Call {
     private final JobRef first;
-    private final @Nullable JobRevision seen;
     private final String visible;
     private final Cursor resumed;
-    private final @Nullable Sender caller;
-    private final Precondition condition;
+    private final RerunTerms terms;
     private final Reply<RerunProgress> reply;
     private final long untilMs = loop.nowMs() + Rerunner.WORK_MS;
     private final Set<JobRef> done = new HashSet<>();
     private final Deque<Downstream.Due> left = new ArrayDeque<>();
+    private final OldFollowers old;
+    private final Set<JobRef> putOff = new HashSet<>();
+    private SetMultimap<String, JobRef> yetToRerun = ImmutableSetMultimap.of();
     private long tasks;
     private boolean advanced;
 
     Call(
         JobRef first,
-        @Nullable JobRevision seen,
         String visible,
         Cursor resumed,
-        @Nullable Sender caller,
-        Precondition condition,
+        RerunTerms terms,
         Reply<RerunProgress> reply) {
       this.first = first;
-      this.seen = seen;
       this.visible = visible;
       this.resumed = resumed;
-      this.caller = caller;
-      this.condition = condition;
+      this.terms = terms;
       this.reply = reply;
       advanced = resumed.tasks() == null;
+      old = new OldFollowers(loop, lister, jobs.lanes(), visible);
     }
 
     void pause(Cursor next, long tasksOfFirst) {
@@ -132,14 +130,27 @@ public final class ChainRerunner {
 
     void plan(long tasksOfFirst) {
       tasks = tasksOfFirst;
-      Downstream downstream = new Downstream(jobs.homes, jobs.lanes(), visible);
+      Downstream downstream = new Downstream(jobs.homes, jobs.lanes(), visible, old);
       downstream.read(
           List.of(first),
           () -> {
-            left.addAll(downstream.due(done));
+            List<String> unknown = old.complete() ? List.of() : downstream.withUnknownFollowers();
+            if (!unknown.isEmpty() && !old.searched()) {
+              old.search(() -> plan(tasksOfFirst), reply::fail);
+              return;
+            }
+            List<Downstream.Due> due = new ArrayList<>(downstream.due(done));
+            // Those before it were put off, and must not take up every call.
+            Collections.rotate(
+                due,
+                -Math.max(0, Iterables.indexOf(due, one -> one.job().equals(resumed.follower()))));
+            left.addAll(due);
+            // Jobs that were extended may each have waited for the other.
+            boolean stuck = due.stream().map(Downstream.Due::job).allMatch(putOff::contains);
+            yetToRerun = downstream.yetToRerun(stuck ? List.of() : due);
             if (left.isEmpty()) {
               List<String> leftOut = new ArrayList<>(downstream.leftOut());
-              leftOut.addAll(downstream.withUnknownFollowers());
+              leftOut.addAll(unknown);
               reply.ok(
                   new RerunProgress(
                       Reruns.nameAfter(first.job()),
@@ -160,7 +171,7 @@ public final class ChainRerunner {
       } else if (left.isEmpty()) {
         plan(tasks);
       } else {
-        rerunner.unlessOvertaken(first, seen, reply, _ -> awaitEnd(left.removeFirst(), 0));
+        rerunner.unlessOvertaken(first, terms.seen(), reply, _ -> awaitEnd(left.removeFirst(), 0));
       }
     }
 
@@ -189,6 +200,7 @@ public final class ChainRerunner {
     private void send(Downstream.Due due, Job job) {
       JobRef follower = due.job();
       String cursor = follower.equals(resumed.follower()) ? resumed.rerun() : null;
+      putOff.remove(follower);
       Consumer<ApiError> onError =
           error ->
               reply.fail(
@@ -199,13 +211,14 @@ public final class ChainRerunner {
       try {
         rerunner.rerun(
             new JobRerun(job.lane(), job.job(), Set.of(Task.State.CANCELLED), null, null, cursor),
-            null,
-            new Rerunner.Stranded(due.reasons(), () -> advanced = true),
-            caller,
-            condition,
+            new Rerunner.Stranded(
+                due.reasons(), task -> putsOff(follower, task), () -> advanced = true),
+            terms.forFollower(),
             Reply.of(
                 progress -> {
-                  if (progress.next() == null) {
+                  if (putOff.contains(follower)) {
+                    next();
+                  } else if (progress.next() == null) {
                     finish(follower);
                   } else {
                     pause(new Cursor(tasks, follower, progress.next()), tasks);
@@ -217,7 +230,18 @@ public final class ChainRerunner {
       }
     }
 
+    /** Until a job has its rerun, a clean-up or a handler would take it for ended and failed. */
+    private boolean putsOff(JobRef follower, Task task) {
+      if (requireNonNull(task.request()).awaitedJobs().stream()
+          .flatMap(name -> yetToRerun.get(name).stream())
+          .anyMatch(job -> !job.equals(follower) && !done.contains(job))) {
+        putOff.add(follower);
+      }
+      return putOff.contains(follower);
+    }
+
     private void finish(JobRef follower) {
+      putOff.clear();
       done.add(follower);
       next();
     }

@@ -3,12 +3,14 @@ package dev.allot.gateway.rerun;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import dev.allot.api.ApiError;
+import dev.allot.api.Job;
 import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
 import dev.allot.gateway.job.Homes;
@@ -45,6 +47,7 @@ final class Downstream {
   private final Homes homes;
   private final LaneTree lanes;
   private final String visible;
+  private final OldFollowers old;
   private final Set<JobRef> asked = new HashSet<>();
 
   /** By name, in the order in which they were found. */
@@ -55,7 +58,8 @@ final class Downstream {
   private final SetMultimap<JobRef, JobRef> links = HashMultimap.create();
 
   /** It leaves out the lanes that are not {@code visible}, and what lies behind their jobs. */
-  Downstream(Homes homes, LaneTree lanes, String visible) {
+  Downstream(Homes homes, LaneTree lanes, String visible, OldFollowers old) {
+    this.old = old;
     this.homes = homes;
     this.lanes = lanes;
     this.visible = visible;
@@ -96,6 +100,7 @@ final class Downstream {
     JobRecord record = new JobRecord(node.record());
     records.put(record.ref.name(), record);
     successors.putAll(record.ref, node.successors());
+    successors.putAll(record.ref, old.of(record.ref));
     node.successors().forEach(one -> links.put(record.ref, one.job()));
     dependentsOf(record.ref).forEach(job -> next.add(job.name()));
     next.add(record.ref.nameOfRerun());
@@ -197,14 +202,31 @@ final class Downstream {
         .filter(strand -> !done.contains(strand.follower()))
         .forEach(strand -> reasons.merge(strand.follower(), reasonsOf(strand), Predicate::or));
     List<JobRef> open = List.copyOf(reasons.keySet());
-    Set<JobRef> behind =
-        Sets.newHashSet(
-            Traverser.<JobRef>forGraph(this::dependentsOf)
-                .breadthFirst(open.stream().flatMap(job -> dependentsOf(job).stream()).toList()));
+    Set<JobRef> behind = behind(open);
     List<JobRef> first = open.stream().filter(job -> !behind.contains(job)).toList();
     // Jobs that were extended may each have waited for the other.
     return (first.isEmpty() ? open : first)
         .stream().map(job -> new Due(job, requireNonNull(reasons.get(job)))).toList();
+  }
+
+  private Set<JobRef> behind(List<JobRef> jobs) {
+    return Sets.newHashSet(
+        Traverser.<JobRef>forGraph(this::dependentsOf)
+            .breadthFirst(jobs.stream().flatMap(job -> dependentsOf(job).stream()).toList()));
+  }
+
+  /** These followers and those whose turn comes later, by each text that a task may call them. */
+  SetMultimap<String, JobRef> yetToRerun(List<Due> due) {
+    List<JobRef> first = due.stream().map(Due::job).toList();
+    SetMultimap<String, JobRef> byName = HashMultimap.create();
+    for (JobRef job : Iterables.concat(first, behind(first))) {
+      JobRecord record = recordOf(job);
+      if (record != null && !record.mended() && record.state() != Job.State.SUCCEEDED) {
+        Stream.of(job.job(), "id:" + record.id, Long.toString(record.id))
+            .forEach(name -> byName.put(name, job));
+      }
+    }
+    return byName;
   }
 
   /** The followers that stay cancelled, though the job was to bring them along. */
@@ -251,7 +273,7 @@ final class Downstream {
         .filter(job -> job.ref.id() == JobRef.UNNUMBERED && job.total().unsuccessful() > 0)
         .map(
             job ->
-                "job '%s' is from before release 0.7.0, so followers that were cancelled then are not known; rerun each by its name"
+                "job '%s' is from before release 0.7.0, and there are too many results to find all the followers that were cancelled then; rerun each by its name"
                     .formatted(job.ref.job()))
         .toList();
   }

@@ -14,7 +14,6 @@ import dev.allot.api.OpenPart;
 import dev.allot.api.Outage;
 import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
-import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskBatch;
@@ -25,7 +24,6 @@ import dev.allot.codec.Codec;
 import dev.allot.env.Loop;
 import dev.allot.gateway.job.JobCalls;
 import dev.allot.gateway.job.JobChanger;
-import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.submit.KeyConflicts;
 import dev.allot.gateway.submit.Submitter;
 import dev.allot.gateway.task.TaskLister;
@@ -35,6 +33,7 @@ import dev.allot.shard.model.JobRef;
 import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.JobRevision;
 import dev.allot.shard.record.Opening;
+import dev.allot.shard.record.Repeats;
 import dev.allot.task.Reruns;
 import dev.allot.task.TaskRules;
 import java.io.UncheckedIOException;
@@ -45,6 +44,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,13 +84,8 @@ public final class Rerunner {
   }
 
   /** The caller must have seen the latest view. */
-  public void rerun(
-      JobRerun request,
-      @Nullable JobRevision seen,
-      @Nullable Sender caller,
-      Precondition condition,
-      Reply<RerunProgress> reply) {
-    rerun(request, seen, null, caller, condition, reply);
+  public void rerun(JobRerun request, RerunTerms terms, Reply<RerunProgress> reply) {
+    rerun(request, null, terms, reply);
   }
 
   /** Goes on with the job and its reruns, unless they have changed since the caller saw them. */
@@ -110,17 +105,13 @@ public final class Rerunner {
   /**
    * What to take of a follower. Those of its tasks that were held are sent held.
    *
+   * @param tooEarly if it holds for one of the tasks, the call ends and sends none
    * @param onNewTasks runs when some are sent that were not known to be stored
    */
-  record Stranded(Predicate<String> reasons, Runnable onNewTasks) {}
+  record Stranded(Predicate<String> reasons, Predicate<Task> tooEarly, Runnable onNewTasks) {}
 
   void rerun(
-      JobRerun request,
-      @Nullable JobRevision seen,
-      @Nullable Stranded stranded,
-      @Nullable Sender caller,
-      Precondition condition,
-      Reply<RerunProgress> reply) {
+      JobRerun request, @Nullable Stranded stranded, RerunTerms terms, Reply<RerunProgress> reply) {
     Set<Task.State> states = requireNonNullElse(request.states(), Set.of(Task.State.FAILED));
     if (states.isEmpty() || !states.stream().allMatch(s -> s != null && UNSUCCESSFUL.contains(s))) {
       throw ApiException.invalid("states: takes failed, cancelled and lost");
@@ -136,8 +127,7 @@ public final class Rerunner {
     JobRef origin = jobs.nameOf(request.lane(), request.job());
     TaskRules.checkName("as", requireNonNullElse(request.as(), Reruns.nameAfter(request.job())));
     Cursor cursor = request.cursor() == null ? null : parse(request.cursor(), Cursor.class);
-    Call call = new Call(request, states, stranded, caller, condition, reply);
-    call.revision = seen;
+    Call call = new Call(request, states, stranded, terms, reply);
     JobRef rerun = jobs.nameOf(request.lane(), call.name);
     jobs.countOne(
         origin,
@@ -164,6 +154,10 @@ public final class Rerunner {
         .timeLimitMs(request.timeLimitMs() != null ? request.timeLimitMs() : task.timeLimitMs());
   }
 
+  private static long countOf(Task.State state, Job job) {
+    return job.count(state) - (state == Task.State.CANCELLED ? job.skipped() : 0);
+  }
+
   static String textOf(Record cursor) {
     return Base64.getUrlEncoder().withoutPadding().encodeToString(Codec.PLAIN.encode(cursor));
   }
@@ -183,29 +177,26 @@ public final class Rerunner {
     private final Set<Task.State> states;
     private final @Nullable Stranded stranded;
     private final String name;
-    private final @Nullable Sender caller;
-    private final Precondition condition;
+    private final RerunTerms terms;
     private final Reply<RerunProgress> reply;
     private final long untilMs = loop.nowMs() + WORK_MS;
     private final Set<Task.State> present = EnumSet.noneOf(Task.State.class);
     private Opening.@Nullable Rerun link;
 
-    private @Nullable JobRevision revision;
     private @Nullable JobRecord sentBefore;
     private @Nullable JobControl holds;
+    private @Nullable Job counts;
 
     Call(
         JobRerun request,
         Set<Task.State> states,
         @Nullable Stranded stranded,
-        @Nullable Sender caller,
-        Precondition condition,
+        RerunTerms terms,
         Reply<RerunProgress> reply) {
       this.request = request;
       this.states = states;
       this.stranded = stranded;
-      this.caller = caller;
-      this.condition = condition;
+      this.terms = terms;
       this.reply = reply;
       name = requireNonNullElse(request.as(), Reruns.nameAfter(request.job()));
     }
@@ -220,9 +211,7 @@ public final class Rerunner {
         return;
       }
       Job job = counted.getFirst();
-      long wanted =
-          states.stream().mapToLong(job::count).sum()
-              - (states.contains(Task.State.CANCELLED) ? job.skipped() : 0);
+      long wanted = states.stream().mapToLong(state -> countOf(state, job)).sum();
       states.stream().filter(state -> job.count(state) > 0).forEach(present::add);
       if (job.unfinished() > 0) {
         conflict("the job has not ended; wait for it, or cancel it");
@@ -239,7 +228,8 @@ public final class Rerunner {
       } else {
         boolean own = name.equals(Reruns.nameAfter(request.job()));
 
-        link = new Opening.Rerun(record.ref, own, 0, jobs.stamps.next(condition));
+        link = new Opening.Rerun(record.ref, own, 0, jobs.stamps.next(terms.condition()), null);
+        counts = job;
         // If the job has changed since the last call, the listing must begin again.
         read(
             cursor != null && cursor.wanted() == wanted
@@ -279,6 +269,10 @@ public final class Rerunner {
               .filter(task -> task.lane().equals(sentTo) && !task.wasSkipped())
               .toList();
       List<Task> taken = tasks.stream().filter(this::isChosen).toList();
+      if (stranded != null && !at.sending() && taken.stream().anyMatch(stranded.tooEarly())) {
+        reply.ok(new RerunProgress(name, 0, null));
+        return;
+      }
       Runnable take = () -> take(at, page, tasks.size(), taken);
       if (at.sending() || sentBefore == null) {
         take.run();
@@ -286,7 +280,7 @@ public final class Rerunner {
       }
       conflicts.find(
           taken.stream().map(this::again).toList(),
-          caller,
+          terms.caller(),
           Reply.of(
               places -> {
                 if (places.isEmpty()) {
@@ -322,7 +316,7 @@ public final class Rerunner {
         // The check follows the listing, so that these are tasks which the caller has seen.
         unlessOvertaken(
             requireNonNull(link).origin().name(),
-            revision,
+            terms.seen(),
             reply,
             _ -> sendUnlessStored(taken, next));
       } else {
@@ -398,13 +392,26 @@ public final class Rerunner {
       try {
         submitter.submit(
             new TaskBatch(tasks.stream().map(this::again).toList(), parts),
-            caller,
-            new Opening.Rerun(to.origin(), to.own(), mends, to.stamp()),
-            condition,
+            terms.caller(),
+            new Opening.Rerun(to.origin(), to.own(), mends, to.stamp(), byState(mends)),
+            terms.condition(),
             Reply.of(onAnswers, reply::fail));
       } catch (ApiException e) {
         reply.fail(e.error());
       }
+    }
+
+    /** A call takes all the tasks of its states, unless it has only one. */
+    private @Nullable Repeats byState(long chosen) {
+      Job job = requireNonNull(counts);
+      ToLongFunction<Task.State> taken =
+          state -> states.contains(state) ? Math.min(chosen, countOf(state, job)) : 0;
+      return jobs.level() < 6
+          ? null
+          : new Repeats(
+              taken.applyAsLong(Task.State.FAILED),
+              taken.applyAsLong(Task.State.CANCELLED),
+              taken.applyAsLong(Task.State.LOST));
     }
 
     private void goOn(Cursor next) {

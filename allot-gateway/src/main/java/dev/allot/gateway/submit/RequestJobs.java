@@ -550,6 +550,9 @@ public final class RequestJobs {
         member.entry == null ? null : member.entry.control.orNull(),
         level >= 6 && !member.sources.isEmpty()
             ? member.sources.values().stream().distinct().map(this::refOf).toList()
+            : null,
+        level >= 6 && opened != null && opened.job().id() == JobRef.UNNUMBERED
+            ? Long.valueOf(opened.id())
             : null);
   }
 
@@ -613,7 +616,7 @@ public final class RequestJobs {
   /** At most this many of the job's tasks have expired on a shard that it sends none to. */
   public void noteExpiries(JobRef job, int shard, long tasks) {
     if (tasks > 0) {
-      JobTally atLeast = new JobTally(1, 0, 0, tasks, false, false, 0);
+      JobTally atLeast = new JobTally(1, 0, 0, tasks, false, false, 0, null);
       requireNonNull(entries.get(job.name())).tallies.merge(shard, atLeast, JobTally::merge);
     }
   }

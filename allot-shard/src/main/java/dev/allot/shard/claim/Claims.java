@@ -138,7 +138,7 @@ public final class Claims {
             urgency,
             offer,
             queue.failing != null && queue.failing.tries(worker, loop.nowMs()),
-            queue.key().jobId(),
+            queue.key().shownJobId(),
             Retries.preemptible(
                 claim, task.spec().policy(), state.lanes.preemptible(queue.lanePart.lane()))));
     if (task.spec().policy().runsAtMostOnce() && state.mayHaveForgottenRunOf(task.ref())) {

@@ -1,5 +1,6 @@
 package dev.allot.shard.job;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
@@ -60,6 +61,9 @@ public final class Gates {
   public void joined(TaskQueue queue) {
     if (queue.awaitsJobs()) {
       queue.gate = Gate.UNDECIDED;
+      if (queue.items != null) {
+        queue.items.askLater();
+      }
     }
     if (queue.awaitsJobs() || queue.key().inputs() != null) {
       grown.add(queue);
@@ -84,11 +88,30 @@ public final class Gates {
     Parking.Page page = parking.page(fromQueue);
     page.queues().stream()
         .filter(queue -> queue.unfinished() > 0)
-        .forEach(queue -> follow(queue.row()));
+        .forEach(
+            queue -> {
+              if (queue.gate.open() && mustCheckAgain(queue)) {
+                checkAgain(requireNonNull(parking.load(queue.id)));
+              } else {
+                follow(queue.row());
+              }
+            });
     page.queues().stream()
         .filter(queue -> queue.items != null && queue.items.asked && queue.items.anyAwaits())
         .forEach(queue -> items.askAgain(queue.id));
     return page.next();
+  }
+
+  /** A shard that went back in time may have forgotten results on which its verdicts rested. */
+  private boolean mustCheckAgain(TaskQueue queue) {
+    return state.level >= 6
+        && Math.max(queue.id, requireNonNullElse(queue.gate.metBeforeEra(), 0L)) < state.era();
+  }
+
+  private void checkAgain(TaskQueue queue) {
+    queue.gate = Gate.metBefore(state.era());
+    state.changed(queue);
+    follow(queue.row());
   }
 
   public void receive(Letter.Verdict verdict) {
@@ -106,11 +129,13 @@ public final class Gates {
     if (queue == null
         || !queue.awaitsJobs()
         || queue.row().tail() != asked.tasks()
-        || queue.gate.round() != asked.round()) {
+        || queue.gate.round() != asked.round()
+        || !Objects.equals(queue.gate.metBeforeEra(), asked.metBeforeEra())) {
       return;
     }
     List<Dependency> all = queue.key().dependencies();
-    boolean spansLanes = all.stream().filter(asked.on()::isOneWith).count() > 1;
+    boolean spansLanes =
+        asked.metBeforeEra() == null && all.stream().filter(asked.on()::isOneWith).count() > 1;
     int place =
         Iterables.indexOf(
             all, on -> asked.on().equals(on) || asked.on().equals(queue.key().withSiblingsOf(on)));
@@ -120,14 +145,31 @@ public final class Gates {
       String job = asked.on().ref().describeTo(queue.key().lane(), state.lanes);
       decide(queue, WAS_TO_FOLLOW + job + ", " + verdict.failure());
     } else if (!awaitedBy(queue.row()).isEmpty()) {
+      if (asked.on().kind() == WaitKind.EACH
+          && awaitedBy(queue.row()).stream().noneMatch(on -> on.kind() == WaitKind.EACH)) {
+        items.askEarly(queue);
+      }
       state.changed(queue);
     } else if (queue.gate.moved()) {
       queue.gate = queue.gate.nextRound();
       state.changed(queue);
       follow(queue.row());
     } else {
-      decide(queue, reasonNotToRun(queue));
+      passed(queue);
     }
+  }
+
+  private void passed(TaskQueue queue) {
+    boolean again = queue.gate.metBeforeEra() != null;
+    String reason = again ? null : reasonNotToRun(queue);
+    if (reason == null && mustCheckAgain(queue)) {
+      checkAgain(queue);
+      return;
+    }
+    if (again && queue.items != null) {
+      queue.items.awaitAgain();
+    }
+    decide(queue, reason);
   }
 
   private void decide(TaskQueue queue, @Nullable String failure) {
@@ -228,7 +270,8 @@ public final class Gates {
               queue.id(),
               queue.tail(),
               queue.key().jobIn(state.lanePart(queue.key().lane()).serial),
-              queue.gate().round()));
+              queue.gate().round(),
+              queue.gate().metBeforeEra()));
     }
   }
 

@@ -71,6 +71,14 @@ public final class ItemWaits {
     }
   }
 
+  /** Call it when only other jobs hold the queue back, as its items may expire meanwhile. */
+  void askEarly(TaskQueue queue) {
+    if (state.level >= 6) {
+      requireNonNull(queue.items).early = true;
+      opened(queue);
+    }
+  }
+
   /** A forced recovery may have lost the question, its answer or the item. */
   void askAgain(long id) {
     TaskQueue queue = requireNonNull(parking.load(id));
@@ -120,6 +128,11 @@ public final class ItemWaits {
     TaskQueue queue = parking.load(ended.queue());
     if (queue == null || queue.items == null) {
       return;
+    }
+    if (ended.ending() == ItemEnding.MISSING) {
+      // An item that has expired or is lost does not run again.
+      ended.indexes().stream().filter(queue.items::wasReady).forEach(queue.items::release);
+      state.changed(queue);
     }
     // A question that came twice in one batch is answered twice in one letter.
     List<Integer> indexes =

@@ -2,7 +2,10 @@ package dev.allot.shard.job;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import dev.allot.api.Task;
+import dev.allot.codec.Codec;
 import dev.allot.shard.model.DeclaredTask;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.JobTally;
@@ -13,6 +16,7 @@ import dev.allot.shard.state.JobRows;
 import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
+import dev.allot.task.TaskRef;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +43,13 @@ public final class JobReports {
     boolean failed = task.state() != Task.State.SUCCEEDED && !task.wasSkipped();
     if (!queue.key().job().isEmpty() && (failed || queue.unfinished() == 0)) {
       due.merge(queue.job(), failed, Boolean::logicalOr);
+    }
+  }
+
+  /** Call it when the queue's cancelled tasks are known to have stopped. */
+  public void stopped(TaskQueue queue) {
+    if (!queue.key().job().isEmpty()) {
+      due.putIfAbsent(queue.job(), false);
     }
   }
 
@@ -74,7 +85,38 @@ public final class JobReports {
     report(
         job,
         tally.tasks() < question.tasksKnown() ? tally.asDamaged() : tally,
-        question.sought().stream().filter(task -> has(job, task)).toList());
+        question.sought().stream().anyMatch(DeclaredTask::wasImported)
+            ? findImported(job, question.sought())
+            : question.sought().stream().filter(task -> has(job, task)).toList());
+  }
+
+  /**
+   * Twins may lie on any of the lane's shards, so each passes on to the next those that it lacks.
+   * The one that has the last of them reports them all.
+   */
+  private List<DeclaredTask> findImported(JobRef job, List<DeclaredTask> sought) {
+    if (!job.livesIn(state.lanes)) {
+      return List.of();
+    }
+    Multiset<DeclaredTask> left = LinkedHashMultiset.create(sought);
+    List<DeclaredTask> kinds = List.copyOf(left.elementSet());
+    for (DeclaredTask task : kinds) {
+      left.remove(task, twinsOf(job.lane(), task.digest(), left.count(task)));
+    }
+    state.lanes.get(job.lane()).shards().stream()
+        .filter(shard -> shard > state.shard && !left.isEmpty())
+        .min(Integer::compare)
+        .ifPresent(next -> mail.post(next, new Letter.FindTasks(job, 0, List.copyOf(left))));
+    return kinds.stream().filter(task -> !left.contains(task)).toList();
+  }
+
+  /** How many tasks with this digest format 4 stored here. It stops counting once it has enough. */
+  private int twinsOf(int lane, long digest, int enough) {
+    byte[] from = RowKeys.digest(lane, digest, new TaskRef(0, 0));
+    byte[] to = RowKeys.digest(lane, digest, new TaskRef(Long.MAX_VALUE, 0));
+    return batch.scan(from, to, enough, Integer.MAX_VALUE).stream()
+        .mapToInt(row -> Codec.PLAIN.decode(row.value(), int[].class)[0])
+        .sum();
   }
 
   public void receive(Letter.Census census) {

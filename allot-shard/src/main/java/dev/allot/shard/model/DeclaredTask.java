@@ -14,6 +14,16 @@ public record DeclaredTask(@Nullable String key, long digest) {
   /** Starts the keys that peers and clients make up, and may draw anew after a refusal. */
   public static final String MADE_UP = "auto-";
 
+  /** Data format 4 declared a task that had no key by its digest alone. */
+  public static DeclaredTask imported(long digest) {
+    return new DeclaredTask(MADE_UP + "imported-" + Long.toHexString(digest), digest);
+  }
+
+  /** Its identical twins share its key, and are found all at once. */
+  public boolean wasImported() {
+    return equals(imported(digest));
+  }
+
   /** Whether a later task with the same content is its resend, whatever the key. */
   public boolean knownByContent() {
     return key == null || key.startsWith(MADE_UP);

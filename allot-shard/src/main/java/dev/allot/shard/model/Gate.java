@@ -2,6 +2,7 @@ package dev.allot.shard.model;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param round how often the lanes of a job have been asked again
  * @param endings by place, those of the last verdicts on jobs that span lanes
  * @param moved whether one of these has changed in this round
+ * @param metBeforeEra if the wait was met once, the era for which it is checked again
  */
 public record Gate(
     long tasksAwaited,
@@ -32,7 +34,8 @@ public record Gate(
     List<Integer> unmet,
     int round,
     Map<Integer, Long> endings,
-    boolean moved) {
+    boolean moved,
+    @Since(6) @Nullable Long metBeforeEra) {
   public static final Gate UNDECIDED = blank(false, null);
 
   private static final long NO_RECORD = -1;
@@ -44,7 +47,12 @@ public record Gate(
   }
 
   private static Gate blank(boolean decided, @Nullable String failure) {
-    return new Gate(0, decided, failure, false, false, List.of(), List.of(), 0, Map.of(), false);
+    return new Gate(
+        0, decided, failure, false, false, List.of(), List.of(), 0, Map.of(), false, null);
+  }
+
+  public static Gate metBefore(long era) {
+    return new Gate(0, false, null, false, false, List.of(), List.of(), 0, Map.of(), false, era);
   }
 
   /** A round's first verdict on a dependency stands. So does the last on a job that has expired. */
@@ -74,7 +82,8 @@ public record Gate(
         List.copyOf(unmetNow),
         round,
         endingsNow,
-        moved || !endingsNow.equals(endings));
+        moved || !endingsNow.equals(endings),
+        metBeforeEra);
   }
 
   /** Whether this lane of a job had expired, or was left empty, before it gave any verdict. */
@@ -85,7 +94,8 @@ public record Gate(
   /** Lanes answer at different times, so only two equal rounds show that all had ended at once. */
   public Gate nextRound() {
     List<Integer> others = passed.stream().filter(place -> !endings.containsKey(place)).toList();
-    return new Gate(0, false, null, false, false, others, unmet, round + 1, endings, false);
+    return new Gate(
+        0, false, null, false, false, others, unmet, round + 1, endings, false, metBeforeEra);
   }
 
   private static List<Integer> with(List<Integer> places, int more) {

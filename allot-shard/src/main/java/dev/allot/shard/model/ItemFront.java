@@ -1,6 +1,7 @@
 package dev.allot.shard.model;
 
 import com.google.common.primitives.Longs;
+import dev.allot.api.Since;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,12 @@ public final class ItemFront {
   public static final int MOST_TASKS = 1_024;
 
   /** The sets as {@link BitSet#toLongArray} gives them. */
-  public record Row(List<Long> awaiting, List<Long> ready, boolean asked) {
+  public record Row(
+      List<Long> awaiting,
+      List<Long> ready,
+      boolean asked,
+      @Since(6) @Nullable Boolean early,
+      @Since(6) @Nullable List<Long> wereReady) {
 
     public long awaitingTasks() {
       return awaiting.stream().mapToInt(Long::bitCount).sum();
@@ -28,17 +34,52 @@ public final class ItemFront {
   /** Whether the shards of the other job have been asked for all the items. */
   public boolean asked;
 
+  /** Whether they are to be asked although the queue still waits for further jobs. */
+  public boolean early;
+
   private final BitSet awaiting;
   private final BitSet ready;
 
+  /** Those whose items had succeeded before a shard went back in time. */
+  private final BitSet wereReady;
+
   public ItemFront(@Nullable Row row) {
-    awaiting = row == null ? new BitSet() : BitSet.valueOf(Longs.toArray(row.awaiting()));
-    ready = row == null ? new BitSet() : BitSet.valueOf(Longs.toArray(row.ready()));
+    awaiting = setOf(row == null ? null : row.awaiting());
+    ready = setOf(row == null ? null : row.ready());
+    wereReady = setOf(row == null ? null : row.wereReady());
     asked = row != null && row.asked();
+    early = row != null && Boolean.TRUE.equals(row.early());
+  }
+
+  private static BitSet setOf(@Nullable List<Long> words) {
+    return words == null ? new BitSet() : BitSet.valueOf(Longs.toArray(words));
   }
 
   public Row row() {
-    return new Row(Longs.asList(awaiting.toLongArray()), Longs.asList(ready.toLongArray()), asked);
+    return new Row(
+        Longs.asList(awaiting.toLongArray()),
+        Longs.asList(ready.toLongArray()),
+        asked,
+        early ? true : null,
+        wereReady.isEmpty() ? null : Longs.asList(wereReady.toLongArray()));
+  }
+
+  /** For a queue that has grown, as the other job may have too. */
+  public void askLater() {
+    asked = false;
+    early = false;
+  }
+
+  /** For items whose results may have been forgotten. */
+  public void awaitAgain() {
+    wereReady.or(ready);
+    awaiting.or(ready);
+    ready.clear();
+    asked = false;
+  }
+
+  public boolean wasReady(int index) {
+    return wereReady.get(index);
   }
 
   public boolean awaits(long index) {

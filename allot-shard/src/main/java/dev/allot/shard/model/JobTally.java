@@ -2,6 +2,9 @@ package dev.allot.shard.model;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Since;
+import org.jspecify.annotations.Nullable;
+
 /**
  * How many of a job's tasks one shard has. Every count only rises, so tallies merge in any order.
  *
@@ -10,6 +13,8 @@ import static java.util.Objects.requireNonNullElse;
  * @param mayHaveExpired at most how many have expired, whose keys are accepted again
  * @param expired whether all have
  * @param damaged whether the shard has found that a forced recovery took tasks or the record
+ * @param stopping whether a task was cancelled without its worker's word, and that worker has
+ *     neither answered nor been removed since
  */
 public record JobTally(
     long tasks,
@@ -18,8 +23,9 @@ public record JobTally(
     long mayHaveExpired,
     boolean expired,
     boolean damaged,
-    long skipped) {
-  public static final JobTally NONE = new JobTally(0, 0, 0, 0, true, false, 0);
+    long skipped,
+    @Since(6) @Nullable Boolean stopping) {
+  public static final JobTally NONE = new JobTally(0, 0, 0, 0, true, false, 0, null);
 
   /** Of a queue, or a row of the shelf, on a shard that keeps results from this block on. */
   public static JobTally of(QueueRow counts, long firstBlock) {
@@ -32,7 +38,8 @@ public record JobTally(
         anyExpired && firstBlock > 1 ? finished : 0,
         finished == counts.tail() && counts.lastBlock() < firstBlock,
         false,
-        counts.skipped());
+        counts.skipped(),
+        null);
   }
 
   public long unfinished() {
@@ -40,7 +47,13 @@ public record JobTally(
   }
 
   public JobTally asDamaged() {
-    return new JobTally(tasks, succeeded, unsuccessful, mayHaveExpired, expired, true, skipped);
+    return new JobTally(
+        tasks, succeeded, unsuccessful, mayHaveExpired, expired, true, skipped, stopping);
+  }
+
+  public JobTally asStopping() {
+    return new JobTally(
+        tasks, succeeded, unsuccessful, mayHaveExpired, expired, damaged, skipped, true);
   }
 
   /** With that of other tasks. */
@@ -52,11 +65,15 @@ public record JobTally(
         mayHaveExpired + other.mayHaveExpired,
         expired && other.expired,
         damaged || other.damaged,
-        skipped + other.skipped);
+        skipped + other.skipped,
+        stopping != null ? stopping : other.stopping);
   }
 
   /** With an earlier or later one of the same shard. */
   public JobTally merge(JobTally other) {
+    // A task begins to stop only as it is counted, so of equal counts the one without is the later.
+    boolean later =
+        unsuccessful == other.unsuccessful ? stopping == null : unsuccessful > other.unsuccessful;
     return new JobTally(
         Math.max(tasks, other.tasks),
         Math.max(succeeded, other.succeeded),
@@ -64,6 +81,7 @@ public record JobTally(
         Math.max(mayHaveExpired, other.mayHaveExpired),
         (expired && tasks >= other.tasks) || (other.expired && other.tasks >= tasks),
         damaged || other.damaged,
-        Math.max(skipped, other.skipped));
+        Math.max(skipped, other.skipped),
+        later ? stopping : other.stopping);
   }
 }

@@ -1,6 +1,10 @@
 package dev.allot.shard.model;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.allot.api.Since;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +31,25 @@ public sealed interface Letter {
   /** The answer, if the sibling has none. */
   record SiblingExpired(JobRef job, JobRef sibling) implements Letter {}
 
-  /** To the home: a queue of this many tasks waits for the job. It asks for a {@link Verdict}. */
-  record Follow(Dependency on, long queue, long tasks, JobRef follower, int round)
+  /**
+   * To the home: a queue of this many tasks waits for the job. It asks for a {@link Verdict}.
+   *
+   * @param metBeforeEra see {@link Gate#metBeforeEra}
+   */
+  record Follow(
+      Dependency on,
+      long queue,
+      long tasks,
+      JobRef follower,
+      int round,
+      @Since(6) @Nullable Long metBeforeEra)
       implements Letter {
     public boolean supersedes(Follow other) {
-      return tasks != other.tasks ? tasks > other.tasks : round > other.round;
+      return Comparator.comparingLong(Follow::tasks)
+              .thenComparingLong(follow -> requireNonNullElse(follow.metBeforeEra, 0L))
+              .thenComparingInt(Follow::round)
+              .compare(this, other)
+          > 0;
     }
   }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param refusalIfNew why it is not taken, unless its shard has it already
  * @param control its job's, for a shard that the lane has gained since that was set
  * @param inputs the jobs whose files it takes
+ * @param importedJobId the id that users know its job by, if {@code jobId} is not that
  */
 public record NewTask(
     int lane,
@@ -30,7 +31,8 @@ public record NewTask(
     boolean waitsAreOver,
     @Nullable ApiError refusalIfNew,
     @Nullable JobControl control,
-    @Since(6) @Nullable List<JobRef> inputs) {
+    @Since(6) @Nullable List<JobRef> inputs,
+    @Since(6) @Nullable Long importedJobId) {
   private static final int CHARS_PER_UNIT = 1_024;
   private static final int WAITS_PER_UNIT = 32;
 

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param heldIn if its tasks were sent held, the version that their job's control had then
  * @param beginAtMs 0 if they may start at any time
  * @param inputs the jobs whose files they take
+ * @param importedJobId see {@link NewTask#importedJobId}
  */
 public record QueueKey(
     int lane,
@@ -36,7 +37,8 @@ public record QueueKey(
     long jobId,
     @Nullable Long heldIn,
     long beginAtMs,
-    @Since(6) @Nullable List<JobRef> inputs) {
+    @Since(6) @Nullable List<JobRef> inputs,
+    @Since(6) @Nullable Long importedJobId) {
   private static final int BYTES_PER_QUEUE = 800;
   private static final int BYTES_PER_AWAITED_JOB = 100;
   private static final int BYTES_PER_LABEL = 50;
@@ -82,7 +84,13 @@ public record QueueKey(
         jobId,
         heldIn,
         beginAtMs,
-        inputs);
+        inputs,
+        importedJobId);
+  }
+
+  /** Not positive if its tasks are shown with none. */
+  public long shownJobId() {
+    return requireNonNullElse(importedJobId, jobId);
   }
 
   public JobRef jobIn(long laneSerial) {
@@ -117,6 +125,7 @@ public record QueueKey(
             ? Long.valueOf(requireNonNullElse(task.control(), JobControl.NONE).version())
             : null,
         requireNonNullElse(spec.job().beginAtMs(), 0L),
-        task.inputs());
+        task.inputs(),
+        task.importedJobId());
   }
 }

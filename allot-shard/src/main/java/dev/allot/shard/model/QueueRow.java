@@ -3,6 +3,7 @@ package dev.allot.shard.model;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Job;
+import dev.allot.api.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param begun whether its begin time has come
  * @param items null unless its tasks each wait for an item of another job
  * @param watched whether tasks of another job may wait for single ones of its own
+ * @param lastFailureBlock that of its latest task that did not succeed; kept only after a recovery
  */
 public record QueueRow(
     long id,
@@ -44,7 +46,8 @@ public record QueueRow(
     @Nullable JobControl control,
     boolean begun,
     ItemFront.@Nullable Row items,
-    boolean watched) {
+    boolean watched,
+    @Since(6) @Nullable Long lastFailureBlock) {
 
   /** Data formats 1 and 2 have no times or gate. */
   public QueueRow {
@@ -76,7 +79,8 @@ public record QueueRow(
         null,
         false,
         null,
-        false);
+        false,
+        null);
   }
 
   /** The counts of two of a job's queues, in which no task runs. */
@@ -116,7 +120,14 @@ public record QueueRow(
         null,
         false,
         null,
-        false);
+        false,
+        other.failedSince(requireNonNullElse(lastFailureBlock, 0L))
+            ? other.lastFailureBlock
+            : lastFailureBlock);
+  }
+
+  public boolean failedSince(long block) {
+    return lastFailureBlock != null && lastFailureBlock >= block;
   }
 
   public long unsuccessful() {

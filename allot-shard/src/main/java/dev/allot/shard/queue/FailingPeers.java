@@ -25,6 +25,9 @@ public final class FailingPeers {
   /** With nothing running, and no result for this long, no more evidence will come by waiting. */
   private static final long EVIDENCE_MS = 5_000;
 
+  /** One failure says little, and results may not come for as long as the other tasks run. */
+  private static final long SECOND_CHANCE_MS = 30_000;
+
   private static final long LONGEST_AVOIDED_MS = 600_000;
   private static final int MAX_PEERS = 256;
 
@@ -43,6 +46,10 @@ public final class FailingPeers {
    * @param hearsay those of them that it had for other shards, beside successes that are unknown
    */
   private record Streak(int failures, int hearsay, long atResult, long atMs) {
+    boolean isDueASecondChance(long nowMs) {
+      return failures == 1 && nowMs - atMs >= SECOND_CHANCE_MS;
+    }
+
     Streak plus(int more, long result, long nowMs) {
       return new Streak(failures + more, hearsay, result, nowMs);
     }
@@ -84,6 +91,12 @@ public final class FailingPeers {
 
   /** Notes a grant, so that a peer is tried with one task. Answers whether it is known to fail. */
   public boolean tries(PeerId worker, long nowMs) {
+    Streak streak = streaks.get(worker);
+    if (streak != null && streak.isDueASecondChance(nowMs)) {
+      // It gets only one. If it has failed for other shards too, it gives the task back.
+      streaks.put(worker, new Streak(2, 1, results++, nowMs));
+      return false;
+    }
     return streaks.computeIfPresent(worker, (_, old) -> old.plus(0, results, nowMs)) != null
         || streaks.size() >= MAX_PEERS;
   }
@@ -105,6 +118,7 @@ public final class FailingPeers {
         && (running > 0 || nowMs - lastResultAtMs < EVIDENCE_MS)
         && results - streak.atResult() < Math.scalb(RESULTS_BEFORE_A_TRY, streak.failures() - 1)
         && nowMs - streak.atMs() < LONGEST_AVOIDED_MS
+        && !streak.isDueASecondChance(nowMs)
         && unlikely(streak);
   }
 

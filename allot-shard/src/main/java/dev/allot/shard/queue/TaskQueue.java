@@ -84,6 +84,12 @@ public final class TaskQueue {
   /** See {@link QueueRow#watched}. */
   public boolean watched;
 
+  /** See {@link QueueRow#lastFailureBlock}. */
+  public @Nullable Long lastFailureBlock;
+
+  /** Its claims whose tasks have their results, though they may still run. */
+  public int stopping;
+
   public int claims;
   public long running;
   public long usedAtMs;
@@ -126,6 +132,7 @@ public final class TaskQueue {
     control = requireNonNullElse(row.control(), JobControl.NONE);
     begun = row.begun();
     watched = row.watched();
+    lastFailureBlock = row.lastFailureBlock();
     items =
         key.after().stream().anyMatch(on -> on.kind() == WaitKind.EACH)
             ? new ItemFront(row.items())
@@ -200,7 +207,10 @@ public final class TaskQueue {
   }
 
   public boolean mustAskForItems() {
-    return items != null && gate.open() && !items.asked && items.anyAwaits();
+    return items != null
+        && (gate.open() || (items.early && awaitsJobs()))
+        && !items.asked
+        && items.anyAwaits();
   }
 
   /** Whether later tasks of its kind need a new queue. */
@@ -283,7 +293,8 @@ public final class TaskQueue {
         control.orNull(),
         begun,
         items == null ? null : items.row(),
-        watched);
+        watched,
+        lastFailureBlock);
   }
 
   public TaskRef append(TaskSpec spec, long nowMs) {

@@ -109,6 +109,9 @@ public final class Followers {
   }
 
   private Letter.@Nullable Verdict verdictOn(@Nullable JobRecord record, Letter.Follow follow) {
+    if (record == null && follow.metBeforeEra() != null) {
+      return new Letter.Verdict(follow, null, false, null);
+    }
     if (record == null) {
       boolean hadPassed = follow.round() > 0 || follow.on().wasDone();
       // One lane of a job may expire, and be sent more, while the follower waits for another.

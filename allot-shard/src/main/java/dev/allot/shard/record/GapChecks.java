@@ -16,6 +16,7 @@ import dev.allot.shard.model.Letter;
 import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,7 +102,7 @@ final class GapChecks {
     ListMultimap<Integer, DeclaredTask> byShard =
         MultimapBuilder.treeKeys().arrayListValues().build();
     for (DeclaredTask task : tasks) {
-      if (task.key() != null) {
+      if (task.key() != null && !task.wasImported()) {
         lane.shardsOf(task.key()).forEach(shard -> byShard.put(shard, task));
       }
     }
@@ -110,7 +111,11 @@ final class GapChecks {
         mail.post(shard, new Letter.FindTasks(record.ref, record.tasksOn(shard), some));
       }
     }
-    return byShard.size();
+    List<DeclaredTask> imported = tasks.stream().filter(DeclaredTask::wasImported).toList();
+    if (!imported.isEmpty()) {
+      mail.post(Collections.min(lane.shards()), new Letter.FindTasks(record.ref, 0, imported));
+    }
+    return byShard.size() + imported.size();
   }
 
   private void schedule(GapRef gap, long waitMs) {

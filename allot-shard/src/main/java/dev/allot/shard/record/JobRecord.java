@@ -63,7 +63,10 @@ public final class JobRecord {
   /** Its tasks from before all had expired. Any may come again, so none counts toward its size. */
   private long discounted;
 
-  /** How many of its tasks may be resends of expired ones, which count twice toward its size. */
+  /**
+   * How many of its tasks may be resends of expired ones, which count twice toward its size. In a
+   * rerun, those that may repeat forgotten failures are among them.
+   */
   long doubtful;
 
   /** Whether it was cancelled while it was not whole, and has taken no task since. */
@@ -97,6 +100,9 @@ public final class JobRecord {
 
   /** Its home's age when it was last sent anything. */
   long sentAtAgeMs;
+
+  /** Its home's age when a gateway read it, or 0 if that is not known. It is not stored. */
+  public long readAtAgeMs;
 
   /** Null until it has ended with tallies that cannot be relied on. */
   RecordRow.@Nullable Census census;
@@ -347,13 +353,19 @@ public final class JobRecord {
     }
   }
 
-  /** Names that differ only after their last slash are tries at sending the same tasks. */
+  /**
+   * Names that differ only after their last slash are tries at sending the same tasks. One that was
+   * opened after this one stays open, as this end may have been delayed.
+   */
   void closePart(String name) {
     Stream.concat(triesAt(name).stream(), Stream.of(name)).forEach(this::closeOne);
   }
 
-  List<String> triesAt(String name) {
-    return openParts.keySet().stream().filter(part -> stemOf(part).equals(stemOf(name))).toList();
+  private List<String> triesAt(String name) {
+    return openParts.keySet().stream()
+        .takeWhile(part -> !part.equals(name))
+        .filter(part -> stemOf(part).equals(stemOf(name)))
+        .toList();
   }
 
   private static String stemOf(String part) {
@@ -378,7 +390,7 @@ public final class JobRecord {
     return Hashing.murmur3_128().hashLong(request).asLong();
   }
 
-  private long declaredSize() {
+  long declaredSize() {
     return gaps.values().stream().mapToLong(RecordRow.Gap::size).reduce(size, Math::max);
   }
 
@@ -432,6 +444,8 @@ public final class JobRecord {
   public boolean over() {
     return state().ended()
         && (mend == null || mend.over())
+        // The counts of a damaged job may have fallen, so its tallies have no order.
+        && (total().stopping() == null || total().damaged())
         && (!needsCensus()
             || (census != null && census.endings() == endings && census.awaited().isEmpty()));
   }
@@ -480,6 +494,9 @@ public final class JobRecord {
 
   /** The answer to a follower, or null while it must wait. */
   public Letter.@Nullable Verdict verdictOn(Letter.Follow follower) {
+    if (follower.metBeforeEra() != null) {
+      return secondVerdictOn(follower);
+    }
     Integer known = follower.on().siblings();
     if (known != null && siblings.size() > known) {
       return new Letter.Verdict(follower, GAINED_A_LANE, false, endings);
@@ -492,6 +509,16 @@ public final class JobRecord {
       case FAILURE -> new Letter.Verdict(follower, null, state() == Job.State.SUCCEEDED, endings);
       case END, EACH, INPUT -> new Letter.Verdict(follower, null, false, endings);
     };
+  }
+
+  /** A wait that was met stands, unless a task runs again or has failed this time. */
+  private Letter.@Nullable Verdict secondVerdictOn(Letter.Follow follower) {
+    WaitKind kind = follower.on().kind();
+    if (kind != WaitKind.EACH && !over()) {
+      return null;
+    }
+    boolean failed = kind == WaitKind.SUCCESS && state() == Job.State.FAILED;
+    return new Letter.Verdict(follower, failed ? failure() : null, false, endings);
   }
 
   public boolean hasVerdictOn(WaitKind kind) {

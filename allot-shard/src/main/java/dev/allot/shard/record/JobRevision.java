@@ -39,6 +39,14 @@ public record JobRevision(
         line.stream().mapToLong(job -> job.sentAtAgeMs).max().orElse(0));
   }
 
+  /** To compare with what a caller saw. Senders may have been at work until the line was read. */
+  public static JobRevision asOfReading(List<JobRecord> line) {
+    JobRevision sent = of(line);
+    long ageMs =
+        line.stream().mapToLong(job -> job.readAtAgeMs).reduce(sent.sentAtAgeMs, Math::max);
+    return new JobRevision(sent.controls, sent.contents, sent.rerunContents, sent.lastId, ageMs);
+  }
+
   private static long digest(LongStream numbers) {
     Hasher digest = Hashing.murmur3_128().newHasher();
     numbers.forEachOrdered(digest::putLong);

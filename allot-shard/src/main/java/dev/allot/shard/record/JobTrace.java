@@ -6,6 +6,7 @@ import dev.allot.shard.model.JobTally;
 /**
  * What one shard has of a job.
  *
- * @param endedInEra whether any of these tasks got its result since a shard last went back in time
+ * @param failedInEra whether any of these tasks ended without success since a shard last went back
+ *     in time
  */
-public record JobTrace(JobTally tally, JobControl control, boolean endedInEra) {}
+public record JobTrace(JobTally tally, JobControl control, boolean failedInEra) {}

@@ -31,11 +31,14 @@ public final class JobTraces {
     return new JobTrace(
         rows.tallyOf(job),
         JobRows.control(state.cache.batch, job),
-        rows.countsOf(job).stream().anyMatch(row -> row.lastBlock() >= checks.firstBlockOfEra()));
+        rows.countsOf(job).stream().anyMatch(row -> row.failedSince(checks.firstBlockOfEra())));
   }
 
-  /** A lane's jobs with that home which have tasks or results here. A job may be in two pages. */
-  public Page list(int laneId, int home, String from) {
+  /**
+   * A lane's jobs with that home, or with any if it is null, which have tasks or results here. A
+   * job may be in two pages.
+   */
+  public Page list(int laneId, @Nullable Integer home, String from) {
     if (!state.lanes.has(laneId) || !state.lanes.get(laneId).leaf()) {
       return new Page(List.of(), null);
     }
@@ -50,7 +53,7 @@ public final class JobTraces {
         last = JobRange.ORDER.compare(job.job(), last) > 0 ? job.job() : last;
         if (!job.job().isEmpty()
             && job.id() != JobRef.UNRECORDED
-            && job.homeIn(lane) == home
+            && (home == null || job.homeIn(lane) == home)
             && !JobTally.of(row, state.firstBlock).expired()) {
           jobs.add(job);
         }

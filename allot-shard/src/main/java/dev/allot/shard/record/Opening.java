@@ -35,8 +35,14 @@ public record Opening(
    *
    * @param own whether the job has the default name, and so must be a rerun of no other
    * @param mends how many tasks this call is to repeat, or 0 if the job is not the own rerun
+   * @param byState the same, by how those tasks had ended
    */
-  public record Rerun(JobRef origin, boolean own, long mends, AuditStamp stamp) {}
+  public record Rerun(
+      JobRef origin,
+      boolean own,
+      long mends,
+      AuditStamp stamp,
+      @Since(6) @Nullable Repeats byState) {}
 
   /**
    * The home's answer.

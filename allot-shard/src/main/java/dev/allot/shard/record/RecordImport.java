@@ -1,7 +1,5 @@
 package dev.allot.shard.record;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.allot.api.Job;
 import dev.allot.shard.model.DeclaredTask;
 import dev.allot.shard.model.JobRef;
@@ -72,11 +70,15 @@ public final class RecordImport {
 
   /** {@code mends} is as in {@link Opening.Rerun}. */
   public static void link(JobHome home, JobRef origin, JobRef rerun, long mends) {
-    JobRecord record = requireNonNull(home.records.find(rerun));
+    JobRecord record = home.records.find(rerun);
+    if (record == null) {
+      // It has expired while the import waited for room.
+      return;
+    }
     record.origin = origin;
     home.records.save(record);
     if (mends > 0) {
-      home.records.mendOrigin(record, mends);
+      home.records.mendOrigin(record, mends, null);
     }
   }
 }

@@ -55,9 +55,7 @@ record RecordRepair(
         record.tallies.remove(entry.getKey());
         record.count(entry.getKey(), tally);
       }
-      otherFailures |=
-          tally.unsuccessful() < known.unsuccessful()
-              || (trace.endedInEra() && tally.unsuccessful() > 0);
+      otherFailures |= tally.unsuccessful() < known.unsuccessful() || trace.failedInEra();
       if (trace.control().version() > record.control.version()) {
         record.control = trace.control();
         record.noneSentHeld = false;
@@ -67,6 +65,11 @@ record RecordRepair(
     if (record.mend != null
         && (otherFailures
             || record.total().unsuccessful() + record.total().skipped() < record.mend.tasks())) {
+      JobRecord rerun = home.records.find(record.mend.rerun());
+      if (rerun != null) {
+        rerun.doubtful = Math.max(rerun.total().tasks(), record.mend.tasks());
+        home.records.save(rerun);
+      }
       record.mend = null;
     }
     // Letters may be lost too.

@@ -90,11 +90,18 @@ public record RecordRow(
       Job.State state,
       @Nullable String failure,
       boolean over,
-      boolean skipped) {
-
-    static Mend by(JobRecord rerun, long tasks) {
+      boolean skipped,
+      @Since(6) @Nullable Repeats byState) {
+    static Mend by(JobRecord rerun, long tasks, @Nullable Repeats byState) {
       return new Mend(
-          rerun.ref, tasks, rerun.state(), rerun.failure(), rerun.over(), rerun.skipped());
+          rerun.ref,
+          tasks,
+          rerun.state(),
+          rerun.failure(),
+          rerun.over(),
+          rerun.skipped(),
+          // With fewer tasks, some that it declared never came.
+          byState != null && byState.tasks() <= tasks ? byState : null);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.allot.shard.record;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import dev.allot.api.Job;
 import dev.allot.api.Since;
 import dev.allot.codec.Codec;
@@ -17,7 +18,7 @@ import dev.allot.shard.store.ShardBatch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongFunction;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -209,7 +210,7 @@ public final class RecordStore {
     JobRecord changed = record;
     while (changed != null && saveOne(changed)) {
       JobRecord rerun = changed;
-      changed = toldOrigin(rerun, tasks -> RecordRow.Mend.by(rerun, tasks));
+      changed = toldOrigin(rerun, (tasks, byState) -> RecordRow.Mend.by(rerun, tasks, byState));
     }
   }
 
@@ -275,18 +276,21 @@ public final class RecordStore {
   }
 
   /** Links the job's origin to it. It is about to repeat at least this many tasks. */
-  void mendOrigin(JobRecord rerun, long tasks) {
+  void mendOrigin(JobRecord rerun, long tasks, @Nullable Repeats byState) {
     JobRecord origin = find(requireNonNull(rerun.origin));
     if (origin != null) {
-      long before = rerun.ref.equals(origin.ownRerun()) ? requireNonNull(origin.mend).tasks() : 0;
-      origin.mend = RecordRow.Mend.by(rerun, Math.max(before, tasks));
+      RecordRow.Mend before = rerun.ref.equals(origin.ownRerun()) ? origin.mend : null;
+      Repeats all = Repeats.union(before == null ? null : before.byState(), byState);
+      long most =
+          Longs.max(tasks, before == null ? 0 : before.tasks(), all == null ? 0 : all.tasks());
+      origin.mend = RecordRow.Mend.by(rerun, most, all);
       save(origin);
     }
   }
 
   /** The job that this one mends, which the caller saves. */
   private @Nullable JobRecord toldOrigin(
-      JobRecord rerun, LongFunction<RecordRow.Mend> mendOfTasks) {
+      JobRecord rerun, BiFunction<Long, @Nullable Repeats, RecordRow.Mend> mendOfTasks) {
     JobRecord origin = rerun.origin == null ? null : find(rerun.origin);
     if (origin != null && origin.mend != null && origin.mend.rerun().equals(rerun.ref)) {
       long tasks = origin.mend.tasks();
@@ -301,7 +305,7 @@ public final class RecordStore {
         // A request may have been withdrawn, or the rerun closed by hand.
         tasks = Math.min(tasks, rerun.total().tasks());
       }
-      origin.mend = tasks == 0 ? null : mendOfTasks.apply(tasks);
+      origin.mend = tasks == 0 ? null : mendOfTasks.apply(tasks, origin.mend.byState());
       return origin;
     }
     return null;
@@ -315,7 +319,9 @@ public final class RecordStore {
       String failure = ended ? record.failure() : "whose rerun was never sent whole";
       JobRecord origin =
           toldOrigin(
-              record, tasks -> new RecordRow.Mend(record.ref, tasks, last, failure, true, false));
+              record,
+              (tasks, _) ->
+                  new RecordRow.Mend(record.ref, tasks, last, failure, true, false, null));
       if (origin != null) {
         save(origin);
       }

@@ -102,7 +102,7 @@ public final class Registry {
     }
     for (OpenPart part : opening.parts()) {
       if (Boolean.TRUE.equals(part.last())) {
-        record.closePart(part.part());
+        closeOnce(record, part.part());
       } else if (!records.hasClosed(record, part.part())) {
         record.openPart(part.part(), requireNonNullElse(part.remaining(), 0L));
         record.owedDigests.compute(part.part(), (_, _) -> part.remainingDigest());
@@ -115,11 +115,23 @@ public final class Registry {
     }
     saveUnlessEmpty(record);
     if (rerun != null && rerun.mends() > 0) {
-      records.mendOrigin(record, rerun.mends());
+      records.mendOrigin(record, rerun.mends(), rerun.byState());
       // What waits for its origin now waits for it.
       older = true;
     }
     return new Opening.Answer(record, older && newWaits, partsBefore, null);
+  }
+
+  /** A late copy must not close the tries that have begun since. */
+  private void closeOnce(JobRecord record, String part) {
+    if (!records.hasClosed(record, part)) {
+      record.closePart(part);
+    }
+  }
+
+  /** A size that was given up by hand is kept among the closed parts, under no sender's name. */
+  private static String partOfSize(long size) {
+    return "\0size " + size;
   }
 
   private void noteIfItClosesNoPart(long request, Opening opening, JobRecord record) {
@@ -127,10 +139,7 @@ public final class Registry {
         && !opening.tasks().isEmpty()
         && opening.parts().stream()
             .filter(part -> Boolean.TRUE.equals(part.last()))
-            .allMatch(
-                part ->
-                    records.hasClosed(record, part.part())
-                        && record.triesAt(part.part()).isEmpty())) {
+            .allMatch(part -> records.hasClosed(record, part.part()))) {
       closedNoPart.add(new Entry(request, opening.name()));
     }
     if (closedNoPart.size() > SETTLED_KEPT) {
@@ -236,7 +245,10 @@ public final class Registry {
       records.tasksOfGap(record, request).stream()
           .filter(task -> !arrived.contains(task.key()) && !taken.contains(task.key()))
           .forEach(lacking::add);
-      boolean counts = outcome.keepsGap() || !arrived.isEmpty();
+      boolean onlyResends = lacking.isEmpty() && taken.isEmpty() && outcome.accepted().isEmpty();
+      boolean counts =
+          (outcome.keepsGap() || !arrived.isEmpty())
+              && !(onlyResends && records.hasClosed(record, partOfSize(gap.size())));
       records.setGap(record, request, RecordRow.Stage.SETTLED, counts ? gap.size() : 0, List.of());
     }
     outcome.conflicts().forEach(task -> lacking.add(new DeclaredTask(null, task.digest())));
@@ -338,6 +350,10 @@ public final class Registry {
               }
               if (rest.size() < tasks.size()) {
                 records.setGap(record, request, gap.stage(), gap.size(), rest);
+                if (rest.stream().anyMatch(DeclaredTask::wasImported)) {
+                  // The twins that were stored may now be enough.
+                  checks.expect(record, request);
+                }
               }
             });
     return listed;
@@ -375,9 +391,12 @@ public final class Registry {
     boolean mayGrow = record.gaps.values().stream().anyMatch(gap -> !gap.stage().settled());
     record.abandoned = abandon || (record.abandoned && part != null);
     if (part != null) {
-      record.closePart(part);
+      closeOnce(record, part);
     } else if (!abandon) {
       record.openParts().forEach(record::closePart);
+      if (record.declaredSize() > 0) {
+        closeOnce(record, partOfSize(record.declaredSize()));
+      }
       if (mayGrow) {
         records.recount(record);
       }

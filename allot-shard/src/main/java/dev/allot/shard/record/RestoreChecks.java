@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import dev.allot.api.Since;
 import dev.allot.env.Countdown;
 import dev.allot.lane.Lane;
+import dev.allot.shard.job.Controls;
 import dev.allot.shard.model.JobRange;
 import dev.allot.shard.model.JobRef;
+import dev.allot.shard.state.JobRows;
 import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
@@ -62,9 +65,12 @@ public final class RestoreChecks {
       @Since(6) @Nullable Long firstBlock,
       @Since(6) @Nullable Long forcedInEra) {}
 
+  public final JobTraces traces;
+
   private final ShardState state;
   private final ShardBatch batch;
   private final JobHome home;
+  private final Controls controls;
   private final RandomGenerator random;
   private final Set<Integer> unchecked;
 
@@ -78,10 +84,17 @@ public final class RestoreChecks {
   private int round;
   private @Nullable Source source;
 
-  public RestoreChecks(ShardState state, ShardBatch batch, JobHome home, RandomGenerator random) {
+  public RestoreChecks(
+      ShardState state,
+      ShardBatch batch,
+      JobHome home,
+      JobRows rows,
+      Controls controls,
+      RandomGenerator random) {
     this.state = state;
     this.batch = batch;
     this.home = home;
+    this.controls = controls;
     this.random = random;
     mark =
         requireNonNullElse(
@@ -89,6 +102,7 @@ public final class RestoreChecks {
             new Mark(0, List.of(), List.of(), null, null));
     state.noteForcedIn(requireNonNullElse(mark.forcedInEra(), 0L));
     unchecked = new TreeSet<>(mark.lanes());
+    traces = new JobTraces(state, rows, this);
   }
 
   public boolean allowsVerdicts(int lane) {
@@ -151,16 +165,18 @@ public final class RestoreChecks {
     }
     long firstBlock =
         unchecked.isEmpty() ? state.nextBlock : Math.min(state.nextBlock, firstBlockOfEra());
-    state.lanes.leavesWithin("").stream()
-        .filter(lane -> lane.firstShards().contains(state.shard))
-        .map(Lane::id)
-        .forEach(unchecked::add);
+
     Long forcedInEra = mark.forcedInEra();
     boolean opening = source == null;
     if (opening && view.shards().set(state.shard).forced()) {
       forcedInEra = state.era();
       state.noteForcedIn(forcedInEra);
     }
+    state.lanes.leavesWithin("").stream()
+        .filter(
+            lane -> (mayLackControls() ? lane.shards() : lane.firstShards()).contains(state.shard))
+        .map(Lane::id)
+        .forEach(unchecked::add);
     if (view.level() >= 6) {
       save(state.era(), List.copyOf(restored), firstBlock, forcedInEra);
     } else {
@@ -181,9 +197,16 @@ public final class RestoreChecks {
     batch.put(RowKeys.restoreChecks(), mark);
   }
 
+  private boolean mayLackControls() {
+    return state.level >= 6 && state.hasEverGoneBack();
+  }
+
   private void start() {
     round++;
     readable.clear();
+    if (mayLackControls()) {
+      state.awaitingControls.addAll(unchecked);
+    }
     if (source != null) {
       var repair =
           new RecordRepair(state, home, mark.shards(), Sets.union(refilling, waiting), retentionMs);
@@ -214,6 +237,38 @@ public final class RestoreChecks {
     }
 
     void begin() {
+      readControls(state.awaitingControls.contains(lane) ? "" : null);
+    }
+
+    /** Every shard of the lane has a job's control, so any that is in reach may know of a hold. */
+    private void readControls(@Nullable String from) {
+      if (ownRound != round) {
+        return;
+      }
+      if (from == null) {
+        state.awaitingControls.remove(lane);
+        listJobs();
+        return;
+      }
+      JobTraces.Page own = traces.list(lane, null, from);
+      List<Integer> shards = own.jobs().isEmpty() ? List.of() : shardsToAsk();
+      Countdown answers =
+          new Countdown(shards.size(), () -> batch.afterCommit(() -> readControls(own.next())));
+      for (int shard : shards) {
+        others.traces(
+            shard,
+            own.jobs(),
+            found -> {
+              Streams.forEachPair(
+                  own.jobs().stream(),
+                  found.stream(),
+                  (job, trace) -> controls.apply(job, trace.control()));
+              answers.done();
+            });
+      }
+    }
+
+    private void listJobs() {
       List<Integer> shards = shardsToAsk();
       Countdown listed = new Countdown(shards.size(), () -> check(null));
       shards.forEach(shard -> list(shard, "", listed));
@@ -277,8 +332,8 @@ public final class RestoreChecks {
         others.traces(
             shard,
             page.stream().map(RecordRow::ref).toList(),
-            traces -> {
-              found.put(shard, traces);
+            theirs -> {
+              found.put(shard, theirs);
               answers.done();
             });
       }

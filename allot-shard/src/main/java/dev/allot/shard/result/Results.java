@@ -87,7 +87,7 @@ public final class Results {
     boolean mayBeRerun = result != null && taskState != Task.State.SUCCEEDED;
     boolean running = taskState == Task.State.RUNNING;
     FileSpec files = result == null ? spec.process().files() : null;
-    long jobId = state.queueOf(task.ref()).key().jobId();
+    long jobId = state.queueOf(task.ref()).key().shownJobId();
     return new Task(
         new TaskId(state.shard, task.ref()).toString(),
         spec.key(),
@@ -139,6 +139,8 @@ public final class Results {
     queue.finished(finalState, state.nextBlock);
     if (finished.wasSkipped()) {
       queue.countSkipped();
+    } else if (finalState != Task.State.SUCCEEDED && state.era() > 0 && state.level >= 6) {
+      queue.lastFailureBlock = state.nextBlock;
     }
     onFinish.accept(queue, finished);
     long nowMs = loop.wallMs();

@@ -102,9 +102,15 @@ public final class JobRows {
   }
 
   public JobTally tallyOf(JobRef job) {
-    return countsOf(job).stream()
-        .map(counts -> JobTally.of(counts, state.firstBlock))
-        .reduce(JobTally.NONE, JobTally::plus);
+    JobTally tally =
+        countsOf(job).stream()
+            .map(counts -> JobTally.of(counts, state.firstBlock))
+            .reduce(JobTally.NONE, JobTally::plus);
+    boolean stopping =
+        state.level >= 6
+            && tally.unsuccessful() > 0
+            && openQueuesOf(job).stream().anyMatch(queue -> queue.stopping > 0);
+    return stopping ? tally.asStopping() : tally;
   }
 
   /** Deletes a job's counts, if all its tasks here have expired. */

@@ -28,11 +28,13 @@ import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,9 @@ public final class ShardState {
   public final Map<Long, TaskQueue> queues = new LinkedHashMap<>();
   public final Map<QueueKey, TaskQueue> queuesByKey = new HashMap<>();
   public final Map<TaskRef, Claim> claims = new LinkedHashMap<>();
+
+  /** The lanes that start nothing, as the shard may have forgotten holds of their jobs. */
+  public final Set<Integer> awaitingControls = new HashSet<>();
 
   public LaneTree lanes;
   public int level;
@@ -99,6 +104,7 @@ public final class ShardState {
   private final List<Long> shelvedQueues = new ArrayList<>();
   private final List<Integer> retiredLanes = new ArrayList<>();
   private final Loop loop;
+  private Consumer<TaskQueue> onStopped = _ -> {};
 
   public ShardState(
       int shard, long term, LaneTree lanes, TaskCache cache, Loop loop, List<ShardRecord> journal) {
@@ -145,6 +151,10 @@ public final class ShardState {
   /** Whether the task may have run since a backup or an old disk, without the shard knowing. */
   public boolean mayHaveForgottenRunOf(TaskRef task) {
     return task.queue() < Math.max(restoredInEra, forcedInEra);
+  }
+
+  public boolean hasEverGoneBack() {
+    return restoredInEra > 0 || forcedInEra > 0;
   }
 
   public void noteForcedIn(long someEra) {
@@ -285,6 +295,14 @@ public final class ShardState {
     queue.lanePart.follow(previous, next, queue.lanePart.shapeOf(queue), loop);
     changedClaims.add(task);
     changed(queue);
+    if (previous != null && previous.state() == Claim.State.CANCELLED && queue.stopping == 0) {
+      onStopped.accept(queue);
+    }
+  }
+
+  /** The action is told when a queue's last {@link TaskQueue#stopping} claim closes. */
+  public void onStopped(Consumer<TaskQueue> action) {
+    onStopped = action;
   }
 
   public void changed(TaskQueue queue) {
@@ -413,6 +431,7 @@ public final class ShardState {
     queue.claims += sign;
     if (claim.state() != Claim.State.WAITING) {
       queue.running += claim.state() == Claim.State.CANCELLED ? 0 : sign;
+      queue.stopping += claim.state() == Claim.State.CANCELLED ? sign : 0;
       if (queue.limit != null) {
         queue.limit.inUse += sign;
       }

@@ -10,6 +10,7 @@ import dev.allot.shard.model.JobTally;
 import dev.allot.shard.record.JobHome;
 import dev.allot.shard.record.RecordImport;
 import dev.allot.task.Reruns;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives records to one lane's jobs from before data format 5, at their home. It reads all the
  * lane's shards, and judges each job as the release that stored it did. A new owner begins again.
+ *
+ * <p>A full disk has room for few records. So a job that a call names is imported at once, and the
+ * others may have to wait.
  */
 public final class LaneImport {
   /** Asks shards until each has answered. It may drop the question if this shard closes. */
@@ -68,6 +72,9 @@ public final class LaneImport {
   /** The jobs that may have a rerun, or be one. */
   private final Map<String, Sum> ofReruns = new TreeMap<>();
 
+  /** The names that calls have asked for, and whether each is done. */
+  private final Map<String, Boolean> urgent = new HashMap<>();
+
   public LaneImport(JobHome home, LaneTree lanes, Lane lane, Source source, Runnable onEnd) {
     this.home = home;
     this.lanes = lanes;
@@ -78,6 +85,35 @@ public final class LaneImport {
 
   public void start() {
     readFrom("");
+  }
+
+  /** Whether this job has its record, if it is to have one. If not, it is imported next. */
+  public boolean isDoneWith(String job) {
+    if (urgent.putIfAbsent(job, false) == null) {
+      addLine(Reruns.firstOf(job), () -> addLine(job, () -> urgent.put(job, true)));
+    }
+    return urgent.getOrDefault(job, false);
+  }
+
+  /** A job's state depends on its reruns. */
+  private void addLine(String name, Runnable then) {
+    JobRef job = JobRef.named(lane, name);
+    Runnable link =
+        () -> {
+          linkRerun(name);
+          then.run();
+        };
+    source.named(
+        List.of(lane),
+        name,
+        pages -> {
+          List<OldRows.Share> shares = byJob(pages).get(job);
+          if (shares == null) {
+            then.run();
+          } else {
+            add(job, shares, () -> addLine(Reruns.nameAfter(name), link));
+          }
+        });
   }
 
   private void readFrom(String from) {
@@ -101,7 +137,7 @@ public final class LaneImport {
     if (next != null) {
       readFrom(next);
     } else {
-      ofReruns.forEach(this::linkRerun);
+      ofReruns.keySet().forEach(this::linkRerun);
       onEnd.run();
     }
   }
@@ -157,7 +193,7 @@ public final class LaneImport {
             sum.notes().size(),
             sum.notes().doubtful(),
             sum.notes().closed() > 0 && sum.notes().closed() >= sum.tally().tasks(),
-            shares.stream().flatMap(share -> share.lacking().stream()).distinct().toList(),
+            OldRows.union(shares.stream().map(OldRows.Share::lacking).toList()),
             shares.stream().flatMap(share -> share.awaited().stream()).distinct().toList(),
             List.copyOf(siblings.keySet()),
             siblings.size() + 1 < sum.notes().lanes(),
@@ -165,10 +201,14 @@ public final class LaneImport {
   }
 
   /** Results from before data format 4 are in no sum of ids, so with any the count must do. */
-  private void linkRerun(String name, Sum job) {
+  private void linkRerun(String name) {
+    Sum job = ofReruns.get(name);
     Sum rerun = ofReruns.get(Reruns.nameAfter(name));
-    long unsuccessful = job.tally().unsuccessful();
-    if (rerun == null || unsuccessful == 0 || rerun.acceptedAtMs() < job.acceptedAtMs()) {
+    long unsuccessful = job == null ? 0 : job.tally().unsuccessful();
+    if (job == null
+        || rerun == null
+        || unsuccessful == 0
+        || rerun.acceptedAtMs() < job.acceptedAtMs()) {
       return;
     }
     if (job.notes().summed() > 0 && rerun.tally().tasks() > 0 && rerun.notes().repeatedIds() == 0) {

@@ -1,5 +1,7 @@
 package dev.allot.shard.upgrade;
 
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import dev.allot.codec.Codec;
 import dev.allot.env.Store;
 import dev.allot.lane.Lane;
@@ -20,10 +22,12 @@ import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -161,13 +165,30 @@ public final class OldRows {
             state.ageMs - notes.awaitedAtAgeMs() < keptMs ? notes : notes.notAwaited(),
             notes.expected().stream()
                 .flatMap(task -> task.standsForList() ? listed(task.digest()) : Stream.of(task))
-                .map(task -> new DeclaredTask(task.key(), task.digest()))
-                .toList(),
+                .map(OldRows::declared)
+                .collect(Collectors.collectingAndThen(Collectors.toList(), OldRows::union)),
             rows.stream()
                 .filter(row -> row.unfinished() > 0)
                 .flatMap(row -> Gates.awaitedBy(row).stream())
                 .map(Dependency::ref)
                 .toList()));
+  }
+
+  private static List<DeclaredTask> declared(JobNotes.Expected task) {
+    return task.key() == null
+        ? Collections.nCopies(
+            Math.min(task.twins(), MOST_EXPECTED), DeclaredTask.imported(task.digest()))
+        : List.of(new DeclaredTask(task.key(), task.digest()));
+  }
+
+  /** Each task as often as any of the lists has it, since they repeat each other. */
+  static List<DeclaredTask> union(List<List<DeclaredTask>> lists) {
+    Multiset<DeclaredTask> all = LinkedHashMultiset.create();
+    for (List<DeclaredTask> list : lists) {
+      LinkedHashMultiset.create(list)
+          .forEachEntry((task, count) -> all.setCount(task, Math.max(count, all.count(task))));
+    }
+    return all.stream().limit(MOST_EXPECTED).toList();
   }
 
   private Stream<JobNotes.Expected> listed(long list) {

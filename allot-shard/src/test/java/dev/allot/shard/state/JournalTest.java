@@ -47,6 +47,7 @@ class JournalTest {
                 0,
                 null,
                 0,
+                null,
                 null)));
     failEveryTask("first");
     journal.write(state);

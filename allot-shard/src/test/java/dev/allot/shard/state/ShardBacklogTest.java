@@ -199,7 +199,8 @@ class ShardBacklogTest {
             null,
             false,
             null,
-            false));
+            false,
+            null));
     accept(task("j").stdin("x".repeat(1_000)));
 
     assertThat(admit(task("j")).refusal()).contains("19531 MiB of waiting tasks");
@@ -232,7 +233,7 @@ class ShardBacklogTest {
 
   private NewTask newTask(TaskRequest.Builder task) {
     return new NewTask(
-        lane, keys, TaskSpec.of(task.build()), 1, 0, List.of(), true, null, null, null);
+        lane, keys, TaskSpec.of(task.build()), 1, 0, List.of(), true, null, null, null, null);
   }
 
   private TaskRef accept(TaskRequest.Builder task) {

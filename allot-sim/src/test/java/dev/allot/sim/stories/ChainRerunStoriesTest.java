@@ -29,6 +29,26 @@ class ChainRerunStoriesTest {
 
   private final Stage stage = PipelineStage.open();
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2_000})
+  void handlersAreRerunOnlyAfterTheFollowersThatTheyWaitFor(long sentAfterMs) {
+    stage.submit(1, sleep("top", 1_500).timeLimitMs(1_000L).build());
+    stage.submit(1, after("pack", "top").build());
+    stage.submit(1, after("ship", "pack").sleepMs(5_000L).build());
+    stage.world.runForMs(sentAfterMs);
+    stage.submit(1, after("alert", "top").afterFailure(List.of("pack")).build());
+    stage.submit(1, after("clean", "top").afterAny(List.of("ship")).build());
+    stage.world.runForMs(3_000);
+
+    stage.rerun(request("top", 2_000));
+    stage.world.runForMs(5_000);
+    assertThat(runsOf(stage, "clean.rerun-1")).isEmpty();
+    stage.world.runForMs(5_000);
+
+    assertThat(runsOf(stage, "alert.rerun-1")).isEmpty();
+    assertThat(stage.jobs(null)).map(Job::state).containsOnly(Job.State.SUCCEEDED);
+  }
+
   @Test
   void aDiamondIsMendedInOrderThoughTheFirstRerunFailsToo() {
     stage.submit(3, sleep("top", 3_000).timeLimitMs(1_000L).build());

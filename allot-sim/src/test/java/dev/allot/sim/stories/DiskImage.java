@@ -2,6 +2,7 @@ package dev.allot.sim.stories;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.api.Json;
 import dev.allot.codec.Codec;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
@@ -12,18 +13,30 @@ import dev.allot.env.Store;
 import dev.allot.shard.model.ShardRecord;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.World;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.zip.GZIPInputStream;
 
 /** The state files and rows of one stopped peer. Row keys are in hex. */
 record DiskImage(SortedMap<String, byte[]> files, SortedMap<String, byte[]> rows) {
   private static final int SHARD_DIGITS = 4;
   private static final String JOURNAL = "4a";
   private static final List<String> FILES = List.of("membership", "view");
+
+  /** The disks of a pool, from the tests' resources. */
+  static List<DiskImage> read(String name) throws IOException {
+    Path file = Path.of("src/test/resources", name + ".json.gz");
+    try (var in = new GZIPInputStream(Files.newInputStream(file))) {
+      return List.of(Json.builder().build().readValue(in, DiskImage[].class));
+    }
+  }
 
   static DiskImage of(Machine machine) {
     DiskImage image = new DiskImage(new TreeMap<>(), new TreeMap<>());

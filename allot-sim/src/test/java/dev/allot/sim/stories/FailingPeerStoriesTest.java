@@ -109,6 +109,30 @@ class FailingPeerStoriesTest {
     assertThat(stage.runs(_ -> true).stream().map(Stage.Run::machine).distinct()).hasSize(5);
   }
 
+  @Test
+  void aRetryDoesNotWaitLongBesideThePeerThatFailedItOnce() {
+    TaskRequest wide = command(1, "sleep", "3600").toBuilder().slots(8).build();
+    Stage small = new Stage(1, Map.of("a", lane(1)), peers(3, 8));
+    small.pool.host(2).machine().commands().setFailing(true);
+    List<String> ids = small.submit(3, wide);
+    small.world.runForMs(2_000);
+    small.pool.host(2).machine().commands().setFailing(false);
+
+    small.world.runForMs(40_000);
+
+    assertThat(small.states(ids)).containsOnly(Task.State.RUNNING);
+  }
+
+  @Test
+  void retriesOutwaitLongTasksIfOnlyABrokenPeerHasRoom() {
+    stage.pool.host(2).machine().commands().setFailing(true);
+    List<String> ids = stage.submit(10, command(1, "sleep", "60").toBuilder().slots(4).build());
+
+    stage.world.runForMs(130_000);
+
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
   private List<String> blamed() {
     return stage.<PoolStatus>call((api, reply) -> api.status(reply)).troubles().stream()
         .map(PoolStatus.Trouble::host)

@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,21 +100,6 @@ final class JobModel {
     return failed.stream()
         .map(entry -> stateOf(requireNonNull(entry.repeat).job()))
         .reduce(Job.State.SUCCEEDED, Job.State::plus);
-  }
-
-  /**
-   * A rerun that is extended after some of it has expired may count a task twice, so it mends
-   * nothing.
-   */
-  boolean isInDoubt(long job, long retentionMs) {
-    List<Entry> repeats =
-        tasksOf(job).stream().flatMap(entry -> Stream.ofNullable(entry.repeat)).toList();
-    return repeats.stream()
-        .anyMatch(
-            late ->
-                isInDoubt(late.job(), retentionMs)
-                    || repeats.stream()
-                        .anyMatch(early -> early.endedBy(late.sentAtMs - retentionMs)));
   }
 
   /** The jobs that hold the files of this one's items. */

@@ -220,9 +220,8 @@ class JobModelTest {
     List<Job> jobs = stage.jobs(null);
     for (Job job : jobs) {
       String name = job.lane() + "/" + job.job();
-      if (job.state() != Job.State.FAILED || !model.isInDoubt(job.id(), RETENTION_MS)) {
-        assertThat(job.state()).as("the state of " + name).isEqualTo(model.stateOf(job.id()));
-      }
+
+      assertThat(job.state()).as("the state of " + name).isEqualTo(model.stateOf(job.id()));
       assertThat(idsOf(withReruns(job, jobs)))
           .as("where the files of " + name + " are sought")
           .containsAll(Sets.intersection(model.holdersOfFiles(job.id()), idsOf(jobs.stream())));

@@ -175,6 +175,21 @@ class LateJobChangeStoriesTest {
   }
 
   @Test
+  void onlyAPromptCancelReachesTasksThatCameRightAfterItsRead() {
+    String revision = revision();
+    stage.submit(1, sleep("j", 1).hold(true).build());
+    stage.world.runForMs(3_000);
+
+    assertOvertaken((api, reply) -> api.cancelJob("a", "j", revision, reply));
+
+    stage.submit(1, sleep("j", 1).hold(true).build());
+    String fresh = revision();
+    stage.submit(1, sleep("j", 1).hold(true).build());
+    stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "j", fresh, reply));
+    assertThat(job(stage, "j").waiting()).isZero();
+  }
+
+  @Test
   void aResendThatIsOvertakenDoesNotDenyItsFirstTry() {
     String revision = revision();
     BiConsumer<PoolApi, Reply<List<Job>>> cancel =

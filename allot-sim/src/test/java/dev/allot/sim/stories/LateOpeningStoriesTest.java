@@ -41,6 +41,32 @@ class LateOpeningStoriesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void aLateEndOfAPartLeavesALaterTryOpen(boolean resent) {
+    OpenPart end = new OpenPart("a", "j", "load/1", 0L, true);
+    stage.send(List.of(sleep("j", 1).build()), new OpenPart("a", "j", "load/1", 0L, resent));
+    stage.send(List.of(), new OpenPart("a", "j", "load/2", 9L, false));
+
+    stage.send(List.of(), end);
+    stage.close("a", "j", "load/1");
+
+    assertThat(job(stage, "j").openParts()).containsExactly("load/2");
+  }
+
+  @Test
+  void aLateResendDoesNotBringBackASizeThatWasGivenUp() {
+    TaskRequest task = sleep("j", 1).key("k").jobSize(10).build();
+    stage.send(List.of(task));
+    stage.close("a", "j", null);
+
+    stage.send(List.of(task));
+    assertThat(job(stage, "j").missing()).isZero();
+
+    stage.send(List.of(task.withKey("new")));
+    assertThat(job(stage, "j").missing()).isEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void anOpeningThatComesAfterItsResendLeavesNoGap(boolean last) {
     OpenPart part = new OpenPart("a", "j", "p", 0L, last);
     TaskRequest task = sleep("j", 2).build();

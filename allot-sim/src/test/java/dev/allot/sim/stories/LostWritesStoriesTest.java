@@ -13,12 +13,15 @@ import com.google.common.collect.SetMultimap;
 import dev.allot.api.ApiError;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
+import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
+import dev.allot.rpc.CallMessage;
+import dev.allot.rpc.Request;
 import dev.allot.shard.model.JobRef;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.sim.stories.Disasters.Kind;
@@ -29,8 +32,10 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -362,7 +367,6 @@ class LostWritesStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("N15: a follower whose wait was met does not wait again")
   void aFollowerThatHasNotStartedWaitsAgainForAForgottenResult() {
     String job = jobAt(kept);
     String next = jobAt(kept);
@@ -376,6 +380,138 @@ class LostWritesStoriesTest {
     stage.world.runForMs(10_000);
 
     assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
+    stage.world.runForMs(60_000);
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void soDoOneThatWaitsByItemAndOneThatStillWaitedForAnotherJob() {
+    String job = jobAt(kept);
+    String other = jobAt(kept);
+    String next = jobAt(kept);
+    long item =
+        LongStream.iterate(0, i -> i + 1)
+            .filter(i -> leaf("a").shardOf(job + ":" + i) == lost)
+            .findFirst()
+            .orElseThrow();
+    insist(sleep(job, 60_000).key(job + ":" + item).build());
+    insist(on(kept, sleep(other, 10).hold(true).build()));
+    List<String> ids =
+        List.of(
+            insist(on(kept, sleep(next, 10).afterEach(job).position(item).hold(true).build())),
+            insist(on(kept, sleep(next, 10).after(List.of(job, other)).build())));
+    Runnable goBack = Disasters.prepare(stage, Kind.OLD_COPY, lost);
+    stage.world.runForMs(65_000);
+    goBack.run();
+
+    hold(other, false);
+    hold(next, false);
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.states(ids)).containsOnly(Task.State.WAITING);
+    stage.world.runForMs(60_000);
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void aWaitThatWasMetStaysMetIfTheJobIsLost() {
+    Runnable goBack = Disasters.prepare(stage, Kind.EMPTY, lost);
+    String next = jobAt(kept);
+    List<String> ids = new ArrayList<>();
+    for (String job : List.of(jobAt(kept), jobAt(lost))) {
+      stage.submit(
+          IntStream.range(0, 12).mapToObj(i -> sleep(job, 10).key(job + ":" + i).build()).toList());
+      ids.add(insist(on(kept, sleep(next, 10).after(List.of(job)).hold(true).build())));
+      for (long i = 0; i < 12; i++) {
+        ids.add(insist(on(kept, sleep(next, 10).afterEach(job).position(i).hold(true).build())));
+      }
+    }
+    stage.world.runForMs(5_000);
+    goBack.run();
+
+    hold(next, false);
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  @ExpectedToFail("N15: a task that is sent after the job has succeeded is stored with no wait")
+  void aFollowerThatWasSentLateWaitsAgainToo() {
+    String job = jobAt(kept);
+    String next = jobAt(kept);
+    insist(on(lost, sleep(job, 60_000).build()));
+    Runnable goBack = Disasters.prepare(stage, Kind.REFILL, lost);
+    stage.world.runForMs(65_000);
+    String id = insist(on(kept, sleep(next, 10).after(List.of(job)).hold(true).build()));
+    goBack.run();
+
+    hold(next, false);
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
+  }
+
+  @Test
+  void aJobStaysMendedThoughItsForgottenTasksSucceedAgainAtOnce() {
+    String job = jobAt(kept);
+    String failed;
+    do {
+      failed = insist(on(lost, sleep(job, 5_000).build()));
+    } while (leaf("a").shardOf(job + ".rerun-1:" + failed) != kept);
+    cancel(failed);
+    stage.world.runForMs(10_000);
+    long soonMs = stage.task(failed).acceptedAtMs() + 30_000;
+    insist(on(lost, sleep(job, 0).beginAtMs(soonMs).build()));
+    Runnable goBack = Disasters.prepare(stage, Kind.REFILL, lost);
+    stage.world.runForMs(30_000);
+    stage.rerun("a", job);
+    stage.world.runForMs(10_000);
+    withSlowChecks(goBack);
+
+    assertThat(endOfFollower(job)).isEqualTo(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void theRepeatOfAForgottenFailureDoesNotCompleteAPartialRerun() {
+    String job = jobAt(kept);
+    TaskRequest task = sleep(job, 30_000).build();
+    List<String> ids = stage.submit(Stream.generate(() -> on(lost, task)).limit(12).toList());
+    Runnable goBack = Disasters.prepare(stage, Kind.REFILL, lost);
+    cancel(
+        ids.stream()
+            .filter(id -> leaf("a").shardOf(job + ".rerun-1:" + id) != lost)
+            .findFirst()
+            .orElseThrow());
+    stage.world.runForMs(35_000);
+    stage.rerun("a", job);
+    goBack.run();
+    cancel(ids.getLast());
+    insist(on(kept, failing(job).build()));
+    stage.world.runForMs(45_000);
+
+    stage.rerun(new JobRerun("a", job, Set.of(Task.State.CANCELLED), null, null, null));
+    stage.world.runForMs(35_000);
+
+    assertThat(job(stage, job).state()).isEqualTo(Job.State.FAILED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REFILL", "OLD_COPY"})
+  void aHoldThatOnlyTheTasksShardForgotStands(Kind kind) {
+    String job = jobAt(kept);
+    String first = jobAt(kept);
+    long soonMs = stage.task(insist(on(kept, sleep(first, 1).build()))).acceptedAtMs() + 20_000;
+    String id = insist(on(lost, sleep(job, 10).beginAtMs(soonMs).build()));
+    Runnable goBack = Disasters.prepare(stage, kind, lost);
+    hold(job, true);
+    withSlowChecks(goBack);
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
+    hold(job, false);
+    stage.world.runForMs(5_000);
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
   }
 
   static IntStream seeds() {
@@ -432,6 +568,19 @@ class LostWritesStoriesTest {
         .filteredOn(job -> job.state() == Job.State.SUCCEEDED)
         .isNotEmpty()
         .allSatisfy(job -> assertThat(idsByJob.get(job.job())).hasSize((int) job.succeeded()));
+  }
+
+  private void withSlowChecks(Runnable goBack) {
+    stage
+        .world
+        .network()
+        .lose(
+            envelope ->
+                envelope.body() instanceof CallMessage.Call call
+                    && call.request() instanceof Request.ReadTraces);
+    goBack.run();
+    stage.world.runForMs(5_000);
+    stage.world.network().heal();
   }
 
   private Task.State endOfFollower(String job) {

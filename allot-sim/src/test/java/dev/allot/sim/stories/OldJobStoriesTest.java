@@ -8,15 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import dev.allot.api.ApiError;
 import dev.allot.api.Job;
-import dev.allot.api.Json;
 import dev.allot.api.Lanes;
 import dev.allot.gateway.PoolApi;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -25,11 +21,7 @@ class OldJobStoriesTest {
   private final Stage stage;
 
   OldJobStoriesTest() throws IOException {
-    Path file = Path.of("src/test/resources/jobs-of-format-4.json.gz");
-    try (var in = new GZIPInputStream(Files.newInputStream(file))) {
-      stage =
-          new Stage(peers(3, 4), List.of(Json.builder().build().readValue(in, DiskImage[].class)));
-    }
+    stage = new Stage(peers(3, 4), DiskImage.read("jobs-of-format-4"));
     stage.world.runForMs(30_000);
   }
 
@@ -72,13 +64,18 @@ class OldJobStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("levels-3: the import looks for a declared task only by its key")
   void aJobWhoseKeylessTasksCameJustBeforeTheStopSucceeds() {
     assertThat(statesOf("keyless")).containsExactly(Job.State.SUCCEEDED);
   }
 
   @Test
-  @ExpectedToFail("levels-4: the queues of an imported job have no id")
+  void aNewTaskOfAnOldJobHasItsIdOnceTheUpgradeIsFinished() {
+    stage.call(PoolApi::finishUpgrade);
+    aNewTaskOfAnOldJobHasItsId();
+  }
+
+  @Test
+  @ExpectedToFail("levels-4: at level 5, no message can bring the id to the task's shard")
   void aNewTaskOfAnOldJobHasItsId() {
     String id = stage.submit(List.of(inJob("paused", "train").withKey("later"))).getFirst();
 

@@ -193,6 +193,7 @@ class QuarantineStoriesTest {
                     true,
                     null,
                     null,
+                    null,
                     null)));
 
     for (int shard = 0; shard < 4; shard++) {

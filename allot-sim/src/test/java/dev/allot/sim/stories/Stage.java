@@ -24,6 +24,7 @@ import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.env.PeerId;
+import dev.allot.env.Room;
 import dev.allot.gateway.PoolApi;
 import dev.allot.lane.Lane;
 import dev.allot.sim.pool.SimulatedHost;
@@ -110,10 +111,15 @@ final class Stage implements Observer {
 
   /** Starts a pool on disks that another left behind. Its peers draw ids that the other did not. */
   Stage(Workload.Group group, List<DiskImage> disks) {
+    this(group, disks, Room.AMPLE);
+  }
+
+  Stage(Workload.Group group, List<DiskImage> disks, Room room) {
     world = new World(2);
     pool = new SimulatedPool(world);
     world.watch(this);
     disks.forEach(disk -> disk.writeTo(pool.add(group).machine(), world));
+    world.machines().forEach(machine -> machine.disk().setRoom(room));
     pool.hosts().forEach(pool::start);
     world.runForMs(60_000);
   }

@@ -110,7 +110,19 @@ final class JobLogsCommand extends Subcommand {
     }
     complain(unfinished, "had not finished; --follow waits for them");
     complain(unsuccessful, "did not succeed; `allot job tasks` shows why");
+    if (whole) {
+      judge(counts.state().ended() ? counts : JobWatcher.sum(job.parts(client)));
+    }
     return whole ? OK : FAILED;
+  }
+
+  /** A job can lack tasks of which its counts and its listing say nothing. */
+  private void judge(Job counts) {
+    if (counts.state() == Job.State.UNKNOWN) {
+      complain(JobText.IN_DOUBT);
+    } else if (counts.state() == Job.State.FAILED) {
+      complain(JobText.isAbandoned(counts) ? JobText.ABANDONED : "the job has failed");
+    }
   }
 
   private static boolean awaitsTasks(Job counts) {

@@ -1,0 +1,83 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.PipelineStage.job;
+import static dev.allot.sim.stories.PipelineStage.runsOf;
+import static dev.allot.sim.stories.PipelineStage.sleep;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.Job;
+import dev.allot.api.JobRerun;
+import dev.allot.api.Lanes;
+import dev.allot.api.Task;
+import dev.allot.testkit.Machine;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A result comes before its task has stopped, or expires before all have heard of it. */
+class FollowerTimingStoriesTest {
+  private static final Map<String, Lanes.Node> LANES = Map.of("a", Stage.lane(1));
+
+  private final Stage stage =
+      new Stage(1, LANES, Stage.peers(3, 4), Stage.peers(1, 4, "far").asWorkerOnly());
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCleanUpWaitsUntilASilentPeerHasAnsweredOrIsRemoved(boolean answers) {
+    stage.submit(1, sleep("j", 600_000).needs(List.of("far")).build());
+    stage.submit(1, sleep("tidy", 1).afterAny(List.of("j")).build());
+    stage.submit(1, sleep("tidy", 1).afterFailure(List.of("j")).build());
+    stage.world.runForMs(1_000);
+    Machine worker = runsOf(stage, "j").getFirst().machine();
+    stage.world.network().split(List.of(worker));
+
+    PipelineStage.cancel(stage, "j");
+    stage.submit(1, sleep("tidy", 1).afterAny(List.of("j")).build());
+    stage.world.runForMs(1_000);
+    assertThat(runsOf(stage, "tidy")).isEmpty();
+
+    if (answers) {
+      stage.world.network().heal();
+    }
+    stage.world.runForMs(answers ? 4_000 : 30_000);
+    assertThat(job(stage, "tidy").succeeded()).isEqualTo(3);
+  }
+
+  @Test
+  void anItemCountsThoughItExpiresWhileItsFollowerWaitsForAnotherJob() {
+    keepResultsFor("10s");
+    stage.submit(List.of(sleep("j", 1).key("j:1").build(), sleep("slow", 30_000).build()));
+    stage.submit(1, sleep("next", 1).position(1L).afterEach("j").after(List.of("slow")).build());
+    stage.world.runForMs(1_000);
+    stage.submit(List.of(sleep("j", 1).key("j:2").build()));
+    stage.submit(1, sleep("next", 1).position(2L).afterEach("j").after(List.of("slow")).build());
+
+    stage.world.runForMs(25_000);
+    assertThat(runsOf(stage, "next")).isEmpty();
+    stage.world.runForMs(7_000);
+    assertThat(job(stage, "next").succeeded()).isEqualTo(2);
+  }
+
+  @Test
+  void aRerunThatIsExtendedAfterItsFirstTasksHaveExpiredMendsItsJob() {
+    keepResultsFor("20s");
+    stage.submit(1, sleep("j", 500).timeLimitMs(100L).build());
+    stage.world.runForMs(2_000);
+    stage.rerun(new JobRerun("a", "j", null, null, null, null, null, null, 1_000L, null));
+    List<String> later = stage.submit(1, sleep("j", 1).hold(true).build());
+    stage.world.runForMs(28_000);
+    stage.<Task>call((api, reply) -> api.cancel(later.getFirst(), reply));
+
+    stage.rerun(new JobRerun("a", "j", Set.of(Task.State.CANCELLED), null, null, null));
+    stage.world.runForMs(2_000);
+
+    assertThat(job(stage, "j").state()).isEqualTo(Job.State.SUCCEEDED);
+  }
+
+  private void keepResultsFor(String time) {
+    stage.<Lanes>call((api, reply) -> api.setLanes(new Lanes(LANES, time), reply));
+  }
+}
