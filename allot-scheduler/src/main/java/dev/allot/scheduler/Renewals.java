@@ -76,6 +76,9 @@ public final class Renewals {
     if (told == null || told.guaranteed() != now.guaranteed()) {
       return true;
     }
+    if (!resting && told.paysFloor() != now.paysFloor()) {
+      return true;
+    }
     double least = resting ? Math.min(now.weight(), told.weight()) : NOTICEABLE * told.weight();
     return Math.abs(now.weight() - told.weight()) > least
         && (Math.min(now.weight(), told.weight()) < 1 || !run.atFullSpeed());

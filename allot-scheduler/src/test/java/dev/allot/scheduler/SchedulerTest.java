@@ -8,6 +8,7 @@ import dev.allot.env.PeerId;
 import dev.allot.ledger.Account;
 import dev.allot.task.Occupancy;
 import dev.allot.task.Offer;
+import dev.allot.task.Standing;
 import dev.allot.task.Urgency;
 import dev.allot.view.Member;
 import java.util.ArrayList;
@@ -46,6 +47,22 @@ class SchedulerTest {
     }
   }
 
+  @Test
+  void aWorkerHearsThatALaneOfTheLeastWeightNoLongerPaysForItsFloor() {
+    SchedulerRig rig = new SchedulerRig(Map.of("a", Lanes.Node.of(1)), SchedulerRig.peers(1, 1));
+    SchedulerRig.Team team = rig.new Team("a");
+    team.add(1, "task");
+    Standing pays = new Standing(Standing.LEAST_WEIGHT, false, false, true, 0);
+    team.grant(new PeerId(1), 1, pays, Urgency.PAYS, Offer.NONE);
+    Renewals renewals = new Renewals(team.meter, team);
+    renewals.renew(_ -> pays, false, rig.loop.nowMs() + 1_000);
+
+    Standing paysNot = new Standing(Standing.LEAST_WEIGHT, false, false, false, 0);
+    renewals.renew(_ -> paysNot, false, rig.loop.nowMs() + 2_000);
+
+    assertThat(team.meter.standing(rig.grants.getFirst().claim())).isEqualTo(paysNot);
+  }
+
   /**
    * The twin is EEVDF as the paper has it. A lane's next request becomes eligible at the virtual
    * time that pays for all it has had and holds, and the earliest deadline goes first.
@@ -78,14 +95,12 @@ class SchedulerTest {
       rates.forEach(
           (team, rate) -> {
             long held = running.stream().filter(grant -> grant.team().equals(team)).count();
-            // Lag is measured against the mean due, which rises from half in a lane that has woken.
-            double meanDue = rate * (1 - Math.exp(-rig.loop.nowMs() / (double) REQUEST_MS) / 2);
             double lagMs = rate * rig.loop.nowMs() - servedMs.getOrDefault(team, 0L);
             deadlines.put(
                 team,
                 rig.loop.nowMs()
                     + (held + 0.5) * REQUEST_MS / rate
-                    - lagMs / (meanDue + COARSE_SLOTS));
+                    - lagMs / (rate + COARSE_SLOTS));
           });
       int before = rig.grants.size();
       rig.round(offer(1));

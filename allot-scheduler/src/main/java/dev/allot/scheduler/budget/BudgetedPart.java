@@ -13,6 +13,7 @@ import dev.allot.scheduler.decider.Budgets;
 import dev.allot.scheduler.decider.PartOrder;
 import dev.allot.scheduler.decider.PartReport;
 import dev.allot.scheduler.decider.PoolPicture;
+import dev.allot.scheduler.decider.Rush;
 import dev.allot.task.Bid;
 import dev.allot.task.Offer;
 import dev.allot.task.Shape;
@@ -61,6 +62,7 @@ public final class BudgetedPart {
   private final Loop loop;
   private final Renewals renewals;
   private final RingCalls calls;
+  private final Rush rush;
   private final List<Pending> pending = new ArrayList<>(0);
   private final Set<PeerId> avoid = new LinkedHashSet<>();
 
@@ -97,6 +99,7 @@ public final class BudgetedPart {
     loop = owner.loop;
     renewals = new Renewals(meter, backlog);
     calls = new RingCalls(pool, meter, lane, shard);
+    rush = new Rush(lane, pool);
     tickedAtMs = loop.nowMs();
   }
 
@@ -475,7 +478,11 @@ public final class BudgetedPart {
   }
 
   private boolean mayStartWithin(long slots) {
-    return meter.heldSlots() + meter.efficiency() <= (double) slots + Shares.ROUNDING
+    long most =
+        rush.shared(loop.nowMs())
+            ? Math.min(slots, Budgets.spare(Math.max(1, sure(Shape.PLAIN)), pool.settings(lane)))
+            : slots;
+    return meter.heldSlots() + meter.efficiency() <= (double) most + Shares.ROUNDING
         && !meter.windowFull()
         && !paced()
         && backlog.canFund();
@@ -511,6 +518,9 @@ public final class BudgetedPart {
     lines = settings.paused() || backlog.waitingTasks() == 0 ? List.of() : backlog.lines();
     Predicate<Backlog.Line> fits = line -> fit(line).peers() > 0 && width(line) <= settings.cap();
     lines = lines.stream().allMatch(fits) ? lines : lines.stream().filter(fits).toList();
+    if (!lines.isEmpty()) {
+      rush.asks((lines.getFirst().tasks() - 1) * settings.shards().size(), loop.nowMs());
+    }
   }
 
   private Backlog.@Nullable Line lineOf(Shape shape) {

@@ -80,6 +80,7 @@ final class FairOrder {
   private final IntFunction<CapFamily> families;
   private final Runnable onWaking;
   final LaneDebt debt;
+  private final Rush rush;
   private final long takesOverUntilMs;
   private LaneSettings settings = LaneSettings.UNKNOWN;
 
@@ -107,6 +108,10 @@ final class FairOrder {
     this.onWaking = onWaking;
     takesOverUntilMs = pool.backlogged(lane) ? loop.nowMs() + SHARDS_AWAITED_MS : Long.MIN_VALUE;
     debt = new LaneDebt(pool.of(lane).debtMs());
+    rush = new Rush(lane, pool);
+    if (pool.backlogged(lane)) {
+      account.takeOver(pool.due(lane));
+    }
   }
 
   long demand() {
@@ -160,12 +165,20 @@ final class FairOrder {
     if (waking() && demand > account.sure) {
       entitlement = Math.min(entitlement, Math.max(account.sure, widest));
     }
-    // Without news of some lanes, or of its own shards, it takes only the slots that are offered.
-    if (!pool.complete()
-        || (nowMs < takesOverUntilMs && tally.parts.size() < settings.shards().size())) {
-      entitlement = Math.min(entitlement, Math.max(account.sure, tally.served));
+    rush.asks(demand - widest, nowMs);
+    if (rush.shared(nowMs)) {
+      entitlement = Math.min(entitlement, Math.max(account.sure, Math.max(widest, tally.served)));
     }
-    boolean modest = asked <= Math.max(entitlement, account.sure) * (1 + Scarcity.PRECISION);
+    // Without news of some lanes, or of its own shards, it takes only the slots that are offered.
+    double heard =
+        nowMs < takesOverUntilMs && tally.parts.size() < settings.shards().size()
+            ? (double) tally.parts.size() / settings.shards().size()
+            : 1;
+    if (!pool.complete() || heard < 1) {
+      entitlement = Math.min(entitlement, Math.max(heard * account.sure, tally.served));
+    }
+    boolean modest =
+        heard == 1 && asked <= Math.max(entitlement, account.sure) * (1 + Scarcity.PRECISION);
     ownDue =
         modest
             ? (double) demand
@@ -274,9 +287,11 @@ final class FairOrder {
     }
     double room = account.due - tally.served;
     if (comesWhole(queue)) {
+      // A due of whole tasks leaves no room in which to make up for a wait.
+      boolean repays = queue.brief() && halfwayFill(queue.width()) < 1;
       return fitsInDue(queue)
           || (account.behindMs() > overshootMs(queue) / 2
-              && room > NEARLY * Math.min(1, account.due));
+              && (room > NEARLY * Math.min(1, account.due) || repays));
     }
     if (account.behindMs() < -LaneAccount.BOUND_MS - 1) {
       return tally.held + queue.width() <= account.due;

@@ -21,7 +21,7 @@ final class LaneAccount {
   /** A lane that is due fewer slots passes its bound whenever a task beside its own ends. */
   private static final double SMALL_DUE = 2;
 
-  /** So does one that holds this many times its due, before its tasks can be slowed. */
+  /** So does one that cannot be slowed, or holds this many times its due before it is. */
   private static final double MANY_DUES = 8;
 
   /**
@@ -96,6 +96,13 @@ final class LaneAccount {
   private long countedAtMs;
   private boolean opened;
 
+  /** Lag is bounded by the due, so a backlog's lag would be lost before its due is first set. */
+  void takeOver(double heardDue) {
+    due = heardDue;
+    usualDue = heardDue;
+    modest = false;
+  }
+
   /**
    * Counts the time since the last call at the old due.
    *
@@ -117,8 +124,8 @@ final class LaneAccount {
       nextMs = (nextMs + usedMs) * Math.max(0, 1 - elapsedMs / IDLE_FADES_MS);
     }
     double fadedMs = Math.max(BOUND_MS, Math.abs(wasBehindMs) - EXCESS_FADES * elapsedMs);
-    double smallMs =
-        due < SMALL_DUE || held > MANY_DUES * due ? SMALL_AHEAD_MS * usualDue / scale() : 0;
+    boolean unchecked = due < SMALL_DUE || held > MANY_DUES * due || !tally.slowable();
+    double smallMs = unchecked ? SMALL_AHEAD_MS * usualDue / scale() : 0;
     double aheadMs = memory == Memory.SHORT ? Math.max(fadedMs, smallMs) : ROUNDING_BOUND_MS;
     double mostMs =
         memory == Memory.LONG ? ROUNDING_BOUND_MS : due < 1 ? Math.max(fadedMs, smallMs) : fadedMs;
@@ -141,7 +148,8 @@ final class LaneAccount {
   /** {@code beyondShare} is the part of the new due that comes of the pool's surplus. */
   void set(LaneTally tally, double newDue, double beyondShare, boolean nowModest) {
     stretched = beyondShare;
-
+    // A new backlog has no mean yet, and a low one would cut short what it is owed for its wait.
+    usualDue = modest && !nowModest ? Math.max(usualDue, newDue) : usualDue;
     usualDue =
         nowModest ? Math.max(usualDue, newDue / 2) : Math.clamp(usualDue, newDue / 2, newDue * 2);
     due = newDue;

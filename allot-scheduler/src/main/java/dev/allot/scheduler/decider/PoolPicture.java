@@ -40,6 +40,8 @@ public final class PoolPicture implements LaneReadings {
 
   private static final double FAR_AHEAD_MS = 2_500;
 
+  final Rush.Seen rushes = new Rush.Seen();
+
   private final Map<Long, SureShares> sureBySlots = new HashMap<>();
   private final Map<Integer, LaneSettings> settings = new HashMap<>();
 

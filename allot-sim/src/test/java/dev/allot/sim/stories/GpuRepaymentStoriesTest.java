@@ -8,11 +8,9 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GpuRepaymentStoriesTest {
   @Test
-  @ExpectedToFail("a lane that holds exactly its due of GPUs is owed no more, however far behind")
   void aLaneOfBriefTasksMakesUpForItsWaitWithinAMinute() {
     Stage stage =
         new Stage(8, Map.of("batch", lane(1), "web", lane(3)), peers(2, 4, "gpu"), peers(1, 4));

@@ -6,6 +6,7 @@ import static dev.allot.sim.stories.Stage.sleep;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.common.collect.Maps;
 import dev.allot.api.Lanes;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
@@ -40,6 +41,21 @@ class SmallTeamsStoriesTest {
         .allSatisfy(
             team ->
                 assertThat(stage.slotsUsed(120_000, team)).isCloseTo(3.25, withinPercentage(5)));
+  }
+
+  @Test
+  @Tag("sweep")
+  void teamsThatAreResumedTogetherEachCompleteTheirShare() {
+    Stage stage = new Stage(8, paused(teams(30)), peers(4, 15));
+    teams(30).keySet().forEach(team -> stage.submit(60, sleep(team, 10_000)));
+    stage.world.runForMs(3_000);
+
+    stage.forceLanes(teams(30));
+    stage.world.runForMs(60_000);
+
+    // Each is due 12 tasks, of which the last two have yet to end.
+    assertThat(teams(30).keySet())
+        .allSatisfy(team -> assertThat(ended(stage, team)).as(team).isGreaterThanOrEqualTo(10));
   }
 
   /** Slots then change hands slowly, and slowed tasks have them meanwhile. */
@@ -89,6 +105,17 @@ class SmallTeamsStoriesTest {
     assertThat(asked).hasValueBetween(1, 1_000);
     stage.world.runForMs(12_000);
     assertThat(stage.runs(run -> run.toMs() < Long.MAX_VALUE)).hasSize(412);
+  }
+
+  private static int ended(Stage stage, String team) {
+    return stage
+        .runs(run -> team.equals(run.request().lane()) && run.toMs() < Long.MAX_VALUE)
+        .size();
+  }
+
+  private static Map<String, Lanes.Node> paused(Map<String, Lanes.Node> lanes) {
+    return Maps.transformValues(
+        lanes, lane -> new Lanes.Node(lane.weight(), null, true, null, null));
   }
 
   private static Map<String, Lanes.Node> teams(int count) {

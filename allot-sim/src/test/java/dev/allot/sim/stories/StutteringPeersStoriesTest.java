@@ -5,13 +5,19 @@ import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.resultOf;
 import static dev.allot.sim.stories.Stage.sleep;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.allot.api.Lanes;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.World;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -36,6 +42,31 @@ class StutteringPeersStoriesTest {
     world.runForMs(10_000);
 
     assertThat(web).map(id -> resultOf(stage.task(id)).slowedMs()).containsOnly(0L);
+  }
+
+  /** Deciders move twice, and hear their shards one by one, while some runs are silent. */
+  @Test
+  @Tag("sweep")
+  void aPeerThatIsSuspectedForAMomentMovesNoLanesShare() {
+    Map<String, Lanes.Node> lanes = new TreeMap<>();
+    IntStream.range(0, 10).forEach(team -> lanes.put("t" + team, lane(1)));
+    World world = new World(2);
+    Stage stage = new Stage(world, 8, lanes, _ -> {}, peers(8, 30));
+    RandomGenerator random = world.forkRandom();
+    stage.submit(
+        IntStream.range(0, 1_000)
+            .mapToObj(i -> sleep("t" + i % 10, random.nextLong(120_000)).withKey("b" + i))
+            .toList());
+    world.runForMs(60_000);
+
+    Machine owner = stage.replicas(1).getFirst().machine();
+    owner.pause();
+    world.afterMs(2_000, owner::resume);
+    world.runForMs(30_000);
+
+    assertThat(lanes.keySet())
+        .allSatisfy(
+            team -> assertThat(stage.slotsUsed(30_000, team)).isCloseTo(24, withinPercentage(5)));
   }
 
   private static void stutter(World world, Machine machine, RandomGenerator random) {
