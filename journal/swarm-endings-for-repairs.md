@@ -25,7 +25,3 @@ The check of repeated runs also had to learn something. A task that `--task-wait
 ## Not covered
 
 The refound starts from the folders as they were stopped. It never goes back to older copies, as `CommitCheck` cannot follow a shard back in time. `StopCheck` excuses a process that ever had a grant.
-
-## Not in the swarm yet
-
-These endings have not been through the static checks, or a whole run of the seeds and the planted bugs. [The patch](swarm-endings-for-repairs.patch) has their code.

@@ -43,7 +43,7 @@ public record Decree(
   /** A shard's new replicas. */
   public record ShardChange(int shard, ReplicaSet set) {}
 
-  boolean forgets(long disk) {
+  public boolean forgets(long disk) {
     return amendments.stream()
         .map(ConfigAmendment::lostDisk)
         .anyMatch(lost -> lost != null && lost.disk() == disk);

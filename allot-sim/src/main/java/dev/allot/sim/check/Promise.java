@@ -27,6 +27,8 @@ public enum Promise {
   JOB_HOLD,
   /** A call that comes late undoes nothing that was done after it was answered. */
   ORDER_OF_CHANGES,
+  /** A stop, restart or cancel that was confirmed is what then happens. */
+  PLANNED_STOP,
   /** Every member speaks the agreed level, and no format or stamp is ahead of it. */
   LEVEL,
   /** Once the faults end, so does all the work. */

@@ -179,6 +179,12 @@ final class Operator {
     return complaints;
   }
 
+  List<String> risks() {
+    return this.<PoolStatus>ask(pool.stableHosts().getFirst(), PoolApi::status)
+        .orElseThrow()
+        .risks();
+  }
+
   Optional<Task> read(String id) {
     return ask(pool.hosts().getLast(), (api, reply) -> api.task(id, 0, reply));
   }
@@ -198,7 +204,7 @@ final class Operator {
     return ask(hostToRead(), PoolApi::ledger);
   }
 
-  /** Peers that stopped their tasks for a stop that was called off restart even in a calm pool. */
+  /** A request that was delayed may restart peers even in a calm pool. */
   private SimulatedHost hostToRead() {
     return pool.hosts().reversed().stream()
         .filter(host -> !host.stoppedWithLeave())

@@ -1,15 +1,19 @@
 package dev.allot.sim.swarm;
 
-import dev.allot.api.Reply;
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.api.StopRequest;
 import dev.allot.api.StopRequest.Action;
 import dev.allot.api.Stops;
+import dev.allot.env.PeerId;
 import dev.allot.peer.Peer;
 import dev.allot.sim.check.Promise;
 import dev.allot.sim.check.RunCheck;
+import dev.allot.sim.check.StopCheck;
 import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.sim.pool.SimulatedPool;
+import dev.allot.testkit.Fabric;
 import dev.allot.view.View;
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +24,7 @@ record PlannedStops(
     SimulatedPool pool,
     ViewCheck views,
     RunCheck runs,
+    StopCheck answers,
     Faults faults,
     Operator operator,
     Dice dice) {
@@ -28,18 +33,59 @@ record PlannedStops(
 
   private static final long READ_THE_STATUS_AFTER_MS = 60_000;
 
-  /** Restarts some peers or all, or stops the pool. That may be called off in the storm. */
+  /** Restarts or stops some peers, or all. That may be called off in the storm. */
   Faults.Strike strike() {
     boolean ofPool = dice.chance(0.2);
     StopRequest request = ofPool ? StopRequest.ALL : someOrAll();
     if (dice.chance(0.5)) {
       request = request.withTaskWait(Duration.ofMillis(dice.logBetween(1, 10_000)));
     }
-    Action action = ofPool ? Action.STOP : Action.RESTART;
+    Action action = ofPool || (!request.all() && dice.chance(0.3)) ? Action.STOP : Action.RESTART;
     send(action, request);
+    StopRequest cancel = new StopRequest(request.peers(), request.all(), null, null, null);
     return new Faults.Strike(
-        action + " " + request,
-        dice.chance(0.3) ? () -> send(Action.CANCEL, StopRequest.ALL) : () -> {});
+        action + " " + request, dice.chance(0.3) ? () -> send(Action.CANCEL, cancel) : () -> {});
+  }
+
+  /** Retires that peer if a calm pool lets it go, and otherwise calls that off. */
+  void tryToStop(SimulatedHost host) {
+    send(Action.STOP, StopRequest.of(requireNonNull(host.peer()).id().toString()));
+    if (pool.await(host::stoppedWithLeave, READ_THE_STATUS_AFTER_MS)) {
+      pool.retire(host);
+    }
+    demandSettled();
+  }
+
+  /** Storms seldom last until a peer that is to stop has been removed, and has joined again. */
+  String askBehindASplit() {
+    SimulatedHost host = dice.oneOf(pool.hosts());
+    SimulatedHost door =
+        dice.oneOf(pool.stableHosts().stream().filter(other -> !other.equals(host)).toList());
+    PeerId id = requireNonNull(host.peer()).id();
+    StopRequest request = StopRequest.of(host.name());
+    send(door, dice.chance(0.5) ? Action.STOP : Action.RESTART, request);
+    pool.world().runForMs(dice.logBetween(1, 8000));
+    Fabric.Split split = pool.world().network().split(List.of(host.machine()));
+    pool.await(() -> views.removed(id), MOST_MS_A_PEER);
+    if (dice.chance(0.5)) {
+      send(door, Action.CANCEL, request);
+      pool.world().runForMs(dice.logBetween(1, 3000));
+    }
+    split.heal();
+    pool.await(host::stoppedWithLeave, READ_THE_STATUS_AFTER_MS);
+    demandSettled();
+    return "cut " + host + " off while it was to stop";
+  }
+
+  private void demandSettled() {
+    Promise.PROGRESS.require(pool.await(this::settle, MOST_MS_A_PEER), "a stop is not called off");
+  }
+
+  void stopAll() {
+    carryOut(
+        Action.STOP,
+        StopRequest.ALL,
+        () -> pool.hosts().stream().allMatch(SimulatedHost::stoppedWithLeave));
   }
 
   /**
@@ -70,10 +116,7 @@ record PlannedStops(
 
   /** Stops a calm pool, loses as many disks as a power cut could spare, and starts it again. */
   String stopPool() {
-    carryOut(
-        Action.STOP,
-        StopRequest.ALL,
-        () -> pool.hosts().stream().allMatch(SimulatedHost::stoppedWithLeave));
+    stopAll();
     List<SimulatedHost> stable = pool.stableHosts();
     List<SimulatedHost> lost = dice.someOf(stable, Math.min(2, stable.size() / 4));
     lost.forEach(faults::wipeFreely);
@@ -108,9 +151,12 @@ record PlannedStops(
   }
 
   private void send(Action action, StopRequest request) {
+    send(dice.oneOf(pool.hosts()), action, request);
+  }
+
+  private void send(SimulatedHost door, Action action, StopRequest request) {
     StopRequest dated = request.asOf(views.latest().epoch());
-    dice.oneOf(pool.hosts())
-        .<Stops>call(
-            (api, reply) -> api.planStops(action, dated, reply), Reply.of(_ -> {}, _ -> {}));
+    door.<Stops>call(
+        (api, reply) -> api.planStops(action, dated, reply), answers.sending(action, request));
   }
 }

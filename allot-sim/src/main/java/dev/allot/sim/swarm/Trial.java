@@ -18,6 +18,7 @@ import dev.allot.sim.check.LevelCheck;
 import dev.allot.sim.check.ListingCheck;
 import dev.allot.sim.check.Promise;
 import dev.allot.sim.check.RunCheck;
+import dev.allot.sim.check.StopCheck;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.UndoCheck;
 import dev.allot.sim.check.ViewCheck;
@@ -54,6 +55,7 @@ public final class Trial {
   private static final double STORMS_WITH_IDENTITY_FAULTS = 0.3;
   private static final double STORMS_WITH_PLANNED_STOPS = 0.25;
   private static final double ROLLS = 0.02;
+  private static final double WORN_DOWN_POOLS = 0.1;
   private static final double POOLS_WITH_WORKERS = 0.25;
   private static final double MIXED_POOLS = 0.2;
   private static final double WORKERS_STRUCK_ALONE = 0.3;
@@ -86,6 +88,7 @@ public final class Trial {
   private final AimedFaults aimed;
   private final IdentityFaults identities;
   private final PlannedStops stops;
+  private final Repairs repairs;
 
   /** Null in a pool with no worker-only peers. */
   private final @Nullable WorkerFaults fleet;
@@ -140,11 +143,13 @@ public final class Trial {
     // Dice from outside the world, so that these faults shift no other draw.
     identities =
         new IdentityFaults(pool, targets, faults, losses, new Dice(new SplittableRandom(~seed)));
+    StopCheck answers = new StopCheck(pool, views);
     stops =
         new PlannedStops(
             pool,
             views,
             runs,
+            answers,
             faults,
             operator,
             new Dice(new SplittableRandom(~Long.reverse(seed))));
@@ -155,6 +160,14 @@ public final class Trial {
             scenario.lanes(),
             tasks,
             new Dice(new SplittableRandom(~Long.reverseBytes(seed))));
+    repairs =
+        new Repairs(
+            pool,
+            views,
+            operator,
+            stops,
+            new Dice(new SplittableRandom(~Long.reverseBytes(seed))),
+            log);
     Dice fleetDice = new Dice(new SplittableRandom(Long.reverse(seed)));
     fleet =
         fleetDice.chance(POOLS_WITH_WORKERS)
@@ -178,6 +191,7 @@ public final class Trial {
             jobs,
             new UndoCheck(),
             new CordonCheck(),
+            answers,
             new FloodCheck(world),
             nemesis)
         .forEach(world::watch);
@@ -267,6 +281,16 @@ public final class Trial {
       jobFeed.stop();
       listings.stop();
       demandThatOnlyServiceAges(retention);
+    } else if (pool.stableHosts().size() <= Repairs.MOST_PEERS) {
+      if (repairs.dice().chance(EACH_AIMED_FAULT)) {
+        plan(stops::askBehindASplit);
+      }
+      if (repairs.dice().chance(EACH_AIMED_FAULT)) {
+        plan(repairs::refoundTwice);
+      }
+      if (repairs.dice().chance(WORN_DOWN_POOLS)) {
+        plan(repairs::wearDown);
+      }
     }
   }
 

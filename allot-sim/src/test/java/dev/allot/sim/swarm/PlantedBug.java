@@ -115,6 +115,30 @@ enum PlantedBug {
       "stopped.stream().limit(kept)",
       "stopped.stream().limit(0)",
       Promise.PROGRESS),
+  KEEP_THE_VOTE_OF_A_REPLACED_PEER(
+      "membership/rules/ViewDraft", ".limit(grown)", ".limit(0)", Promise.PROGRESS),
+  GIVE_LEAVE_WHATEVER_THE_VOTES(
+      "membership/rules/StopSafety", ".or(() -> outvotedWithout(peer))", "", Promise.PROGRESS),
+  COUNT_ON_THE_VOTES_OF_STOPPED_PEERS(
+      "membership/rules/Headcount",
+      "votes, voters.size());",
+      "votes + voters.size() - stable.size(), voters.size());",
+      Promise.PROGRESS),
+  REFOUND_BY_A_FOLDERS_OWN_HISTORY(
+      "membership/local/FolderState",
+      ".putLong(family)",
+      ".putLong(refoundedFrom.isEmpty() ? pool : refoundedFrom.getFirst())",
+      Promise.PROGRESS),
+  TAKE_A_REJOIN_FOR_A_RESTART(
+      "membership/rules/ViewDraft",
+      "Boolean.TRUE.equals(application.rejoins())",
+      "false",
+      Promise.PLANNED_STOP),
+  ASK_AGAIN_FOR_A_CANCELLED_STOP(
+      "peer/StopReconciler",
+      "stop.backAtMs() != null && before.hasTurn()",
+      "before.requested() && !before.failing()",
+      Promise.PLANNED_STOP),
   TAKE_ANY_REMOVAL_FOR_A_DRAIN(
       "peer/Peer",
       "if (present.membership.drained()) {",
