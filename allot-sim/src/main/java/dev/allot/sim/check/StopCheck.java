@@ -121,15 +121,14 @@ public final class StopCheck implements Observer {
         toGo.clear();
       }
       case MembershipFact.DecreeChosen(Decree decree) -> chosen(decree);
-      case MembershipFact.ViewInstalled(AgreedView view)
-          when view.member(peer) instanceof Member self -> {
+      case MembershipFact.ViewInstalled(AgreedView view) when view.member(peer) != null -> {
         lives.put(machine, peer);
         Member due = toGo.get(machine);
         PLANNED_STOP.require(
             due == null
                 || due.plannedStop().epoch() <= cancelledUpToEpoch
                 || due.plannedStop().epoch() > view.epoch()
-                || self.plannedStop().requested(),
+                || requireNonNull(view.member(peer)).plannedStop().requested(),
             "%s was to stop, and goes on in epoch %d",
             machine,
             view.epoch());

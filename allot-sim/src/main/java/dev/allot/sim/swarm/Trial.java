@@ -55,7 +55,6 @@ public final class Trial {
   private static final double STORMS_WITH_IDENTITY_FAULTS = 0.3;
   private static final double STORMS_WITH_PLANNED_STOPS = 0.25;
   private static final double ROLLS = 0.02;
-  private static final double WORN_DOWN_POOLS = 0.1;
   private static final double POOLS_WITH_WORKERS = 0.25;
   private static final double MIXED_POOLS = 0.2;
   private static final double WORKERS_STRUCK_ALONE = 0.3;
@@ -282,13 +281,13 @@ public final class Trial {
       listings.stop();
       demandThatOnlyServiceAges(retention);
     } else if (pool.stableHosts().size() <= Repairs.MOST_PEERS) {
-      if (repairs.dice().chance(EACH_AIMED_FAULT)) {
+      if (RepairEnding.STOP_BEHIND_A_SPLIT.drawnBy(seed)) {
         plan(stops::askBehindASplit);
       }
-      if (repairs.dice().chance(EACH_AIMED_FAULT)) {
+      if (RepairEnding.TWO_REFOUNDS.drawnBy(seed)) {
         plan(repairs::refoundTwice);
       }
-      if (repairs.dice().chance(WORN_DOWN_POOLS)) {
+      if (RepairEnding.WEARING_DOWN.drawnBy(seed)) {
         plan(repairs::wearDown);
       }
     }

@@ -186,4 +186,18 @@ enum PlantedBug {
     this.patches = ImmutableList.copyOf(patches);
     this.breaks = breaks;
   }
+
+  /** False if the seed lacks the ending that would show this bug. */
+  boolean mayShowIn(long seed) {
+    return switch (this) {
+      case KEEP_THE_VOTE_OF_A_REPLACED_PEER,
+          GIVE_LEAVE_WHATEVER_THE_VOTES,
+          COUNT_ON_THE_VOTES_OF_STOPPED_PEERS ->
+          RepairEnding.WEARING_DOWN.drawnBy(seed);
+      case REFOUND_BY_A_FOLDERS_OWN_HISTORY -> RepairEnding.TWO_REFOUNDS.drawnBy(seed);
+      case TAKE_A_REJOIN_FOR_A_RESTART, ASK_AGAIN_FOR_A_CANCELLED_STOP ->
+          RepairEnding.STOP_BEHIND_A_SPLIT.drawnBy(seed);
+      default -> true;
+    };
+  }
 }

@@ -33,6 +33,7 @@ class PlantedBugTest {
         caughtBy =
             LongStream.rangeClosed(first, last)
                 .parallel()
+                .filter(bug::mayShowIn)
                 .filter(
                     seed ->
                         peer.call(Trial.class, "run", long.class, seed)
