@@ -11,9 +11,9 @@ A shard's journal, queues and results must agree, so a plain scan of a busy shar
 | Option | Why not |
 | --- | --- |
 | A RocksDB checkpoint | It holds all of a peer's shards, so each is saved several times, and it restores only onto the same layout. The simulator could not run it. |
-| A RocksDB snapshot | Writes wait in memory before RocksDB has them, and the database is swapped when a disk fills. The simulator would need a second implementation. |
+| A RocksDB snapshot | Writes wait in memory before RocksDB has them, and the database is swapped when a disk fills. The simulator would need a second implementation. It was [chosen later](bugs/backup-of-a-busy-shard-failed.md) all the same. |
 | A scan followed by the batches since | It holds no memory, but never ends if the shard writes faster than the client reads. |
-| A scan with the old values of rows that change | Chosen. Each write already carries its old value, for replication's undo records. |
+| A scan with the old values of rows that change | Chosen at first. Each write already carries its old value, for replication's undo records. |
 
 Without the old values, one of the two seeds of the restore story fails. A snapshot dies with its owner, and the client begins that shard again. The file is a ZIP archive, as both clients' libraries can stream one, its directory comes last and so shows a cut, and a try that was given up is just an entry that the manifest does not name.
 

@@ -2,6 +2,7 @@ package dev.allot.env;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +23,8 @@ public interface Store {
    */
   void fetch(List<byte[]> keys, Consumer<List<Row>> onFound);
 
-  /**
-   * As {@link #scan}, without holding up the loop. A row that is written meanwhile may be found as
-   * it was at any time in between. If the store fails, it never calls back.
-   */
-  void fetchRange(byte[] from, byte[] to, int maxBytes, Consumer<List<Row>> onFound);
+  /** The rows with {@code from <= key < to} as they are now, whatever is written later. */
+  Snapshot snapshot(byte[] from, byte[] to);
 
   void write(List<Mutation> mutations);
 
@@ -74,6 +72,35 @@ public interface Store {
    * Deletes the store, readable or not. Waiting syncs never call back. The next use starts empty.
    */
   void erase();
+
+  /** It keeps overwritten rows on the disk, so the store closes one that nobody reads. */
+  interface Snapshot {
+    long MOST_IDLE_MS = 120_000;
+
+    /**
+     * Finds its next rows, without holding up the loop: none at the end, and null if the store has
+     * dropped it. Call it once at a time. If the store fails, it never calls back.
+     */
+    void next(int maxBytes, Consumer<@Nullable List<Row>> onFound);
+
+    void close();
+
+    /** The same, with each answer passed through a layer above the store. */
+    default Snapshot through(UnaryOperator<Consumer<@Nullable List<Row>>> layer) {
+      Snapshot inner = this;
+      return new Snapshot() {
+        @Override
+        public void next(int maxBytes, Consumer<@Nullable List<Row>> onFound) {
+          inner.next(maxBytes, layer.apply(onFound));
+        }
+
+        @Override
+        public void close() {
+          inner.close();
+        }
+      };
+    }
+  }
 
   /** A key and its value. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared, and too hot to copy.

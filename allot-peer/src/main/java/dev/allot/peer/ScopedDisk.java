@@ -23,8 +23,10 @@ record ScopedDisk(Store store, StateFile stateFile, Scope scope) implements Stor
   }
 
   @Override
-  public void fetchRange(byte[] from, byte[] to, int maxBytes, Consumer<List<Row>> onFound) {
-    store.fetchRange(from, to, maxBytes, rows -> scope.guard(() -> onFound.accept(rows)).run());
+  public Snapshot snapshot(byte[] from, byte[] to) {
+    return store
+        .snapshot(from, to)
+        .through(onFound -> rows -> scope.guard(() -> onFound.accept(rows)).run());
   }
 
   @Override

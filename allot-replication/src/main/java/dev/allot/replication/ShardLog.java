@@ -31,8 +31,8 @@ public interface ShardLog {
   /** See {@link dev.allot.env.Store#fetch}. It does not call back once the log has closed. */
   void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound);
 
-  /** The same for {@link dev.allot.env.Store#fetchRange}. */
-  void fetchRange(byte[] from, byte[] to, int maxBytes, Consumer<List<Store.Row>> onFound);
+  /** The same for {@link dev.allot.env.Store#snapshot}. Null unless the log is {@link #live}. */
+  Store.@Nullable Snapshot snapshot(byte[] from, byte[] to);
 
   /**
    * Appends an atomic batch. Calls back, in order, once it is synced on three replicas, or never if

@@ -4,6 +4,7 @@ import dev.allot.env.Room;
 import dev.allot.env.Store;
 import dev.allot.replication.Change;
 import dev.allot.replication.ShardLog;
+import dev.allot.testkit.CopiedRows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -63,8 +64,8 @@ public final class MemoryLog implements ShardLog {
   }
 
   @Override
-  public void fetchRange(byte[] from, byte[] to, int maxBytes, Consumer<List<Store.Row>> onFound) {
-    uncommitted.add(() -> onFound.accept(scan(from, to, Integer.MAX_VALUE, maxBytes)));
+  public Store.Snapshot snapshot(byte[] from, byte[] to) {
+    return new CopiedRows(scan(from, to, Integer.MAX_VALUE, Integer.MAX_VALUE), uncommitted::add);
   }
 
   @Override

@@ -41,16 +41,17 @@ final class SimulatedStore implements Store {
   }
 
   @Override
-  public void fetchRange(byte[] from, byte[] to, int maxBytes, Consumer<List<Row>> onFound) {
-    StoreRows rows = open();
-    // It reads late, so that it finds the writes that were made meanwhile.
-    loop.afterMicros(
-        FETCH_MICROS,
-        () -> {
-          if (failure() == null) {
-            onFound.accept(rows.scan(from, to, Integer.MAX_VALUE, maxBytes));
-          }
-        });
+  public Snapshot snapshot(byte[] from, byte[] to) {
+    return new CopiedRows(
+        scan(from, to, Integer.MAX_VALUE, Integer.MAX_VALUE),
+        answer ->
+            loop.afterMicros(
+                FETCH_MICROS,
+                () -> {
+                  if (failure() == null) {
+                    answer.run();
+                  }
+                }));
   }
 
   @Override

@@ -86,8 +86,8 @@ record SlowDisk(Loop loop, LongSupplier delayMs) {
     }
 
     @Override
-    public void fetchRange(byte[] from, byte[] to, int maxBytes, Consumer<List<Row>> onFound) {
-      real.fetchRange(from, to, maxBytes, onFound);
+    public Snapshot snapshot(byte[] from, byte[] to) {
+      return real.snapshot(from, to);
     }
 
     @Override

@@ -28,7 +28,7 @@ public final class BackupCalls {
   private static final ApiError SNAPSHOT_LOST =
       new ApiError(
           ApiError.Code.CURSOR_EXPIRED,
-          "after: the snapshot is gone, as the shard has moved, or has changed too much while it was read; read it from its start");
+          "after: the snapshot is gone, as the shard has moved, or it was not read for two minutes; read it from its start");
 
   private final Context context;
   private final Router router;

@@ -7,12 +7,14 @@ import dev.allot.env.Store;
 import dev.allot.log.Log;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Snapshot;
 
 /**
  * Where a store's rows are: in the database, and while the disk is full in memory and in the {@link
@@ -107,7 +109,49 @@ final class Backend {
 
   List<Store.Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
     Overlay newer = behind.within(from, to);
-    return read(rows -> rows.scan(from, to, maxRows, maxBytes, newer));
+    return read(rows -> rows.scan(from, to, maxRows, maxBytes, newer, null));
+  }
+
+  /**
+   * Call it from the thread that writes. The database may have some of the newer writes already.
+   */
+  Frozen freeze(byte[] from, byte[] to) {
+    Overlay newer = behind.within(from, to);
+    return read(rows -> new Frozen(rows.takeSnapshot(), newer, from, to));
+  }
+
+  /**
+   * A range of rows as it was, to be read once through. It ends with that opening of the database.
+   */
+  final class Frozen {
+    private final Snapshot snapshot;
+    private final Overlay newer;
+    private final byte[] to;
+    private byte[] from;
+
+    private Frozen(Snapshot snapshot, Overlay newer, byte[] from, byte[] to) {
+      this.snapshot = snapshot;
+      this.newer = newer;
+      this.from = from;
+      this.to = to;
+    }
+
+    synchronized @Nullable List<Store.Row> next(int maxBytes) {
+      List<Store.Row> found =
+          Backend.this.<@Nullable List<Store.Row>>read(
+              rows ->
+                  rows.has(snapshot)
+                      ? rows.scan(from, to, Integer.MAX_VALUE, maxBytes, newer, snapshot)
+                      : null);
+      if (found != null && !found.isEmpty()) {
+        from = Arrays.copyOf(found.getLast().key(), found.getLast().key().length + 1);
+      }
+      return found;
+    }
+
+    synchronized void release() {
+      var _ = read(rows -> rows.releaseSnapshot(snapshot));
+    }
   }
 
   void write(List<Mutation> mutations) {

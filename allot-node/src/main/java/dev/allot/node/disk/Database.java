@@ -28,6 +28,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
 import org.rocksdb.SstFileReader;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
@@ -44,6 +45,7 @@ final class Database implements AutoCloseable {
   private final WriteOptions unsynced = new WriteOptions();
   private final CompactRangeOptions everyLevel = RocksSettings.fullCompaction();
   private final RocksDB db;
+  private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
 
   /** Held by whoever uses {@link #db} and does not know it to be open; closing takes it alone. */
   private final ReadWriteLock inUse = new ReentrantReadWriteLock();
@@ -130,10 +132,31 @@ final class Database implements AutoCloseable {
     }
   }
 
-  List<Store.Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes, Overlay newer) {
+  Snapshot takeSnapshot() {
+    Snapshot snapshot = db.getSnapshot();
+    snapshots.add(snapshot);
+    return snapshot;
+  }
+
+  boolean has(Snapshot snapshot) {
+    return snapshots.contains(snapshot);
+  }
+
+  /** False if it is not one of this database's. */
+  boolean releaseSnapshot(Snapshot snapshot) {
+    boolean own = snapshots.remove(snapshot);
+    if (own) {
+      db.releaseSnapshot(snapshot);
+    }
+    return own;
+  }
+
+  /** It takes out of {@code newer} the writes that it has passed. */
+  List<Store.Row> scan(
+      byte[] from, byte[] to, int maxRows, int maxBytes, Overlay newer, @Nullable Snapshot asOf) {
     List<Store.Row> rows = new ArrayList<>();
     try (var end = new Slice(to);
-        var bounds = new ReadOptions().setIterateUpperBound(end);
+        var bounds = new ReadOptions().setIterateUpperBound(end).setSnapshot(asOf);
         RocksIterator cursor = db.newIterator(bounds)) {
       long bytes = 0;
       cursor.seek(from);
@@ -318,6 +341,7 @@ final class Database implements AutoCloseable {
     try {
       if (!closed) {
         closed = true;
+        snapshots.forEach(this::releaseSnapshot);
         db.close();
         release(synced);
       }

@@ -85,8 +85,8 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   @Override
-  public void fetchRange(byte[] from, byte[] to, int maxBytes, Consumer<List<Row>> onFound) {
-    session().fetchRange(from, to, maxBytes, onFound);
+  public Snapshot snapshot(byte[] from, byte[] to) {
+    return session().snapshot(from, to);
   }
 
   @Override

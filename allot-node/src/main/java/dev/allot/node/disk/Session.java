@@ -74,14 +74,45 @@ final class Session {
     return backend.scan(from, to, maxRows, maxBytes);
   }
 
-  void fetchRange(byte[] from, byte[] to, int maxBytes, Consumer<List<Store.Row>> onFound) {
-    fetcher.execute(
-        () ->
-            inBackground(
-                () -> {
-                  List<Store.Row> found = backend.scan(from, to, Integer.MAX_VALUE, maxBytes);
-                  tellLoop(() -> onFound.accept(found));
-                }));
+  Store.Snapshot snapshot(byte[] from, byte[] to) {
+    var snapshot = new OpenSnapshot(backend.freeze(from, to));
+    snapshot.closeIfIdle();
+    return snapshot;
+  }
+
+  private final class OpenSnapshot implements Store.Snapshot {
+    private final Backend.Frozen rows;
+    private long readAtMs = loop.nowMs();
+
+    OpenSnapshot(Backend.Frozen rows) {
+      this.rows = rows;
+    }
+
+    @Override
+    public void next(int maxBytes, Consumer<@Nullable List<Store.Row>> onFound) {
+      readAtMs = loop.nowMs();
+      fetcher.execute(
+          () ->
+              inBackground(
+                  () -> {
+                    List<Store.Row> found = rows.next(maxBytes);
+                    tellLoop(() -> onFound.accept(found));
+                  }));
+    }
+
+    @Override
+    public void close() {
+      fetcher.execute(() -> inBackground(rows::release));
+    }
+
+    void closeIfIdle() {
+      long leftMs = readAtMs + MOST_IDLE_MS - loop.nowMs();
+      if (leftMs > 0) {
+        loop.afterMs(leftMs, this::closeIfIdle);
+      } else {
+        close();
+      }
+    }
   }
 
   void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {

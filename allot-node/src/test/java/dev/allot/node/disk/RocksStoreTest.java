@@ -653,4 +653,33 @@ class RocksStoreTest {
         .containsExactlyElementsOf(
             IntStream.range(0, left.size() - 1).mapToObj(i -> "key" + i).sorted().toList());
   }
+
+  @Test
+  void aSnapshotHasTheRowsOfItsMomentWhetherOrNotTheyWereSynced() throws InterruptedException {
+    writeAndSync(Stream.of("a", "c", "e", "g", "i").map(RocksStoreTest::oldRow).toList());
+    Store.Snapshot snapshot =
+        test.call(
+            () -> {
+              store.write(
+                  List.of(
+                      Mutation.delete(bytes("c")),
+                      Mutation.deleteRange(bytes("f"), bytes("h")),
+                      oldRow("b"),
+                      oldRow("f")));
+              return store.snapshot(bytes("b"), END);
+            });
+    writeAndSync(List.of(Mutation.deleteRange(bytes("a"), END), oldRow("d")));
+
+    var pages = new LinkedBlockingQueue<List<Store.Row>>();
+    for (String key : List.of("b", "e", "f", "i")) {
+      test.run(() -> snapshot.next(1, pages::add));
+      assertThat(TestLoop.next(pages)).map(Store.Row::key).containsExactly(bytes(key));
+    }
+    test.run(() -> snapshot.next(1, pages::add));
+    assertThat(TestLoop.next(pages)).isEmpty();
+  }
+
+  private static Mutation oldRow(String key) {
+    return Mutation.put(bytes(key), bytes("old"));
+  }
 }

@@ -214,15 +214,19 @@ public final class OwnedLog implements ShardLog {
   }
 
   @Override
-  public void fetchRange(byte[] from, byte[] to, int maxBytes, Consumer<List<Store.Row>> onFound) {
-    if (live()) {
-      disk.guard(
-          () ->
-              disk.fetchRange(
-                  local.keys().stored(from),
-                  local.keys().stored(to),
-                  maxBytes,
-                  rows -> confine(() -> onFound.accept(StoreKeys.plain(rows)))));
+  public Store.@Nullable Snapshot snapshot(byte[] from, byte[] to) {
+    if (!live()) {
+      return null;
+    }
+    try {
+      return disk.snapshot(local.keys().stored(from), local.keys().stored(to))
+          .through(
+              onFound ->
+                  rows ->
+                      confine(() -> onFound.accept(rows == null ? null : StoreKeys.plain(rows))));
+    } catch (DiskException e) {
+      disk.fault(e);
+      return null;
     }
   }
 

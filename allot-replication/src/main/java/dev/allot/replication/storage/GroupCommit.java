@@ -65,8 +65,10 @@ public final class GroupCommit {
     return readable().scan(from, to, maxRows, maxBytes);
   }
 
-  public void fetchRange(byte[] from, byte[] to, int maxBytes, Consumer<List<Store.Row>> onFound) {
-    readable().fetchRange(from, to, maxBytes, rows -> guard(() -> onFound.accept(rows)));
+  public Store.Snapshot snapshot(byte[] from, byte[] to) {
+    return readable()
+        .snapshot(from, to)
+        .through(onFound -> rows -> guard(() -> onFound.accept(rows)));
   }
 
   public void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {

@@ -1,7 +1,9 @@
 package dev.allot.shard.backup;
 
 import dev.allot.env.Context;
+import dev.allot.env.Store;
 import dev.allot.replication.ShardLog;
+import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -9,13 +11,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The snapshots that backups are reading from one shard. They are only in the owner's memory. One
- * that is lost or dropped costs its reader time, as it must begin that shard again.
+ * The snapshots that backups are reading from one shard. Only its owner has them. One that is lost
+ * or dropped costs its reader time, as it must begin that shard again.
  */
 public final class ShardSnapshots {
   private static final int MOST_OPEN = 4;
-  private static final long MOST_BYTES_HELD = 64 << 20;
-  private static final long IDLE_MS = 120_000;
 
   private final int shard;
   private final ShardLog log;
@@ -40,16 +40,20 @@ public final class ShardSnapshots {
     this.batch = batch;
     this.flush = flush;
     this.context = context;
-    batch.beforeAppend(changes -> open.values().forEach(each -> each.snapshot().preserve(changes)));
   }
 
   /** Takes a snapshot, and answers with its first page once all that it holds is committed. */
   public void begin(Consumer<@Nullable Read> reply) {
     flush.run();
+    Store.Snapshot rows = log.snapshot(RowKeys.beforeAll(), RowKeys.afterAll());
+    if (rows == null) {
+      reply.accept(null);
+      return;
+    }
     long id = context.random().nextLong();
-    open.put(id, new Open(new ShardSnapshot(log, shard, id), context.loop().nowMs()));
+    open.put(id, new Open(new ShardSnapshot(rows, shard, id), context.loop().nowMs()));
     if (open.size() > MOST_OPEN) {
-      open.pollFirstEntry();
+      open.pollFirstEntry().getValue().snapshot().close();
     }
     batch.afterCommit(() -> read(id, 0, reply));
   }
@@ -64,14 +68,15 @@ public final class ShardSnapshots {
     open.putLast(id, new Open(found.snapshot(), context.loop().nowMs()));
     found
         .snapshot()
-        .read(page, encoded -> reply.accept(new Read(id, encoded.page(), encoded.last())));
+        .read(
+            page,
+            encoded ->
+                reply.accept(
+                    encoded == null ? null : new Read(id, encoded.page(), encoded.last())));
   }
 
   public void tick() {
     open.values()
-        .removeIf(
-            each ->
-                each.snapshot().heldBytes() > MOST_BYTES_HELD
-                    || context.loop().nowMs() - each.readAtMs() > IDLE_MS);
+        .removeIf(each -> context.loop().nowMs() - each.readAtMs() > Store.Snapshot.MOST_IDLE_MS);
   }
 }

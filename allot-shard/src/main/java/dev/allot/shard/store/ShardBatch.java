@@ -37,7 +37,6 @@ public final class ShardBatch {
   private final SequencedMap<Object, Runnable> deferred = new LinkedHashMap<>();
   private List<Change> changes = new ArrayList<>();
   private List<Runnable> onCommit = new ArrayList<>();
-  private Consumer<List<Change>> beforeAppend = _ -> {};
   private long number;
   private int bytes;
   private int uncommitted;
@@ -200,13 +199,7 @@ public final class ShardBatch {
     write(List.of(new Change(key, log.get(key), Codec.PLAIN.encode(value))), () -> {});
   }
 
-  /** Names who sees every write before the log does. */
-  public void beforeAppend(Consumer<List<Change>> watcher) {
-    beforeAppend = watcher;
-  }
-
   private void write(List<Change> writes, Runnable onCommitted) {
-    beforeAppend.accept(writes);
     log.append(writes, onCommitted);
   }
 

@@ -11,7 +11,6 @@ import dev.allot.shard.MemoryLog;
 import dev.allot.shard.store.RowKeys;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,10 +23,11 @@ class ShardSnapshotTest {
     byte[] large = new byte[9 << 20];
     random.nextBytes(large);
     log.append(List.of(new Change(Ints.toByteArray(random.nextInt(2_000)), null, large)), () -> {});
-    change(log, random, 3_000, _ -> {});
+    change(log, random, 3_000);
     List<HashCode> expected = digests(log);
 
-    ShardSnapshot snapshot = new ShardSnapshot(log, 0, seed);
+    ShardSnapshot snapshot =
+        new ShardSnapshot(log.snapshot(RowKeys.beforeAll(), RowKeys.afterAll()), 0, seed);
     MemoryLog copy = new MemoryLog();
     ShardLoader loader = new ShardLoader(0, copy);
     for (int page = 0; snapshot.has(page); page++) {
@@ -38,24 +38,21 @@ class ShardSnapshotTest {
               assertThat(read.page().length).isLessThan(5 << 20);
               loader.load(1, BackupCodec.decode(read.page(), SnapshotPage.class, "rows"), _ -> {});
             });
-        change(log, random, 50 * seed, snapshot::preserve);
+        change(log, random, 50 * seed);
         log.commit();
       }
     }
 
     assertThat(digests(copy)).isEqualTo(expected);
-    assertThat(snapshot.heldBytes()).isZero();
   }
 
-  private static void change(
-      MemoryLog log, SplittableRandom random, int rows, Consumer<List<Change>> watcher) {
+  private static void change(MemoryLog log, SplittableRandom random, int rows) {
     for (int i = 0; i < rows; i++) {
       byte[] key = Ints.toByteArray(random.nextInt(2_000));
       byte[] value = new byte[random.nextInt(4_000)];
       random.nextBytes(value);
       List<Change> batch =
           List.of(new Change(key, log.get(key), random.nextInt(3) == 0 ? null : value));
-      watcher.accept(batch);
       log.append(batch, () -> {});
     }
   }
