@@ -46,7 +46,11 @@ final class Inbox {
   }
 
   void receive(PeerId from, MembershipMessage message) {
-    if (self.ended() || fromStranger(message)) {
+    if (self.ended()
+        || (message instanceof FetchView search
+            && search.admitted()
+            && parts.sponsor.refusesForItsPool(search.pool(), search.replyTo(), from))
+        || fromStranger(message)) {
       return;
     }
     parts.operator.overhear(from, message);
@@ -98,6 +102,7 @@ final class Inbox {
       }
       case Knock knock -> knock(knock);
       case Invitation invitation -> parts.joiner.receive(from, invitation);
+      case Referral referral when self.admitted() -> parts.standing.refused(referral.reason());
       case Referral referral -> parts.joiner.receive(from, referral);
       case Beckon beckon -> parts.joiner.receive(beckon);
     }

@@ -57,6 +57,9 @@ public final class OwnStanding {
   private long nextAskAtMs;
   private long nextSearchAtMs;
 
+  /** What another pool has answered to a search, since this peer last heard its own. */
+  private @Nullable String refusal;
+
   /** How long its links must hold before it asks to be restored. It grows if the peer flaps. */
   private long holdMs;
 
@@ -154,7 +157,12 @@ public final class OwnStanding {
     }
   }
 
+  void refused(String reason) {
+    refusal = reason;
+  }
+
   void tick() {
+    refusal = adrift() ? refusal : null;
     noteTouch();
     if (suspect && !(self.workerOnly() ? checkIns.steady() : heartbeats.steady())) {
       unsteadyAtMs = self.nowMs();
@@ -218,6 +226,11 @@ public final class OwnStanding {
 
   List<String> waitingFor() {
     List<String> reasons = new ArrayList<>();
+    if (adrift() && refusal != null) {
+      reasons.add(
+          "This peer is turned away. %s If that pool has taken the place of its own, by a restore or `allot folder refound`, restart this peer on an empty folder."
+              .formatted(refusal));
+    }
     if (adrift()) {
       reasons.add(
           ("This peer has been cut off from most of the pool for %d s. Start the peers that are down,"

@@ -99,14 +99,16 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
   }
 
   /**
-   * A pool that was founded on copies knows the original's ids and addresses. Only a knock and its
-   * answer pass between two pools, so that an operator learns why a peer stays out.
+   * A pool that was founded on copies knows the original's ids and addresses. Only a knock, a
+   * search for a view and their refusal pass between two pools, so that an operator learns why a
+   * peer stays out.
    */
   private boolean foreign(Envelope envelope) {
     return envelope.pool() != pool()
         && envelope.pool() != 0
         && pool() != 0
         && !(envelope.body() instanceof MembershipMessage.Knock
+            || envelope.body() instanceof MembershipMessage.FetchView
             || envelope.body() instanceof MembershipMessage.Referral);
   }
 

@@ -79,10 +79,7 @@ public final class JoinSponsor {
 
   public void receive(Knock knock) {
     Member peer = knock.peer();
-    if (knock.pool() != 0 && self.pool() != 0 && knock.pool() != self.pool()) {
-      String reason =
-          "Its data folder belongs to another pool than the one at " + self.address() + ".";
-      reply(peer, new Referral(null, OTHER_POOL_WAIT_MS, List.of(), reason));
+    if (refusesForItsPool(knock.pool(), peer.address(), peer.id())) {
       return;
     }
     if (knock.ancestry().partsFrom(self.ancestry())) {
@@ -133,6 +130,17 @@ public final class JoinSponsor {
     // A crowd that went round the seeds would cost each of them a new link for every peer in it.
     boolean stay = waitMs > MIN_WAIT_MS && self.random().nextInt(CROWD_MOVES_ONE_IN) > 0;
     reply(peer, new Referral(stay ? self.address() : null, waitMs, restarted, reason));
+  }
+
+  /** Tells a caller if it is of another pool, and answers whether it is. */
+  public boolean refusesForItsPool(long pool, Address address, PeerId caller) {
+    if (pool == 0 || self.pool() == 0 || pool == self.pool()) {
+      return false;
+    }
+    String reason =
+        "Its data folder belongs to another pool than the one at " + self.address() + ".";
+    self.send(address, caller, new Referral(null, OTHER_POOL_WAIT_MS, List.of(), reason));
+    return true;
   }
 
   /** A pool that shrank as its peers stopped, and then lost the last, has nobody else to say so. */

@@ -93,7 +93,6 @@ class MisleadingReportsStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("N28: a worker takes the refusals of another pool for silence")
   void aWorkerThatRanThroughARefoundNamesTheCause() {
     Stage stage = new Stage(2, Map.of("a", lane(1)), peers(3, 1), peers(1, 1).asWorkerOnly());
     for (SimulatedHost host : stage.pool.stableHosts()) {
