@@ -118,11 +118,23 @@ def restore(transport: Transport, path: Path, shards: Sequence[int] | None) -> b
             begun = transport.call("POST", "/v1/refill", begin | {"shards": list(shards)})
         target = f"/v1/restore/{begun['backup']}"
         needed = False
+        refusals = []
         for shard in shards:
             part = manifest["shards"][shard]
             with archive.open(part["entry"]) as pages:
-                needed |= _send(transport, f"{target}/shards/{shard}", pages, part["pages"])
-        transport.call("POST", f"{target}/finish", {}, harmless_if_late=True)
+                try:
+                    needed |= _send(transport, f"{target}/shards/{shard}", pages, part["pages"])
+                except AllotError as e:
+                    if e.code != "conflict":
+                        raise
+                    # The others have given up their disks, and serve nobody until they are filled.
+                    refusals.append(e.message)
+        any_filled = len(refusals) < len(shards)
+        if any_filled:
+            transport.call("POST", f"{target}/finish", {}, harmless_if_late=True)
+        if refusals:
+            rest = ". The other shards were filled" if any_filled else ""
+            raise AllotError("conflict", ". ".join(refusals) + rest)
         return needed
 
 

@@ -31,6 +31,19 @@ class BackupTest(PoolTestCase):
         with self.assertRaisesRegex(ValueError, "cut short"):
             self.client.restore(ours, [0])
 
+    def test_a_refill_goes_on_past_a_shard_that_refuses(self) -> None:
+        file = self.folder / "refill.zip"
+        self.client.backup(file)
+        answers = [{"backup": "b"}, AllotError("conflict", "it has rows"), {"pages": 1000}, {}]
+
+        with (
+            mock.patch.object(Transport, "call", side_effect=answers) as call,
+            self.assertRaisesRegex(AllotError, "it has rows. The other shards were filled"),
+        ):
+            self.client.restore(file, [0, 1])
+
+        self.assertEqual(call.call_args.args[1], "/v1/restore/b/finish")
+
     def test_a_team_sees_who_cancelled_its_task_and_cannot_save_the_pool(self) -> None:
         team = Client(self.urls, self.client.create_token("ann", "a"))
         self.client.create_token("bob", "b")

@@ -148,6 +148,7 @@ public final class PoolBackups {
   private boolean fill(PeerReply begun, BackupFile file, List<Integer> shards) throws IOException {
     String restore = "/v1/restore/" + begun.body().path("backup").asText();
     boolean needed = false;
+    List<String> refusals = new ArrayList<>();
     try (ExecutorService senders = Executors.newFixedThreadPool(SHARDS_SENT_AT_ONCE)) {
       try {
         List<Future<Integer>> sent =
@@ -158,13 +159,29 @@ public final class PoolBackups {
                         senders.submit(() -> file.read(shard, rows -> load(restore, shard, rows))))
                 .toList();
         for (Future<Integer> shard : sent) {
-          needed |= await(shard) != BackupPage.FINISHED;
+          try {
+            needed |= await(shard) != BackupPage.FINISHED;
+          } catch (ApiException e) {
+            if (e.error().code() != ApiError.Code.CONFLICT) {
+              throw e;
+            }
+            // The others have given up their disks, and serve nobody until they are filled.
+            refusals.add(e.error().message());
+          }
         }
       } finally {
         senders.shutdownNow();
       }
     }
-    failover.send(Call.idempotentPost(restore + "/finish", Map.of()));
+    boolean anyFilled = refusals.size() < shards.stream().distinct().count();
+    if (anyFilled) {
+      failover.send(Call.idempotentPost(restore + "/finish", Map.of()));
+    }
+    if (!refusals.isEmpty()) {
+      throw new ApiException(
+          ApiError.Code.CONFLICT,
+          String.join(". ", refusals) + (anyFilled ? ". The other shards were filled" : ""));
+    }
     return needed;
   }
 

@@ -4,16 +4,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
+import dev.allot.api.ApiError;
 import dev.allot.api.BackupChecksum;
 import dev.allot.api.BackupHead;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
@@ -57,8 +66,45 @@ class BackupFileTest {
     byte[] damaged = SOUND.clone();
     damaged[9] ^= 1;
 
-    assertThatThrownBy(() -> read(sample(damaged, SOUND))).hasMessageContaining("a page of");
-    assertThatThrownBy(() -> read(sample(SOUND, damaged))).hasMessageContaining("its head");
+    assertThatThrownBy(() -> read(sample(damaged, SOUND, 1))).hasMessageContaining("a page of");
+    assertThatThrownBy(() -> read(sample(SOUND, damaged, 1))).hasMessageContaining("its head");
+  }
+
+  @Test
+  void aRefillGoesOnPastAShardThatRefuses() throws IOException {
+    List<String> calls = new CopyOnWriteArrayList<>();
+    HttpServer peer =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    peer.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            String path = exchange.getRequestURI().getPath();
+            calls.add(path);
+            exchange.sendResponseHeaders(path.endsWith("/shards/0") ? 409 : 200, 0);
+            PeerReply.JSON.writeValue(
+                exchange.getResponseBody(),
+                Map.of(
+                    "backup",
+                    "b",
+                    "pages",
+                    1,
+                    "error",
+                    new ApiError(ApiError.Code.CONFLICT, "it has rows")));
+          }
+        });
+    peer.start();
+    URI url = URI.create("http://localhost:" + peer.getAddress().getPort());
+    var client =
+        new AllotClient(new ClientConfig(List.of(url), "token", null, Duration.ofMinutes(1)));
+    try (BackupFile file =
+        BackupFile.open(Files.write(folder.resolve("backup"), sample(SOUND, SOUND, 2)))) {
+      assertThatThrownBy(() -> client.admin().backups().refill(file, List.of(0, 1)))
+          .hasMessage("it has rows. The other shards were filled");
+      assertThat(calls).contains("/v1/restore/b/shards/1", "/v1/restore/b/finish");
+    } finally {
+      peer.stop(0);
+    }
   }
 
   private List<String> read(byte[] bytes) throws IOException {
@@ -78,10 +124,10 @@ class BackupFileTest {
   }
 
   private static byte[] sample() throws IOException {
-    return sample(SOUND, SOUND);
+    return sample(SOUND, SOUND, 1);
   }
 
-  private static byte[] sample(byte[] page, byte[] state) throws IOException {
+  private static byte[] sample(byte[] page, byte[] state, int shards) throws IOException {
     var bytes = new ByteArrayOutputStream();
     try (var zip = new ZipOutputStream(bytes)) {
       zip.putNextEntry(new ZipEntry("shard"));
@@ -91,8 +137,8 @@ class BackupFileTest {
       zip.write(
           PeerReply.JSON.writeValueAsBytes(
               new BackupFile.Manifest(
-                  new BackupHead("pool", 1, 0, state, null),
-                  List.of(new BackupFile.Part("shard", 1)))));
+                  new BackupHead("pool", shards, 0, state, null),
+                  Collections.nCopies(shards, new BackupFile.Part("shard", 1)))));
     }
     return bytes.toByteArray();
   }
