@@ -1,6 +1,7 @@
 package dev.allot.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.allot.api.ApiException;
 import dev.allot.api.Lanes;
 import dev.allot.api.NewAdminToken;
 import dev.allot.api.Peers;
@@ -134,7 +135,17 @@ public final class PoolAdmin {
                   ? new Recovery(shard, false, null, null)
                   : new Recovery(shard, true, seen.peer(), seen.epoch()));
         };
-    return failover.sendAsRead(call).body().path("message").asText();
+    PeerReply reply;
+    try {
+      reply = failover.sendAsRead(call);
+    } catch (ApiException e) {
+      // A peer of the release before, which serves calls until the pool has been rolled.
+      if (!e.error().message().contains("unknown field")) {
+        throw e;
+      }
+      reply = failover.send(Call.post("/v1/recover", new Recovery(shard, confirm, null, null)));
+    }
+    return reply.body().path("message").asText();
   }
 
   private PoolStatus status() {

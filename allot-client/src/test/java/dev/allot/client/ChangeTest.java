@@ -71,6 +71,25 @@ class ChangeTest {
   }
 
   @Test
+  void aPeerOfTheReleaseBeforeStillTakesARecovery() throws IOException {
+    PoolAdmin admin = adminOfPoolThatAnswers();
+    server.createContext(
+        "/v1/status", exchange -> answer(exchange, 200, "{'peer': 'p', 'epoch': 1}"));
+    server.createContext(
+        "/v1/recover",
+        exchange -> {
+          if (PeerReply.JSON.readTree(exchange.getRequestBody()).has("peer")) {
+            answer(
+                exchange, 400, "{'error': {'code': 'invalid', 'message': 'peer: unknown field'}}");
+          } else {
+            answer(exchange, 200, "{'message': 'forced'}");
+          }
+        });
+
+    assertThat(admin.recover(3, true)).isEqualTo("forced");
+  }
+
+  @Test
   void aRefusalAfterATryInDoubtDoesNotDenyTheChange() throws IOException {
     PoolAdmin admin = adminOfPoolThatAnswers(503, 404, 404);
 
@@ -110,14 +129,16 @@ class ChangeTest {
   }
 
   private void answer(HttpExchange exchange, int status) throws IOException {
+    answer(exchange, status, "{'jobs': [], 'revision': " + tries.size() + "}");
+  }
+
+  private static void answer(HttpExchange exchange, int status, String json) throws IOException {
     try (exchange) {
       if (status == HANG_UP) {
         return;
       }
       exchange.sendResponseHeaders(status, 0);
-      exchange
-          .getResponseBody()
-          .write(("{\"jobs\": [], \"revision\": " + tries.size() + "}").getBytes(UTF_8));
+      exchange.getResponseBody().write(json.replace('\'', '"').getBytes(UTF_8));
     }
   }
 }
