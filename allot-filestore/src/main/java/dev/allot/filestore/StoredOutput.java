@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
+import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
@@ -31,6 +32,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,10 @@ import org.jspecify.annotations.Nullable;
 public final class StoredOutput {
   private static final long WAIT_SECONDS = 5;
   private static final int MOST_OWED = 10_000;
+
+  /** About a minute's retries. A lane that is still unknown by then has died. */
+  private static final int MOST_LOOKS_FOR_A_LANE = 120;
+
   private static final int AT_ONCE = 4;
   private static final int DIGEST_CHARS = 64;
 
@@ -72,7 +78,11 @@ public final class StoredOutput {
 
   /** The lane is looked up late, as this peer may not have heard of it yet. */
   private record Owed(
-      long identity, String key, String peer, LongFunction<Runner.@Nullable Output> from) {}
+      long identity,
+      String key,
+      String peer,
+      LongFunction<Runner.@Nullable Output> from,
+      AtomicInteger looksLeft) {}
 
   private final WatchedStore store;
   private final Quotas quotas;
@@ -103,7 +113,8 @@ public final class StoredOutput {
             keyOf(
                 launch.laneId(), launch.taskId(), launch.acceptedAtMs(), launch.attempt(), stream),
             pool.self(),
-            from);
+            from,
+            new AtomicInteger(MOST_LOOKS_FOR_A_LANE));
     try {
       threads.submit(() -> write(copy)).get(WAIT_SECONDS, TimeUnit.SECONDS);
     } catch (InterruptedException _) {
@@ -127,7 +138,7 @@ public final class StoredOutput {
   private void write(Owed copy) {
     turns.acquireUninterruptibly();
     try {
-      FileLane lane = pool.lane(copy.identity());
+      FileLane lane = laneOf(copy);
       store.confirm();
       List<Runner.Output> pieces = new ArrayList<>();
       for (Runner.Output piece = copy.from().apply(0); piece != null; ) {
@@ -149,6 +160,17 @@ public final class StoredOutput {
       }
     } finally {
       turns.release();
+    }
+  }
+
+  private FileLane laneOf(Owed copy) throws IOException {
+    try {
+      return pool.lane(copy.identity());
+    } catch (IOException unknown) {
+      if (pool.id() == null || copy.looksLeft().decrementAndGet() > 0) {
+        throw unknown;
+      }
+      throw new ApiException(ApiError.Code.NOT_FOUND, "its lane has been removed");
     }
   }
 

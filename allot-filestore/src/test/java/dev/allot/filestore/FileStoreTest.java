@@ -168,6 +168,22 @@ class FileStoreTest extends StoreCase {
   }
 
   @Test
+  void outputIsNotOwedForEverToALaneThatHasDied() {
+    try (var threads = Executors.newCachedThreadPool()) {
+      var output = new StoredOutput(store, new Quotas(store), pool, threads, log);
+      laneHasDied = true;
+      output.keep(launchOf(task -> task), Output.Stream.STDOUT, _ -> null);
+      assertThat(output.owesAny()).isTrue();
+
+      for (int retries = 0; retries < 200; retries++) {
+        output.retry();
+      }
+
+      assertThat(output.owesAny()).isFalse();
+    }
+  }
+
+  @Test
   void sendingAgainMendsAlsoThroughAPeerThatHasJustSeenThePiece() throws IOException {
     String set = send("sound");
     LaneDepot peer = depot(LANE);

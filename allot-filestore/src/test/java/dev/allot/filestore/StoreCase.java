@@ -12,6 +12,7 @@ import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
+import dev.allot.exec.config.FileSupply;
 import dev.allot.files.FileSets;
 import dev.allot.files.Packer;
 import dev.allot.lane.FileLane;
@@ -46,16 +47,25 @@ abstract class StoreCase {
   Runnable duringListing = () -> {};
   WatchedStore store;
   FileLane latestLane = LANE;
+  boolean laneHasDied;
   int level = 6;
   final PoolFacts pool =
       new PoolFacts() {
+        @Override
+        public String id() {
+          return "pool";
+        }
+
         @Override
         public View view() {
           return null;
         }
 
         @Override
-        public FileLane lane(long identity) {
+        public FileLane lane(long identity) throws FileSupply.Away {
+          if (laneHasDied) {
+            throw new FileSupply.Away("no such lane");
+          }
           return LANE;
         }
 
