@@ -1,10 +1,14 @@
 package dev.allot.view;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.Since;
 import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param forced whether an operator has let this term start from the disks that can be reached
  * @param waiting why the owner cannot open the shard, if it has said so
  * @param quarantine the internal error that has stopped the shard for the rest of this term
+ * @param bestDisks those on which an owner found the best of what is left, while the shard waited
  */
 public record ReplicaSet(
     long term,
@@ -26,7 +31,8 @@ public record ReplicaSet(
     long wholeTerm,
     boolean forced,
     @Nullable String waiting,
-    @Nullable String quarantine) {
+    @Nullable String quarantine,
+    @Since(6) @Nullable List<Long> bestDisks) {
   /** A batch is committed once so many of its term's seats have synced it. */
   public static final int COPIES = 3;
 
@@ -40,7 +46,7 @@ public record ReplicaSet(
   public record Earlier(long term, List<Seat> seats) {}
 
   public static ReplicaSet founding(long term, List<Seat> seats) {
-    return new ReplicaSet(term, seats, List.of(), 0, false, null, null);
+    return new ReplicaSet(term, seats, List.of(), 0, false, null, null, null);
   }
 
   public PeerId owner() {
@@ -80,7 +86,8 @@ public record ReplicaSet(
   public ReplicaSet succeededBy(long newTerm, List<Seat> newSeats, boolean byForce) {
     List<Earlier> sets = new ArrayList<>(earlier);
     sets.add(new Earlier(term, seats));
-    return new ReplicaSet(newTerm, newSeats, List.copyOf(sets), wholeTerm, byForce, null, null);
+    return new ReplicaSet(
+        newTerm, newSeats, List.copyOf(sets), wholeTerm, byForce, null, null, bestDisks);
   }
 
   /**
@@ -115,7 +122,8 @@ public record ReplicaSet(
             wholeTerm,
             forced,
             waiting,
-            quarantine);
+            quarantine,
+            bestDisks);
     return changed.equals(this) ? this : changed;
   }
 
@@ -127,14 +135,27 @@ public record ReplicaSet(
 
   public ReplicaSet madeWhole() {
     List<Seat> wholeSeats = seats.stream().map(seat -> seat.withWhole(true)).toList();
-    return new ReplicaSet(term, wholeSeats, List.of(), term, false, null, quarantine);
+    return new ReplicaSet(term, wholeSeats, List.of(), term, false, null, quarantine, null);
   }
 
   public ReplicaSet waitingFor(@Nullable String reason) {
-    return new ReplicaSet(term, seats, earlier, wholeTerm, forced, reason, quarantine);
+    return new ReplicaSet(term, seats, earlier, wholeTerm, forced, reason, quarantine, bestDisks);
+  }
+
+  public ReplicaSet withBestOn(List<Long> disks) {
+    return new ReplicaSet(term, seats, earlier, wholeTerm, forced, waiting, quarantine, disks);
+  }
+
+  /** One seat for each of the {@link #bestDisks} that is neither at hand nor known to be lost. */
+  public List<Seat> bestAway(LongPredicate atHand) {
+    return requireNonNullElse(bestDisks, List.<Long>of()).stream()
+        .filter(disk -> !atHand.test(disk))
+        .flatMap(disk -> everySeat().stream().filter(seat -> seat.disk() == disk).limit(1))
+        .filter(seat -> !seat.forgotten() && seat.replacement() == 0)
+        .toList();
   }
 
   public ReplicaSet quarantinedBy(@Nullable String error) {
-    return new ReplicaSet(term, seats, earlier, wholeTerm, forced, waiting, error);
+    return new ReplicaSet(term, seats, earlier, wholeTerm, forced, waiting, error, bestDisks);
   }
 }

@@ -1,8 +1,10 @@
 package dev.allot.view;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import dev.allot.api.Since;
 import dev.allot.env.PeerId;
 import dev.allot.env.Room;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What replicas and operators tell the view about shards. */
@@ -36,8 +38,10 @@ public sealed interface ShardAmendment extends Amendment {
   /** The owner has stopped serving the shard, because of an internal error. */
   record Quarantine(int shard, long term, String error) implements ShardAmendment {}
 
-  /** Why the owner cannot open the shard, or null once it can. */
-  record Waiting(int shard, long term, @Nullable String reason) implements ShardAmendment {}
+  /** Why the owner cannot open the shard, or null once it can. See {@link ReplicaSet}. */
+  record Waiting(
+      int shard, long term, @Nullable String reason, @Since(6) @Nullable List<Long> bestDisks)
+      implements ShardAmendment {}
 
   /** The operator's word: start a term from whatever disks can be reached. */
   record Force(int shard, long term, AuditStamp stamp) implements ShardAmendment {}

@@ -2,6 +2,7 @@ package dev.allot.view;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.api.ApiError;
 import dev.allot.api.Outage;
 import dev.allot.env.Contact;
 import dev.allot.env.PeerId;
@@ -39,6 +40,26 @@ public record ShardOverview(View view) {
 
   public boolean needsOperator(ReplicaSet set) {
     return cause(set) != null;
+  }
+
+  /** Why a shard that waits must not be forced now: it would lose more than a dry run has said. */
+  public Optional<ApiError> objectionToForcing(int shard) {
+    return view
+        .shards()
+        .set(shard)
+        .bestAway(
+            disk ->
+                Stream.ofNullable(view.roster().onDisk(disk))
+                    .map(Member::id)
+                    .anyMatch(view::trusts))
+        .stream()
+        .findFirst()
+        .map(
+            seat ->
+                new ApiError(
+                    ApiError.Code.CONFLICT,
+                    "the best copy of shard %d is on the disk at %s, whose peer no longer answers; start it, or give the disk up with `allot forget`"
+                        .formatted(shard, seat.place())));
   }
 
   public boolean anyForced() {

@@ -1,5 +1,6 @@
 package dev.allot.view;
 
+import dev.allot.api.Since;
 import dev.allot.env.PeerId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,10 @@ public sealed interface StopAmendment extends Amendment {
   /** These members need not stop after all. Those that are away are no longer waited for. */
   record CancelLeave(long epoch, List<PeerId> peers, @Nullable AuditStamp stamp)
       implements StopAmendment {}
+
+  /** A member that is just back from a stop has tried to start commands, and none has started. */
+  @Since(6)
+  record StartsNothing(long epoch, PeerId member) implements StopAmendment {}
 
   /** A member that has its turn waits for its tasks no longer. */
   record ReadyToStop(long epoch, PeerId member) implements StopAmendment {}

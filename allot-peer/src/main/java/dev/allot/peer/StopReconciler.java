@@ -31,6 +31,7 @@ final class StopReconciler {
 
   private PlannedStop stop = PlannedStop.none(0);
   private long graceMs;
+  private long joinedAtMs;
   private long turnAtMs;
   private long grantedAtMs;
   private long failedAtMs;
@@ -98,6 +99,7 @@ final class StopReconciler {
     } else if (!stop.equals(before)) {
       owed = null;
     }
+    joinedAtMs = holder == null ? world.loop().nowMs() : joinedAtMs;
     holder = self;
     if (!stop.granted() && (before.granted() || before.epoch() != stop.epoch())) {
       requireNonNull(present.get().duties()).worker.keepTasks();
@@ -122,10 +124,14 @@ final class StopReconciler {
   }
 
   private void stepLater() {
-    if (!stepping && (stop.hasTurn() || stop.failing() || owed != null)) {
+    if (!stepping && (stop.hasTurn() || stop.failing() || onTrial() || owed != null)) {
       stepping = true;
       world.loop().afterMs(STEP_MS, this::step);
     }
+  }
+
+  private boolean onTrial() {
+    return stop.backAtMs() != null && world.loop().nowMs() - joinedAtMs < PlannedStop.TRIAL_MS;
   }
 
   private void step() {
@@ -139,7 +145,11 @@ final class StopReconciler {
     if (owed != null) {
       life.membership.propose(
           new StopAmendment.AskLeave(stop.epoch(), List.of(life.context.self()), owed));
-    } else if (stop.failing() && world.loop().nowMs() - failedAtMs >= PlannedStop.TRIAL_MS) {
+    } else if (onTrial() && duties.worker.startsNothing() && life.level >= 6) {
+      life.membership.propose(new StopAmendment.StartsNothing(stop.epoch(), life.context.self()));
+    } else if (stop.failing()
+        && !duties.worker.startsNothing()
+        && world.loop().nowMs() - failedAtMs >= PlannedStop.TRIAL_MS) {
       life.membership.propose(
           new StopAmendment.CancelLeave(stop.epoch(), List.of(life.context.self()), null));
     } else if (stop.stage() == Stage.FINISHING) {

@@ -104,7 +104,14 @@ enum Bug {
             .toList();
     long wholeTerm = this == SKIP_SEAL ? 0 : set.wholeTerm();
     return new ReplicaSet(
-        set.term(), set.seats(), earlier, wholeTerm, set.forced(), set.waiting(), set.quarantine());
+        set.term(),
+        set.seats(),
+        earlier,
+        wholeTerm,
+        set.forced(),
+        set.waiting(),
+        set.quarantine(),
+        set.bestDisks());
   }
 
   private List<Seat> distort(List<Seat> seats, View view) {

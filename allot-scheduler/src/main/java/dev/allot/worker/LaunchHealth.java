@@ -16,6 +16,7 @@ final class LaunchHealth {
   private final Context context;
   private final boolean canSlow;
   private boolean ranCommands;
+  private boolean anyCommandRan;
   private @Nullable String reason;
   private long setAsideForMs;
   private long setAsideUntilMs = Long.MIN_VALUE;
@@ -27,6 +28,11 @@ final class LaunchHealth {
 
   boolean setAside() {
     return context.loop().nowMs() < setAsideUntilMs;
+  }
+
+  /** Whether launches have failed more than once, and no command has yet run to its end. */
+  boolean startsNothing() {
+    return !anyCommandRan && setAsideForMs > FIRST_SET_ASIDE_MS;
   }
 
   /** Null if there is nothing that an operator should know. */
@@ -48,6 +54,7 @@ final class LaunchHealth {
             || outcome.kind() == Outcome.Kind.EVICTED
             || outcome.kind() == Outcome.Kind.PREEMPTED;
     if (outcome.kind() == Outcome.Kind.RAN) {
+      anyCommandRan |= !process.isSleep();
       setAsideForMs = process.isSleep() ? setAsideForMs : 0;
     } else if (!sound && !setAside()) {
       reason = outcome.reason();

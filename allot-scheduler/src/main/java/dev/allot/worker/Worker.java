@@ -210,6 +210,10 @@ public final class Worker {
     return links.idle();
   }
 
+  public boolean startsNothing() {
+    return health.startsNothing();
+  }
+
   /** As {@link #interruptTasks}, for good. */
   public void abandonTasks(long withinMs) {
     drain();

@@ -23,12 +23,14 @@ import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.view.PoolConfig;
 import dev.allot.view.Revision;
+import dev.allot.view.ShardOverview;
 import dev.allot.view.ShardRestore;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -87,6 +89,11 @@ public final class RestoreCalls {
                   List<Integer> lacking = new ArrayList<>();
                   for (int shard : shards) {
                     BackupCalls.checkShard(view, shard);
+                    Optional<ApiError> objection =
+                        new ShardOverview(view).objectionToForcing(shard);
+                    if (objection.isPresent()) {
+                      throw new ApiException(objection.get());
+                    }
                     if (view.shards().set(shard).waiting() != null
                         || poolConfig.awaitsBackup(shard)) {
                       lacking.add(shard);

@@ -79,6 +79,10 @@ public final class StopGrants {
             named.stream().filter(peer -> !peer.equals(draft.member(peer.id()))).toList());
       }
       case StopAmendment.CancelLeave cancel -> cancel(cancel);
+      case StopAmendment.StartsNothing unfit ->
+          unchangedSince(unfit.epoch(), List.of(unfit.member()))
+              .filter(peer -> peer.plannedStop().backAtMs() != null)
+              .forEach(this::markFailing);
       case StopAmendment.ReadyToStop ready ->
           unchangedSince(ready.epoch(), List.of(ready.member()))
               .filter(peer -> peer.plannedStop().stage() == Stage.FINISHING)
@@ -159,7 +163,11 @@ public final class StopGrants {
   private void noteFailures() {
     draft.roster().all().stream()
         .filter(peer -> peer.state() == State.SUSPECT && peer.plannedStop().justBackAt(wallMs))
-        .forEach(peer -> draft.change(peer.planning(peer.plannedStop().failedIn(epoch))));
+        .forEach(this::markFailing);
+  }
+
+  private void markFailing(Member peer) {
+    draft.change(peer.planning(peer.plannedStop().failedIn(epoch)));
   }
 
   private List<Member> away(Roster roster) {

@@ -63,9 +63,12 @@ final class SetDraft {
     seats.replaceAll(seat -> seat.id().equals(replica) ? seat.withWhole(false) : seat);
   }
 
-  void markWaiting(@Nullable String reason) {
+  void markWaiting(@Nullable String reason, @Nullable List<Long> bestDisks) {
     if (!base.whole() && !Objects.equals(reason, base.waiting())) {
       base = base.waitingFor(reason);
+    }
+    if (!base.whole() && bestDisks != null) {
+      base = base.withBestOn(bestDisks);
     }
   }
 

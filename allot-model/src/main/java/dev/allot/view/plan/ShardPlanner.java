@@ -118,7 +118,8 @@ public final class ShardPlanner {
       case ShardAmendment.Reinstate reinstate -> sidelined.remove(reinstate.member());
       case ShardAmendment.DiskRoom disk -> rooms.put(disk.member(), disk.room());
       case ShardAmendment.Quarantine stop -> draft.quarantine(stop.error());
-      case ShardAmendment.Waiting waiting -> draft.markWaiting(waiting.reason());
+      case ShardAmendment.Waiting waiting ->
+          draft.markWaiting(waiting.reason(), waiting.bestDisks());
       case ShardAmendment.Force _ -> draft.force();
     }
   }

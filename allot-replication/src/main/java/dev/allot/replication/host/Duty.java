@@ -129,7 +129,7 @@ final class Duty {
     } else if (log != null) {
       log.tick();
       if (term.set().waiting() != null) {
-        term.propose(new ShardAmendment.Waiting(term.shard(), term.number(), null));
+        term.propose(new ShardAmendment.Waiting(term.shard(), term.number(), null, null));
       }
     } else if (volunteering) {
       answerSeal(term.set().owner());

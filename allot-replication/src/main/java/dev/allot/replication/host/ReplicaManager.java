@@ -36,6 +36,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Routes views, messages and disk faults to this incarnation's shards. */
@@ -189,6 +190,11 @@ public final class ReplicaManager implements Replication {
     } else {
       ReplicaSet set = view.shards().set(shard);
       if (confirmed) {
+        Optional<ApiError> objection = new ShardOverview(view).objectionToForcing(shard);
+        if (objection.isPresent()) {
+          whatCouldBeLost.fail(objection.get());
+          return;
+        }
         context.trace().log("an operator forces the recovery of shard " + shard);
         insist(new ShardAmendment.Force(shard, set.term(), stamp));
       }

@@ -31,6 +31,14 @@ final class Blockage {
   }
 
   private static String lossByForce(Survey survey) {
+    String away = survey.bestAway().stream().map(Seat::place).collect(Collectors.joining(", "));
+    return away.isEmpty()
+        ? lossWithThoseHeard(survey)
+        : "%s, and is refused, as its best copy was found on the disks at %s. Start their peers, or give them up with `allot forget`"
+            .formatted(lossWithThoseHeard(survey), away);
+  }
+
+  private static String lossWithThoseHeard(Survey survey) {
     if (survey.merge().isPresent()) {
       return "Forcing it joins an older copy to the newer writes, and loses any task, result or"
           + " charge that only unheard disks hold";

@@ -47,6 +47,7 @@ public final class Recovery {
   private final Map<PeerId, Member> holders = new LinkedHashMap<>();
   private @Nullable String blockedBy;
   private int ticks;
+  private boolean forced;
   private boolean finished;
 
   private record Answer(Survey.Report report, int tick) {}
@@ -56,6 +57,7 @@ public final class Recovery {
     this.replica = replica;
     this.repairRunner = repairRunner;
     this.onRecovered = onRecovered;
+    forced = term.set().forced();
   }
 
   /** Looks for the members that have the listed disks now, and asks any that are new. */
@@ -101,7 +103,8 @@ public final class Recovery {
           .log("shard " + term.shard() + " opens once its history is copied here");
     }
     if (!finished && ticks >= PATIENCE_TICKS && !Objects.equals(blockedBy, term.set().waiting())) {
-      term.propose(new ShardAmendment.Waiting(term.shard(), term.number(), blockedBy));
+      List<Long> best = term.view().level() >= 6 ? survey().bestDisks() : null;
+      term.propose(new ShardAmendment.Waiting(term.shard(), term.number(), blockedBy, best));
     }
   }
 
@@ -110,7 +113,6 @@ public final class Recovery {
       return;
     }
     Survey survey = survey();
-    boolean forced = term.set().forced();
     if (!term.set().commitsWithout(unheardReplicas().size())
         || worthWaiting(forced ? FORCED_GRACE_TICKS : GRACE_TICKS)) {
       return;
@@ -124,15 +126,17 @@ public final class Recovery {
       term.propose(new ShardAmendment.Lacks(term.shard(), term.number(), PeerId.ANY));
       return;
     }
+    // The operator agreed to a loss that was reckoned with those disks, and must be asked again.
+    forced &= survey.bestAway().isEmpty();
     blockedBy = null;
     if (!forced && (!survey.unsealed().isEmpty() || survey.outdated())) {
       blockedBy = Blockage.ofUnheardDisks(survey);
     } else {
-      gather(survey, forced);
+      gather(survey);
     }
   }
 
-  private void gather(Survey survey, boolean forced) {
+  private void gather(Survey survey) {
     Optional<Survey.Report> whole = survey.bestWhole();
     if (whole.isPresent() && whole.get().copy().position().equals(survey.highest())) {
       survey.rescue(whole.get()).ifPresentOrElse(this::order, () -> adopt(whole.get()));
@@ -200,7 +204,7 @@ public final class Recovery {
     return ticks < graceTicks
         && holders.values().stream()
             .filter(holder -> term.present(holder.id()) && !answers.containsKey(holder.id()))
-            .anyMatch(holder -> term.set().forced() || mayHoldMore(holder));
+            .anyMatch(holder -> forced || mayHoldMore(holder));
   }
 
   private boolean mayHoldMore(Member holder) {

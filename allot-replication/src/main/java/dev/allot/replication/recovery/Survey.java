@@ -90,6 +90,24 @@ record Survey(ReplicaSet set, List<Report> reports) {
         .findFirst();
   }
 
+  /** The seats whose disks have had the best of what is left, and do not answer now. */
+  List<Seat> bestAway() {
+    return set.bestAway(disk -> any(report -> report.member().disk() == disk));
+  }
+
+  /** The disks that a forced recovery would go on from, were all of them to answer. */
+  List<Long> bestDisks() {
+    Stream<Report> sources =
+        Stream.concat(
+            bestWhole().filter(best -> !best.copy().position().equals(Position.ZERO)).stream(),
+            merge().stream().flatMap(merge -> Stream.of(merge.history(), merge.news())));
+    return Stream.concat(
+            bestAway().stream().map(Seat::disk), sources.map(report -> report.member().disk()))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   /** A step towards a whole copy of the newest writes, when only partial copies have them. */
   Optional<Merge> merge() {
     return furthestFirst()

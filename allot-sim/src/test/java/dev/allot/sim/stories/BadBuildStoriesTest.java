@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The open cases in which a roll mistakes a bad build for a good one, or a good one for bad. */
+/** Cases in which a roll could mistake a bad build for a good one, or a good one for bad. */
 @Tag("sweep")
 class BadBuildStoriesTest {
   private final Stage stage =
@@ -25,13 +25,28 @@ class BadBuildStoriesTest {
   private final List<SimulatedHost> reached = new ArrayList<>();
 
   @Test
-  @ExpectedToFail("N48: a roll watches only whether peers stay up")
   void aBuildThatStartsNoCommandDoesNotReachEveryPeer() {
     stage.submit(2_000, TaskRequest.builder("a").command(List.of("sleep", "2")).build());
 
     roll(host -> host.machine().setLaunchesFail(true));
 
     assertThat(reached).hasSizeLessThan(workers.size());
+    assertThat(stage.waitingFor(stage.pool.host(0))).contains("starts no command");
+  }
+
+  @Test
+  void theRollGoesOnOnceCommandsStartAgain() {
+    stage.submit(2_000, TaskRequest.builder("a").command(List.of("sleep", "2")).build());
+
+    roll(
+        host -> {
+          if (reached.size() == 1) {
+            host.machine().setLaunchesFail(true);
+            stage.world.afterMs(70_000, () -> host.machine().setLaunchesFail(false));
+          }
+        });
+
+    assertThat(reached).hasSameElementsAs(workers);
   }
 
   @Test

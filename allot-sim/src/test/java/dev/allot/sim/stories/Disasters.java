@@ -74,7 +74,7 @@ final class Disasters {
     return wipe(stage, hosts, () -> {});
   }
 
-  private static List<Integer> wipe(Stage stage, List<SimulatedHost> hosts, Runnable whileDown) {
+  static List<Integer> wipe(Stage stage, List<SimulatedHost> hosts, Runnable whileDown) {
     hosts.forEach(host -> host.machine().crash());
     hosts.forEach(host -> host.machine().disk().wipe());
     whileDown.run();

@@ -9,6 +9,7 @@ import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -43,9 +44,10 @@ public final class RecoverCommand extends Subcommand {
     if (allShards) {
       return recoverWaitingShards(client);
     }
-    say(client.admin().recover(shard, false));
+    String foreseen = client.admin().recover(shard, false);
+    say(foreseen);
     if (confirmed) {
-      var _ = client.admin().recover(shard, true);
+      confirm(client, shard, foreseen);
     }
     return conclude();
   }
@@ -54,13 +56,16 @@ public final class RecoverCommand extends Subcommand {
     StuckShards stuck =
         StuckShards.find(
             () -> client.status().shards(),
-            number -> ifWaiting(client, number, false),
+            number -> ifWaiting(client, number),
             StuckShards.BETWEEN_LOOKS);
     stuck.waiting().values().forEach(this::say);
+    boolean refused = false;
     if (confirmed) {
-      stuck.waiting().keySet().forEach(number -> ifWaiting(client, number, true));
+      for (Map.Entry<Integer, String> each : stuck.waiting().entrySet()) {
+        refused |= !confirmIfWaiting(client, each.getKey(), each.getValue());
+      }
     }
-    int code = stuck.waiting().isEmpty() ? OK : conclude();
+    int code = refused ? FAILED : stuck.waiting().isEmpty() ? OK : conclude();
     if (!stuck.undecided().isEmpty()) {
       err()
           .println(
@@ -75,9 +80,32 @@ public final class RecoverCommand extends Subcommand {
     return code;
   }
 
-  private static Optional<String> ifWaiting(AllotClient client, int number, boolean confirm) {
+  private void confirm(AllotClient client, @Nullable Integer number, String foreseen) {
+    String loss = client.admin().recover(number, true);
+    if (!loss.equals(foreseen)) {
+      say("That changed before it was confirmed. " + loss);
+    }
+  }
+
+  /** False if it was refused, and the shard still waits. */
+  private boolean confirmIfWaiting(AllotClient client, int number, String foreseen) {
     try {
-      return Optional.of(client.admin().recover(number, confirm));
+      confirm(client, number, foreseen);
+    } catch (ApiException e) {
+      if (e.error().code() != ApiError.Code.CONFLICT) {
+        throw e;
+      }
+      if (ifWaiting(client, number).isPresent()) {
+        err().println("Not recovered: " + Text.printableLines(e.error().message()));
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static Optional<String> ifWaiting(AllotClient client, int number) {
+    try {
+      return Optional.of(client.admin().recover(number, false));
     } catch (ApiException e) {
       if (e.error().code() == ApiError.Code.CONFLICT) {
         return Optional.empty();
