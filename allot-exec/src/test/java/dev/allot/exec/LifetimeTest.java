@@ -1,5 +1,12 @@
 package dev.allot.exec;
 
+import java.lang.foreign.ValueLayout;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import dev.allot.exec.host.Folders;
+import java.lang.foreign.Arena;
+import dev.allot.exec.linux.Syscall;
+import dev.allot.exec.linux.Libc;
 import static dev.allot.exec.TestRunner.assertEnded;
 import static dev.allot.exec.TestRunner.assertKilled;
 import static dev.allot.exec.TestRunner.await;
@@ -237,6 +244,23 @@ public class LifetimeTest extends RunnerCase {
     }
   }
 
+  @Test
+  void nothingOutlivesAKilledPeerWhoseDescriptorsStayOpen() throws Exception {
+    String holder = TestRunner.uniqueSeconds();
+    Process doomed =
+        TestRunner.startJava(
+            DoomedPeer.class, folder.resolve("doomed"), seconds, isolation(), means().cgroups(), holder);
+    try {
+      await(() -> sleepers(holder).size() == 1);
+      doomed.destroyForcibly();
+
+      await(() -> sleepers(seconds).isEmpty());
+    } finally {
+      doomed.destroyForcibly();
+      sleepers(holder).forEach(ProcessHandle::destroyForcibly);
+    }
+  }
+
   private Process startDoomed(Path data) throws IOException {
     return TestRunner.startJava(DoomedPeer.class, data, seconds, isolation(), means().cgroups());
   }
@@ -244,7 +268,7 @@ public class LifetimeTest extends RunnerCase {
   static final class DoomedPeer {
     private DoomedPeer() {}
 
-    public static void main(String[] arguments) throws IOException, InterruptedException {
+    public static void main(String[] arguments) throws Throwable {
       var means =
           new TestRunner.Means(Isolation.valueOf(arguments[2]), Boolean.parseBoolean(arguments[3]));
       TestRunner.Started task =
@@ -252,7 +276,22 @@ public class LifetimeTest extends RunnerCase {
               .start(shell("a", STUBBORN + "wait", arguments[1]));
       await(() -> sleepers(arguments[1]).size() == 3);
       task.run().freeze();
+      if (arguments.length > 4) {
+        shareDescriptors(arguments[4]);
+      }
       task.exit().join();
+    }
+
+    /** The sleeper stands for a thread that is stuck on a disk. */
+    private static void shareDescriptors(String seconds) throws Throwable {
+      for (Path open : Folders.list(Path.of("/proc/self/fd"))) {
+        int descriptor = Integer.parseInt(open.getFileName().toString());
+        Libc.syscall(Syscall.DUP3, descriptor, descriptor + 500);
+      }
+      Linker linker = Linker.nativeLinker();
+      linker
+          .downcallHandle(linker.defaultLookup().findOrThrow("system"), FunctionDescriptor.ofVoid(ValueLayout.ADDRESS))
+          .invokeExact(Arena.global().allocateFrom("exec sleep " + seconds));
     }
   }
 

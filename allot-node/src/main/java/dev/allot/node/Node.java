@@ -1,5 +1,6 @@
 package dev.allot.node;
 
+import dev.allot.node.log.LogWriter;
 import dev.allot.env.Environment;
 import dev.allot.env.PeerConfig;
 import dev.allot.exec.ProcessRunner;
@@ -54,6 +55,8 @@ public final class Node implements AutoCloseable {
   /** It has stopped in order to be started again. */
   private static final int EXIT_RESTART = 76;
 
+  private static final LogWriter STANDARD_ERROR = new LogWriter(System.err::println);
+
   private final Log log;
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
   private final Departure departure;
@@ -65,7 +68,7 @@ public final class Node implements AutoCloseable {
 
   /** The same, for a benchmark that puts faults between the protocol and its world. */
   public static void run(NodeConfig config, UnaryOperator<Environment> faults) throws IOException {
-    var log = new Log(System.err::println);
+    var log = new Log(STANDARD_ERROR);
     Consumer<Throwable> crash = failure -> crash(log, failure);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> crash.accept(failure));
     var closed = new CompletableFuture<Void>();
@@ -75,6 +78,7 @@ public final class Node implements AutoCloseable {
       node.departure.await();
       restarting = node.departure.restarting();
     } finally {
+      STANDARD_ERROR.flush();
       closed.complete(null);
     }
     if (restarting) {
@@ -82,14 +86,16 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  /** State that may be wrong must not be acted on, so nothing is flushed or closed. */
+  /** State that may be wrong must not be acted on, so nothing but the log is flushed or closed. */
   private static void crash(Log log, Throwable failure) {
     try {
       if (failure instanceof FolderWatch.Lost) {
         log.say("the peer stops, as " + failure.getMessage());
+        STANDARD_ERROR.flush();
         Runtime.getRuntime().halt(EXIT_FOLDER_LOST);
       }
       log.bug("the peer stops on an internal error, and is safe to start again", failure);
+      STANDARD_ERROR.flush();
     } finally {
       Runtime.getRuntime().halt(EXIT_BROKEN);
     }

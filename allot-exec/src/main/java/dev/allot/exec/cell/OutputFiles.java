@@ -20,9 +20,6 @@ final class OutputFiles {
   private static final int RENAME_NOREPLACE = 1;
   private static final int WRITING = Linux.O_WRONLY | Linux.O_NOCTTY | Linux.O_CLOEXEC;
 
-  /** How many attempts in a row may have failed to begin. A list has no loop that counts. */
-  private static final int MOST_STALLED = 10;
-
   private static final int STATX_TYPE_AND_MODE = 3;
   private static final int STATX_BYTES = 256;
   private static final int MODE_OFFSET = 28;
@@ -84,14 +81,13 @@ final class OutputFiles {
    */
   private void takeOver(String folder, String file, Output.Stream stream) {
     failIfOvertaken(folder, file, stream);
-    int first = Math.max(1, launch.attempt() - MOST_STALLED);
     List<CallList.Label> after = new ArrayList<>();
-    for (int attempt = launch.attempt() - 1; attempt >= first; attempt--) {
+    for (int attempt = launch.attempt() - 1; attempt >= 1; attempt--) {
       after.addFirst(new CallList.Label());
       ifExists(list.text(keptFile(file, attempt, stream)), after.getFirst());
     }
-    for (int attempt = first; attempt < launch.attempt(); attempt++) {
-      keep(folder, file, keptFile(file, attempt, stream), after.get(attempt - first));
+    for (int attempt = 1; attempt < launch.attempt(); attempt++) {
+      keep(folder, file, keptFile(file, attempt, stream), after.get(attempt - 1));
     }
   }
 

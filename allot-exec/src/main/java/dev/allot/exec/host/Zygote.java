@@ -1,5 +1,9 @@
 package dev.allot.exec.host;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
 import static dev.allot.exec.linux.Linux.SIGSET_BYTES;
 import static dev.allot.exec.linux.Linux.SIG_SETMASK;
 
@@ -21,13 +25,19 @@ import java.util.List;
 public final class Zygote implements AutoCloseable {
   private static final int SIGNALS = 64;
   private static final long SIG_IGN = 1;
+  private static final int WAIT_FOR_CLONES = 0x40000000;
+
+  /** Tells the janitor that the zygote or the peer has ended. Nobody sends this one by habit. */
+  private static final int END_SIGNAL = 60;
 
   private final Proxy proxy;
   private final long janitorPid;
+  private final ExecutorService lifeline;
   private volatile boolean closed;
   private boolean stopping;
 
-  private Zygote(Proxy proxy, long janitorPid) {
+  private Zygote(Proxy proxy, long janitorPid, ExecutorService lifeline) {
+ this.lifeline = lifeline;
     this.proxy = proxy;
     this.janitorPid = janitorPid;
   }
@@ -35,23 +45,37 @@ public final class Zygote implements AutoCloseable {
   /** With no words for a janitor, nothing cleans up. */
   public static Zygote start(List<String> janitor) throws IOException {
     Architecture.requireSupported();
-    Proxy first = Proxy.start("allot-launcher");
+    // A killed peer keeps its descriptors while any thread is stuck on a disk. But the kernel tells
+    // a child when the thread that started it ends, and this thread does nothing else.
+    ExecutorService lifeline =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("lifeline").daemon().factory());
+    Proxy first =
+startOn(lifeline);
     try {
       CallList list = new CallList();
       leavePeer(list, first.pid());
       CallList.Label parent = new CallList.Label();
       CallList.Call fork =
-          list.call(Syscall.CLONE, Linux.SIGCHLD).require("fork").ifGreater(parent);
+          list.call(Syscall.CLONE, END_SIGNAL).require("fork").ifGreater(parent);
       list.call(Syscall.PRCTL, Linux.PR_SET_NAME, list.text("allot-zygote"));
       CallList.Call pid = list.call(Syscall.GETPID);
       list.end().then(CallList.Label.IDLE);
       list.mark(parent);
       becomeJanitor(list, fork, janitor);
-      return new Zygote(first.succeededBy(first.run(list).of(pid)), first.pid());
+      return new Zygote(first.succeededBy(first.run(list).of(pid)), first.pid(), lifeline);
     } catch (IOException e) {
       Kernel.signal(first.pid(), Linux.SIGKILL);
-      new Zygote(first, first.pid()).close();
+      new Zygote(first, first.pid(), lifeline).close();
       throw e;
+    }
+  }
+
+  private static Proxy startOn(ExecutorService thread) throws IOException {
+    try {
+      return Uninterruptibles.getUninterruptibly(thread.submit(() -> Proxy.start("allot-launcher")));
+    } catch (ExecutionException e) {
+      thread.shutdown();
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
     }
   }
 
@@ -71,13 +95,21 @@ public final class Zygote implements AutoCloseable {
       int action = list.words(signal == Linux.SIGCHLD ? SIG_IGN : 0, 0, 0, 0);
       list.call(Syscall.RT_SIGACTION, signal, action, 0, SIGSET_BYTES);
     }
+    list.call(Syscall.PRCTL, Linux.PR_SET_PDEATHSIG, END_SIGNAL);
     list.call(Syscall.PRCTL, Linux.PR_SET_CHILD_SUBREAPER, 1).require("subreaper");
     list.call(Syscall.PRCTL, Linux.PR_SET_NAME, list.text("allot-janitor"));
   }
 
   private static void becomeJanitor(CallList list, CallList.Call fork, List<String> janitor) {
     list.call(Syscall.CLOSE, CallList.CONNECTION);
-    list.call(Syscall.WAIT4).argumentFrom(0, fork.result());
+    CallList.Label waiting = new CallList.Label();
+    list.mark(waiting);
+    list.call(Syscall.RT_SIGTIMEDWAIT, list.words(1L << (END_SIGNAL - 1)), 0, 0, SIGSET_BYTES)
+        .ifLess(waiting);
+    list.call(Syscall.KILL, 0, Linux.SIGKILL).argumentFrom(0, fork.result());
+    list.call(Syscall.WAIT4, 0, 0, WAIT_FOR_CLONES).argumentFrom(0, fork.result());
+    // Each further thread of the peer that ends sends it again.
+    list.call(Syscall.RT_SIGACTION, END_SIGNAL, list.words(SIG_IGN, 0, 0, 0), 0, SIGSET_BYTES);
     if (!janitor.isEmpty()) {
       for (int stream = 0; stream < 3; stream++) {
         list.open(list.text("/dev/null"), Linux.O_RDWR);
@@ -130,5 +162,6 @@ public final class Zygote implements AutoCloseable {
     closed = true;
     proxy.close();
     Libc.syscall(Syscall.WAIT4, janitorPid);
+    lifeline.shutdown();
   }
 }

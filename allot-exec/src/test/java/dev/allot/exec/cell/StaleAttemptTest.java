@@ -1,5 +1,8 @@
 package dev.allot.exec.cell;
 
+import dev.allot.api.Output;
+import dev.allot.task.KeptOutput;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.TaskRequest;
@@ -15,7 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The open cases in which an attempt that begins after a later one reaches that one's file. */
+/** An attempt that begins after a later one must not reach that one's file. */
 class StaleAttemptTest extends RunnerCase {
   private Path out;
   private TaskRequest.Builder task;
@@ -39,12 +42,20 @@ class StaleAttemptTest extends RunnerCase {
   }
 
   @Test
-  @ExpectedToFail("N6: an attempt looks for the marks of only the next ten")
   void itLeavesTheFileOfAMuchLaterAttempt() {
     run(20);
     run(1);
 
     assertThat(out).hasContent("20");
+  }
+
+  @Test
+  void anAttemptBeginsThoughThousandsCameBefore() throws IOException {
+    Files.createFile(
+        Path.of(KeptOutput.pathOf(out.toString(), "7-1", 0, 1_999, Output.Stream.STDOUT)));
+    run(2_000);
+
+    assertThat(out).hasContent("2000");
   }
 
   private void run(int attempt) {
