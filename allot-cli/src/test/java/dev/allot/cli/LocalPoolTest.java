@@ -326,6 +326,17 @@ class LocalPoolTest {
 
   @Test
   @Tag("sweep")
+  void aLineWhoseFailureMakeIgnoresKeepsItsTarget(@TempDir Path dir)
+      throws IOException, InterruptedException {
+    Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxrwxrwx"));
+    String recipe = "out:\n\t-@echo 1 >$@; exit 137\n\t-@echo 2 >>$@; exit 255\n";
+
+    assertThat(make(dir, recipe).waitFor()).isZero();
+    assertThat(dir.resolve("out")).hasContent("1\n2\n");
+  }
+
+  @Test
+  @Tag("sweep")
   void aShellFunctionRunsBesideMakeAndALineKnowsItsLevel(@TempDir Path dir)
       throws IOException, InterruptedException {
     Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxrwxrwx"));

@@ -1,5 +1,11 @@
 package dev.allot.cli.command.task;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import com.google.common.collect.Lists;
+import org.jspecify.annotations.Nullable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
@@ -31,8 +37,11 @@ import java.util.function.Supplier;
 final class MakeLine {
   private static final String NOTE_PREFIX = ".allot-unfinished-";
 
-  /** The target's time before its recipe's first line, which examples/make/pool.mk sets. */
-  private static final String TIME_VARIABLE = "ALLOT_MAKE_TARGET_MS";
+  /** Set by examples/make/pool.mk. */
+  private static final String RECIPE_VARIABLE = "ALLOT_MAKE_RECIPE";
+
+  /** The target's time before the recipe's first line, and an id that its lines share. */
+  private static final Pattern RECIPE = Pattern.compile("(\\d{1,18}) ([\\da-f-]+)");
 
   private final AllotClient client;
   private final PrintWriter err;
@@ -41,6 +50,9 @@ final class MakeLine {
   private final long modifiedAtMs;
   private final Path ownNote = Path.of(NOTE_PREFIX + UUID.randomUUID());
   private boolean hasLeft;
+
+  /** Lists each file that a line of this recipe has set aside, and then its new name. */
+  private final @Nullable Path renames;
 
   /** The task's id, or empty if none was stored. */
   private final CompletableFuture<Optional<String>> sent = new CompletableFuture<>();
@@ -58,14 +70,17 @@ final class MakeLine {
     this.client = client;
     this.err = err;
     this.target = target;
-    Long beforeRecipe = Longs.tryParse(environment.getOrDefault(TIME_VARIABLE, "").strip());
-    modifiedAtMs = requireNonNullElse(beforeRecipe, new File(target).lastModified());
+    Matcher recipe = RECIPE.matcher(environment.getOrDefault(RECIPE_VARIABLE, ""));
+    boolean known = !target.isEmpty() && recipe.matches();
+    modifiedAtMs = known ? Long.parseLong(recipe.group(1)) : new File(target).lastModified();
+    renames = known ? Path.of(System.getProperty("java.io.tmpdir"), "allot-make-" + recipe.group(2)) : null;
   }
 
   int run(Supplier<Submission> submit, TaskWaiter waiter, TaskRequest request) throws IOException {
     if (target.isEmpty()) {
       takeBackEarlierLines();
     }
+    putBack();
     try (var _ = new ExitGuard(this::leave)) {
       int exitCode = waiter.await(send(submit), request);
       // Make removes the target of a line that a signal killed, but sees only an exit code here.
@@ -77,6 +92,17 @@ final class MakeLine {
       if (sent.getNow(Optional.empty()).isEmpty()) {
         setAsideIfChanged(target, modifiedAtMs, "unsent");
       }
+    }
+  }
+
+  /** A recipe goes on after a killed line only if make ignores that, and so keeps its targets. */
+  private void putBack() throws IOException {
+    if (renames != null && Files.exists(renames)) {
+      for (List<String> names : Lists.partition(Files.readAllLines(renames), 2)) {
+        Files.move(Path.of(names.getLast()), Path.of(names.getFirst()));
+        err.printf("allot: make goes on, so %s is put back%n", names.getFirst());
+      }
+      Files.delete(renames);
     }
   }
 
@@ -188,6 +214,9 @@ final class MakeLine {
       }
       if (file.renameTo(new File(aside))) {
         err.printf("allot: %s may be half made, and is now %s%n", file, aside);
+        if (renames != null) {
+          Files.write(renames, List.of(file.toString(), aside), CREATE, APPEND);
+        }
       } else if (file.exists()) {
         throw new IOException(file + " may be half made, and cannot be renamed");
       }

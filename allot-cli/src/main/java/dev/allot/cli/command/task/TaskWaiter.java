@@ -1,5 +1,6 @@
 package dev.allot.cli.command.task;
 
+import com.google.common.collect.Range;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -28,8 +29,8 @@ final class TaskWaiter {
   /** For a task that has no failing exit code of its own, and for output that is not whole. */
   private static final int NO_EXIT_CODE = 125;
 
-  /** A shell exits with this plus the signal that killed its command. */
-  private static final int SIGNALLED = 128;
+  /** A shell exits with 128 plus the signal that killed its command. */
+  private static final Range<Integer> SIGNALLED = Range.closed(128 + 1, 128 + 64);
 
   private static final Duration RELEASE_PATIENCE = Duration.ofSeconds(2);
 
@@ -83,7 +84,7 @@ final class TaskWaiter {
     hasFailedByItself =
         finished.state() == Task.State.FAILED
             && result.reason() == null
-            && requireNonNullElse(result.exitCode(), 0) <= SIGNALLED;
+            && !SIGNALLED.contains(requireNonNullElse(result.exitCode(), 0));
     if (!hasFailingCode || result.reason() != null || TaskText.slowingOfFailure(finished) != null) {
       sayOutcome(finished);
     }
