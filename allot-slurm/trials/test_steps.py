@@ -59,6 +59,10 @@ class Steps(SlurmTestCase):
             done""",
         )
 
+    def test_every_rank_gets_what_is_left_of_a_file(self) -> None:
+        printed = self.job("-n2", "printf 'head\\nrow\\n' >table; { read; srun cat; } <table")
+        self.assertEqual(printed, "row\nrow\n")
+
     def test_late_input_arrives(self) -> None:
         self.assertEqual(self.ok("(sleep 3; seq 10) | timeout 300 srun wc -l"), "10\n")
 

@@ -118,3 +118,9 @@ class Tools(SlurmTestCase):
         time.sleep(45)
         self.allot("up")
         self.expect(ANSWERED | {"batchtools": "^error: .*Listing of jobs failed"})
+
+    def test_a_script_that_imports_mpi_is_not_run_as_lone_copies(self) -> None:
+        (self.work / "ranks.py").write_text("from mpi4py import MPI; print(MPI.COMM_WORLD.size)")
+        ranks = f"-n2 -inone {sys.executable} ranks.py"
+        self.assertIn("fd=999999", self.fails(f"srun {ranks}"))
+        self.assertEqual(self.ok(f"srun --mpi=none {ranks}"), "1\n1\n")

@@ -8,8 +8,21 @@
 
 **Fix.** Each rank leads a process group and bears a variable that marks its step. Signals go to every process that has either, as `timeout` and `setsid` leave the group, and `env -i` drops the mark. What is left 2 s after the last rank is killed, before the step's CPUs are freed. Ranks in groups of their own would survive a SIGKILL to the group of `srun`, so a watcher ends them when its pipe from `srun` closes. `-K` now also follows SIGTERM with SIGKILL after 30 s.
 
+That watcher at first began after the ranks, so an early SIGKILL left them running. The test below showed it once, on crowded cores. The watcher now begins first, and each rank names itself to it.
+
 **Test.** `test_steps.py`, `test_no_process_outlives_its_step`.
 
 **Cost.** A step can no longer leave a daemon for later steps. A process that sheds both signs lives until the job ends.
 
-**Still open of N24.** `srun` cannot see MPI that is loaded late. `--exclusive` runs beside slowed tasks, which is how the pool gives back a share at once. `sinfo` spreads the pool's use evenly over its machines, which `test_habits.py` shows as an expected failure.
+**MPI that is loaded late (N24).** `srun -n2 python ranks.py` ran two worlds of one rank, and succeeded. No look at the program can show that, so we tried to make the library itself refuse, with mpi4py:
+
+| Variables | MPICH 5.0 | Open MPI 5.0 |
+| --- | --- | --- |
+| Only Slurm's | Runs alone | Runs alone |
+| `PMI_FD`, naming no open descriptor | Fails at its start | Warns, and runs alone |
+| `PMIX_NAMESPACE` and `PMIX_RANK` | Fails at its start | Does the work alone, and then crashes |
+| `OMPI_MCA_pml`, naming no component | | Fails at its start |
+
+A step of several ranks now gets the second and the last, unless it has `--mpi=none`. The cost is that ranks which are meant to use MPI alone need that option. `test_tools.py` has the test, with the real MPICH. It replaces an expected failure whose stand-in for mpi4py was an empty module, which no fix could have told from any other.
+
+**Still open of N24.** `--exclusive` runs beside slowed tasks, which is how the pool gives back a share at once. `sinfo` spreads the pool's use evenly over its machines, which `test_habits.py` shows as an expected failure.

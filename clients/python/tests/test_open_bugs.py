@@ -78,14 +78,6 @@ class OpenBugs(PoolTestCase):
         self.assertEqual(digests[0], digests[1])
 
     @unittest.expectedFailure
-    def test_a_script_that_imports_mpi_is_not_run_as_lone_copies(self) -> None:
-        """N24: srun looks only at what the program is linked to."""
-        (self.folder / "mpi4py.py").write_text("MPI = 'a stand-in'")
-        script = self.folder / "ranks.py"
-        script.write_text("from mpi4py import MPI; print(MPI)")
-        self.assert_no_success("slurm", "srun", "-Aa", "-n2", "-inone", "python3", str(script))
-
-    @unittest.expectedFailure
     def test_the_braces_of_jq_are_not_taken_for_the_item(self) -> None:
         """N25: bare braces always stand for the item."""
         self.assert_no_success("submit", "--lane=a", "--array=1-2", "--hold", "--", "jq", "{}")

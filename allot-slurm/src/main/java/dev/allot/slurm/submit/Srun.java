@@ -147,7 +147,7 @@ public final class Srun implements SlurmProgram {
   private String stepCode(SlurmOptions options, boolean inJob) throws IOException {
     JobSize size = JobSize.of(options);
     String settings =
-        "allot_ranks=%d allot_cpus=%d allot_gpus=%d allot_gpus_each=%d allot_ranks_per_gpu=%d allot_no_gpus=%b allot_preserve=%b allot_overlap=%b allot_label=%b allot_stop_all=%b allot_seconds=%d\n"
+        "allot_ranks=%d allot_cpus=%d allot_gpus=%d allot_gpus_each=%d allot_ranks_per_gpu=%d allot_no_gpus=%b allot_preserve=%b allot_overlap=%b allot_label=%b allot_stop_all=%b allot_bar_mpi=%b allot_seconds=%d\n"
             .formatted(
                 size.tasks(),
                 size.cpus(),
@@ -161,7 +161,8 @@ public final class Srun implements SlurmProgram {
                 options.has("overlap"),
                 options.has("label"),
                 !options.value("kill-on-bad-exit").orElse("0").equals("0"),
-                inJob ? 60 * options.value("time").map(SlurmTimes::limitMinutes).orElse(0L) : 0);
+size.tasks() > 1 && !options.has("mpi"),
+ inJob ? 60 * options.value("time").map(SlurmTimes::limitMinutes).orElse(0L) : 0);
     return settings
         + "allot_enter() {\n:\n"
         + (inJob ? surroundings(options) : "")

@@ -12,7 +12,7 @@ if [[ $1 != */* && -f $1 && -x $1 ]] && ! type -P -- "$1" >/dev/null; then
 fi
 
 # Without Slurm's PMI, each rank of an MPI program would do all the work alone, and succeed.
-if ((allot_ranks > 1)) && command -p grep -qsaE 'libmpi(ch|_[a-z0-9_]+)?\.so' "$(type -P "$1")"; then
+if $allot_bar_mpi && command -p grep -qsaE 'libmpi(ch|_[a-z0-9_]+)?\.so' "$(type -P "$1")"; then
   echo "srun: error: $1 is an MPI program; start it with mpirun" >&2
   exit 1
 fi
@@ -61,6 +61,8 @@ allot_become_rank() {
   local IFS=,
   export SLURM_STEP_ID=$allot_id SLURM_STEPID=$allot_id SLURM_PROCID=$1 SLURM_LOCALID=$1
   export SLURM_TASK_PID=$BASHPID "${allot_mark?}"
+  # These make MPICH and Open MPI fail to start, in a program that loads one of them late.
+  ! $allot_bar_mpi || export PMI_FD=999999 OMPI_MCA_pml=start-MPI-programs-with-mpirun
   $allot_preserve || export SLURM_NTASKS=$allot_ranks SLURM_NPROCS=$allot_ranks
   export SLURM_STEP_NUM_TASKS=$allot_ranks SLURM_STEP_TASKS_PER_NODE=$allot_ranks
   export SLURM_STEP_NUM_NODES=1 SLURM_STEP_NODELIST=$SLURM_JOB_NODELIST SLURM_GTIDS="${allot_all[*]}"
@@ -83,6 +85,7 @@ allot_emptied=1
 
 # Every rank gets all of the input.
 allot_feeder=
+[[ ! -f /dev/stdin ]] || allot_offset=$(command -p sed -n 's/^pos:\s*//p' /proc/self/fdinfo/0)
 if ((allot_ranks > 1)) && [[ ! -c /dev/stdin && ! -f /dev/stdin ]]; then
   allot_inputs=("${allot_all[@]/#/$allot_dir/in.}")
   command -p mkfifo "${allot_inputs[@]}"
@@ -105,41 +108,6 @@ allot_relay() {
   exec -c "$(command -pv stdbuf)" -oL "$(command -pv fold)" -b -w 9999999999
 }
 
-# Each rank leads a process group. Each relay has its own, so that it outlasts a signal to srun's.
-allot_running=() allot_relays=()
-set -m
-for allot_rank in "${allot_all[@]}"; do
-  # Streams that end in one place share a pipe, which keeps their order.
-  allot_pipes=("$allot_dir/"{1,2}".$allot_rank")
-  ! (allot_become_rank "$allot_rank" && allot_open_files && [[ /dev/stdout -ef /dev/stderr ]]) || unset 'allot_pipes[1]'
-  command -p mkfifo "${allot_pipes[@]}" || exit
-  for allot_stream in "${!allot_pipes[@]}"; do
-    (
-      exec {allot_pipe}<"${allot_pipes[allot_stream]}"
-      allot_become_rank "$allot_rank"
-      allot_open_files
-      allot_relay <&$allot_pipe >&$((allot_stream + 1))
-    ) &
-    allot_relays+=($!)
-  done
-  (
-    set +m
-    trap - INT QUIT
-    for allot_lock in "${allot_locks[@]}"; do exec {allot_lock}>&-; done
-    exec >"${allot_pipes[0]}" 2>"${allot_pipes[-1]}"
-    if [[ -n $allot_feeder ]]; then
-      exec <"$allot_dir/in.$allot_rank"
-    elif ((allot_rank > 0)) && [[ -f /dev/stdin ]]; then
-      exec </dev/stdin
-    fi
-    allot_become_rank "$allot_rank"
-    allot_open_input
-    exec -- "$@"
-  ) <&0 &
-  allot_running[allot_rank]=$!
-done
-allot_groups=("${allot_running[@]}")
-
 # allot_signal_all SIGNAL reaches the step's processes, and fails if there are none. Some leave
 # their rank's group, as under timeout, and others drop its variables, so both count.
 allot_signal_all() {
@@ -154,14 +122,58 @@ allot_signal_all() {
   ((${#found[@]})) && kill -"$1" "${!found[@]}"
 }
 
-# If srun is killed outright, this sees its pipe close, and ends the step.
+# If srun is killed outright, this sees its pipe close, and ends the step. Each rank names itself
+# there before it begins, and an empty line says that the step is over.
+allot_running=() allot_groups=() allot_relays=()
+set -m
 command -p mkfifo "$allot_dir/alive"
 (
   trap '' "${allot_signals[@]}"
-  read -r <"$allot_dir/alive" || while allot_signal_all KILL; do command -p sleep 0.05; done
+  while read -r allot_rank allot_pid; do
+    [[ -n $allot_pid ]] || exit
+    allot_running[allot_rank]=$allot_pid allot_groups[allot_rank]=$allot_pid
+  done <"$allot_dir/alive"
+  while allot_signal_all KILL; do command -p sleep 0.05; done
 ) </dev/null &>/dev/null &
-set +m
 exec {allot_alive}>"$allot_dir/alive"
+
+# Each rank leads a process group. Each relay has its own, so that it outlasts a signal to srun's.
+for allot_rank in "${allot_all[@]}"; do
+  # Streams that end in one place share a pipe, which keeps their order.
+  allot_pipes=("$allot_dir/"{1,2}".$allot_rank")
+  ! (allot_become_rank "$allot_rank" && allot_open_files && [[ /dev/stdout -ef /dev/stderr ]]) || unset 'allot_pipes[1]'
+  command -p mkfifo "${allot_pipes[@]}" || exit
+  for allot_stream in "${!allot_pipes[@]}"; do
+    (
+      exec {allot_alive}>&-
+      exec {allot_pipe}<"${allot_pipes[allot_stream]}"
+      allot_become_rank "$allot_rank"
+      allot_open_files
+      allot_relay <&$allot_pipe >&$((allot_stream + 1))
+    ) &
+    allot_relays+=($!)
+  done
+  (
+    set +m
+    trap - INT QUIT
+    echo "$allot_rank $BASHPID" >&$allot_alive
+    exec {allot_alive}>&-
+    for allot_lock in "${allot_locks[@]}"; do exec {allot_lock}>&-; done
+    exec >"${allot_pipes[0]}" 2>"${allot_pipes[-1]}"
+    if [[ -n $allot_feeder ]]; then
+      exec <"$allot_dir/in.$allot_rank"
+    elif ((allot_rank > 0)) && [[ -f /dev/stdin ]]; then
+      exec </dev/stdin
+      command -p dd bs=1 skip="$allot_offset" count=0 status=none || exit
+    fi
+    allot_become_rank "$allot_rank"
+    allot_open_input
+    exec -- "$@"
+  ) <&0 &
+  allot_running[allot_rank]=$!
+done
+allot_groups=("${allot_running[@]}")
+set +m
 
 for allot_signal in "${allot_signals[@]}"; do
   trap "allot_signal_all $allot_signal 2>/dev/null" "$allot_signal"
