@@ -125,6 +125,7 @@ public final class ShardJobs {
           watches.finished(queue, task);
         });
     state.onStopped(reports::stopped);
+    state.onForgottenCancel(cancellations::repeat);
     Mark stored = batch.get(RowKeys.jobsMark(), Mark.class);
     mark = stored != null ? stored : firstMark();
     if (stored == null) {
@@ -312,6 +313,7 @@ public final class ShardJobs {
   }
 
   void seal() {
+    restoreChecks.seal();
     reports.seal();
     watches.seal();
     mail.seal();

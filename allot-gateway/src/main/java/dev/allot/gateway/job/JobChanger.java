@@ -133,6 +133,10 @@ public final class JobChanger {
     /** Another change has got in first. That keeps late copies out just as well. */
     void controlOvertaken() {}
 
+    JobControl nextControl(JobRecord job) {
+      return job.control().with(change, requireNonNull(versions.get(job.ref.id())));
+    }
+
     void answer() {
       jobs.countOne(name, reply);
     }
@@ -183,7 +187,7 @@ public final class JobChanger {
     }
 
     private void setControl(JobRecord job, AuditStamp stamp, Runnable done) {
-      JobControl next = job.control().with(change, requireNonNull(versions.get(job.ref.id())));
+      JobControl next = nextControl(job);
       rpc.call(
           name.homeIn(jobs.lanes()),
           new Request.SetControl(
@@ -285,6 +289,12 @@ public final class JobChanger {
       List<JobRef> names =
           line.isEmpty() ? List.of(name) : line.stream().map(job -> job.ref).toList();
       forEach(names, this::cancel, then);
+    }
+
+    @Override
+    JobControl nextControl(JobRecord job) {
+      JobControl next = super.nextControl(job);
+      return jobs.level() >= 6 ? next.asCancel() : next;
     }
 
     private void cancel(JobRef job, AuditStamp stamp, Runnable done) {

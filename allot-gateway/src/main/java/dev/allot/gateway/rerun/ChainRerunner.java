@@ -105,6 +105,7 @@ public final class ChainRerunner {
     private final OldFollowers old;
     private final Set<JobRef> putOff = new HashSet<>();
     private SetMultimap<String, JobRef> yetToRerun = ImmutableSetMultimap.of();
+    private final List<String> leftOut = new ArrayList<>();
     private long tasks;
     private boolean advanced;
 
@@ -149,7 +150,7 @@ public final class ChainRerunner {
             boolean stuck = due.stream().map(Downstream.Due::job).allMatch(putOff::contains);
             yetToRerun = downstream.yetToRerun(stuck ? List.of() : due);
             if (left.isEmpty()) {
-              List<String> leftOut = new ArrayList<>(downstream.leftOut());
+              leftOut.addAll(downstream.leftOut());
               leftOut.addAll(unknown);
               reply.ok(
                   new RerunProgress(
@@ -202,12 +203,20 @@ public final class ChainRerunner {
       String cursor = follower.equals(resumed.follower()) ? resumed.rerun() : null;
       putOff.remove(follower);
       Consumer<ApiError> onError =
-          error ->
+          error -> {
+            String what =
+                "job '%s' in lane %s was not rerun (%s)"
+                    .formatted(job.job(), job.lane(), error.message());
+            // No repeat of the call would get past this one.
+            if (error.code() == ApiError.Code.INVALID) {
+              leftOut.add(what);
+              finish(follower);
+            } else {
               reply.fail(
                   new ApiError(
-                      error.code(),
-                      "followers: job '%s' in lane %s was not rerun (%s). The reruns before it stand"
-                          .formatted(job.job(), job.lane(), error.message())));
+                      error.code(), "followers: " + what + ". The reruns before it stand"));
+            }
+          };
       try {
         rerunner.rerun(
             new JobRerun(job.lane(), job.job(), Set.of(Task.State.CANCELLED), null, null, cursor),

@@ -167,6 +167,19 @@ public final class Cancellations {
     }
   }
 
+  /**
+   * For a cancel that the shard had forgotten. The batch may be closing, so it begins in the next.
+   */
+  public void repeat(TaskQueue queue) {
+    queue.cancelling = true;
+    state.hold(queue, 1);
+    batch.afterCommit(
+        () -> {
+          cancelQueue(queue);
+          state.hold(queue, -1);
+        });
+  }
+
   /** Takes up the cancels that earlier owners have answered and not finished. */
   public void resume() {
     for (Claim claim : state.claims.values()) {

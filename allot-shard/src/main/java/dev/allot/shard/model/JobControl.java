@@ -3,6 +3,7 @@ package dev.allot.shard.model;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.JobChange;
+import dev.allot.api.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,10 +12,16 @@ import org.jspecify.annotations.Nullable;
  * @param version rises with every change, even one that sets nothing new
  * @param releasedIn the version of the last release
  * @param priority null leaves its tasks their own
+ * @param cancelledIn the version that the last cancel left
  */
-public record JobControl(long version, boolean held, long releasedIn, @Nullable Integer priority) {
+public record JobControl(
+    long version,
+    boolean held,
+    long releasedIn,
+    @Nullable Integer priority,
+    @Since(6) @Nullable Long cancelledIn) {
 
-  public static final JobControl NONE = new JobControl(0, false, 0, null);
+  public static final JobControl NONE = new JobControl(0, false, 0, null, null);
 
   /** Its version is above both this one's and {@code floor}. */
   public JobControl with(JobChange change, long floor) {
@@ -23,7 +30,16 @@ public record JobControl(long version, boolean held, long releasedIn, @Nullable 
         next,
         requireNonNullElse(change.held(), held),
         Boolean.FALSE.equals(change.held()) ? next : releasedIn,
-        change.priority() != null ? change.priority() : priority);
+        change.priority() != null ? change.priority() : priority,
+        cancelledIn);
+  }
+
+  public JobControl asCancel() {
+    return new JobControl(version, held, releasedIn, priority, version);
+  }
+
+  public boolean cancelledSince(JobControl earlier) {
+    return cancelledIn != null && cancelledIn > earlier.version;
   }
 
   /** Whether it has the settings that the change asks for. */

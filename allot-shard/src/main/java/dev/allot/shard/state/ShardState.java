@@ -105,6 +105,7 @@ public final class ShardState {
   private final List<Integer> retiredLanes = new ArrayList<>();
   private final Loop loop;
   private Consumer<TaskQueue> onStopped = _ -> {};
+  private Consumer<TaskQueue> onForgottenCancel = _ -> {};
 
   public ShardState(
       int shard, long term, LaneTree lanes, TaskCache cache, Loop loop, List<ShardRecord> journal) {
@@ -332,10 +333,20 @@ public final class ShardState {
   public void control(TaskQueue queue, JobControl control) {
     if (control.version() > queue.control.version()) {
       hold(queue, 1);
+      if (control.cancelledSince(queue.control)
+          && mayHaveForgottenRunOf(new TaskRef(queue.id, 0))
+          && queue.unfinished() > 0) {
+        onForgottenCancel.accept(queue);
+      }
       queue.control = control;
       hold(queue, -1);
       changed(queue);
     }
+  }
+
+  /** The action is told of a queue whose job was cancelled in the time that the shard has lost. */
+  public void onForgottenCancel(Consumer<TaskQueue> action) {
+    onForgottenCancel = action;
   }
 
   public void begin(TaskQueue queue) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.api.Job;
 import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
+import dev.allot.api.RerunProgress;
 import dev.allot.api.Task;
 import dev.allot.testkit.Machine;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A result comes before its task has stopped, or expires before all have heard of it. */
 class FollowerTimingStoriesTest {
@@ -75,6 +77,38 @@ class FollowerTimingStoriesTest {
     stage.world.runForMs(2_000);
 
     assertThat(job(stage, "j").state()).isEqualTo(Job.State.SUCCEEDED);
+  }
+
+  @Test
+  void aFollowerOfAnExpiredJobDoesNotStopTheRerunOfTheOthers() {
+    keepResultsFor("10s");
+    stage.submit(
+        List.of(sleep("setup", 500).build(), sleep("j", 21_000).timeLimitMs(20_000L).build()));
+    stage.submit(1, sleep("link", 1).after(List.of("setup", "j")).build());
+    stage.submit(1, sleep("report", 1).after(List.of("j")).build());
+    stage.world.runForMs(22_000);
+
+    RerunProgress rerun =
+        stage.rerun(new JobRerun("a", "j", null, null, null, null, null, null, 30_000L, true));
+
+    assertThat(rerun.leftOut()).singleElement().asString().contains("'link'", "'setup'");
+    assertThat(job(stage, "report.rerun-1").waiting()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("N23: a peer that stalls until it is removed cannot be told from a dead one")
+  void aCleanUpDoesNotOverlapATaskOfAStalledPeer() {
+    stage.submit(
+        1,
+        PipelineStage.failing("j").command(List.of("sleep", "600")).needs(List.of("far")).build());
+    stage.submit(1, sleep("tidy", 600_000).afterAny(List.of("j")).build());
+    stage.world.runForMs(1_000);
+    runsOf(stage, "j").getFirst().machine().pause();
+
+    PipelineStage.cancel(stage, "j");
+    stage.world.runForMs(30_000);
+
+    assertThat(stage.running()).hasSize(1);
   }
 
   private void keepResultsFor(String time) {

@@ -40,6 +40,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A peer stalls in a call about a job. Its caller repeats that elsewhere, and goes on. */
 class LateJobChangeStoriesTest {
@@ -187,6 +188,17 @@ class LateJobChangeStoriesTest {
     stage.submit(1, sleep("j", 1).hold(true).build());
     stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "j", fresh, reply));
     assertThat(job(stage, "j").waiting()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("a cancel that has passed its check is fenced only by a try that is answered")
+  void aCancelThatWasGivenUpAtItsLastStepSparesLaterTasks() {
+    String revision = revision();
+    stallAt(Request.CancelJob.class, (api, reply) -> api.cancelJob("a", "j", revision, reply));
+    List<String> later = stage.submit(20, sleep("j", 1_000).needs(List.of("absent")).build());
+    wake();
+
+    assertThat(stage.states(later)).containsOnly(Task.State.WAITING);
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskRequest;
 import dev.allot.lane.Lane;
 import dev.allot.rpc.CallMessage;
+import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
 import dev.allot.shard.model.JobRef;
 import dev.allot.sim.pool.SimulatedHost;
@@ -68,6 +69,16 @@ class LateOpeningStoriesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anOpeningThatComesAfterItsResendLeavesNoGap(boolean last) {
+    resendAheadOfAnOpening(last, false);
+  }
+
+  @Test
+  @ExpectedToFail("core-12: only its own peer knows that a late opening was refused")
+  void norDoesOneWhosePeerThenDies() {
+    resendAheadOfAnOpening(false, true);
+  }
+
+  private void resendAheadOfAnOpening(boolean last, boolean peerDies) {
     OpenPart part = new OpenPart("a", "j", "p", 0L, last);
     TaskRequest task = sleep("j", 2).build();
     stage.send(List.of(sleep("j", 1).build()), new OpenPart("a", "j", "p", 1L, false));
@@ -86,13 +97,19 @@ class LateOpeningStoriesTest {
         .network()
         .lose(
             envelope ->
-                envelope.body() instanceof CallMessage.Answer answer
-                    && answer.response() instanceof Response.JobsOpened);
+                (envelope.body() instanceof CallMessage.Answer answer
+                        && answer.response() instanceof Response.JobsOpened)
+                    || (peerDies
+                        && envelope.body() instanceof CallMessage.Call call
+                        && call.request() instanceof Request.SettleJobs));
 
     List<Submission> answers =
         stage.call(
             gateway,
             (api, reply) -> api.submit(new TaskBatch(List.of(task), List.of(part)), null, reply));
+    if (peerDies) {
+      gateway.machine().crash();
+    }
     stage.world.network().heal();
     stage.world.runForMs(10_000);
     stage.close("a", "j", "p");

@@ -514,6 +514,69 @@ class LostWritesStoriesTest {
     assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
   }
 
+  @Test
+  void aJobThatIsMendedLongAfterARecoveryStaysSoUnderANewOwner() {
+    Disasters.prepare(stage, Kind.EMPTY, lost).run();
+    String job = jobAt(kept);
+    cancel(insist(on(kept, sleep(job, 5_000).build())));
+    stage.world.runForMs(20_000);
+    stage.rerun("a", job);
+
+    SimulatedHost owner = stage.replicas(kept).getFirst();
+    owner.machine().crash();
+    stage.pool.start(owner);
+    stage.world.runForMs(20_000);
+
+    assertThat(endOfFollower(job)).isEqualTo(Task.State.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REFILL", "OLD_COPY"})
+  void aJobsCancelThatOnlyTheTasksShardForgotStands(Kind kind) {
+    String job = jobAt(kept);
+    String resumed = jobAt(kept);
+    String id = insist(on(lost, sleep(job, 3_600_000).build()));
+    insist(on(lost, sleep(resumed, 3_600_000).build()));
+    PipelineStage.cancel(stage, resumed);
+    String later = insist(on(lost, sleep(resumed, 3_600_000).build()));
+    Runnable goBack = Disasters.prepare(stage, kind, lost);
+    PipelineStage.cancel(stage, job);
+    hold(resumed, false);
+    goBack.run();
+    stage.world.runForMs(20_000);
+
+    assertThat(stage.states(List.of(id, later)))
+        .containsExactly(Task.State.CANCELLED, Task.State.RUNNING);
+  }
+
+  @Test
+  @ExpectedToFail("N15: a shard cannot know the numbers of the attempts that it has forgotten")
+  void anAttemptsNumberIsNotGivenAgain() {
+    String job = jobAt(kept);
+    String id = insist(on(lost, sleep(job, 10).hold(true).build()));
+    Runnable goBack = Disasters.prepare(stage, Kind.REFILL, lost);
+    hold(job, false);
+    stage.world.runForMs(5_000);
+    goBack.run();
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.task(id).attempts()).isGreaterThan(1);
+  }
+
+  @Test
+  @ExpectedToFail("N15: a lane that has expired looks lost, if another was sent to since")
+  void aWholeJobIsNotUnknownAfterARecovery() {
+    String job = jobAt(kept);
+    stage.<Lanes>call((api, reply) -> api.setLanes(new Lanes(LANES, "90s"), false, reply));
+    stage.submit(List.of(on(kept, sleep(job, 120_000).build()), Stage.inJob("b", job)));
+    stage.world.runForMs(120_000);
+    insist(on(kept, sleep(job, 10).build()));
+    Disasters.prepare(stage, Kind.EMPTY, lost).run();
+    stage.world.runForMs(10_000);
+
+    assertThat(job(stage, job).state()).isEqualTo(Job.State.SUCCEEDED);
+  }
+
   static IntStream seeds() {
     return IntStream.rangeClosed(1, Integer.getInteger("lostWrites.seeds", 6));
   }
