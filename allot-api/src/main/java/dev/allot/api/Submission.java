@@ -20,7 +20,6 @@ public record Submission(
     this(id, key, status, error, null);
   }
 
-  /** Only {@code UNKNOWN} leaves open whether the task is stored. */
   /** The answers to a request of which nothing was stored. */
   public static List<Submission> refusals(List<TaskRequest> tasks, ApiError error) {
     return tasks.stream()
@@ -28,6 +27,7 @@ public record Submission(
         .toList();
   }
 
+  /** Only {@code UNKNOWN} leaves open whether the task is stored. */
   public enum Status {
     ACCEPTED,
     DUPLICATE,

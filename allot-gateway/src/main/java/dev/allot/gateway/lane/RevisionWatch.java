@@ -46,6 +46,8 @@ public final class RevisionWatch {
   }
 
   /**
+   * A configuration that has gone to the members.
+   *
    * @param silentPeers the hosts of the members that did not confirm it, and are cut off if they
    *     lack it
    */
