@@ -1335,7 +1335,7 @@ components:
       required: [entries]
       properties:
         entries: {type: array, items: {$ref: "#/components/schemas/FileSet.Entry"}}
-        item: {type: string, description: "The item of the task that collected it, if that has leading zeros. From level 6 on."}
+        item: {type: string, description: "The item of the task that collected it, if that has leading zeros. Peers put it in the set's tail instead; see files.md."}
     FileSet.Entry:
       type: object
       description: A file if it has a size, a symbolic link if it has a target, and otherwise a folder.
@@ -1347,7 +1347,7 @@ components:
         executable: {type: boolean}
         pieces: {type: array, items: {type: string}, description: The SHA-256 of each 4 MiB.}
         link: {type: string, description: It must stay within the set.}
-        mtime_ms: {type: integer, description: "When a file was last changed. From level 6 on."}
+        mtime_ms: {type: integer, description: "When a file was last changed, from level 6 on. Peers and clients put it in the set's tail instead, as here it makes a task differ."}
     FileUsage:
       type: object
       required: [lane, quota_bytes]
@@ -1355,7 +1355,7 @@ components:
         lane: {type: string}
         used_bytes: {type: integer, description: Missing while the store is away.}
         quota_bytes: {type: integer}
-        keeps_times: {type: boolean, description: Whether a set may have `mtime_ms`.}
+        keeps_times: {type: boolean, description: Whether a set may have times.}
     TaskSignal:
       type: object
       additionalProperties: false

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 from urllib.parse import urlencode
 
+from allot import _set_tail
 from allot._peer import Request
 from allot._transport import Transport
 from allot.model import AllotError, Job, Json, State, Task
@@ -70,8 +71,6 @@ class PackedSet:
         stamps: dict[Path, object] = {}
         for name, content in contents.items():
             for entry, source in _walk(name, content, stamps):
-                if not with_times:
-                    entry.pop("mtime_ms", None)
                 found.append(entry)
                 size = entry.get("size", 0)
                 placed += [
@@ -92,8 +91,11 @@ class PackedSet:
             other = entries.setdefault(entry["path"], entry)
             if other | {"mtime_ms": 0} != entry | {"mtime_ms": 0}:
                 raise _clash(entry["path"])
-        listing = {"entries": [entries[path] for path in sorted(entries)]}
-        self.listing = json.dumps(listing, separators=(",", ":")).encode()
+        listed = [entries[path] for path in sorted(entries)]
+        times_ms = [entry.pop("mtime_ms", None) for entry in listed if "size" in entry]
+        self.listing = json.dumps({"entries": listed}, separators=(",", ":")).encode()
+        if with_times:
+            self.listing += _set_tail.spell(times_ms)
         self.digest = _digest(self.listing)
 
 
@@ -236,7 +238,7 @@ class LaneFiles:
         return packed.digest
 
     def _set(self, digest: str) -> Json:
-        listing: Json = json.loads(self._fetch("sets", digest))
+        listing = _set_tail.read(self._fetch("sets", digest))
         for entry in listing["entries"]:
             if not _stays_inside(entry["path"], entry.get("link") or "."):
                 raise AllotError("invalid", f"{entry['path']!r} may lead out of the folder")

@@ -173,6 +173,16 @@ print(links, seen[0])"""
         self.files.get_job("timed", self.here / "python")
         self.assertEqual([got.stat().st_mtime for got in self.here.glob("*/*/copy")], [1234.5] * 2)
 
+    def test_the_same_files_with_other_times_make_the_same_task(self) -> None:
+        (file := self.here / "input").write_text("same")
+        self.cli("submit --lane batch --job resumed --array 0-1 --send input -- true")
+        timeless = self.files.send_as({"input": b"same"})
+        first = self.client.run(TaskRequest("batch", ["true"], key="same", send=[timeless]))
+        os.utime(file, (0, 1234.5))
+        self.cli("submit --lane batch --job resumed --array 0-2 --send input --wait -- true")
+        again = TaskRequest("batch", ["true"], key="same", send=[self.files.send(file)])
+        self.assertEqual(self.client.run(again).id, first.id)
+
     def test_an_items_folder_keeps_its_leading_zeros(self) -> None:
         submit = "submit --lane batch --array 009-010 --wait --job"
         self.cli(f"{submit} padded --collect part -- touch part")

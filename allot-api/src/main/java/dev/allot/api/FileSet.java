@@ -21,6 +21,9 @@ public record FileSet(List<Entry> entries, @Since(6) @Nullable String item) {
   /** Of the JSON. */
   public static final int MAX_BYTES = 16 << 20;
 
+  /** With the times that follow the JSON. */
+  public static final int MAX_STORED_BYTES = MAX_BYTES + (3 << 20);
+
   public FileSet(List<Entry> entries) {
     this(entries, null);
   }

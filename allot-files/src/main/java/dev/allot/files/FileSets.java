@@ -36,22 +36,32 @@ public final class FileSets {
     }
   }
 
+  /** The digest that a stored set would have without its {@link SetTail}. */
+  public static String digestOfContent(byte[] stored) {
+    return digest(Arrays.copyOf(stored, SetTail.startIn(stored)));
+  }
+
   public static byte[] write(FileSet set) throws IOException {
-    return JSON.writeValueAsBytes(set);
+    var stored = new ByteArrayOutputStream();
+    JSON.writeValue(stored, new FileSet(set.entries().stream().map(entry -> entry.changedAt(null)).toList()));
+    if (!set.suitsLevel5()) {
+      stored.writeBytes(SetTail.of(set));
+    }
+    return stored.toByteArray();
   }
 
   static byte[] write(FileSet.Entry entry) throws IOException {
-    return JSON.writeValueAsBytes(entry);
+    return JSON.writeValueAsBytes(entry.changedAt(null));
   }
 
   /** Throws {@link ApiException} unless it keeps the {@link FileRules}. */
   public static FileSet read(byte[] json) throws IOException {
     try {
       FileSet set = JSON.readValue(json, FileSet.class);
-      if (set == null) {
+      if (set == null || set.entries() == null) {
         throw ApiException.invalid("entries: missing");
       }
-      return FileRules.check(set);
+      return FileRules.check(SetTail.addTo(set, json));
     } catch (JacksonException e) {
       throw ApiException.invalid("this is not a set of files: " + e.getOriginalMessage());
     }

@@ -1,5 +1,7 @@
 package dev.allot.files;
 
+import java.nio.file.attribute.FileTime;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -136,9 +138,11 @@ class PackingTest {
     Path folder = Files.createDirectory(here.resolve("out"));
     Files.writeString(folder.resolve("a"), "text");
     Packer packer = new Packer().addContent(here);
+ OutputPacker output = collect("out");
     Files.createSymbolicLink(folder, Files.move(folder, there.resolve("out")));
     assertThatThrownBy(() -> packer.store(depot, Packer.Progress.NONE))
         .isInstanceOf(IOException.class);
+ assertThatThrownBy(() -> output.store(depot, new Throttle(1))).isInstanceOf(IOException.class);
     assertThat(stored).isEmpty();
   }
 
@@ -188,6 +192,28 @@ class PackingTest {
                 .mapToObj(i -> FileSet.Entry.folder(i + "/d".repeat(199)))
                 .toList());
     assertThatThrownBy(() -> SetLimits.check(wide)).hasMessageContaining("100,000 folders");
+  }
+
+  @Test
+  void timesAreNoPartOfASetsJson() throws IOException {
+    var file = FileSet.Entry.file("a", 0, false, List.of());
+    var timeless = file.under("b");
+    var timed = new FileSet(List.of(file.changedAt(1_800_000_000_123L), timeless), "007");
+    byte[] plain = FileSets.write(new FileSet(List.of(file, timeless)));
+
+    byte[] stored = FileSets.write(timed);
+
+    assertThat(new String(stored, UTF_8).strip()).isEqualTo(new String(plain, UTF_8));
+    assertThat(FileSets.read(stored)).isEqualTo(timed);
+  }
+
+  @Test
+  void timesTakeNoRoomFromAListsFiles() throws IOException {
+    var packer = new Packer();
+    var seen = new SeenFile(null, here, null, 1, FileTime.fromMillis(0));
+    for (int i = 0; i < 99_000; i++) {
+      packer.note(seen, FileSet.Entry.file("x".repeat(60) + i, 1, false, List.of()).changedAt(1_800_000_000_123L));
+    }
   }
 
   @Test

@@ -104,7 +104,7 @@ public final class LaneDepot implements Depot {
     SetLimits.check(set);
     if (!keepsTimes && !set.suitsLevel5()) {
       throw new IOException(
-          "mtime_ms and item need level 6, which this peer has not seen the pool reach");
+          "a set's times and item need level 6, which this peer has not seen the pool reach");
     }
     Map<String, Integer> pieces = set.pieces();
     if (collector != null) {
@@ -192,6 +192,12 @@ public final class LaneDepot implements Depot {
     requireDigest(digest, bytes);
     quotas.charge(lane, keys.piece(digest), bytes.length);
     store.put(keys.piece(digest), bytes);
+  }
+
+  String contentOf(String digest) throws IOException {
+    try (var _ = heap.take(lane.identity(), sizeOfSet(digest))) {
+      return FileSets.digestOfContent(set(digest));
+    }
   }
 
   long sizeOfSet(String digest) throws IOException {

@@ -1,5 +1,8 @@
 package dev.allot.filestore;
 
+import dev.allot.files.FileSets;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.Cache;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -38,6 +41,7 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
   private static final long REVIEW_MS = 500;
   private static final long RETRY_MS = 250;
   private static final int FETCH_TRIES = 40;
+ private static final int CONTENTS_REMEMBERED = 20_000;
 
   /** For each of its attempts so far, as a task has only so many. */
   private static final long ROOM_PATIENCE_MS = 10_000;
@@ -57,6 +61,7 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
   private final Quotas quotas;
   private final SafeKeys safe = new SafeKeys();
   private final JobOutputs outputs;
+ private final Cache<String, String> contents = CacheBuilder.newBuilder().maximumSize(CONTENTS_REMEMBERED).build();
   private final HeapBudget heapOfCalls = HeapBudget.partOfHeap(HEAP_PARTS_OF_CALLS);
   private final HeapBudget heapOfTasks = HeapBudget.partOfHeap(HEAP_PARTS_OF_TASKS);
   private final InputSpace space = new InputSpace();
@@ -92,6 +97,11 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
 
   public LaneDepot depot(FileLane lane) {
     return new LaneDepot(store, quotas, safe, heapOfCalls, lane, pool.isAt(6));
+  }
+
+  /** See {@link FileSets#digestOfContent}. */
+  public String contentOf(FileLane lane, String set) throws IOException {
+    return Loading.get(contents, new ObjectKeys(lane.identity()).set(set), () -> depot(lane).contentOf(set));
   }
 
   /**

@@ -116,8 +116,7 @@ class FileStoreTest extends StoreCase {
             Job.class));
     tasks.add(succeeded("3", send("of a later job with that name")));
     assertThat(new JobOutputs(store, pool).find(LANE, JobInput.of("map"), launchOf(task -> task)))
-        .extracting(Collected::set)
-        .containsExactly(set);
+        .containsExactly(Collected.of(succeeded("1", set)));
 
     tasks.clear();
     sweep();
@@ -261,7 +260,7 @@ class FileStoreTest extends StoreCase {
   void aSetHasTimesOnlyFromLevel6On() throws IOException {
     String timed = send("text");
     level = 5;
-    assertThat(depot(LANE).set(send("text"))).asString(UTF_8).doesNotContain("mtime");
+    assertThat(depot(LANE).set(send("text"))).asString(UTF_8).doesNotContain("mtime").endsWith("}");
     assertThatThrownBy(() -> depot(LANE).putSet(timed, depot(LANE).set(timed)))
         .hasMessageContaining("level 6");
   }

@@ -1,5 +1,6 @@
 package dev.allot.spec;
 
+import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.FileRules;
@@ -23,6 +24,9 @@ public record FileSpec(
     @Nullable List<String> mayCollect) {
   private static final int MAX_OF_EACH = 100;
 
+  /** In {@code send}, the pool puts it between a set's digest and that of its content. */
+  private static final char WITH = '.';
+
   /** Null for a task that does not need the store. */
   public static @Nullable FileSpec of(TaskRequest task) {
     var files = new FileSpec(task.send(), task.collect(), task.inputFrom(), task.mayCollect());
@@ -35,8 +39,29 @@ public record FileSpec(
     return new FileSpec(List.of(digest), null, null, null);
   }
 
-  public List<String> sets() {
+  /** How a task names a set, so that the same files with other times make the same task. */
+  public static String nameOf(String set, String content) {
+    return set.equals(content) ? set : set + WITH + content;
+  }
+
+  private List<String> names() {
     return requireNonNullElse(send, List.of());
+  }
+
+  public List<String> sets() {
+    return Lists.transform(names(), FileSpec::setIn);
+  }
+
+  private static String setIn(String name) {
+    return name.indexOf(WITH) < 0 ? name : name.substring(0, name.indexOf(WITH));
+  }
+
+  private static String contentIn(String name) {
+    return name.substring(name.indexOf(WITH) + 1);
+  }
+
+  private static boolean namesSet(@Nullable String name) {
+    return name != null && FileRules.isDigest(setIn(name)) && FileRules.isDigest(contentIn(name));
   }
 
   public List<String> globs() {
@@ -56,7 +81,7 @@ public record FileSpec(
   /** One for each thing that it names. They are part of a stored {@link TaskDigest}. */
   public List<String> words() {
     List<String> words = new ArrayList<>();
-    sets().forEach(set -> words.add("send=" + set));
+    names().forEach(name -> words.add("send=" + contentIn(name)));
     globs().forEach(glob -> words.add("collect=" + glob));
     inputs()
         .forEach(
@@ -70,7 +95,7 @@ public record FileSpec(
     if (task.sleepMs() != null) {
       return "sleep_ms: a sleep has no folder, so it cannot have send, collect or input_from";
     }
-    if (sets().size() > MAX_OF_EACH || !sets().stream().allMatch(FileRules::isDigest)) {
+    if (sets().size() > MAX_OF_EACH || !names().stream().allMatch(FileSpec::namesSet)) {
       return "send: at most "
           + MAX_OF_EACH
           + " sets of files, each by the digest that storing it gave";

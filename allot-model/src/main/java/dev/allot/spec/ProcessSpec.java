@@ -95,7 +95,7 @@ public record ProcessSpec(
 
   /** The sets that the file store must keep for it. */
   public @Nullable List<String> sets() {
-    List<String> sent = files == null ? null : files.send();
+    List<String> sent = files == null || files.send() == null ? null : List.copyOf(files.sets());
     String layout = setOfImage();
     return layout == null
         ? sent

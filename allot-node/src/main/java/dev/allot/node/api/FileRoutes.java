@@ -1,5 +1,10 @@
 package dev.allot.node.api;
 
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.HashSet;
+import dev.allot.api.TaskBatch;
+import dev.allot.api.FileSet;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.FileRules;
@@ -85,7 +90,7 @@ public final class FileRoutes {
             Route.put(
                 "/v1/files/sets/{digest}",
                 Access.TEAM,
-                in -> call(in, true, (depot, digest) -> missing(depot.putSet(digest, in.body())))),
+                in -> call(in, true, (depot, digest) -> missing(depot.putSet(digest, in.body())))).withBodiesUpTo(FileSet.MAX_STORED_BYTES),
             Route.get(
                 "/v1/files/sets/{digest}",
                 Access.TEAM,
@@ -158,6 +163,49 @@ public final class FileRoutes {
                             : input)
                 .toList())
         .build();
+  }
+
+  /** Gives each set that these tasks send its {@link FileSpec#nameOf}. */
+  CompletableFuture<TaskBatch> withContents(ApiRequest request, TaskBatch batch) {
+    Map<String, Set<String>> sets = new TreeMap<>();
+    batch.tasks().stream().filter(FileRoutes::sends).forEach(
+        task -> sets.computeIfAbsent(task.lane(), _ -> new HashSet<>()).addAll(setsOf(task)));
+    if (sets.isEmpty()) {
+      return CompletableFuture.completedFuture(batch);
+    }
+    Map<String, String> names = new ConcurrentHashMap<>();
+    return CompletableFuture.allOf(
+            sets.entrySet().stream()
+                .map(each -> inLane(request, each.getKey(), false, (store, lane) -> {
+                  Parallel.forEach(List.copyOf(each.getValue()), set -> {
+                    requireCaller(request);
+                    names.put(set, nameOf(store, lane, set));
+                  });
+                  return true;
+                }))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> new TaskBatch(batch.tasks().stream().map(task -> named(task, names)).toList(), batch.parts()));
+  }
+
+  private static boolean sends(TaskRequest task) {
+    return task.send() != null && !task.send().isEmpty() && TaskRules.problem(task) == null;
+  }
+
+  private static List<String> setsOf(TaskRequest task) {
+    return requireNonNull(FileSpec.of(task)).sets();
+  }
+
+  private static TaskRequest named(TaskRequest task, Map<String, String> names) {
+    return sends(task) ? task.toBuilder().send(setsOf(task).stream().map(names::get).toList()).build() : task;
+  }
+
+  private static String nameOf(PeerFiles store, FileLane lane, String set) throws IOException {
+    try {
+      return FileSpec.nameOf(set, store.contentOf(lane, set));
+    } catch (ApiException _) {
+      // A check for conflicts may name a set that is not stored.
+      return set;
+    }
   }
 
   /** Fails unless the store has all that these tasks are to be given. */

@@ -117,7 +117,7 @@ final class TaskRoutes {
     var begun = new AtomicBoolean();
     return files
         .requireStored(request, tasks)
-        .thenCompose(_ -> images.resolve(request, batch))
+        .thenCompose(_ -> files.withContents(request, batch)).thenCompose(named -> images.resolve(request, named))
         .thenCompose(
             resolved ->
                 request
@@ -159,11 +159,8 @@ final class TaskRoutes {
   }
 
   private CompletableFuture<ApiResponse> conflicts(ApiRequest request) {
-    List<TaskRequest> tasks = batchOf(request).tasks();
     int ok = HttpResponseStatus.OK.code();
-    return request
-        .pool()
-        .<List<Integer>>call((api, reply) -> api.conflicts(tasks, Sender.ADMIN, reply))
+    return files.withContents(request, batchOf(request)).thenCompose(batch -> request.pool().<List<Integer>>call((api, reply) -> api.conflicts(batch.tasks(), Sender.ADMIN, reply)))
         .thenApply(places -> ApiResponse.json(ok, new Conflicts(places), places.size()));
   }
 

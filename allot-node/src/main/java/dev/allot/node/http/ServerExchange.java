@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One request and its reply. It lives on the HTTP thread and sends only long work elsewhere. */
 final class ServerExchange {
-  static final int MAX_BODY_BYTES = 16 << 20;
+  
 
   /**
    * JSON beyond these sizes takes a millisecond or more, which small requests must not wait for.
@@ -107,7 +107,7 @@ final class ServerExchange {
   boolean begin() {
     if (routed instanceof RequestRouter.Refusal refusal) {
       refuse(refusal.response());
-    } else if (HttpUtil.getContentLength(head, 0L) > MAX_BODY_BYTES) {
+    } else if (HttpUtil.getContentLength(head, 0L) > maxBodyBytes()) {
       refuseAsTooLarge();
     } else if (routed instanceof RequestRouter.Match match) {
       // A team's token may be found wrong only while the body is coming.
@@ -138,7 +138,7 @@ final class ServerExchange {
       keepAlive = false;
       refuse(
           ApiResponse.error(new ApiError(ApiError.Code.INVALID, "the body is cut or malformed")));
-    } else if (bodyBytes + bytes > MAX_BODY_BYTES) {
+    } else if (bodyBytes + bytes > maxBodyBytes()) {
       refuseAsTooLarge();
     } else if (bodyBytes + bytes > 0 && !tab.hasRoom(use)) {
       refuse(overloaded("requests in progress; nothing was stored"));
@@ -185,8 +185,12 @@ final class ServerExchange {
     return ApiResponse.error(new ApiError(ApiError.Code.UNAVAILABLE, message));
   }
 
-  private void refuseAsTooLarge() {
-    String message = "the body is over the limit of " + (MAX_BODY_BYTES >> 20) + " MiB";
+  private int maxBodyBytes() {
+ return ((RequestRouter.Match) routed).route().maxBodyBytes();
+}
+
+private void refuseAsTooLarge() {
+    String message = "the body is over the limit of " + (maxBodyBytes() >> 20) + " MiB";
     refuse(ApiResponse.error(new ApiError(ApiError.Code.TOO_LARGE, message)));
   }
 
