@@ -66,6 +66,11 @@ final class Explainer {
     }
     TaskQueue queue = owned.shard.tasks().queueOf(ref);
     Lane lane = view.poolConfig().lanes().get(queue.key().lane());
+    if (queue.pausing.contains(ref) && Retries.cameTooEarly(task.earlierAttempts())) {
+      return say(
+          Cause.AFTER_JOB,
+          "A job whose files it takes has more tasks to run, so it waits for that job again.");
+    }
     if (task.state() == Task.State.WAITING) {
       return queue.pausing.contains(ref)
           ? say(

@@ -7,11 +7,13 @@ import dev.allot.api.FileRules;
 import dev.allot.api.FileSet;
 import dev.allot.api.Globs;
 import dev.allot.api.Json;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -43,7 +45,8 @@ public final class FileSets {
 
   public static byte[] write(FileSet set) throws IOException {
     var stored = new ByteArrayOutputStream();
-    JSON.writeValue(stored, new FileSet(set.entries().stream().map(entry -> entry.changedAt(null)).toList()));
+    JSON.writeValue(
+        stored, new FileSet(set.entries().stream().map(entry -> entry.changedAt(null)).toList()));
     if (!set.suitsLevel5()) {
       stored.writeBytes(SetTail.of(set));
     }

@@ -1,6 +1,5 @@
 package dev.allot.files;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNullElse;
 
@@ -11,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The end of a stored set, which has its files' times and its item. It is spelled in the four
@@ -42,7 +42,10 @@ final class SetTail {
     for (FileSet.Entry entry : set.entries()) {
       if (entry.size() != null) {
         long atMs = entry.mtimeMs() == null ? NO_TIME : Math.clamp(entry.mtimeMs(), 0, NO_TIME - 1);
-        bytes.write(ByteBuffer.allocate(Long.BYTES).putLong(atMs).array(), Long.BYTES - BYTES_PER_TIME, BYTES_PER_TIME);
+        bytes.write(
+            ByteBuffer.allocate(Long.BYTES).putLong(atMs).array(),
+            Long.BYTES - BYTES_PER_TIME,
+            BYTES_PER_TIME);
       }
     }
     bytes.writeBytes(requireNonNullElse(set.item(), "").getBytes(US_ASCII));
@@ -70,7 +73,7 @@ final class SetTail {
     byte[] time = new byte[Long.BYTES];
     tail.get(time, Long.BYTES - BYTES_PER_TIME, BYTES_PER_TIME);
     long atMs = ByteBuffer.wrap(time).getLong();
- return atMs == NO_TIME ? null : atMs;
+    return atMs == NO_TIME ? null : atMs;
   }
 
   private static byte[] encode(byte[] bytes) {

@@ -1,6 +1,5 @@
 package dev.allot.files;
 
-import java.nio.file.attribute.FileTime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import dev.allot.api.Globs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collections;
 import java.util.List;
@@ -138,11 +138,11 @@ class PackingTest {
     Path folder = Files.createDirectory(here.resolve("out"));
     Files.writeString(folder.resolve("a"), "text");
     Packer packer = new Packer().addContent(here);
- OutputPacker output = collect("out");
+    OutputPacker output = collect("out");
     Files.createSymbolicLink(folder, Files.move(folder, there.resolve("out")));
     assertThatThrownBy(() -> packer.store(depot, Packer.Progress.NONE))
         .isInstanceOf(IOException.class);
- assertThatThrownBy(() -> output.store(depot, new Throttle(1))).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> output.store(depot, new Throttle(1))).isInstanceOf(IOException.class);
     assertThat(stored).isEmpty();
   }
 
@@ -212,7 +212,10 @@ class PackingTest {
     var packer = new Packer();
     var seen = new SeenFile(null, here, null, 1, FileTime.fromMillis(0));
     for (int i = 0; i < 99_000; i++) {
-      packer.note(seen, FileSet.Entry.file("x".repeat(60) + i, 1, false, List.of()).changedAt(1_800_000_000_123L));
+      packer.note(
+          seen,
+          FileSet.Entry.file("x".repeat(60) + i, 1, false, List.of())
+              .changedAt(1_800_000_000_123L));
     }
   }
 

@@ -11,9 +11,11 @@ import dev.allot.api.JobInput;
 import dev.allot.api.Task;
 import dev.allot.api.TaskQuery;
 import dev.allot.env.Runner;
+import dev.allot.exec.config.FileSupply;
 import dev.allot.files.Collected;
 import dev.allot.files.JobChain;
 import dev.allot.lane.FileLane;
+import dev.allot.task.Outcome;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -121,8 +123,13 @@ final class JobOutputs {
   }
 
   /** The job may have been extended or restored since the task's wait was met. */
-  private static void requireEnded(JobChain chain, JobInput input, Runner.Launch taker) {
+  private void requireEnded(JobChain chain, JobInput input, Runner.Launch taker)
+      throws FileSupply.NotYet {
     if (!chain.ended()) {
+      // Before level 6, its shard might send it back at once, until it had no attempts left.
+      if (pool.isAt(6)) {
+        throw new FileSupply.NotYet(Outcome.Cause.TOO_EARLY.reason + input.job());
+      }
       throw notYet(input);
     }
     boolean needsSuccess =

@@ -1,11 +1,10 @@
 package dev.allot.filestore;
 
-import dev.allot.files.FileSets;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.Cache;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.ByteSizes;
@@ -15,6 +14,7 @@ import dev.allot.env.Runner;
 import dev.allot.exec.config.FileSupply;
 import dev.allot.exec.host.Folders;
 import dev.allot.exec.linux.UnixAccount;
+import dev.allot.files.FileSets;
 import dev.allot.files.OutputPacker;
 import dev.allot.files.Throttle;
 import dev.allot.lane.FileLane;
@@ -41,7 +41,7 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
   private static final long REVIEW_MS = 500;
   private static final long RETRY_MS = 250;
   private static final int FETCH_TRIES = 40;
- private static final int CONTENTS_REMEMBERED = 20_000;
+  private static final int CONTENTS_REMEMBERED = 20_000;
 
   /** For each of its attempts so far, as a task has only so many. */
   private static final long ROOM_PATIENCE_MS = 10_000;
@@ -61,7 +61,8 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
   private final Quotas quotas;
   private final SafeKeys safe = new SafeKeys();
   private final JobOutputs outputs;
- private final Cache<String, String> contents = CacheBuilder.newBuilder().maximumSize(CONTENTS_REMEMBERED).build();
+  private final Cache<String, String> contents =
+      CacheBuilder.newBuilder().maximumSize(CONTENTS_REMEMBERED).build();
   private final HeapBudget heapOfCalls = HeapBudget.partOfHeap(HEAP_PARTS_OF_CALLS);
   private final HeapBudget heapOfTasks = HeapBudget.partOfHeap(HEAP_PARTS_OF_TASKS);
   private final InputSpace space = new InputSpace();
@@ -101,7 +102,8 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
 
   /** See {@link FileSets#digestOfContent}. */
   public String contentOf(FileLane lane, String set) throws IOException {
-    return Loading.get(contents, new ObjectKeys(lane.identity()).set(set), () -> depot(lane).contentOf(set));
+    return Loading.get(
+        contents, new ObjectKeys(lane.identity()).set(set), () -> depot(lane).contentOf(set));
   }
 
   /**

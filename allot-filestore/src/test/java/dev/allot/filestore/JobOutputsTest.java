@@ -7,7 +7,9 @@ import com.google.common.collect.Lists;
 import dev.allot.api.Job;
 import dev.allot.api.JobInput;
 import dev.allot.api.TaskRequest;
+import dev.allot.exec.config.FileSupply;
 import dev.allot.files.Collected;
+import dev.allot.task.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +37,10 @@ class JobOutputsTest extends StoreCase {
   void aJobThatRunsAgainIsWaitedFor() {
     job("map", 7, "unfinished", "'succeeded': 1, 'waiting': 1");
     item(7, 0, "part");
+    assertThatThrownBy(() -> find(MAP))
+        .isInstanceOf(FileSupply.NotYet.class)
+        .hasMessage(Outcome.Cause.TOO_EARLY.reason + "map");
+    level = 5;
     assertThatThrownBy(() -> find(MAP)).hasMessageContaining("has tasks to run again");
   }
 

@@ -1,8 +1,8 @@
 package dev.allot.spec;
 
-import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Lists;
 import dev.allot.api.FileRules;
 import dev.allot.api.Globs;
 import dev.allot.api.JobInput;

@@ -72,7 +72,9 @@ public record Outcome(
     PREEMPTED("evicted to make way for "),
     /** Nothing but its peer's stop ended it, and it is to run again. */
     PEER_STOPPED("its peer stopped"),
-    FAILS_HERE("its job fails here");
+    FAILS_HERE("its job fails here"),
+    /** A job whose files it takes has tasks to run again. Its reason goes on with that job. */
+    TOO_EARLY("it waits again for the files of job ");
 
     /** Peers send and store only this text, so it must not change. */
     public final String reason;

@@ -112,7 +112,7 @@ final class Execution implements Tenant {
 
   @Override
   public Map<String, Integer> devices() {
-    return shape.devices();
+    return paused && awaitsFileStore() ? Map.of() : shape.devices();
   }
 
   @Override
@@ -212,7 +212,7 @@ final class Execution implements Tenant {
     if (run.preempted()) {
       return Preemption.UNDER_WAY;
     }
-    return run.ending() ? Preemption.FORBIDDEN : Preemption.ALLOWED;
+    return run.ending() || run.awaitsFileStore() ? Preemption.FORBIDDEN : Preemption.ALLOWED;
   }
 
   @Override
@@ -270,12 +270,12 @@ final class Execution implements Tenant {
     run.start(prepared, ceilingMb, speed, lender);
   }
 
-  /** Only the books: its {@link TaskRun} is paused at once, but goes on once it has a speed. */
   @Override
   public boolean awaitsFileStore() {
     return run().awaitsFileStore();
   }
 
+  /** Only the books: its {@link TaskRun} is paused at once, but goes on once it has a speed. */
   void setPaused(boolean now) {
     paused = now;
   }

@@ -263,6 +263,9 @@ final class PeerRoom {
 
   /** Call it when a task is paused, or before it goes on. Then call {@link #rebalance}. */
   void pauseChanged(Tenant task, boolean paused) {
+    if (task.awaitsFileStore()) {
+      devices.remove(task);
+    }
     if (paused ? mayVacate(task) && vacated.add(task) : vacated.remove(task)) {
       busySlots += paused ? -task.slots() : task.slots();
     }

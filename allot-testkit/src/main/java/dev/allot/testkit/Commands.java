@@ -16,6 +16,12 @@ public final class Commands {
   /** Whether a client is about to read output that has ended. */
   public boolean outputAwaited;
 
+  /** Whether a command that collects files must wait for the store once it has ended. */
+  public boolean storeHangs;
+
+  /** Why a task that takes a job's files is declined, if it is. */
+  public @Nullable String inputsLacking;
+
   private static final long DEFAULT_MEMORY_MB = 4096;
   private static final long DEFAULT_USE_MB = 100;
 

@@ -10,6 +10,7 @@ import dev.allot.env.Address;
 import dev.allot.env.Loop;
 import dev.allot.env.Runner;
 import dev.allot.env.TaskName;
+import dev.allot.spec.FileSpec;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -28,6 +29,7 @@ final class SimulatedRunner implements Runner {
   /** The part of a spawn that cannot be prepared. */
   private static final long EXEC_MICROS = 1000;
 
+  private static final long STORE_RETRY_MICROS = 250_000;
   private static final int TERMINATED_EXIT_CODE = 143;
   private static final int KILLED_EXIT_CODE = 137;
 
@@ -90,9 +92,14 @@ final class SimulatedRunner implements Runner {
     String account =
         sender == null || sender.account() == null ? launch.account() : sender.account();
     boolean refused = account != null && commands.refusedAccounts.contains(account);
-    if (refused || commands.evicting) {
+    FileSpec files = launch.process().files();
+    String lack =
+        refused
+            ? "no such account"
+            : files == null || files.inputs().isEmpty() ? null : commands.inputsLacking;
+    if (lack != null || commands.evicting) {
       Exit fault =
-          Exit.ofPeerFault(refused ? "no such account" : "its peer ran out of memory", !refused);
+          Exit.ofPeerFault(requireNonNullElse(lack, "its peer ran out of memory"), lack == null);
       Command evicted = new Command(0, 0, () -> 0, false, _ -> onExit.accept(fault));
       evicted.evicted = true;
       return evicted;
@@ -116,6 +123,7 @@ final class SimulatedRunner implements Runner {
             : 0;
     Command run = new Command(micros, program.equals("false") ? 1 : 0, useMb, computes, onExit);
     run.ignoresTerm = stubborn;
+    run.collects = files != null && !files.globs().isEmpty();
     run.codeAtTerm = obliging ? 0 : TERMINATED_EXIT_CODE;
     return run;
   }
@@ -176,6 +184,8 @@ final class SimulatedRunner implements Runner {
     private boolean ignoresTerm;
     private int codeAtTerm = TERMINATED_EXIT_CODE;
     private boolean evicted;
+    private boolean collects;
+    private boolean storing;
     private boolean frozen;
     private boolean killed;
     private boolean ended;
@@ -263,6 +273,16 @@ final class SimulatedRunner implements Runner {
     }
 
     @Override
+    public boolean storesFiles() {
+      return storing;
+    }
+
+    @Override
+    public boolean awaitsFileStore() {
+      return storing;
+    }
+
+    @Override
     public void freeze() {
       change(() -> frozen = true);
     }
@@ -305,10 +325,17 @@ final class SimulatedRunner implements Runner {
           ended || (!due && pace() == 0)
               ? null
               : loop.afterMicros(
-                  due ? 0 : (long) Math.ceil(remainingMicros / pace()), () -> change(this::end));
+                  storing
+                      ? STORE_RETRY_MICROS
+                      : due ? 0 : (long) Math.ceil(remainingMicros / pace()),
+                  () -> change(this::end));
     }
 
     private void end() {
+      storing = collects && commands.storeHangs && !killed;
+      if (storing) {
+        return;
+      }
       ended = true;
       onExit.accept(
           new Exit(

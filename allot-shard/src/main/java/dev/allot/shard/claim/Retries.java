@@ -40,6 +40,11 @@ public final class Retries {
   /** A task that no other peer has taken for this long may go back. */
   private static final long ELSEWHERE_MS = 10_000;
 
+  /** It doubles twice with each attempt. Its job's end cuts it short, so it may be long. */
+  private static final long FIRST_EARLY_PAUSE_MS = 15_000;
+
+  private static final long MAX_EARLY_PAUSE_MS = 600_000;
+
   private Retries() {}
 
   /** The claim as it waits again, or null if this outcome is the task's result. */
@@ -57,7 +62,10 @@ public final class Retries {
         boolean sameFault = claim.workerTriedBefore() && claim.attempts().size() < MAX_LAUNCHES;
         yield sameFault ? claim.blameless() : afterPeerFault(claim);
       }
-      case DECLINED -> claim.attempts().size() < MAX_LAUNCHES ? claim.blameless() : null;
+      case DECLINED ->
+          claim.attempts().size() < MAX_LAUNCHES || outcome.cause() == Outcome.Cause.TOO_EARLY
+              ? claim.blameless()
+              : null;
       case EVICTED ->
           policy.runsAtMostOnce() || claim.evictions() + 1 >= MAX_EVICTIONS
               ? null
@@ -75,11 +83,16 @@ public final class Retries {
 
   /** The last of these attempts, if it was evicted for the sake of the shares. */
   public static @Nullable Attempt justPreempted(@Nullable List<Attempt> ends) {
+    return lastIfEndedBy(Outcome.Cause.PREEMPTED, ends);
+  }
+
+  private static @Nullable Attempt lastIfEndedBy(
+      Outcome.Cause cause, @Nullable List<Attempt> ends) {
     Attempt last = ends == null || ends.isEmpty() ? null : ends.getLast();
     return last != null
             && last.exitCode() == null
             && last.reason() != null
-            && last.reason().startsWith(Outcome.Cause.PREEMPTED.reason)
+            && last.reason().startsWith(cause.reason)
         ? last
         : null;
   }
@@ -89,8 +102,19 @@ public final class Retries {
     return switch (outcome.kind()) {
       case RAN -> pauseMs(again.failures());
       case EVICTED -> pauseMs(again.evictions());
+      case DECLINED -> cameTooEarly(again.ends()) ? earlyPauseMs(again.attempts().size()) : 0;
       default -> 0;
     };
+  }
+
+  private static long earlyPauseMs(int attempts) {
+    return Math.min(
+        MAX_EARLY_PAUSE_MS, (long) Math.scalb((double) FIRST_EARLY_PAUSE_MS, 2 * (attempts - 1)));
+  }
+
+  /** Whether the last of these attempts found that a job whose files it takes had not ended. */
+  public static boolean cameTooEarly(@Nullable List<Attempt> ends) {
+    return lastIfEndedBy(Outcome.Cause.TOO_EARLY, ends) != null;
   }
 
   /** It doubles each time, so that a few retries outlast a passing fault. */
@@ -125,6 +149,7 @@ public final class Retries {
     return latest.contains(worker)
         && justPreempted(waiting.ends()) == null
         && !justInterrupted(waiting.ends())
+        && !cameTooEarly(waiting.ends())
         && Math.abs(nowMs - waiting.grantedAtMs()) < pauseMs(waiting.failures()) + ELSEWHERE_MS;
   }
 

@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.allot.api.Task;
 import dev.allot.shard.claim.Cancellations;
+import dev.allot.shard.claim.Retries;
 import dev.allot.shard.model.Dependency;
 import dev.allot.shard.model.Gate;
 import dev.allot.shard.model.JobRef;
@@ -16,6 +17,7 @@ import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.state.Parking;
 import dev.allot.shard.state.ShardState;
 import dev.allot.spec.WaitKind;
+import dev.allot.task.TaskRef;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -122,6 +124,8 @@ public final class Gates {
         mail.post(
             homeOf(asked.on()),
             new Letter.Unfollow(asked.on().ref(), asked.queue(), asked.tasks()));
+      } else {
+        wake(taker);
       }
       return;
     }
@@ -170,6 +174,17 @@ public final class Gates {
       queue.items.awaitAgain();
     }
     decide(queue, reason);
+  }
+
+  /** A job whose files the queue takes has ended again. */
+  private void wake(TaskQueue taker) {
+    for (TaskRef task : List.copyOf(taker.pausing)) {
+      if (Retries.cameTooEarly(requireNonNull(state.claims.get(task)).ends())) {
+        taker.pausing.remove(task);
+        taker.returned.add(task);
+        state.changed(taker);
+      }
+    }
   }
 
   private void decide(TaskQueue queue, @Nullable String failure) {

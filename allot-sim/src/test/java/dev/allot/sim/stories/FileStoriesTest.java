@@ -1,0 +1,94 @@
+package dev.allot.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.Explanation;
+import dev.allot.api.JobInput;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.task.Outcome;
+import dev.allot.testkit.Commands;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** What tasks hold while they wait for files, or for the store. */
+class FileStoriesTest {
+  private final Stage stage =
+      new Stage(
+          2,
+          Map.of("a", Stage.lane(1), "b", Stage.lane(9)),
+          Stage.peers(2, 2),
+          GpuTasks.peer(2, 1),
+          Stage.peers(1, 2, "rare"));
+
+  @Test
+  void aTakerOfAnExtendedJobWaitsInItsQueueAndStartsAsThatJobEnds() {
+    stage.submit(1, PipelineStage.sleep("map", 10).build());
+    stage.submit(2, PipelineStage.sleep("filler", 5_000).needs(List.of("rare")).build());
+    List<String> taker =
+        stage.submit(
+            1,
+            command()
+                .job("reduce")
+                .needs(List.of("rare"))
+                .after(List.of("map"))
+                .inputFrom(List.of(JobInput.of("map")))
+                .build());
+    stage.world.runForMs(2_000);
+    stage.submit(1, PipelineStage.sleep("map", 100_000).build());
+    onEachHost(host -> host.inputsLacking = Outcome.Cause.TOO_EARLY.reason + "map");
+    stage.world.runForMs(99_000);
+
+    assertThat(stage.task(taker.getFirst()).attempts()).isBetween(1, 3);
+    assertThat(stage.why(taker.getFirst())).isEqualTo(Explanation.Cause.AFTER_JOB);
+
+    onEachHost(host -> host.inputsLacking = null);
+    stage.world.runForMs(3_000);
+    assertThat(stage.states(taker)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void aTaskThatOnlyWaitsForTheStoreGivesUpItsGpu() {
+    onEachHost(host -> host.storeHangs = true);
+    List<String> ended = stage.submit(1, collecting().devices(Map.of("gpu", 1)).build());
+    stage.world.runForMs(2_000);
+
+    List<String> next = stage.submit(2, GpuTasks.of("a", 1, 1).sleepMs(1_000L).build());
+    stage.world.runForMs(5_000);
+
+    assertThat(stage.states(next)).containsOnly(Task.State.SUCCEEDED);
+    assertThat(stage.states(ended)).containsOnly(Task.State.RUNNING);
+  }
+
+  @Test
+  void aTaskThatHasEndedIsNotEvicted() {
+    onEachHost(host -> host.storeHangs = true);
+    List<String> ended =
+        stage.submit(1, collecting().needs(List.of("rare")).preemptible(true).build());
+    stage.world.runForMs(2_000);
+    stage.submit(8, command().command(List.of("sleep", "600")).preemptible(true).build());
+    stage.world.runForMs(20_000);
+
+    stage.submit(
+        1, TaskRequest.builder("b").sleepMs(1_000L).needs(List.of("rare")).exclusive(true).build());
+    stage.world.runForMs(30_000);
+    onEachHost(host -> host.storeHangs = false);
+    stage.world.runForMs(5_000);
+
+    assertThat(Stage.resultOf(stage.task(ended.getFirst())).attempt()).isOne();
+  }
+
+  private static TaskRequest.Builder command() {
+    return TaskRequest.builder("a").command(List.of("true"));
+  }
+
+  private static TaskRequest.Builder collecting() {
+    return command().collect(List.of("out"));
+  }
+
+  private void onEachHost(Consumer<Commands> change) {
+    stage.pool.hosts().forEach(host -> change.accept(host.machine().commands()));
+  }
+}
