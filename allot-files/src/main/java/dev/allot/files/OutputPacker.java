@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class OutputPacker {
   private static final int MOST_NAMED = 3;
   private static final int CHARS_AT_EACH_END = 120;
+  private static final List<String> TEMPORARY = List.of("/tmp", "/var/tmp", "/dev/shm");
 
   /** Hears how long the list of the files has grown, and may wait for memory. */
   public interface Growth {
@@ -43,6 +45,8 @@ public final class OutputPacker {
   private final Deque<String> links = new ArrayDeque<>();
   private final Map<String, Globs> unmatched = new LinkedHashMap<>();
   private final List<String> named = new ArrayList<>();
+  private final Set<String> linksLeftOut = new TreeSet<>();
+  private Globs asked = Globs.ALL;
   private long leftOut;
 
   private final FolderWalk.Listener listener =
@@ -50,6 +54,12 @@ public final class OutputPacker {
         @Override
         public boolean found(SeenFile file, FileSet.Entry entry) throws IOException {
           unmatched.values().removeIf(glob -> glob.match(entry.path()));
+          if (leadsToWhatStays(entry) && !asked.match(entry.path())) {
+            if (linksLeftOut.size() < MOST_NAMED) {
+              linksLeftOut.add(entry.path());
+            }
+            return false;
+          }
           try {
             return !paths.contains(entry.path()) && add(file, relative(entry));
           } catch (ApiException e) {
@@ -80,7 +90,8 @@ public final class OutputPacker {
   /** Adds what matches, and all that the links among that lead to. */
   public OutputPacker addMatches(List<String> globs) throws IOException {
     globs.forEach(glob -> unmatched.put(glob, new Globs(List.of(glob))));
-    new FolderWalk(folder, folder, "", new Globs(globs), listener).run();
+    asked = new Globs(globs);
+    new FolderWalk(folder, folder, "", asked, listener).run();
     while (!links.isEmpty()) {
       for (String path : Links.neededBy(links.pop(), this::targetOf)) {
         if (!paths.contains(path) && Files.exists(folder.resolve(path), NOFOLLOW_LINKS)) {
@@ -89,6 +100,17 @@ public final class OutputPacker {
       }
     }
     return this;
+  }
+
+  /** As the interpreter of a virtual environment does, so that nothing is lost with the link. */
+  private boolean leadsToWhatStays(FileSet.Entry entry) {
+    if (entry.link() == null) {
+      return false;
+    }
+    Path target = Path.of(entry.link()).normalize();
+    return target.isAbsolute()
+        && !target.startsWith(seenAs)
+        && TEMPORARY.stream().noneMatch(target::startsWith);
   }
 
   private boolean add(SeenFile file, FileSet.Entry entry) throws IOException {
@@ -176,6 +198,11 @@ public final class OutputPacker {
   public @Nullable String leftOut() {
     String more = leftOut > named.size() ? "; and %,d more".formatted(leftOut - named.size()) : "";
     return named.isEmpty() ? null : String.join("; ", named) + more;
+  }
+
+  /** The first few links to files outside that only another link had brought. */
+  public List<String> linksLeftOut() {
+    return List.copyOf(linksLeftOut);
   }
 
   /** The globs that matched nothing. */

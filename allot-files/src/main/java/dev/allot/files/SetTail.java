@@ -42,10 +42,9 @@ final class SetTail {
     for (FileSet.Entry entry : set.entries()) {
       if (entry.size() != null) {
         long atMs = entry.mtimeMs() == null ? NO_TIME : Math.clamp(entry.mtimeMs(), 0, NO_TIME - 1);
-        bytes.write(
-            ByteBuffer.allocate(Long.BYTES).putLong(atMs).array(),
-            Long.BYTES - BYTES_PER_TIME,
-            BYTES_PER_TIME);
+        for (int i = BYTES_PER_TIME - 1; i >= 0; i--) {
+          bytes.write((int) (atMs >> (Byte.SIZE * i)));
+        }
       }
     }
     bytes.writeBytes(requireNonNullElse(set.item(), "").getBytes(US_ASCII));

@@ -254,6 +254,17 @@ class PackingTest {
   }
 
   @Test
+  void aLinkToAVirtualEnvironmentDoesWithoutItsInterpreter() throws IOException {
+    Path bin = Files.createDirectories(here.resolve("venv/bin"));
+    Files.createSymbolicLink(bin.resolve("python"), Path.of("/usr/bin/no-such-python"));
+    Files.createSymbolicLink(here.resolve("env"), Path.of("venv"));
+
+    assertThat(collect("env").leftOut()).isNull();
+    assertThat(collect("env").linksLeftOut()).containsExactly("venv/bin/python");
+    assertThat(collect("venv").leftOut()).startsWith("venv/bin/python");
+  }
+
+  @Test
   void nothingIsCollectedThroughALinkThatLeadsOut() throws IOException {
     Files.writeString(there.resolve("secret"), "text");
     Files.createSymbolicLink(here.resolve("door"), there);

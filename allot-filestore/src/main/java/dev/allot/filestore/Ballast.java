@@ -17,10 +17,15 @@ final class Ballast {
 
   static void keep(ObjectStore store) throws IOException {
     if (!store.has(KEY)) {
-      byte[] noise = new byte[BYTES];
-      ThreadLocalRandom.current().nextBytes(noise);
-      store.put(KEY, noise);
+      store.put(KEY, noise(BYTES));
     }
+  }
+
+  /** A store that compresses cannot make it smaller. */
+  static byte[] noise(int bytes) {
+    byte[] noise = new byte[bytes];
+    ThreadLocalRandom.current().nextBytes(noise);
+    return noise;
   }
 
   static void putEvenIfFull(ObjectStore store, String key, byte[] bytes) throws IOException {

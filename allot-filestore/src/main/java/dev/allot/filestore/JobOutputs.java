@@ -27,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +78,7 @@ final class JobOutputs {
     if (chain == null || !mayBeMeant(Pin.of(chain, List.of()), input, taker)) {
       // Without these, a job that seems later was open, and got its first task late.
       earlier =
-          pins(lane.identity(), input).stream()
+          pinsWithoutRecord(lane, input, taker).stream()
               .filter(pin -> mayBeMeant(pin, input, taker))
               .toList();
     }
@@ -104,8 +105,26 @@ final class JobOutputs {
       }
       return choose(lane, input, live, true);
     }
-    Pin known = live.with(Pin.sum(withPins(lane.identity(), input, live)).tasks());
+    Pin known = live.with(Pin.sum(withPins(lane.identity(), input, live, _ -> {})).tasks());
     return choose(lane, input, known, true);
+  }
+
+  /** With no record to count them against, a damaged pin might be missed by nobody. */
+  private List<Pin> pinsWithoutRecord(FileLane lane, JobInput input, Runner.Launch taker)
+      throws IOException {
+    String folder = folderOf(lane.identity(), input);
+    Consumer<String> fail =
+        _ -> {
+          throw ApiException.invalid(
+              "the file store has damaged its list of the files of job " + input.job());
+        };
+    List<Pin> pins = new ArrayList<>(Pin.readAll(store, folder, fail));
+    if (!taker.after().contains(input.job())) {
+      Pin.readAll(store, folder + ObjectKeys.ENDED, fail).stream()
+          .filter(pin -> !taker.after().contains(Long.toString(pin.id())))
+          .forEach(pins::add);
+    }
+    return pins;
   }
 
   /** A task that was accepted before level 6 knows its job only by name. */
@@ -192,11 +211,12 @@ final class JobOutputs {
         listed,
         List.of(counts, pool.revision()),
         () -> {
+          long era = pool.isAt(6) ? pool.era() : 0;
           List<Collected> tasks = new ArrayList<>();
           for (Job job : chain.jobs()) {
             tasks.addAll(list(job, null));
           }
-          return Pin.of(chain, tasks);
+          return Pin.of(chain, tasks).seenIn(era);
         });
   }
 
@@ -210,7 +230,7 @@ final class JobOutputs {
     Pin counts = Pin.of(chain, List.of());
     boolean urgent = pool.dateMs() - counts.acceptedAtMs() >= lane.retentionMs() / 2;
     if (urgent || (storeServes && chain.ended() && chain.succeeded() <= QUICKLY_LISTED)) {
-      if (!pin(lane.identity(), input, live(chain))) {
+      if (!pin(lane.identity(), input, chain, _ -> {})) {
         throw ApiException.invalid(String.valueOf(new Expired(lane, job).getMessage()));
       }
     } else if (storeServes && !pool.isAt(6)) {
@@ -222,9 +242,15 @@ final class JobOutputs {
   }
 
   /** Stores what earlier pins lack of this. Returns false if it is too late for some results. */
-  boolean pin(long lane, JobInput input, Pin live) throws IOException {
-    List<Pin> all = withPins(lane, input, live);
-    Pin before = all.size() == 1 ? null : Pin.sum(all.subList(0, all.size() - 1));
+  boolean pin(long lane, JobInput input, JobChain chain, Consumer<String> damaged)
+      throws IOException {
+    Pin live = live(chain);
+    List<Pin> all = withPins(lane, input, live, damaged);
+    List<Pin> stored = all.subList(0, all.size() - 1);
+    Pin before =
+        stored.isEmpty() || Pin.eraOfNewStart(all) > Pin.eraOfNewStart(stored)
+            ? null
+            : Pin.sum(stored);
     Set<String> known = new HashSet<>();
     if (before != null) {
       before.tasks().forEach(task -> known.add(task.task() + " " + task.set()));
@@ -239,17 +265,24 @@ final class JobOutputs {
         || (live.ended() && !before.ended())) {
       live.with(news).write(store, folderOf(lane, input), pool.isAt(6));
     }
+    if (input.jobId() == null
+        && chain.ended()
+        && !live.ended()
+        && chain.first().state() != Job.State.UNKNOWN) {
+      // A task that knows no id does not keep the job's record, which would say this.
+      new Pin(live.id(), live.acceptedAtMs(), live.succeeded(), true, List.of(), live.era())
+          .write(store, folderOf(lane, input) + ObjectKeys.ENDED, pool.isAt(6));
+    }
     return Pin.sum(all).tasks().size() >= live.succeeded();
   }
 
-  private List<Pin> withPins(long lane, JobInput input, Pin live) throws IOException {
+  private List<Pin> withPins(long lane, JobInput input, Pin live, Consumer<String> damaged)
+      throws IOException {
     return Stream.concat(
-            pins(lane, input).stream().filter(pin -> pin.id() == live.id()), Stream.of(live))
+            Pin.readAll(store, folderOf(lane, input), damaged).stream()
+                .filter(pin -> pin.id() == live.id()),
+            Stream.of(live))
         .toList();
-  }
-
-  private List<Pin> pins(long lane, JobInput input) throws IOException {
-    return Pin.readAll(store, folderOf(lane, input));
   }
 
   private static String folderOf(long lane, JobInput input) {

@@ -20,7 +20,8 @@ final class LaneCensus {
           newestAtMs = Math.max(newestAtMs, object.writtenAtMs());
           if (object.key().equals(keys.doomed())) {
             doomedAtMs = object.writtenAtMs();
-          } else if (!object.key().equals(keys.usage())) {
+          } else if (!object.key().equals(keys.usage())
+              && !object.key().startsWith(keys.backups())) {
             objects++;
             bytes += object.bytes();
             oldestAtMs = Math.min(oldestAtMs, object.writtenAtMs());

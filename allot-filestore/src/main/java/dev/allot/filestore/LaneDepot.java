@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One lane's part of the store. Its methods throw {@link FileSupply.Away} while the store is. */
 public final class LaneDepot implements Depot {
-  private static final int READS_OF_DAMAGE = 3;
 
   private final WatchedStore store;
   private final Quotas quotas;
@@ -218,34 +217,22 @@ public final class LaneDepot implements Depot {
     return read("piece", keys.piece(digest), digest);
   }
 
-  /**
-   * Only the same wrong bytes, again and again, count as damage in the store. Even those may come
-   * from something on the way, so the object stays.
-   */
   private byte[] read(String kind, String key, String digest) throws IOException {
-    Set<String> wrong = new HashSet<>();
-    for (int tries = 0; tries < READS_OF_DAMAGE; tries++) {
-      byte[] bytes = store.get(key);
+    try {
+      byte[] bytes = CheckedRead.of(store, key);
       if (bytes == null) {
         throw absent(kind, key, digest);
       }
-      String found = FileSets.digest(bytes);
-      if (found.equals(digest)) {
-        return bytes;
-      }
-      wrong.add(found);
-      store.confirm();
+      return bytes;
+    } catch (CheckedRead.Damaged _) {
+      safe.remove(key);
+      // Or sending the file again would find it there, and mend nothing.
+      store.put(keys.suspects() + digest, new byte[1]);
+      throw new ApiException(
+          ApiError.Code.NOT_FOUND,
+          "the file store has damaged the %s %s; send or make its file again"
+              .formatted(kind, digest));
     }
-    if (wrong.size() > 1) {
-      throw new FileSupply.Away("its answers are garbled on their way");
-    }
-    safe.remove(key);
-    // Or sending the file again would find it there, and mend nothing.
-    store.put(keys.suspects() + digest, new byte[1]);
-    throw new ApiException(
-        ApiError.Code.NOT_FOUND,
-        "the file store has damaged the %s %s; send or make its file again"
-            .formatted(kind, digest));
   }
 
   private ApiException absent(String kind, String key, String digest) throws IOException {

@@ -1,11 +1,12 @@
 package dev.allot.filestore;
 
+import static dev.allot.filestore.ObjectKeys.isFinished;
+import static dev.allot.filestore.ObjectKeys.nameOf;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import com.google.common.hash.BloomFilter;
-import dev.allot.api.FileRules;
 import dev.allot.api.JobInput;
 import dev.allot.api.Task;
 import dev.allot.api.TaskQuery;
@@ -18,9 +19,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -54,8 +55,12 @@ final class LaneSweep {
 
   private final Set<JobInput> awaitedJobs = new HashSet<>();
   private final Set<String> inDoubt = ConcurrentHashMap.newKeySet();
-  private final Set<String> inputs = new TreeSet<>();
-  private final Set<String> pinsKept = new HashSet<>();
+
+  /** A set, or else a job by its name and id. */
+  private final Set<Collected> inputs = new LinkedHashSet<>();
+
+  private final Set<String> pinsKept = ConcurrentHashMap.newKeySet();
+  private long sparedBytes;
 
   LaneSweep(ObjectStore store, PoolFacts pool, FileLane lane, long storeTimeMs, LaneCensus census) {
     this.store = store;
@@ -74,15 +79,19 @@ final class LaneSweep {
     return Math.min(retentionMs, LONGEST_GRACE_MS);
   }
 
-  void run(Pinner pinner) throws IOException {
+  void run(Pinner pinner, BackupHold backup) throws IOException {
     TaskQuery all = TaskQuery.ALL.inLane(lane.path());
     pool.forEachTask(all.inStates(UNFINISHED), this::noteUnfinished);
     pinInputs();
+    boolean allPinned = true;
     for (JobInput job : awaitedJobs) {
-      pinner.pin(lane, job, true);
+      allPinned &= pinner.pin(lane, job, true, this::keepPin);
     }
-    if (census.oldestAtMs >= youngFromMs) {
+    if (census.oldestAtMs >= youngFromMs && !backup.isDue()) {
       return;
+    }
+    if (!allPinned) {
+      throw new IOException("a task waits for a job whose list of files is not all in the store");
     }
     store.forEach(keys.outputs(), object -> outputs.put(taskOf(object.key())));
     Set<JobInput> pinned = Set.copyOf(awaitedJobs);
@@ -90,8 +99,9 @@ final class LaneSweep {
     // A rerun may have taken over a set from a result that expired during that pass.
     pool.forEachTask(all.inStates(UNFINISHED), this::note);
     for (JobInput job : Sets.difference(awaitedJobs, pinned)) {
-      pinner.pin(lane, job, true);
+      pinner.pin(lane, job, true, _ -> {});
     }
+    store.forEach(keys.pins(""), this::noteLatelyAwaited);
     for (Pin pin : pinner.heldOf(lane)) {
       markSetsOf(pin);
     }
@@ -101,23 +111,49 @@ final class LaneSweep {
     }
     store.forEach(keys.outputs(), this::markOutput);
     mark(youngFromMs);
+    deleteOthers(backup);
+  }
+
+  private void deleteOthers(BackupHold backup) throws IOException {
+    var held = new NeededObjects(store, keys, census.objects);
+    backup.addHeldTo(held);
     List<String> doomed = new ArrayList<>();
     store.forEach(
         keys.all(),
         object -> {
-          if (!isYoung(object) && !isNeeded(object.key())) {
+          if (object.key().startsWith(keys.backups())) {
+
+            if (backup.supersedes(object)) {
+              doomed.add(object.key());
+            }
+          } else if (isYoung(object) || isNeeded(object.key())) {
+            backup.inUse(object.key());
+          } else if (held.mayHave(object.key())) {
+            sparedBytes += object.bytes();
+          } else {
             doomed.add(object.key());
           }
           if (doomed.size() + inDoubt.size() >= DOOMED_AT_ONCE) {
             delete(doomed);
           }
         });
+    backup.endOfListing();
     delete(doomed);
+    backup.endOfSweep(sparedBytes);
+  }
+
+  private void keepPin(String key) {
+    pinsKept.add(key);
+    needed.add(key);
   }
 
   private void noteUnfinished(Task task) {
-    Pinner.jobsOf(task).forEach(awaitedJobs::add);
-    inputs.addAll(requireNonNullElse(task.send(), List.of()));
+    Pinner.jobsOf(task)
+        .filter(awaitedJobs::add)
+        .forEach(job -> inputs.add(new Collected(job.job(), job.jobId(), null)));
+    for (String set : requireNonNullElse(task.send(), List.<String>of())) {
+      inputs.add(new Collected("", null, set));
+    }
     if (inputs.size() >= INPUTS_PER_PIN) {
       pinInputs();
     }
@@ -128,7 +164,7 @@ final class LaneSweep {
    * inputs outlast them for as long.
    */
   private void pinInputs() {
-    List<Collected> sets = inputs.stream().map(set -> new Collected("", null, set)).toList();
+    List<Collected> sets = List.copyOf(inputs);
     inputs.clear();
     try {
       if (!sets.isEmpty()) {
@@ -136,6 +172,14 @@ final class LaneSweep {
       }
     } catch (IOException | RuntimeException _) {
       // A store that is full must still be swept.
+    }
+  }
+
+  private void noteLatelyAwaited(ObjectStore.Listed pinOfInputs) throws IOException {
+    if (isYoung(pinOfInputs) && isFinished(pinOfInputs.key())) {
+      Pin.read(store, pinOfInputs.key()).tasks().stream()
+          .filter(input -> input.set() == null)
+          .forEach(job -> awaitedJobs.add(new JobInput(job.task(), null, null, job.item())));
     }
   }
 
@@ -174,13 +218,13 @@ final class LaneSweep {
         keys.pins(),
         object -> {
           String key = object.key();
-          List<JobInput> jobs = awaited.get(key.substring(0, key.lastIndexOf('/') + 1));
+          List<JobInput> jobs =
+              awaited.get(key.substring(0, key.indexOf('/', keys.pins().length()) + 1));
           if ((isYoung(object) || !jobs.isEmpty()) && isFinished(key) && !pinsKept.contains(key)) {
             Pin pin = Pin.read(store, key);
             if (isYoung(object)
                 || jobs.stream().anyMatch(job -> job.jobId() == null || job.jobId() == pin.id())) {
-              pinsKept.add(key);
-              needed.add(key);
+              keepPin(key);
               markSetsOf(pin);
             }
           }
@@ -203,15 +247,6 @@ final class LaneSweep {
         needed.addSet(task.set());
       }
     }
-  }
-
-  /** Any other name is a draft, which a killed peer may have left. */
-  private static boolean isFinished(String key) {
-    return FileRules.isDigest(nameOf(key));
-  }
-
-  private static String nameOf(String key) {
-    return key.substring(key.lastIndexOf('/') + 1);
   }
 
   /**

@@ -10,6 +10,7 @@ import dev.allot.files.OutputPacker;
 import dev.allot.spec.FileSpec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -50,7 +51,7 @@ public final class NoFileStore implements FileSupply {
               OutputPacker none =
                   new OutputPacker(folder, seenAs, refusal)
                       .addMatches(requireNonNull(launch.process().files()).globs());
-              return new Stored(null, none.leftOut(), none.unmatched());
+              return new Stored(null, none.leftOut(), none.unmatched(), List.of());
             });
     search.run();
     return search;

@@ -2,6 +2,7 @@ package dev.allot.filestore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.allot.api.FileRules;
 import dev.allot.files.FileSets;
 
 /** Names a lane's objects. docs/internals/files.md describes each kind. */
@@ -10,6 +11,9 @@ record ObjectKeys(long identity) {
 
   /** Comes between a task's {@link #outputs} and the digest of a set that it has collected. */
   static final String COLLECTED = "set.";
+
+  /** Follows a job's {@link #pins}, for those which say that it ended without success. */
+  static final String ENDED = "ended/";
 
   String all() {
     return LANES + identity + "/";
@@ -49,12 +53,25 @@ record ObjectKeys(long identity) {
     return all() + "suspect/";
   }
 
+  String backups() {
+    return all() + "backup/";
+  }
+
   String usage() {
     return all() + "usage";
   }
 
   String doomed() {
     return all() + "doomed";
+  }
+
+  /** Any other name is a draft, which a killed peer may have left. */
+  static boolean isFinished(String key) {
+    return FileRules.isDigest(nameOf(key));
+  }
+
+  static String nameOf(String key) {
+    return key.substring(key.lastIndexOf('/') + 1);
   }
 
   /** A folder of a file system should not hold millions. */

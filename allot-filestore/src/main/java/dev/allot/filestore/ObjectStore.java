@@ -30,6 +30,9 @@ public interface ObjectStore {
   /** Null if there is no such object. */
   @Nullable Long size(String key) throws IOException;
 
+  /** Throws if it can tell that this is not the pool's store. */
+  default void confirm() throws IOException {}
+
   default boolean has(String key) throws IOException {
     return size(key) != null;
   }

@@ -67,6 +67,7 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
   private final HeapBudget heapOfTasks = HeapBudget.partOfHeap(HEAP_PARTS_OF_TASKS);
   private final InputSpace space = new InputSpace();
   private final FileCache cache;
+  private final Sweeper sweeper;
   private final Log log;
   private final StoredOutput output;
   private final boolean mayVanish;
@@ -90,8 +91,8 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
             config.cacheBytes(),
             Files.createDirectories(cacheFolder).toFile().getUsableSpace() / CACHE_PARTS);
     cache = new FileCache(cacheFolder, cacheBytes, space, threads, log);
-    for (Runnable chore :
-        List.<Runnable>of(store::review, output::retry, new Sweeper(store, pool, log)::review)) {
+    sweeper = new Sweeper(store, pool, cacheFolder.resolveSibling("held-pins"), log);
+    for (Runnable chore : List.<Runnable>of(store::review, output::retry, sweeper::review)) {
       var _ = chores.scheduleWithFixedDelay(chore, 0, REVIEW_MS, TimeUnit.MILLISECONDS);
     }
   }
@@ -112,6 +113,11 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
    */
   public boolean requireOutputs(FileLane lane, String job) throws IOException {
     return outputs.pinForTaker(lane, job, reachable());
+  }
+
+  /** The store then keeps the files that the pool has now, until the next backup. */
+  public void noteBackup() {
+    sweeper.noteBackup();
   }
 
   @Override
@@ -225,7 +231,7 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
                     .addMatches(requireNonNull(launch.process().files()).globs());
             share.resize(found.listBytes());
             String set = found.isEmpty() ? null : storePatiently(launch, found, onWait);
-            return new Stored(set, found.leftOut(), found.unmatched());
+            return new Stored(set, found.leftOut(), found.unmatched(), found.linksLeftOut());
           }
         });
   }

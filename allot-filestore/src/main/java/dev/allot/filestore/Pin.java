@@ -1,6 +1,5 @@
 package dev.allot.filestore;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -8,7 +7,7 @@ import com.google.common.collect.Lists;
 import dev.allot.api.FileRules;
 import dev.allot.api.Job;
 import dev.allot.api.Json;
-import dev.allot.exec.config.FileSupply;
+import dev.allot.api.Since;
 import dev.allot.files.Collected;
 import dev.allot.files.FileSets;
 import dev.allot.files.JobChain;
@@ -20,15 +19,30 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A copy of what the results of a job and its reruns say of their files, as they were seen once.
  *
  * @param succeeded how many tasks had
- * @param ended whether the job as a whole had succeeded
+ * @param ended whether the job as a whole had succeeded. Under {@link ObjectKeys#ENDED}, it had
+ *     ended in some other way.
+ * @param era that of the pool when it was made, if the pool has ever gone back in time
  */
-record Pin(long id, long acceptedAtMs, long succeeded, boolean ended, List<Collected> tasks) {
+record Pin(
+    long id,
+    long acceptedAtMs,
+    long succeeded,
+    boolean ended,
+    List<Collected> tasks,
+    @Since(6) @Nullable Long era) {
   private static final ObjectMapper JSON = Json.builder().build();
+
+  Pin(long id, long acceptedAtMs, long succeeded, boolean ended, List<Collected> tasks) {
+    this(id, acceptedAtMs, succeeded, ended, tasks, null);
+  }
 
   static Pin of(JobChain chain, List<Collected> tasks) {
     Job first = chain.first();
@@ -41,11 +55,33 @@ record Pin(long id, long acceptedAtMs, long succeeded, boolean ended, List<Colle
   }
 
   Pin with(List<Collected> others) {
-    return new Pin(id, acceptedAtMs, succeeded, ended, others);
+    return new Pin(id, acceptedAtMs, succeeded, ended, others, era);
+  }
+
+  Pin seenIn(long present) {
+    return new Pin(id, acceptedAtMs, succeeded, ended, tasks, present == 0 ? null : present);
+  }
+
+  long eraOrFirst() {
+    return requireNonNullElse(era, 0L);
+  }
+
+  boolean listsAll() {
+    return tasks.size() >= succeeded;
+  }
+
+  /**
+   * The latest era in which one of these listed all its job's successes. What earlier eras pinned
+   * may never happen again.
+   */
+  static long eraOfNewStart(List<Pin> pins) {
+    return pins.stream().filter(Pin::listsAll).mapToLong(Pin::eraOrFirst).max().orElse(0);
   }
 
   /** What these pins of one job, oldest first, say together. */
-  static Pin sum(List<Pin> pins) {
+  static Pin sum(List<Pin> all) {
+    long fromEra = eraOfNewStart(all);
+    List<Pin> pins = all.stream().filter(pin -> pin.eraOrFirst() >= fromEra).toList();
     Map<String, Collected> byTask = new LinkedHashMap<>();
     for (Pin pin : pins) {
       // After a restore, a task may have run again.
@@ -56,32 +92,41 @@ record Pin(long id, long acceptedAtMs, long succeeded, boolean ended, List<Colle
   }
 
   void write(ObjectStore store, String folder, boolean atLevel6) throws IOException {
-    List<Collected> kept =
+    Pin kept =
         atLevel6
-            ? tasks
-            : Lists.transform(tasks, each -> new Collected(each.task(), each.item(), each.set()));
-    byte[] json = JSON.writeValueAsBytes(with(kept));
+            ? this
+            : with(
+                Lists.transform(
+                    tasks, each -> new Collected(each.task(), each.item(), each.set())));
+    byte[] json = JSON.writeValueAsBytes(kept);
     store.put(folder + FileSets.digest(json), json);
   }
 
   /** For a key that a listing has shown. */
   static Pin read(ObjectStore store, String key) throws IOException {
-    byte[] json = store.get(key);
-    if (json == null || !key.endsWith(FileSets.digest(json))) {
-      throw new FileSupply.Away(key + " is damaged or cannot be read");
-    }
-    return JSON.readValue(json, Pin.class);
+    return JSON.readValue(CheckedRead.ofListed(store, key), Pin.class);
   }
 
-  /** Oldest first. */
-  static List<Pin> readAll(ObjectStore store, String folder) throws IOException {
+  /**
+   * Oldest first. A damaged one is left out, and its key given to {@code damaged}, on any thread.
+   */
+  static List<Pin> readAll(ObjectStore store, String folder, Consumer<String> damaged)
+      throws IOException {
     List<ObjectStore.Listed> objects =
         store.list(folder).stream()
             .filter(object -> FileRules.isDigest(object.key().substring(folder.length())))
             .sorted(Comparator.comparingLong(ObjectStore.Listed::writtenAtMs))
             .toList();
     Map<ObjectStore.Listed, Pin> pins = new ConcurrentHashMap<>();
-    Parallel.forEach(objects, object -> pins.put(object, read(store, object.key())));
-    return objects.stream().map(object -> requireNonNull(pins.get(object))).toList();
+    Parallel.forEach(
+        objects,
+        object -> {
+          try {
+            pins.put(object, read(store, object.key()));
+          } catch (CheckedRead.Damaged _) {
+            damaged.accept(object.key());
+          }
+        });
+    return objects.stream().flatMap(object -> Stream.ofNullable(pins.get(object))).toList();
   }
 }

@@ -1,42 +1,57 @@
 package dev.allot.filestore;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.ImmutableTable;
-import com.google.common.collect.Table;
+import com.google.common.base.Stopwatch;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.allot.api.JobInput;
 import dev.allot.api.Task;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
+import dev.allot.exec.host.Folders;
 import dev.allot.files.JobChain;
 import dev.allot.lane.FileLane;
 import java.io.IOException;
-import java.util.Collection;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
  * The sweeper's part in pinning the jobs that tasks wait for. Results expire whether or not the
- * store serves, so it holds the pins that it cannot write.
+ * store serves, so it keeps the pins that it cannot write on its own disk.
  */
 final class Pinner {
-  private static final int MOST_TASKS_HELD = 1_000_000;
+  /** For so long a missing pin is expected from the disk of an earlier sweeper. */
+  private static final Duration PATIENCE = Duration.ofDays(1);
 
   /** A lane with a long backlog is looked at more seldom. */
   private static final int REST_PER_WORK = 50;
 
   private final JobOutputs outputs;
   private final PoolFacts pool;
-  private final Table<Long, JobInput, Pin> held = HashBasedTable.create();
+
+  private final ObjectStore store;
+  private final FolderStore held;
+  private final JobOutputs heldOutputs;
+  private final Cache<List<?>, Stopwatch> lacking =
+      CacheBuilder.newBuilder().expireAfterAccess(PATIENCE).build();
   private final Map<Long, Long> dueAtNanos = new HashMap<>();
 
-  Pinner(ObjectStore store, PoolFacts pool) {
+  Pinner(ObjectStore store, PoolFacts pool, Path heldFolder) {
+    this.store = store;
+    held = new FolderStore(heldFolder);
+    heldOutputs = new JobOutputs(held, pool);
     outputs = new JobOutputs(store, pool);
     this.pool = pool;
   }
@@ -63,45 +78,61 @@ final class Pinner {
         TaskQuery.ALL.inLane(lane.path()).inStates(LaneSweep.UNFINISHED),
         task -> jobsOf(task).forEach(awaited::add));
     for (JobInput job : awaited) {
-      pin(lane, job, runningToo);
+      pin(lane, job, runningToo, _ -> {});
     }
     long restNanos = REST_PER_WORK * (System.nanoTime() - beganNanos);
     long mostNanos = TimeUnit.MILLISECONDS.toNanos(lane.retentionMs() / 4);
     dueAtNanos.put(lane.identity(), System.nanoTime() + Math.min(restNanos, mostNanos));
   }
 
-  void pin(FileLane lane, JobInput job, boolean runningToo) throws IOException {
+  /** Returns false if the job may have files that no pin in the store names yet. */
+  boolean pin(FileLane lane, JobInput job, boolean runningToo, Consumer<String> damaged)
+      throws IOException {
     JobChain chain = outputs.chain(lane, job);
     if (chain == null
         || chain.succeeded() > JobOutputs.MOST_TASKS
         || !(runningToo || chain.ended())) {
-      return;
+      return true;
     }
-    Pin live = outputs.live(chain);
-    JobInput exact = job.withJobId(live.id());
-    Pin before = held.remove(lane.identity(), exact);
-    write(lane.identity(), exact, before == null ? live : Pin.sum(List.of(before, live)));
-  }
-
-  private void write(long lane, JobInput job, Pin pin) {
     try {
-      outputs.pin(lane, job, pin);
+      return outputs.pin(lane.identity(), job, chain, damaged)
+          || Loading.get(lacking, List.of(lane.identity(), job), Stopwatch::createStarted)
+                  .elapsed()
+                  .compareTo(PATIENCE)
+              > 0;
     } catch (IOException _) {
-      if (held.values().stream().mapToLong(each -> each.tasks().size()).sum() < MOST_TASKS_HELD) {
-        held.put(lane, job, pin);
-      }
+      Files.createDirectories(held.root());
+      held.put(ObjectStore.MARK, new byte[1]);
+      return heldOutputs.pin(lane.identity(), job, chain, _ -> {});
     }
   }
 
-  void writeHeld() {
-    var earlier = ImmutableTable.copyOf(held);
-    held.clear();
-    earlier
-        .cellSet()
-        .forEach(each -> write(each.getRowKey(), each.getColumnKey(), each.getValue()));
+  /** Also for a peer that sweeps no longer. */
+  void writeHeld() throws IOException {
+    List<String> keys = heldKeys(ObjectKeys.LANES);
+    for (String key : keys) {
+      store.put(key, requireNonNull(held.get(key)));
+      held.delete(key);
+    }
+    if (!keys.isEmpty()) {
+      Folders.wipe(held.root());
+    }
   }
 
-  Collection<Pin> heldOf(FileLane lane) {
-    return held.row(lane.identity()).values();
+  List<Pin> heldOf(FileLane lane) throws IOException {
+    List<Pin> pins = new ArrayList<>();
+    for (String key : heldKeys(new ObjectKeys(lane.identity()).pins())) {
+      pins.add(Pin.read(held, key));
+    }
+    return pins;
+  }
+
+  private List<String> heldKeys(String prefix) throws IOException {
+    return Files.exists(held.root().resolve(ObjectStore.MARK))
+        ? held.list(prefix).stream()
+            .map(ObjectStore.Listed::key)
+            .filter(ObjectKeys::isFinished)
+            .toList()
+        : List.of();
   }
 }

@@ -10,6 +10,7 @@ import dev.allot.exec.config.FileSupply;
 import dev.allot.files.Parallel;
 import dev.allot.lane.FileLane;
 import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
 import dev.allot.view.PoolConfig;
 import dev.allot.view.View;
 import java.io.IOException;
@@ -59,6 +60,12 @@ public interface PoolFacts {
   default long revision() {
     View view = view();
     return view == null ? 0 : view.poolConfig().revision();
+  }
+
+  /** Rises whenever some of the pool may have gone back in time. */
+  default long era() {
+    View view = view();
+    return view == null ? 0 : LaneTree.eraOf(view.poolConfig().lanes().version());
   }
 
   TaskPage tasks(TaskQuery query, @Nullable String after);

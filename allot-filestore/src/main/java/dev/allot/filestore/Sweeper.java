@@ -10,11 +10,14 @@ import dev.allot.log.Log;
 import dev.allot.view.PoolConfig;
 import dev.allot.view.View;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** One peer's duty: it counts each lane's files for the quotas, and now and then expires them. */
 final class Sweeper {
@@ -34,6 +37,7 @@ final class Sweeper {
   private final Map<Long, Long> sweptAtMs = new HashMap<>();
   private long countedAtMs = nowMs() - LONGEST_COUNT_PERIOD_MS;
   private long restMs;
+  private final AtomicInteger unnotedBackups = new AtomicInteger();
   private long pinnedAtMs = nowMs();
 
   /** The store's clock is at least this far ahead of {@link #nowMs}. */
@@ -41,25 +45,46 @@ final class Sweeper {
 
   private long lastClockMs;
 
-  Sweeper(WatchedStore store, PoolFacts pool, Log log) {
+  Sweeper(WatchedStore store, PoolFacts pool, Path heldPins, Log log) {
     watched = store;
     this.store = store.unwatched();
     this.pool = pool;
-    pinner = new Pinner(store, pool);
+    pinner = new Pinner(store, pool, heldPins);
     this.log = log;
+  }
+
+  /** Safe on any thread. */
+  void noteBackup() {
+    unnotedBackups.incrementAndGet();
+  }
+
+  /** What any peer may owe the store. */
+  private void catchUp() {
+    try {
+      pinner.writeHeld();
+      int backups = unnotedBackups.get();
+      if (backups > 0) {
+        BackupHold.noteBackup(watched);
+        unnotedBackups.addAndGet(-backups);
+      }
+    } catch (IOException | RuntimeException e) {
+      log.sayRarely("sweep", "cannot tell the file store what it must keep: " + e);
+    }
   }
 
   /** Call it often, from one thread. */
   void review() {
     View view = pool.view();
+    if (view != null && watched.trouble() == null) {
+      catchUp();
+    }
     if (view == null || !pool.sweeps()) {
       return;
     }
     long periodMs = view.poolConfig().retentionMs() / PERIODS_PER_RETENTION;
     try {
-      if (watched.trouble() == null) {
-        pinner.writeHeld();
-      } else if (nowMs() - pinnedAtMs > Math.min(periodMs, LONGEST_COUNT_PERIOD_MS)) {
+      if (watched.trouble() != null
+          && nowMs() - pinnedAtMs > Math.min(periodMs, LONGEST_COUNT_PERIOD_MS)) {
         pinAll(view.poolConfig());
       }
       if (pool.isAt(6) && !pool.hasFileStore()) {
@@ -111,6 +136,7 @@ final class Sweeper {
     }
     unlessFull(Ballast::keep);
     long storeTimeMs = storeTimeMs();
+    BackupHold.Backup backup = BackupHold.newest(store);
     PoolConfig poolConfig = view.poolConfig();
     Map<Long, Lane> lanes = new HashMap<>();
     poolConfig.lanes().all().forEach(lane -> lanes.put(lane.identity(), lane));
@@ -122,9 +148,10 @@ final class Sweeper {
           visit(
               FileLane.of(lane, poolConfig.lanes(), poolConfig.retentionMs()),
               storeTimeMs,
-              sweepPeriodMs);
+              sweepPeriodMs,
+              backup);
         } else {
-          removeDead(new ObjectKeys(identity), storeTimeMs - poolConfig.retentionMs());
+          removeDead(new ObjectKeys(identity), storeTimeMs - poolConfig.retentionMs(), backup);
         }
       }
     }
@@ -151,20 +178,23 @@ final class Sweeper {
     }
   }
 
-  private void visit(FileLane lane, long storeTimeMs, long sweepPeriodMs) throws IOException {
+  private void visit(
+      FileLane lane, long storeTimeMs, long sweepPeriodMs, BackupHold.@Nullable Backup backup)
+      throws IOException {
     var keys = new ObjectKeys(lane.identity());
     var census = new LaneCensus(store, keys);
-    unlessFull(_ -> Quotas.publish(store, keys, census.bytes));
+    var hold = new BackupHold(store, keys, backup, census);
+    unlessFull(_ -> Quotas.publish(store, keys, Math.max(0, census.bytes - hold.sparedBytes())));
     if (census.doomedAtMs != null) {
       DoomedList.revoke(store, keys, storeTimeMs - census.doomedAtMs);
     }
     Long atMs = sweptAtMs.get(lane.identity());
     try {
-      if (atMs != null && nowMs() - atMs < sweepPeriodMs) {
+      if (atMs != null && nowMs() - atMs < sweepPeriodMs && !hold.isDue()) {
         pinner.review(lane, false);
         return;
       }
-      new LaneSweep(store, pool, lane, storeTimeMs, census).run(pinner);
+      new LaneSweep(store, pool, lane, storeTimeMs, census).run(pinner, hold);
       sweptAtMs.put(lane.identity(), nowMs());
     } catch (IOException | RuntimeException e) {
       log.sayRarely(
@@ -173,8 +203,10 @@ final class Sweeper {
   }
 
   /** A lane dies only after its last result. One with newer files may be too new for this view. */
-  private void removeDead(ObjectKeys keys, long beforeMs) throws IOException {
-    if (new LaneCensus(store, keys).newestAtMs < beforeMs) {
+  private void removeDead(ObjectKeys keys, long beforeMs, BackupHold.@Nullable Backup backup)
+      throws IOException {
+    var census = new LaneCensus(store, keys);
+    if (census.newestAtMs < beforeMs && !new BackupHold(store, keys, backup, census).exists()) {
       ObjectStore.Pages pages = store.pages(keys.all());
       for (List<ObjectStore.Listed> page; (page = pages.next()) != null; ) {
         Parallel.forEach(

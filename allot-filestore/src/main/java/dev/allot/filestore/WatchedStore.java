@@ -3,6 +3,7 @@ package dev.allot.filestore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.FileSet;
 import dev.allot.exec.config.FileSupply;
 import dev.allot.log.Log;
 import java.io.IOException;
@@ -28,6 +29,10 @@ final class WatchedStore implements ObjectStore {
   private final Supplier<@Nullable String> pool;
   private final Log log;
   private final AtomicInteger calls = new AtomicInteger();
+
+  /** The largest write that has failed since it last served. A smaller probe might fit. */
+  private final AtomicInteger refusedBytes = new AtomicInteger();
+
   private volatile long heardAtNanos;
   private volatile @Nullable String failure;
   private volatile long probeAtNanos;
@@ -66,6 +71,10 @@ final class WatchedStore implements ObjectStore {
       watched(
           () -> {
             findMark();
+            if (refusedBytes.get() > 1) {
+              store.put(PROBE, Ballast.noise(refusedBytes.get()));
+              refusedBytes.set(0);
+            }
             store.put(PROBE, new byte[1]);
             return true;
           });
@@ -96,7 +105,8 @@ final class WatchedStore implements ObjectStore {
   }
 
   /** Throws unless this is the pool's store, so that an object which it lacks is really gone. */
-  void confirm() throws IOException {
+  @Override
+  public void confirm() throws IOException {
     call(this::findMark);
   }
 
@@ -173,7 +183,14 @@ final class WatchedStore implements ObjectStore {
   public void put(String key, byte[] bytes) throws IOException {
     call(
         () -> {
-          store.put(key, bytes);
+          try {
+            store.put(key, bytes);
+          } catch (IOException | RuntimeException e) {
+            if (!Thread.currentThread().isInterrupted()) {
+              refusedBytes.accumulateAndGet(Math.min(bytes.length, FileSet.PIECE_BYTES), Math::max);
+            }
+            throw e;
+          }
           return true;
         });
   }

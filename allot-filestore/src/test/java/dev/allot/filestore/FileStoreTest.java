@@ -119,6 +119,7 @@ class FileStoreTest extends StoreCase {
         .containsExactly(Collected.of(succeeded("1", set)));
 
     tasks.clear();
+    age();
     sweep();
     assertThat(fileOf("mapped")).doesNotExist();
   }

@@ -8,6 +8,7 @@ import dev.allot.api.Job;
 import dev.allot.api.JobInput;
 import dev.allot.api.TaskRequest;
 import dev.allot.exec.config.FileSupply;
+import dev.allot.exec.host.Folders;
 import dev.allot.files.Collected;
 import dev.allot.task.Outcome;
 import java.io.IOException;
@@ -124,11 +125,11 @@ class JobOutputsTest extends StoreCase {
   void resultsThatExpireWhileTheStoreIsAwayArePinnedOnceItIsBack() throws IOException {
     job("map", 7, "succeeded", "'succeeded': 1");
     String set = item(7, 0, "part");
-    var pinner = new Pinner(store.unwatched(), pool);
+    var pinner = pinner(store.unwatched());
     Path away = Files.move(root, local.resolve("away"));
-    pinner.pin(LANE, MAP, true);
+    pinner.pin(LANE, MAP, true, _ -> {});
     tasks.clear();
-    pinner.writeHeld();
+    assertThatThrownBy(pinner::writeHeld).isInstanceOf(IOException.class);
     Files.move(away, root);
     pinner.writeHeld();
     assertThat(find(MAP)).containsExactly(set);
@@ -148,28 +149,151 @@ class JobOutputsTest extends StoreCase {
   }
 
   @Test
-  @ExpectedToFail("files-2: pins that cannot be written are held only in memory")
   void aSweeperThatRestartsDuringAnOutageKeepsItsPins() throws IOException {
-    job("map", 7, "succeeded", "'succeeded': 1");
-    String set = item(7, 0, "part");
-    Path away = Files.move(root, local.resolve("away"));
-    new Pinner(store.unwatched(), pool).pin(LANE, MAP, true);
-    tasks.clear();
-    Files.move(away, root);
-    new Pinner(store.unwatched(), pool).writeHeld();
+    String set = expireInAnOutage();
+
+    pinner(store.unwatched()).writeHeld();
+
     assertThat(find(MAP)).containsExactly(set);
   }
 
   @Test
-  @ExpectedToFail("N4: a pool keeps files for its backups only for a day")
-  void anOldBackupFindsItsTasksInputs() throws IOException {
-    String set = send("input");
-    tasks.add(task("1", "waiting", "'send': ['" + set + "']"));
-    sweep();
+  void anotherSweeperDeletesNothingWhileThosePinsMayStillCome() throws IOException {
+    expireInAnOutage();
+    Folders.wipe(local.resolve("held"));
+    addTaker();
+    age();
+
+    assertThatThrownBy(this::sweep).hasMessageContaining("not all in the store");
+    assertThat(fileOf("part")).exists();
+  }
+
+  @Test
+  @ExpectedToFail("files-2: pins that cannot be written are held on only one disk")
+  void aSweeperThatLosesItsDiskDuringAnOutageLosesNoPins() throws IOException {
+    String set = expireInAnOutage();
+    Folders.wipe(local.resolve("held"));
+
+    pinner(store.unwatched()).writeHeld();
+
+    assertThat(find(MAP)).containsExactly(set);
+  }
+
+  private String expireInAnOutage() throws IOException {
+    job("map", 7, "succeeded", "'succeeded': 1");
+    String set = item(7, 0, "part");
+    Path away = Files.move(root, local.resolve("away"));
+    pinner(store.unwatched()).pin(LANE, MAP, true, _ -> {});
     tasks.clear();
+    Files.move(away, root);
+    return set;
+  }
+
+  private void addTaker() {
+    tasks.add(task("taker", "waiting", "'input_from': [{'job': 'map', 'job_id': 7}]"));
+  }
+
+  @Test
+  void aTakersInputsOutlastItToo() throws IOException {
+    job("map", 7, "succeeded", "'succeeded': 1");
+    item(7, 0, "part");
+    pinAndExpire();
+    addTaker();
     age();
     sweep();
+
+    tasks.clear();
+    sweep();
+
+    assertThat(fileOf("part")).exists();
+    assertThat(find(MAP)).hasSize(1);
+  }
+
+  @Test
+  void aDamagedPinHoldsUpNeitherTakersNorExpiry() throws IOException {
+    job("map", 7, "unfinished", "'succeeded': 1");
+    String first = item(7, 0, "first");
+    pinAndExpire();
+    job("map", 7, "succeeded", "'succeeded': 2");
+    String second = item(7, 1, "second");
+    store.put(new ObjectKeys(1).pins("map") + digest("a pin of the second"), new byte[9]);
+    addTaker();
+    send("forgotten");
+    age();
+
+    assertThat(find(MAP)).containsExactly(first, second);
+    sweep();
+    assertThat(fileOf("forgotten")).doesNotExist();
+    assertThat(fileOf("first")).exists();
+  }
+
+  @Test
+  void whatWasPinnedAfterABackupDoesNotCountInTheRestoredPool() throws IOException {
+    job("map", 7, "succeeded", "'succeeded': 2");
+    item(7, 0, "undone");
+    item(7, 1, "never redone");
+    pinAndExpire();
+    era = 1_000_000;
+    job("map", 7, "failed", "'succeeded': 1, 'failed': 1");
+    String redone = item(7, 0, "redone");
+    pinAndExpire();
+
+    assertThat(find(MAP, task -> task.afterAny(List.of("map")))).containsExactly(redone);
+  }
+
+  @Test
+  void aCleanUpFromLevel5GetsTheFilesOfAFailedJobThatHasExpired() throws IOException {
+    level = 5;
+    job("map", 7, "failed", "'succeeded': 1, 'failed': 1");
+    String set = item(7, 0, "part");
+    tasks.add(task("taker", "waiting", "'input_from': [{'job': 'map'}]"));
+    sweep();
+    tasks.removeFirst();
+    jobs.clear();
+    age();
+    sweep();
+
+    assertThat(find(JobInput.of("map"), task -> task.afterAny(List.of("map"))))
+        .containsExactly(set);
+    assertThatThrownBy(() -> find(JobInput.of("map"))).hasMessageContaining("expired");
+  }
+
+  @Test
+  void theNewestBackupFindsItsTasksInputsAtNoCostToTheirLane() throws IOException {
+    String set = finishATaskAfterABackup();
+
+    assertThat(fileOf("later")).doesNotExist();
+    assertThat(hold().sparedBytes()).isEqualTo(new LaneCensus(store, new ObjectKeys(1)).bytes);
     depot(LANE).requireWhole(set);
+
+    BackupHold.noteBackup(store);
+    age();
+    sweep();
+    assertThat(fileOf("input")).doesNotExist();
+    assertThat(hold().sparedBytes()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("N4: a pool keeps files only for its newest backup")
+  void anOlderBackupFindsItsTasksInputs() throws IOException {
+    String set = finishATaskAfterABackup();
+    BackupHold.noteBackup(store);
+
+    sweep();
+
+    depot(LANE).requireWhole(set);
+  }
+
+  private String finishATaskAfterABackup() throws IOException {
+    String set = send("input");
+    tasks.add(task("1", "waiting", "'send': ['" + set + "']"));
+    BackupHold.noteBackup(store);
+    sweep();
+    tasks.clear();
+    send("later");
+    age();
+    sweep();
+    return set;
   }
 
   private void job(String name, long id, String state, String more) {
@@ -194,7 +318,7 @@ class JobOutputsTest extends StoreCase {
   }
 
   private void pinAndExpire() throws IOException {
-    new Pinner(store, pool).pin(LANE, MAP, true);
+    pinner(store).pin(LANE, MAP, true, _ -> {});
     tasks.clear();
   }
 

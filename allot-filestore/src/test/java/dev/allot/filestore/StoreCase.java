@@ -49,6 +49,7 @@ abstract class StoreCase {
   FileLane latestLane = LANE;
   boolean laneHasDied;
   int level = 6;
+  long era;
   final PoolFacts pool =
       new PoolFacts() {
         @Override
@@ -101,6 +102,11 @@ abstract class StoreCase {
 
         @Override
         public void noteFileStore() {}
+
+        @Override
+        public long era() {
+          return era;
+        }
 
         @Override
         public long dateMs() {
@@ -172,8 +178,22 @@ abstract class StoreCase {
   }
 
   void sweep() throws IOException {
-    new LaneSweep(store, pool, LANE, 2 * HOUR_MS, new LaneCensus(store, new ObjectKeys(1)))
-        .run(new Pinner(store, pool));
+    sweep(store);
+  }
+
+  void sweep(ObjectStore through) throws IOException {
+    new LaneSweep(through, pool, LANE, 2 * HOUR_MS, new LaneCensus(store, new ObjectKeys(1)))
+        .run(pinner(store), hold());
+  }
+
+  BackupHold hold() throws IOException {
+    var keys = new ObjectKeys(1);
+    return new BackupHold(store, keys, BackupHold.newest(store), new LaneCensus(store, keys));
+  }
+
+  /** Each is that of one peer, just after a restart. */
+  Pinner pinner(ObjectStore through) {
+    return new Pinner(through, pool, local.resolve("held"));
   }
 
   /** Stands between the peers and the folder. */

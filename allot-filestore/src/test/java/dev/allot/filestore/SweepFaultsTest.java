@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -69,7 +70,7 @@ class SweepFaultsTest extends StoreCase {
   @Test
   void aPeerWithAnotherStoreDoesNotBeginToUseIt() {
     var other = new WatchedStore(new FolderStore(local), () -> "pool", log);
-    assertThatThrownBy(new Sweeper(other, pool, log)::findStore)
+    assertThatThrownBy(new Sweeper(other, pool, local.resolve("held"), log)::findStore)
         .hasMessageContaining("lacks the object");
     assertThat(local).isEmptyDirectory();
   }
@@ -119,6 +120,32 @@ class SweepFaultsTest extends StoreCase {
   }
 
   @Test
+  void aNearlyFullStoreStaysAwayUntilWhatFailedWouldFit() throws Exception {
+    var room = new AtomicInteger(100);
+    var probes = new AtomicInteger();
+    inject(
+        (method, key, real) -> {
+          Object answer = real.call();
+          probes.addAndGet(key.equals("probe") ? 1 : 0);
+          if (method.equals("put") && Files.size(root.resolve(key)) > room.get()) {
+            throw new IOException("No space left on device");
+          }
+          return answer;
+        });
+    assertThatThrownBy(() -> store.put("piece", new byte[200])).hasMessageContaining("No space");
+
+    for (int bytes : List.of(100, 200)) {
+      room.set(bytes);
+      probes.set(0);
+      while (probes.get() == 0) {
+        Thread.sleep(20);
+        store.review();
+      }
+      assertThat(store.trouble() == null).isEqualTo(bytes == 200);
+    }
+  }
+
+  @Test
   void filesExpireFromAStoreThatIsFull() throws IOException {
     send("forgotten");
     Ballast.keep(store);
@@ -130,8 +157,7 @@ class SweepFaultsTest extends StoreCase {
           }
           return real.call();
         });
-    new LaneSweep(store.unwatched(), pool, LANE, 2 * HOUR_MS, new LaneCensus(store, KEYS))
-        .run(new Pinner(store, pool));
+    sweep(store.unwatched());
     assertThat(fileOf("forgotten")).doesNotExist();
   }
 }

@@ -224,7 +224,7 @@ final class SimulatedRunner implements Runner {
     private void signal(int exitCode) {
       change(
           () -> {
-            if (remainingMicros > 0 && code != KILLED_EXIT_CODE) {
+            if ((remainingMicros > 0 || storing) && code != KILLED_EXIT_CODE) {
               code = exitCode;
               killed = true;
               remainingMicros = SPAWN_MICROS;

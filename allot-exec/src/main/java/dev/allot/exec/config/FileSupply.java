@@ -61,8 +61,14 @@ public interface FileSupply {
    * @param set null if none was stored
    * @param leftOut names those that could not be stored, if any
    * @param unmatched the globs that matched nothing
+   * @param linksLeftOut those that no glob asked for, and that lead to something which outlasts the
+   *     task
    */
-  record Stored(@Nullable String set, @Nullable String leftOut, List<String> unmatched) {}
+  record Stored(
+      @Nullable String set,
+      @Nullable String leftOut,
+      List<String> unmatched,
+      List<String> linksLeftOut) {}
 
   /** A task cannot have its inputs now, though the store serves. */
   final class NotYet extends IOException {

@@ -1,28 +1,37 @@
 package dev.allot.exec.image;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.AtomicLongMap;
 import dev.allot.api.ByteSizes;
+import dev.allot.exec.config.FileSupply;
 import dev.allot.exec.host.Folders;
 import dev.allot.log.Log;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A peer's unpacked images. Lanes share one copy, but each login must first show that it may pull
- * the image. Those that were used longest ago go first, and none goes while a task has it.
+ * the image. The lane that holds most loses its oldest first, and none goes while a task has it.
  */
 final class ImageCache implements AutoCloseable {
   /** A pull goes on for so long without a task, as the next may be on its way. */
@@ -30,6 +39,9 @@ final class ImageCache implements AutoCloseable {
 
   /** A job's other tasks get a failure's cause at once, for as long as it took to find, or this. */
   private static final Duration LEAST_FAILURE_LIFE = Duration.ofSeconds(2);
+
+  private static final Duration LONGEST_WAIT_FOR_TURN = Duration.ofMinutes(2);
+  private static final long LOOK_MS = 100;
 
   interface Source {
     /** Throws unless its login may pull the image. */
@@ -41,11 +53,16 @@ final class ImageCache implements AutoCloseable {
 
   private static final class Entry {
     final Map<String, Future<UnpackedImage>> byLogin = new HashMap<>();
+    final Set<String> lanes = new HashSet<>();
     final Lock pulling = new ReentrantLock();
     volatile @Nullable UnpackedImage image;
     @Nullable Path folder;
     long bytes;
     int users;
+
+    /** Another pull took space while its own did. */
+    boolean crowded;
+
     long usedAtNanos;
     long failsUntilNanos = System.nanoTime();
 
@@ -61,8 +78,10 @@ final class ImageCache implements AutoCloseable {
   private final Log log;
   private final Map<String, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
 
-  /** How often the images in use were found to exceed the limit. */
-  private final AtomicLong overdrafts = new AtomicLong();
+  /** By lane, how often it held most when the images in use were found to exceed the limit. */
+  private final AtomicLongMap<String> overdrafts = AtomicLongMap.create();
+
+  private final Lock secondTries = new ReentrantLock(true);
 
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("allot-image-", 1).factory());
@@ -75,7 +94,7 @@ final class ImageCache implements AutoCloseable {
     Folders.list(folder).forEach(left -> threads.execute(() -> delete(left)));
   }
 
-  synchronized ImageLease take(String content, String login, Source source) {
+  synchronized ImageLease take(String content, String lane, String login, Source source) {
     Entry known = entries.get(content);
     UnpackedImage had = known == null ? null : known.image;
     if (had != null && Files.notExists(had.root())) {
@@ -83,13 +102,15 @@ final class ImageCache implements AutoCloseable {
     }
     Entry entry = entries.computeIfAbsent(content, _ -> new Entry());
     entry.forgetOldFailures();
+    entry.lanes.add(lane);
     Future<UnpackedImage> image =
-        entry.byLogin.computeIfAbsent(login, _ -> threads.submit(() -> obtain(entry, source)));
+        entry.byLogin.computeIfAbsent(
+            login, _ -> threads.submit(() -> obtain(entry, lane, source)));
     entry.users++;
     return new ImageLease(image, () -> release(entry));
   }
 
-  private UnpackedImage obtain(Entry entry, Source source)
+  private UnpackedImage obtain(Entry entry, String lane, Source source)
       throws IOException, ImageFailure, InterruptedException {
     long since = System.nanoTime();
     try {
@@ -97,7 +118,7 @@ final class ImageCache implements AutoCloseable {
       entry.pulling.lockInterruptibly();
       try {
         UnpackedImage image = entry.image;
-        return image != null ? image : pull(entry, source);
+        return image != null ? image : pull(entry, lane, source);
       } finally {
         entry.pulling.unlock();
       }
@@ -111,10 +132,62 @@ final class ImageCache implements AutoCloseable {
     }
   }
 
-  private UnpackedImage pull(Entry entry, Source source)
+  private UnpackedImage pull(Entry entry, String lane, Source source)
+      throws IOException, ImageFailure, InterruptedException {
+    long ownBefore = overdrafts.get(lane);
+    long allBefore = overdrafts.sum();
+    try {
+      return pullAloneIfCrowded(entry, source);
+    } catch (ImagePull.DiskFull e) {
+      // Or else a lane could have any peer set aside, by sending it many large images at once.
+      String overdrawn =
+          "its peer's disk has no room, and the images in use there exceed its --image-cache";
+      if (overdrafts.get(lane) != ownBefore) {
+        throw new ImageFailure(overdrawn);
+      }
+      if (overdrafts.sum() != allBefore) {
+        throw new FileSupply.NotYet(overdrawn);
+      }
+      throw new IOException("its disk has no room for an image", e);
+    }
+  }
+
+  private UnpackedImage pullAloneIfCrowded(Entry entry, Source source)
+      throws IOException, ImageFailure, InterruptedException {
+    try {
+      return pullOnce(entry, source);
+    } catch (ImagePull.DiskFull e) {
+      if (!wasCrowded(entry)) {
+        throw e;
+      }
+    }
+    Stopwatch waited = Stopwatch.createStarted();
+    secondTries.lockInterruptibly();
+    try {
+      while (!pulling().isEmpty() && waited.elapsed().compareTo(LONGEST_WAIT_FOR_TURN) < 0) {
+        Thread.sleep(LOOK_MS);
+      }
+      return pullOnce(entry, source);
+    } finally {
+      secondTries.unlock();
+    }
+  }
+
+  private synchronized boolean wasCrowded(Entry entry) {
+    boolean was = entry.crowded;
+    entry.crowded = false;
+    return was;
+  }
+
+  private synchronized List<Entry> pulling() {
+    return entries.values().stream()
+        .filter(entry -> entry.image == null && entry.bytes > 0)
+        .toList();
+  }
+
+  private UnpackedImage pullOnce(Entry entry, Source source)
       throws IOException, ImageFailure, InterruptedException {
     Path own = folder.resolve(UUID.randomUUID().toString());
-    long overdraftsBefore = overdrafts.get();
     try {
       UnpackedImage image = source.pull(own, bytes -> resize(entry, bytes));
       synchronized (this) {
@@ -128,12 +201,7 @@ final class ImageCache implements AutoCloseable {
       return image;
     } catch (ImagePull.DiskFull e) {
       var _ = shrinkTo(0);
-      // Or else a lane could have any peer set aside, by sending it many large images at once.
-      if (overdrafts.get() != overdraftsBefore) {
-        throw new ImageFailure(
-            "its peer's disk has no room, and the images in use there exceed its --image-cache");
-      }
-      throw new IOException("its disk has no room for an image", e);
+      throw e;
     } finally {
       if (entry.image == null) {
         delete(own);
@@ -148,6 +216,8 @@ final class ImageCache implements AutoCloseable {
           "it takes more than its peer's --image-cache of " + ByteSizes.format(limitBytes));
     }
     entry.bytes = bytes;
+    List<Entry> pulls = pulling();
+    pulls.forEach(each -> each.crowded |= pulls.size() > 1);
     makeRoom();
   }
 
@@ -159,24 +229,46 @@ final class ImageCache implements AutoCloseable {
 
   private void makeRoom() {
     if (!shrinkTo(limitBytes)) {
-      overdrafts.incrementAndGet();
+      Map<String, Long> held = bytesByLane();
+      long most = Collections.max(held.values());
+      held.forEach((lane, bytes) -> overdrafts.addAndGet(lane, bytes == most ? 1 : 0));
     }
   }
 
   /** False if the images in use take more. */
   private synchronized boolean shrinkTo(long mostBytes) {
     long bytes = entries.values().stream().mapToLong(entry -> entry.bytes).sum();
-    Iterator<Entry> oldestFirst = entries.values().iterator();
-    while (bytes > mostBytes && oldestFirst.hasNext() && !threads.isShutdown()) {
-      Entry entry = oldestFirst.next();
-      Path own = entry.folder;
-      if (entry.users == 0 && own != null) {
-        oldestFirst.remove();
-        bytes -= entry.bytes;
-        threads.execute(() -> delete(own));
-      }
+    for (Entry entry;
+        bytes > mostBytes && !threads.isShutdown() && (entry = nextToGo()) != null; ) {
+      Path own = requireNonNull(entry.folder);
+      entries.values().remove(entry);
+      bytes -= entry.bytes;
+      threads.execute(() -> delete(own));
     }
     return bytes <= mostBytes;
+  }
+
+  /** An image that lanes share is as safe as the most modest of them. Ties go to the oldest. */
+  private @Nullable Entry nextToGo() {
+    Map<String, Long> held = bytesByLane();
+    return entries.values().stream()
+        .filter(entry -> entry.users == 0 && entry.folder != null)
+        .max(
+            Comparator.comparingLong(
+                entry ->
+                    entry.lanes.stream()
+                        .mapToLong(lane -> held.getOrDefault(lane, 0L))
+                        .min()
+                        .orElse(0)))
+        .orElse(null);
+  }
+
+  private Map<String, Long> bytesByLane() {
+    Map<String, Long> held = new HashMap<>();
+    for (Entry entry : entries.values()) {
+      entry.lanes.forEach(lane -> held.merge(lane, entry.bytes, Long::sum));
+    }
+    return held;
   }
 
   /** Ends the pulls that no task waits for, and forgets those that failed. */

@@ -116,7 +116,14 @@ final class ImagePull {
   UnpackedImage unpack(JsonNode described) throws IOException, ImageFailure, InterruptedException {
     Path layout = folder.resolve("layout");
     Path root = folder.resolve("root");
-    new LayerRepair(new OciLayout(layout), room, this::watch).run();
+    var repair = new LayerRepair(new OciLayout(layout), room, this::watch);
+    if (repair.uncoverZstd()) {
+      Path first = Files.move(layout, folder.resolve("zstd"));
+      // The host's policy has judged the image already, and may refuse any local layout.
+      copy(List.of("--insecure-policy", "oci:zstd"));
+      Folders.wipe(first);
+    }
+    repair.run();
     String image = "--image=layout:" + OciLayout.TAG;
     var _ =
         ImageTool.run(

@@ -1,8 +1,11 @@
 package dev.allot.exec.image;
 
 import static dev.allot.exec.linux.Linux.AT_FDCWD;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Libc;
@@ -12,9 +15,15 @@ import dev.allot.exec.linux.UnixAccount;
 import dev.allot.exec.mount.CellFiles;
 import dev.allot.exec.mount.Mounts;
 import dev.allot.spec.BindMount;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -41,6 +50,11 @@ public final class ImageRoot {
   private static final int MNT_DETACH = 2;
   private static final int O_APPEND = 0x400;
   private static final int PLAIN_FILE = 0100644;
+  private static final int MOST_LINKS = 40;
+
+  /** Each name of a path takes a call, so an image must not make it much longer. */
+  private static final int MOST_CHARS_GAINED = 100;
+
   private static final String ENTER = "enter its image";
 
   /** A detached copy of some of the cell's mounts. */
@@ -78,8 +92,13 @@ public final class ImageRoot {
             .map(this::cloneAsked)
             .toList();
     changeRoot();
-    standard.forEach(this::makeMountPoint);
-    asked.forEach(this::makeMountPoint);
+    for (Clone clone : Iterables.concat(standard, asked)) {
+      String real = throughLinks(clone.target());
+      if (!real.equals(clone.target())) {
+        makeMountPoint(clone, real);
+      }
+      makeMountPoint(clone, clone.target());
+    }
     nameAccount();
     int readOnly = list.words(MOUNT_ATTR_RDONLY, 0, 0, 0);
     needed.accept(
@@ -92,7 +111,7 @@ public final class ImageRoot {
     for (Clone clone : asked) {
       user.lendRights(list);
       // It may lie in another mount, as under /tmp.
-      makeMountPoint(clone);
+      makeMountPoint(clone, clone.target());
       CallList.Call point = open(clone.target());
       needed.accept(point, clone.purpose());
       user.takeBackRights(list);
@@ -175,10 +194,35 @@ public final class ImageRoot {
     list.call(Syscall.UNLINKAT, AT_FDCWD, list.text("/etc/resolv.conf"));
   }
 
+  /** Where the image's links lead a path, which is often to what only a running system has. */
+  private String throughLinks(String path) {
+    Path image = requireNonNull(files.image());
+    Deque<String> ahead = new ArrayDeque<>(namesIn(path));
+    Path at = Path.of("/");
+    for (int links = 0; !ahead.isEmpty(); ) {
+      try {
+        Path next = at.resolve(ahead.pop()).normalize();
+        Path onHost = Path.of(image.toString(), next.toString());
+        if (!Files.isSymbolicLink(onHost)) {
+          at = next;
+        } else if (++links > MOST_LINKS) {
+          return path;
+        } else {
+          Path target = Files.readSymbolicLink(onHost);
+          namesIn(target.toString()).reversed().forEach(ahead::push);
+          at = requireNonNullElse(target.getRoot(), at);
+        }
+      } catch (IOException | InvalidPathException _) {
+        return path;
+      }
+    }
+    return at.toString().length() > path.length() + MOST_CHARS_GAINED ? path : at.toString();
+  }
+
   /** Each call may fail, as the name may be there already. */
-  private void makeMountPoint(Clone clone) {
+  private void makeMountPoint(Clone clone, String place) {
     StringBuilder path = new StringBuilder();
-    for (String name : namesIn(clone.target())) {
+    for (String name : namesIn(place)) {
       if (!path.isEmpty()) {
         list.call(Syscall.MKDIRAT, AT_FDCWD, list.text(path.toString()), 0755);
       }

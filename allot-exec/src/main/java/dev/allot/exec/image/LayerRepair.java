@@ -17,6 +17,8 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.util.HashSet;
 import java.util.Set;
@@ -36,6 +38,8 @@ final class LayerRepair {
   private static final int MOST_LINKS = 500_000;
 
   private static final int MOST_GAPS = 100_000;
+  private static final int SKIPPABLE_FRAME = 0x184d2a50;
+  private static final int MOST_FRAMES_SKIPPED = 100;
 
   private final OciLayout layout;
   private final ImagePull.Room room;
@@ -46,6 +50,52 @@ final class LayerRepair {
     this.layout = layout;
     this.room = room;
     this.watch = watch;
+  }
+
+  /**
+   * skopeo knows zstd only by a first frame that has data, and takes what pzstd writes for a tar.
+   * This cuts off the frames before that one. If it returns true, skopeo must copy the layout
+   * again.
+   */
+  boolean uncoverZstd() throws IOException, ImageFailure {
+    ObjectNode manifest = layout.read(layout.index().at("/manifests/0"));
+    boolean any = false;
+    for (JsonNode layer : manifest.path("layers")) {
+      boolean covered;
+      try (InputStream file = Files.newInputStream(layout.blob(layer));
+          InputStream content = unpacked(file, layer);
+          OutputStream copy = Files.newOutputStream(layout.draft())) {
+        covered = false;
+        for (int frames = 0; frames < MOST_FRAMES_SKIPPED && skipFrame(content); frames++) {
+          covered = true;
+        }
+        if (covered) {
+          transfer(content, copy);
+        }
+      } catch (EOFException | ZipException _) {
+        // umoci names the damage.
+        covered = false;
+      }
+      if (covered) {
+        ((ObjectNode) layer).setAll(layout.add("layer.v1.tar+zstd", layout.draft()));
+        any = true;
+      }
+    }
+    layout.setImage(manifest);
+    return any;
+  }
+
+  private boolean skipFrame(InputStream zstd) throws IOException, ImageFailure {
+    zstd.mark(Long.BYTES);
+    var header = ByteBuffer.wrap(zstd.readNBytes(Long.BYTES)).order(ByteOrder.LITTLE_ENDIAN);
+    if (header.remaining() < Long.BYTES || (header.getInt() & ~0xf) != SKIPPABLE_FRAME) {
+      zstd.reset();
+      return false;
+    }
+    long length = Integer.toUnsignedLong(header.getInt());
+    reserve(length);
+    zstd.skipNBytes(length);
+    return true;
   }
 
   void run() throws IOException, ImageFailure {

@@ -48,6 +48,10 @@ record OciLayout(Path folder) {
   }
 
   Path blob(JsonNode descriptor) throws IOException, ImageFailure {
+    if (descriptor.has("urls") && Files.notExists(placeOf(descriptor))) {
+      throw new ImageFailure(
+          "one of its layers is kept at a URL, which peers do not fetch; push it as an ordinary layer");
+    }
     return existing(placeOf(descriptor));
   }
 

@@ -71,13 +71,17 @@ public final class PeerImages implements AutoCloseable {
         // A signature is for one tag, so two tags of a digest do not share its copy.
         String content = image.content() + " " + requireNonNullElse(image.tag(), "");
         yield cache.take(
-            content, registries.login(launch.lane()), new Pulled(image, launch.lane()));
+            content,
+            launch.lane(),
+            registries.login(launch.lane()),
+            new Pulled(image, launch.lane()));
       }
       case ImageName.InStore image -> {
         if (files == null) {
           throw new FileSupply.Away("this peer has no --file-store");
         }
-        yield cache.take(name.content(), launch.lane(), new Stored(image, launch, files));
+        yield cache.take(
+            name.content(), launch.lane(), launch.lane(), new Stored(image, launch, files));
       }
     };
   }

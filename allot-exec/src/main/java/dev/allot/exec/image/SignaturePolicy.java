@@ -19,6 +19,11 @@ record SignaturePolicy(Path file) {
   /** A policy that asks of any digest what this one asks of that name with its tag. */
   JsonNode boundTo(String name) throws IOException {
     JsonNode policy = OciLayout.JSON.readTree(file.toFile());
+    // A digest does not match the scope of a tag, but does match that of its repository.
+    String scope = scopeOf(name);
+    if (policy.at("/transports/docker") instanceof ObjectNode scopes && scopes.has(scope)) {
+      scopes.set(repositoryOf(scope), scopes.remove(scope));
+    }
     for (JsonNode rule : policy.findParents("type")) {
       if (SIGNED.contains(rule.path("type").asText())) {
         JsonNode identity = rule.path("signedIdentity");
@@ -32,14 +37,23 @@ record SignaturePolicy(Path file) {
     return policy;
   }
 
+  /** Scopes spell Docker Hub's names in full. */
+  private static String scopeOf(String name) {
+    return name.replaceFirst("^index\\.docker\\.io/", "docker.io/")
+        .replaceFirst("^docker\\.io/(?=[^/]+$)", "docker.io/library/");
+  }
+
+  private static String repositoryOf(String name) {
+    return name.substring(0, name.lastIndexOf(':'));
+  }
+
   private static void demand(ObjectNode rule, String name) {
     rule.putObject("signedIdentity").put("type", "exactReference").put("dockerReference", name);
   }
 
   private static String remapped(String name, JsonNode identity) {
     String prefix = identity.path("prefix").asText();
-    String repository = name.substring(0, name.lastIndexOf(':'));
-    return (repository + "/").startsWith(prefix + "/")
+    return (repositoryOf(name) + "/").startsWith(prefix + "/")
         ? identity.path("signedPrefix").asText() + name.substring(prefix.length())
         : name;
   }

@@ -527,7 +527,7 @@ public final class CommandRun implements Runner.Run {
       reason = fenced != null ? fenced : user.blame(errors);
     }
     Staging staged = staging;
-    String ofFiles = code == 0 && staged != null ? staged.unmatched() : uncollected;
+    String ofFiles = code == 0 && staged != null ? staged.remarks() : uncollected;
     if (ofFiles != null && !ofFiles.equals(reason)) {
       reason = (reason == null ? "" : reason + "; ") + ofFiles;
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import dev.allot.api.ApiException;
 import dev.allot.api.Result;
 import dev.allot.env.Runner;
@@ -20,6 +21,8 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt's files, from before its command begins until what it collects is stored. */
@@ -127,15 +130,24 @@ public final class Staging implements AutoCloseable {
     return requireNonNullElse(files.collect(), List.of());
   }
 
-  /** Names those of them that matched nothing, or is null. */
-  public @Nullable String unmatched() {
+  /** Names those of them that matched nothing, and the links that it did without. Null if none. */
+  public @Nullable String remarks() {
     FileSupply.Stored done = stored;
-    List<String> globs =
-        done == null ? List.of() : done.unmatched().stream().filter(expected()::contains).toList();
-    return globs.isEmpty()
-        ? null
-        : Result.NOTHING_TO_COLLECT
-            + Ascii.truncate(String.join(", ", globs), MOST_GLOB_CHARS, "...");
+    if (done == null) {
+      return null;
+    }
+    List<String> globs = done.unmatched().stream().filter(expected()::contains).toList();
+    return Strings.emptyToNull(
+        Stream.concat(
+                remark("links that lead out of its folder were not kept: ", done.linksLeftOut()),
+                remark(Result.NOTHING_TO_COLLECT, globs))
+            .collect(Collectors.joining("; ")));
+  }
+
+  private static Stream<String> remark(String start, List<String> names) {
+    return names.isEmpty()
+        ? Stream.empty()
+        : Stream.of(start + Ascii.truncate(String.join(", ", names), MOST_GLOB_CHARS, "..."));
   }
 
   @Override

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.exec.TestRunner;
+import dev.allot.exec.config.FileSupply;
 import dev.allot.log.Log;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ImageCacheTest {
   @TempDir Path folder;
   private final AtomicInteger pulls = new AtomicInteger();
+  private final CountDownLatch crowd = new CountDownLatch(2);
   private ImageCache cache;
 
   @BeforeEach
@@ -68,6 +72,21 @@ class ImageCacheTest {
   }
 
   @Test
+  void aModestLaneDoesNotFailForADiskThatAnothersImagesFilled() throws Exception {
+    assertThat(rootOf(take("held", "greedy", 95))).exists();
+
+    assertThatThrownBy(() -> rootOf(take("last straw", "modest", 10)))
+        .isInstanceOf(FileSupply.NotYet.class);
+  }
+
+  @Test
+  void pullsThatFillTheDiskOnlyTogetherAreRepeatedInTurn() throws Exception {
+    for (ImageLease lease : List.of(take("crowded 1", "one", 10), take("crowded 2", "one", 10))) {
+      assertThat(rootOf(lease)).exists();
+    }
+  }
+
+  @Test
   void anImagesNameDoesNotPassForAnOutage() {
     String missing = "reading manifest EOF in example.org/status-500: manifest unknown";
     assertThat(ImageFailure.ofRegistry(missing).mayPass()).isFalse();
@@ -98,6 +117,7 @@ class ImageCacheTest {
     return cache.take(
         content,
         login,
+        login,
         new ImageCache.Source() {
           @Override
           public void authorize() throws ImageFailure {
@@ -108,10 +128,15 @@ class ImageCacheTest {
 
           @Override
           public UnpackedImage pull(Path own, ImagePull.Room room)
-              throws IOException, ImageFailure {
+              throws IOException, ImageFailure, InterruptedException {
             pulls.incrementAndGet();
             Files.createDirectory(own);
             room.take(bytes);
+            if (content.startsWith("crowded") && crowd.getCount() > 0) {
+              crowd.countDown();
+              crowd.await();
+              throw new ImagePull.DiskFull();
+            }
             if (content.equals("last straw")) {
               throw new ImagePull.DiskFull();
             }

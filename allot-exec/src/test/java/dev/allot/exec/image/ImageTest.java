@@ -33,7 +33,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs tasks in a tiny image, which is made of a few of the host's programs. */
 class ImageTest extends RunnerCase {
@@ -248,7 +247,6 @@ class ImageTest extends RunnerCase {
   }
 
   @Test
-  @ExpectedToFail("contracts-12: skopeo knows zstd only by its first bytes")
   void aLayerMayBeginWithASkippableFrame() throws IOException {
     onHost(
         "skopeo copy -q --dest-compress-format zstd oci:oci:x oci:zstd:x; rm -r oci; mv zstd oci\n"
@@ -270,6 +268,20 @@ class ImageTest extends RunnerCase {
         tar cf 1.tar etc; umoci raw add-layer --image oci:x 1.tar
         """);
     assertThat(run("id -un && id -gn").code()).isZero();
+  }
+
+  @Test
+  void aMountPointMayBeALinkToNothing() throws IOException {
+    onHost(
+        """
+        mkdir var etc; ln -s volatile/tmp var/tmp; ln -s /run/net/hosts etc/hosts; ln -s ../../mnt/a data
+        tar cf 1.tar var etc data; umoci raw add-layer --image oci:x 1.tar
+        """);
+
+    TestRunner.assertEnded(
+        run("echo a >/var/tmp/a; cat /tmp/a /data/in/file", folder + "/open:/data/in"),
+        0,
+        "a\nshown\n");
   }
 
   @Test

@@ -11,14 +11,12 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Two teams, each with a login of its own, share a peer's cache of images. */
+/** Two teams with one login share a peer's cache of images. */
 class SharedImageCacheTest {
   private final List<String> pulled = new CopyOnWriteArrayList<>();
 
   @Test
-  @ExpectedToFail("N42: the cache evicts by age alone")
   void oneTeamsLargeImagesLeaveAnothersSmallOne(@TempDir Path folder) throws Exception {
     ImageCache cache = new ImageCache(folder, 100, new Log(_ -> {}));
     try {
@@ -34,7 +32,7 @@ class SharedImageCacheTest {
     assertThat(pulled).containsOnlyOnce("small");
   }
 
-  private void use(ImageCache cache, String image, String login, long bytes) throws Exception {
+  private void use(ImageCache cache, String image, String lane, long bytes) throws Exception {
     var source =
         new ImageCache.Source() {
           @Override
@@ -49,7 +47,7 @@ class SharedImageCacheTest {
             return new UnpackedImage(own, Map.of());
           }
         };
-    try (ImageLease lease = cache.take(image, login, source)) {
+    try (ImageLease lease = cache.take(image, lane, "no-creds", source)) {
       lease.await(() -> false);
     }
   }

@@ -11,6 +11,22 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SignaturePolicyTest {
   @Test
+  void theRulesOfATagOutrankThoseOfItsRepository(@TempDir Path folder) throws IOException {
+    var policy =
+        new SignaturePolicy(
+            Files.writeString(
+                folder.resolve("policy.json"),
+                """
+            {"transports": {"docker": {
+              "hub/a": [{"type": "insecureAcceptAnything"}], "hub/a:prod": [{"type": "reject"}]}}}
+            """));
+    String rule = "/transports/docker/hub~1a/0/type";
+
+    assertThat(policy.boundTo("hub/a:prod").at(rule).asText()).isEqualTo("reject");
+    assertThat(policy.boundTo("hub/a:dev").at(rule).asText()).isEqualTo("insecureAcceptAnything");
+  }
+
+  @Test
   void eachRuleThatGoesByTheTagDemandsIt(@TempDir Path folder) throws IOException {
     Path file =
         Files.writeString(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.api.ApiException;
 import dev.allot.api.BackupHead;
 import dev.allot.api.BackupPage;
+import dev.allot.api.Reply;
 import dev.allot.node.http.Access;
 import dev.allot.node.http.ApiRequest;
 import dev.allot.node.http.ApiResponse;
@@ -28,13 +29,14 @@ final class BackupRoutes {
 
   private BackupRoutes() {}
 
-  static List<Route> routes() {
+  /** {@code onSaved} runs once shard 0 has been read, which clients save last. */
+  static List<Route> routes(Runnable onSaved) {
     return List.of(
         Route.get(
             "/v1/backup",
             Access.ADMIN,
             in -> in.pool().<BackupHead>largeJson((api, reply) -> api.backups().head(reply))),
-        Route.get("/v1/backup/{pool}/shards/{shard}", Access.ADMIN, BackupRoutes::page)
+        Route.get("/v1/backup/{pool}/shards/{shard}", Access.ADMIN, in -> page(in, onSaved))
             .withQuery("after"),
         Route.post("/v1/restore", Access.OPERATOR, BackupRoutes::found),
         Route.post("/v1/refill", Access.ADMIN, BackupRoutes::refill),
@@ -42,13 +44,26 @@ final class BackupRoutes {
         Route.post("/v1/restore/{backup}/finish", Access.ADMIN, BackupRoutes::finish));
   }
 
-  private static CompletableFuture<ApiResponse> page(ApiRequest request) {
+  private static CompletableFuture<ApiResponse> page(ApiRequest request, Runnable onSaved) {
     String pool = request.path("pool");
     int shard = shardIn(request);
     return request
         .pool()
         .<BackupPage>largeJson(
-            (api, reply) -> api.backups().page(pool, shard, request.query("after"), reply));
+            (api, reply) ->
+                api.backups()
+                    .page(
+                        pool,
+                        shard,
+                        request.query("after"),
+                        Reply.of(
+                            page -> {
+                              if (shard == 0 && page.next() == null) {
+                                onSaved.run();
+                              }
+                              reply.ok(page);
+                            },
+                            reply::fail)));
   }
 
   private static CompletableFuture<ApiResponse> found(ApiRequest request) {

@@ -1,17 +1,16 @@
 package dev.allot.node.api;
 
 import static java.util.Objects.requireNonNull;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.HashSet;
-import dev.allot.api.TaskBatch;
-import dev.allot.api.FileSet;
+
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.FileRules;
+import dev.allot.api.FileSet;
 import dev.allot.api.JobInput;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Task;
+import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskRequest;
 import dev.allot.files.Parallel;
 import dev.allot.filestore.JobFolders;
@@ -29,12 +28,14 @@ import dev.allot.task.TaskRules;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -88,9 +89,11 @@ public final class FileRoutes {
                         false,
                         (store, lane) -> ApiResponse.json(store.depot(lane).usage()))),
             Route.put(
-                "/v1/files/sets/{digest}",
-                Access.TEAM,
-                in -> call(in, true, (depot, digest) -> missing(depot.putSet(digest, in.body())))).withBodiesUpTo(FileSet.MAX_STORED_BYTES),
+                    "/v1/files/sets/{digest}",
+                    Access.TEAM,
+                    in ->
+                        call(in, true, (depot, digest) -> missing(depot.putSet(digest, in.body()))))
+                .withBodiesUpTo(FileSet.MAX_STORED_BYTES),
             Route.get(
                 "/v1/files/sets/{digest}",
                 Access.TEAM,
@@ -113,6 +116,12 @@ public final class FileRoutes {
                 in -> call(in, false, (depot, digest) -> bytes(depot.piece(digest)))))
         .map(route -> route.withQuery("lane"))
         .toList();
+  }
+
+  void noteBackup() {
+    if (files != null) {
+      files.noteBackup();
+    }
   }
 
   private static ApiResponse missing(List<String> pieces) {
@@ -168,23 +177,37 @@ public final class FileRoutes {
   /** Gives each set that these tasks send its {@link FileSpec#nameOf}. */
   CompletableFuture<TaskBatch> withContents(ApiRequest request, TaskBatch batch) {
     Map<String, Set<String>> sets = new TreeMap<>();
-    batch.tasks().stream().filter(FileRoutes::sends).forEach(
-        task -> sets.computeIfAbsent(task.lane(), _ -> new HashSet<>()).addAll(setsOf(task)));
+    batch.tasks().stream()
+        .filter(FileRoutes::sends)
+        .forEach(
+            task -> sets.computeIfAbsent(task.lane(), _ -> new HashSet<>()).addAll(setsOf(task)));
     if (sets.isEmpty()) {
       return CompletableFuture.completedFuture(batch);
     }
     Map<String, String> names = new ConcurrentHashMap<>();
     return CompletableFuture.allOf(
             sets.entrySet().stream()
-                .map(each -> inLane(request, each.getKey(), false, (store, lane) -> {
-                  Parallel.forEach(List.copyOf(each.getValue()), set -> {
-                    requireCaller(request);
-                    names.put(set, nameOf(store, lane, set));
-                  });
-                  return true;
-                }))
+                .map(
+                    each ->
+                        inLane(
+                            request,
+                            each.getKey(),
+                            false,
+                            (store, lane) -> {
+                              Parallel.forEach(
+                                  List.copyOf(each.getValue()),
+                                  set -> {
+                                    requireCaller(request);
+                                    names.put(set, nameOf(store, lane, set));
+                                  });
+                              return true;
+                            }))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> new TaskBatch(batch.tasks().stream().map(task -> named(task, names)).toList(), batch.parts()));
+        .thenApply(
+            _ ->
+                new TaskBatch(
+                    batch.tasks().stream().map(task -> named(task, names)).toList(),
+                    batch.parts()));
   }
 
   private static boolean sends(TaskRequest task) {
@@ -196,7 +219,9 @@ public final class FileRoutes {
   }
 
   private static TaskRequest named(TaskRequest task, Map<String, String> names) {
-    return sends(task) ? task.toBuilder().send(setsOf(task).stream().map(names::get).toList()).build() : task;
+    return sends(task)
+        ? task.toBuilder().send(setsOf(task).stream().map(names::get).toList()).build()
+        : task;
   }
 
   private static String nameOf(PeerFiles store, FileLane lane, String set) throws IOException {

@@ -117,7 +117,8 @@ final class TaskRoutes {
     var begun = new AtomicBoolean();
     return files
         .requireStored(request, tasks)
-        .thenCompose(_ -> files.withContents(request, batch)).thenCompose(named -> images.resolve(request, named))
+        .thenCompose(_ -> files.withContents(request, batch))
+        .thenCompose(named -> images.resolve(request, named))
         .thenCompose(
             resolved ->
                 request
@@ -160,7 +161,14 @@ final class TaskRoutes {
 
   private CompletableFuture<ApiResponse> conflicts(ApiRequest request) {
     int ok = HttpResponseStatus.OK.code();
-    return files.withContents(request, batchOf(request)).thenCompose(batch -> request.pool().<List<Integer>>call((api, reply) -> api.conflicts(batch.tasks(), Sender.ADMIN, reply)))
+    return files
+        .withContents(request, batchOf(request))
+        .thenCompose(
+            batch ->
+                request
+                    .pool()
+                    .<List<Integer>>call(
+                        (api, reply) -> api.conflicts(batch.tasks(), Sender.ADMIN, reply)))
         .thenApply(places -> ApiResponse.json(ok, new Conflicts(places), places.size()));
   }
 

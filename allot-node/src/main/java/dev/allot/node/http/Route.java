@@ -23,9 +23,9 @@ public record Route(
     Handler handler,
     boolean takesBytes,
     boolean costly,
-    boolean servedCutOff, int maxBodyBytes) {
+    boolean servedCutOff,
+    int maxBodyBytes) {
   private static final int MAX_BODY_BYTES = 16 << 20;
-
 
   /** Runs off the protocol loop and must not block. It may throw {@link ApiException}. */
   public interface Handler {
@@ -33,36 +33,50 @@ public record Route(
   }
 
   public static Route get(String path, Access access, Handler handler) {
-    return new Route(HttpMethod.GET, path, access, List.of(), handler, false, false, false, MAX_BODY_BYTES);
+    return new Route(
+        HttpMethod.GET, path, access, List.of(), handler, false, false, false, MAX_BODY_BYTES);
   }
 
   public static Route post(String path, Access access, Handler handler) {
-    return new Route(HttpMethod.POST, path, access, List.of(), handler, false, false, false, MAX_BODY_BYTES);
+    return new Route(
+        HttpMethod.POST, path, access, List.of(), handler, false, false, false, MAX_BODY_BYTES);
   }
 
   public static Route put(String path, Access access, Handler handler) {
-    return new Route(HttpMethod.PUT, path, access, List.of(), handler, false, false, false, MAX_BODY_BYTES);
+    return new Route(
+        HttpMethod.PUT, path, access, List.of(), handler, false, false, false, MAX_BODY_BYTES);
   }
 
   public static Route delete(String path, Access access, Handler handler) {
-    return new Route(HttpMethod.DELETE, path, access, List.of(), handler, false, false, false, MAX_BODY_BYTES);
+    return new Route(
+        HttpMethod.DELETE, path, access, List.of(), handler, false, false, false, MAX_BODY_BYTES);
   }
 
   public Route withQuery(String... names) {
     return new Route(
-        method, path, access, List.of(names), handler, takesBytes, costly, servedCutOff, maxBodyBytes);
+        method,
+        path,
+        access,
+        List.of(names),
+        handler,
+        takesBytes,
+        costly,
+        servedCutOff,
+        maxBodyBytes);
   }
 
   public Route takingBytes() {
-    return new Route(method, path, access, query, handler, true, costly, servedCutOff, maxBodyBytes);
+    return new Route(
+        method, path, access, query, handler, true, costly, servedCutOff, maxBodyBytes);
   }
 
   public Route withBodiesUpTo(int bytes) {
- return new Route(method, path, access, query, handler, takesBytes, costly, servedCutOff, bytes);
-}
+    return new Route(method, path, access, query, handler, takesBytes, costly, servedCutOff, bytes);
+  }
 
   public Route asCostly() {
-    return new Route(method, path, access, query, handler, takesBytes, true, servedCutOff, maxBodyBytes);
+    return new Route(
+        method, path, access, query, handler, takesBytes, true, servedCutOff, maxBodyBytes);
   }
 
   public Route evenIfCutOff() {

@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One request and its reply. It lives on the HTTP thread and sends only long work elsewhere. */
 final class ServerExchange {
-  
 
   /**
    * JSON beyond these sizes takes a millisecond or more, which small requests must not wait for.
@@ -186,10 +185,10 @@ final class ServerExchange {
   }
 
   private int maxBodyBytes() {
- return ((RequestRouter.Match) routed).route().maxBodyBytes();
-}
+    return ((RequestRouter.Match) routed).route().maxBodyBytes();
+  }
 
-private void refuseAsTooLarge() {
+  private void refuseAsTooLarge() {
     String message = "the body is over the limit of " + (maxBodyBytes() >> 20) + " MiB";
     refuse(ApiResponse.error(new ApiError(ApiError.Code.TOO_LARGE, message)));
   }

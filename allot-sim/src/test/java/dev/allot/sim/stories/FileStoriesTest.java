@@ -66,7 +66,14 @@ class FileStoriesTest {
   void aTaskThatHasEndedIsNotEvicted() {
     onEachHost(host -> host.storeHangs = true);
     List<String> ended =
-        stage.submit(1, collecting().needs(List.of("rare")).preemptible(true).build());
+        stage.submit(
+            1,
+            collecting()
+                .needs(List.of("rare"))
+                .memoryMb(4_000)
+                .suspend(false)
+                .preemptible(true)
+                .build());
     stage.world.runForMs(2_000);
     stage.submit(8, command().command(List.of("sleep", "600")).preemptible(true).build());
     stage.world.runForMs(20_000);
