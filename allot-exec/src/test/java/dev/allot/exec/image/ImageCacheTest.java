@@ -73,9 +73,9 @@ class ImageCacheTest {
 
   @Test
   void aModestLaneDoesNotFailForADiskThatAnothersImagesFilled() throws Exception {
-    assertThat(rootOf(take("held", "greedy", 95))).exists();
+    assertThat(rootOf(take("held", "greedy", "one", 95))).exists();
 
-    assertThatThrownBy(() -> rootOf(take("last straw", "modest", 10)))
+    assertThatThrownBy(() -> rootOf(take("last straw", "modest", "one", 10)))
         .isInstanceOf(FileSupply.NotYet.class);
   }
 
@@ -114,9 +114,13 @@ class ImageCacheTest {
   }
 
   private ImageLease take(String content, String login, long bytes) {
+    return take(content, "a", login, bytes);
+  }
+
+  private ImageLease take(String content, String lane, String login, long bytes) {
     return cache.take(
         content,
-        login,
+        lane,
         login,
         new ImageCache.Source() {
           @Override
