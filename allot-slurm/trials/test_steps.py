@@ -63,6 +63,10 @@ class Steps(SlurmTestCase):
         printed = self.job("-n2", "printf 'head\\nrow\\n' >table; { read; srun cat; } <table")
         self.assertEqual(printed, "row\nrow\n")
 
+    def test_a_rank_is_as_strict_as_its_job_asked(self) -> None:
+        script = "set -e; export SHELLOPTS; srun bash -c 'false; echo on' 2>errors || echo stopped"
+        self.assertEqual(self.job("", script), "stopped\n")
+
     def test_late_input_arrives(self) -> None:
         self.assertEqual(self.ok("(sleep 3; seq 10) | timeout 300 srun wc -l"), "10\n")
 

@@ -1,5 +1,6 @@
 package dev.allot.slurm;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -86,6 +87,19 @@ class StandInPoolTest {
 
     assertThat(run(SlurmTool.SBATCH, Duration.ofSeconds(5), "-W", "--parsable", "--wrap", "true"))
         .isEqualTo("7\n");
+  }
+
+  @Test
+  void scancelWaitsForAJobThatOutlastsThePoolsAnswer() throws IOException {
+    String job = "{'id': 7, 'lane': 'batch', 'job': 'j', 'state': 'unfinished', 'running': %d}";
+    var readsLeft = new AtomicInteger(4);
+    answer("/v1/jobs/7", _ -> job.formatted(readsLeft.decrementAndGet()));
+    answer("/v1/jobs/revision", _ -> "{'revision': '1'}");
+    answer("/v1/jobs/cancel", _ -> "{'jobs': [" + job.formatted(1) + "]}");
+
+    run(SlurmTool.SCANCEL, ClientConfig.DEFAULT_PATIENCE, "7");
+
+    assertThat(readsLeft).hasValue(0);
   }
 
   @Test

@@ -1,5 +1,10 @@
 package dev.allot.slurm.control;
 
+import dev.allot.api.Job;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import java.time.Duration;
 import dev.allot.api.ApiException;
 import dev.allot.api.TaskSignal;
 import dev.allot.slurm.common.SlurmCaller;
@@ -27,7 +32,13 @@ public final class Scancel implements SlurmProgram {
   private static final List<String> FILTERS =
       List.of("account", "me", "name", "nodelist", "partition", "state", "user");
 
+  /** A job's grace period, and time for its peer to report. */
+  private static final Duration ENDING_PATIENCE = Duration.ofSeconds(35);
+
+  private static final Duration PAUSE = Duration.ofMillis(250);
+
   private final SlurmCaller caller;
+  private final Queue<Job> stillRunning = new ConcurrentLinkedQueue<>();
 
   public Scancel(SlurmCaller caller) {
     this.caller = caller;
@@ -52,6 +63,26 @@ public final class Scancel implements SlurmProgram {
 
   @Override
   public int run(SlurmOptions given) {
+    int exitCode = cancelOrSignal(given);
+    awaitEnds();
+    return exitCode;
+  }
+
+  /** The pool answers a cancel before a grace period is over. */
+  private void awaitEnds() {
+    long deadline = System.nanoTime() + ENDING_PATIENCE.toNanos();
+    for (Job cancelled : stillRunning) {
+      while (caller.client().job(cancelled.id()).running() > 0) {
+        if (System.nanoTime() - deadline > 0) {
+          caller.say("scancel: warning: job " + cancelled.id() + " is cancelled, but still runs");
+          break;
+        }
+        LockSupport.parkNanos(PAUSE.toNanos());
+      }
+    }
+  }
+
+  private int cancelOrSignal(SlurmOptions given) {
     SlurmCluster.refuseOthers(given);
     SlurmOptions options = withinOwnJobs(oneValueEach(given));
     List<SlurmJobId> ids = SlurmJobId.parseAll(options.operands());
@@ -122,7 +153,7 @@ public final class Scancel implements SlurmProgram {
   }
 
   private void cancelJob(String lane, String job) {
-    var _ = caller.client().cancelJob(lane, job);
+    caller.client().cancelJob(lane, job).stream().filter(part -> part.running() > 0).forEach(stillRunning::add);
   }
 
   private List<SlurmJob> find(SlurmOptions options, List<SlurmJobId> ids, SlurmJobs pool) {

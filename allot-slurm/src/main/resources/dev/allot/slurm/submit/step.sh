@@ -2,6 +2,7 @@
 # Runs "$@" as the ranks of one step, and exits with their highest code. Srun puts the step's
 # settings before this, with the functions allot_enter, allot_open_files and allot_open_input.
 
+allot_strict=${-//[^eu]/}
 set +eu
 export -n ALLOT_SLURM_BIN
 allot_enter
@@ -168,6 +169,8 @@ for allot_rank in "${allot_all[@]}"; do
     fi
     allot_become_rank "$allot_rank"
     allot_open_input
+    # An exported SHELLOPTS takes these to the rank.
+    [[ -z $allot_strict ]] || set "-$allot_strict"
     exec -- "$@"
   ) <&0 &
   allot_running[allot_rank]=$!
