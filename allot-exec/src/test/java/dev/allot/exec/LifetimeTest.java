@@ -1,12 +1,5 @@
 package dev.allot.exec;
 
-import java.lang.foreign.ValueLayout;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import dev.allot.exec.host.Folders;
-import java.lang.foreign.Arena;
-import dev.allot.exec.linux.Syscall;
-import dev.allot.exec.linux.Libc;
 import static dev.allot.exec.TestRunner.assertEnded;
 import static dev.allot.exec.TestRunner.assertKilled;
 import static dev.allot.exec.TestRunner.await;
@@ -15,10 +8,17 @@ import static dev.allot.exec.TestRunner.sleepers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.allot.exec.host.Folders;
 import dev.allot.exec.isolation.Isolation;
 import dev.allot.exec.limit.Cgroup;
+import dev.allot.exec.linux.Libc;
+import dev.allot.exec.linux.Syscall;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -249,7 +249,12 @@ public class LifetimeTest extends RunnerCase {
     String holder = TestRunner.uniqueSeconds();
     Process doomed =
         TestRunner.startJava(
-            DoomedPeer.class, folder.resolve("doomed"), seconds, isolation(), means().cgroups(), holder);
+            DoomedPeer.class,
+            folder.resolve("doomed"),
+            seconds,
+            isolation(),
+            means().cgroups(),
+            holder);
     try {
       await(() -> sleepers(holder).size() == 1);
       doomed.destroyForcibly();
@@ -283,6 +288,7 @@ public class LifetimeTest extends RunnerCase {
     }
 
     /** The sleeper stands for a thread that is stuck on a disk. */
+    @SuppressWarnings("restricted")
     private static void shareDescriptors(String seconds) throws Throwable {
       for (Path open : Folders.list(Path.of("/proc/self/fd"))) {
         int descriptor = Integer.parseInt(open.getFileName().toString());
@@ -290,7 +296,9 @@ public class LifetimeTest extends RunnerCase {
       }
       Linker linker = Linker.nativeLinker();
       linker
-          .downcallHandle(linker.defaultLookup().findOrThrow("system"), FunctionDescriptor.ofVoid(ValueLayout.ADDRESS))
+          .downcallHandle(
+              linker.defaultLookup().findOrThrow("system"),
+              FunctionDescriptor.ofVoid(ValueLayout.ADDRESS))
           .invokeExact(Arena.global().allocateFrom("exec sleep " + seconds));
     }
   }
