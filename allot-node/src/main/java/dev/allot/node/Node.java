@@ -1,6 +1,5 @@
 package dev.allot.node;
 
-import dev.allot.node.log.LogWriter;
 import dev.allot.env.Environment;
 import dev.allot.env.PeerConfig;
 import dev.allot.exec.ProcessRunner;
@@ -20,6 +19,7 @@ import dev.allot.node.http.HttpServer;
 import dev.allot.node.http.PoolCalls;
 import dev.allot.node.http.Route;
 import dev.allot.node.http.Tokens;
+import dev.allot.node.log.LogWriter;
 import dev.allot.node.log.ProcessTrace;
 import dev.allot.node.loop.NettyLoop;
 import dev.allot.node.net.TlsNetwork;

@@ -1,12 +1,9 @@
 package dev.allot.exec.host;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
 import static dev.allot.exec.linux.Linux.SIGSET_BYTES;
 import static dev.allot.exec.linux.Linux.SIG_SETMASK;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.allot.exec.linux.Architecture;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Kernel;
@@ -17,6 +14,9 @@ import dev.allot.exec.linux.Syscall;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /**
  * The process that cells are forked from. It ends with the peer, however that comes, and the kernel
@@ -37,7 +37,7 @@ public final class Zygote implements AutoCloseable {
   private boolean stopping;
 
   private Zygote(Proxy proxy, long janitorPid, ExecutorService lifeline) {
- this.lifeline = lifeline;
+    this.lifeline = lifeline;
     this.proxy = proxy;
     this.janitorPid = janitorPid;
   }
@@ -49,14 +49,12 @@ public final class Zygote implements AutoCloseable {
     // a child when the thread that started it ends, and this thread does nothing else.
     ExecutorService lifeline =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name("lifeline").daemon().factory());
-    Proxy first =
-startOn(lifeline);
+    Proxy first = startOn(lifeline);
     try {
       CallList list = new CallList();
       leavePeer(list, first.pid());
       CallList.Label parent = new CallList.Label();
-      CallList.Call fork =
-          list.call(Syscall.CLONE, END_SIGNAL).require("fork").ifGreater(parent);
+      CallList.Call fork = list.call(Syscall.CLONE, END_SIGNAL).require("fork").ifGreater(parent);
       list.call(Syscall.PRCTL, Linux.PR_SET_NAME, list.text("allot-zygote"));
       CallList.Call pid = list.call(Syscall.GETPID);
       list.end().then(CallList.Label.IDLE);
@@ -72,7 +70,8 @@ startOn(lifeline);
 
   private static Proxy startOn(ExecutorService thread) throws IOException {
     try {
-      return Uninterruptibles.getUninterruptibly(thread.submit(() -> Proxy.start("allot-launcher")));
+      return Uninterruptibles.getUninterruptibly(
+          thread.submit(() -> Proxy.start("allot-launcher")));
     } catch (ExecutionException e) {
       thread.shutdown();
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e);

@@ -9,7 +9,9 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
-/** Writes the log on a thread of its own, as a peer must go on while its log's disk or pipe hangs. */
+/**
+ * Writes the log on a thread of its own, as a peer must go on while its log's disk or pipe hangs.
+ */
 public final class LogWriter implements Consumer<String> {
   static final int MOST_WAITING = 10_000;
 

@@ -1,11 +1,7 @@
 package dev.allot.slurm.control;
 
-import dev.allot.api.Job;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import java.time.Duration;
 import dev.allot.api.ApiException;
+import dev.allot.api.Job;
 import dev.allot.api.TaskSignal;
 import dev.allot.slurm.common.SlurmCaller;
 import dev.allot.slurm.common.SlurmCluster;
@@ -17,10 +13,14 @@ import dev.allot.slurm.common.SlurmOptions;
 import dev.allot.slurm.common.SlurmProgram;
 import dev.allot.slurm.common.SlurmState;
 import dev.allot.slurm.common.SlurmSyntax;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -153,7 +153,9 @@ public final class Scancel implements SlurmProgram {
   }
 
   private void cancelJob(String lane, String job) {
-    caller.client().cancelJob(lane, job).stream().filter(part -> part.running() > 0).forEach(stillRunning::add);
+    caller.client().cancelJob(lane, job).stream()
+        .filter(part -> part.running() > 0)
+        .forEach(stillRunning::add);
   }
 
   private List<SlurmJob> find(SlurmOptions options, List<SlurmJobId> ids, SlurmJobs pool) {

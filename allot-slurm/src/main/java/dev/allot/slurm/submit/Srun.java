@@ -161,8 +161,8 @@ public final class Srun implements SlurmProgram {
                 options.has("overlap"),
                 options.has("label"),
                 !options.value("kill-on-bad-exit").orElse("0").equals("0"),
-size.tasks() > 1 && !options.has("mpi"),
- inJob ? 60 * options.value("time").map(SlurmTimes::limitMinutes).orElse(0L) : 0);
+                size.tasks() > 1 && !options.has("mpi"),
+                inJob ? 60 * options.value("time").map(SlurmTimes::limitMinutes).orElse(0L) : 0);
     return settings
         + "allot_enter() {\n:\n"
         + (inJob ? surroundings(options) : "")

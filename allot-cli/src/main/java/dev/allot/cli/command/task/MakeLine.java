@@ -2,14 +2,9 @@ package dev.allot.cli.command.task;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
-import com.google.common.collect.Lists;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
-import com.google.common.primitives.Longs;
+import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Submission;
@@ -28,6 +23,9 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A task that is a line of a Makefile. Once this command ends, or make is interrupted, make takes
@@ -73,7 +71,10 @@ final class MakeLine {
     Matcher recipe = RECIPE.matcher(environment.getOrDefault(RECIPE_VARIABLE, ""));
     boolean known = !target.isEmpty() && recipe.matches();
     modifiedAtMs = known ? Long.parseLong(recipe.group(1)) : new File(target).lastModified();
-    renames = known ? Path.of(System.getProperty("java.io.tmpdir"), "allot-make-" + recipe.group(2)) : null;
+    renames =
+        known
+            ? Path.of(System.getProperty("java.io.tmpdir"), "allot-make-" + recipe.group(2))
+            : null;
   }
 
   int run(Supplier<Submission> submit, TaskWaiter waiter, TaskRequest request) throws IOException {

@@ -1,9 +1,9 @@
 package dev.allot.cli.command.task;
 
-import com.google.common.collect.Range;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Range;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.allot.api.ApiException;
 import dev.allot.api.Result;
