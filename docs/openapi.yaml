@@ -1628,6 +1628,7 @@ components:
         rerun_id: {type: integer, description: "The id of its rerun under the default name, even if that repeats only some of what did not succeed."}
         skipped: {type: integer, description: Those of the cancelled tasks that were not needed. They fail nothing.}
         held: {type: integer, description: Those of the waiting tasks that start only once it is released.}
+        on_hold: {type: boolean, description: "True from a hold until its release, even while none of its tasks waits."}
         priority: {type: integer, description: "Set if it was changed, and then stands in place of its tasks' own."}
     OpenPart:
       type: object
@@ -1854,10 +1855,11 @@ components:
         unreachable_shards: {type: array, items: {type: integer}}
     Usage.Lane:
       type: object
-      required: [lane, due_ms, received_ms, evicted_ms]
+      required: [lane, due_ms, received_ms, evicted_ms, lost_ms]
       properties:
         lane: {type: string}
         due_ms: {type: array, items: {type: integer}, description: Slot-milliseconds in each step.}
         partial: {type: boolean, description: "One of its shards did not answer, so the true figures may be higher."}
         received_ms: {type: array, items: {type: integer}}
         evicted_ms: {type: array, items: {type: integer}, description: "The work that evictions in that step threw away, which is not received."}
+        lost_ms: {type: array, items: {type: integer}, description: "The work in that step of runs that ended with no charge, as when their peer died. It is not received. It lacks up to 10 s of each run, and is 0 before level 6."}

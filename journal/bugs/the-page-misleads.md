@@ -1,19 +1,21 @@
-# Seven ways in which the page misleads (screens-3 to screens-9, open)
+# Seven ways in which the page misled (screens-3 to screens-9, part of N27)
 
 **Found by.** A model tester of the web page, on five real peers.
 
-| Id | How it shows | Cause |
-| --- | --- | --- |
-| screens-3 | Kill the peer of a lane's one long task. Its "Of due" falls from about 100% to under 1%. | Lost work is refunded, and the page has no figure for it. |
-| screens-4 | Kill a third peer of five. For some seconds the pool "has recovered", while its shards are out of reach. | The status still marks each shard as serving. |
-| screens-5 | Open a finished task whose peer is down. Its output "was not kept". | The reply skips to the result's tail, as it does for output that was cut. |
-| screens-6 | Press a task's Rerun twice. Nothing starts the second time. | Both presses use one key, so that a lost answer is safe. |
-| screens-7 | Hold a job whose tasks all run. There is no mark, and no Release. | The page goes by the count of held tasks. |
-| screens-8 | Press Hold, and release the job from elsewhere. The page still calls it held. | An action's outcome outlasts the state that it describes. |
-| screens-9 | At a phone's width, the lanes' waits are cut off. | The table is wider than the screen. |
+| Id | How it showed | Cause | Fix |
+| --- | --- | --- | --- |
+| screens-3 | When the peer of a lane's one long task died, its "Of due" fell from about 100% to under 1%. | Lost work is refunded, and there was no figure for it. | Usage has `lost_ms` (level 6), from rows that shards kept already, and the chart names it. |
+| screens-4 | For some seconds the pool "had recovered", while its shards were out of reach. | An owner's last report outlasts the loss of its replicas. | The status counts no shard as serving that the view gives too few copies. |
+| screens-5 | The output of a task whose peer was down "was not kept". | The reply skips to the result's tail, as it does for output that was cut. | A peer keeps a stream's start, so a gap there means that its copy cannot be had. The page says that, and asks again every 5 s. |
+| screens-6 | A second press of a task's Rerun started nothing. | Both presses used one key, so that a lost answer is safe. | A press takes the first free key, unless the last one is in doubt or its task has yet to end. |
+| screens-7 | A held job whose tasks all ran had no mark, and no Release. | The page went by the count of held tasks. | A job has `on_hold`. |
+| screens-8 | A job that was released from elsewhere was still called held. | An action's outcome outlasted the state that it described. | The view says it, by `on_hold`. |
+| screens-9 | At a phone's width, the lanes' waits were cut off. | The table was wider than the screen. | A phone gets only the p99, and narrower names. |
 
-The tester also saw a time of finishing on a job that was being rerun, a lane at 174% of its due leading "Furthest behind", 575 slots received in a pool of 120 with sleeping tasks, and no word that the chart of waits is logarithmic.
+A job that is being rerun no longer shows a time of finishing, and the chart of waits says that it is logarithmic. Those two have no test.
 
-**Fix.** None was tried.
+**Left as they are.** "Furthest behind" ranks by the slots that a lane lacks now or lacked on average, so one at 174% of its due can lead. Sleeping tasks can receive more slots than the pool has, which is the open bug N65. A job's count of slowed tasks (N27) covers only those that its view lists, and its sentence says so.
 
-**Tests.** `dead-peer.test.js` and `misleading.test.js` show the seven in Chromium, and are marked `todo`. That of screens-4 is given its status, which `MisleadingReportsStoriesTest` shows a peer to send. Node does not complain when a `todo` test passes, so take the mark off with the mend.
+**Tests.** `MisleadingReportsStoriesTest` has screens-3 and screens-4. The others were expected failures in Chromium, and are now in `operating.test.js` and `outage.test.js`, which saves starting two pools. The browser's test of screens-4 is gone, as it fed the page a status that peers no longer send. That of screens-3 passed if the history stayed or the loss was named, and now demands the second.
+
+**Cost.** A question about usage scans the lost runs of each hour that it spans.

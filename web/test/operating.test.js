@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { test } from "node:test";
-import { faintBadges, find, follow, inspect, laneNames, row, see } from "./browser.js";
+import { faintBadges, find, follow, inspect, laneNames, NARROW, row, see } from "./browser.js";
 import { LARGE_POOL } from "./large-pool.js";
 import { usePool } from "./local-pool.js";
 
@@ -21,8 +21,11 @@ const shell = (script) => ({ lane: "batch", command: ["sh", "-c", script] });
 const readJob = async (job) =>
   (await pool.call("GET", `/v1/jobs?${new URLSearchParams({ job })}`)).jobs[0];
 
+/** @type {(page: Page, name: string) => import("playwright-core").Locator} */
+const button = (page, name) => page.getByRole("button", { name, exact: true });
+
 /** @type {(page: Page, name: string) => Promise<void>} */
-const press = (page, name) => page.getByRole("button", { name, exact: true }).click();
+const press = (page, name) => button(page, name).click();
 
 /**
  * Presses a button, answers its question, and returns that.
@@ -98,6 +101,60 @@ test("a task is rerun once, though the first answer is lost", async (t) => {
   assert.equal(again.result.output, "kept\n");
   await pressAnd(page, "Rerun", "accept");
   await see(page, `The task ${again.id} repeats it.`);
+});
+
+test("a task whose rerun has failed can be rerun again", async (t) => {
+  const page = await visit(t);
+  page.on("dialog", (dialog) => dialog.accept());
+  await find(page, await pool.submit({ lane: "batch", command: ["false"] }));
+  async function rerun() {
+    const answer = page.waitForResponse("**/v1/tasks");
+    await button(page, "Rerun").click();
+    const [{ id }] = (await (await answer).json()).tasks;
+    await pool.call("GET", `/v1/tasks/${id}?wait=60s`);
+    return id;
+  }
+
+  assert.notEqual(await rerun(), await rerun());
+});
+
+test("a held job with no waiting task can be released", async (t) => {
+  const job = { lane: "batch", job: "retrying" };
+  await pool.submit({ ...job, sleep_ms: 600_000, retries: 3 });
+  const page = await visit(t);
+  await find(page, job.job);
+  await see(page, "1 running");
+  await pool.call("POST", "/v1/jobs/change", { ...job, held: true });
+  await page.reload();
+  await button(page, "Cancel job").waitFor();
+
+  assert.equal(await button(page, "Release").count(), 1);
+});
+
+test("a job that was released elsewhere is not called held", async (t) => {
+  const job = { lane: "batch", job: "stuck" };
+  await pool.submit({ ...job, sleep_ms: 1, needs: ["nowhere"] });
+  const page = await visit(t);
+  await find(page, job.job);
+  await button(page, "Hold").click();
+  await button(page, "Release").waitFor();
+  await see(page, "The job is held.");
+  await pool.call("POST", "/v1/jobs/change", { ...job, held: false });
+  await button(page, "Hold").waitFor();
+
+  assert.equal(await page.getByText("The job is held.").count(), 0);
+});
+
+test("a phone shows a lane's wait with its unit", async (t) => {
+  const id = await pool.submit({ lane: "batch", sleep_ms: 1 });
+  await pool.call("GET", `/v1/tasks/${id}?wait=60s`);
+  const page = await visit(t);
+  await page.setViewportSize(NARROW);
+  const waits = row(page, "batch").getByText("≤");
+  await waits.first().waitFor();
+
+  const edges = await waits.evaluateAll((all) => all.map((it) => it.getBoundingClientRect().right));
+  assert.ok(Math.max(...edges) <= NARROW.width, `the waits end at ${edges.join(" and ")} px`);
 });
 
 test("a team's token gets the buttons, unless it is read-only", async (t) => {

@@ -20,11 +20,22 @@ test("the page tells the truth as first one peer dies, and then most", async (t)
     await see(page, "all are up");
   });
 
+  const onFirst = ["--lane=batch", "--needs=peer-1", "--at-most-once"];
+  const finished = await allot("submit", ...onFirst, "--", "seq", "20000");
+  await find(page, finished);
+  await page.locator(".badge.succeeded").waitFor();
+
   await t.test(
     "a dead peer is named with the time, and its task's output is called lost",
     async () => {
-      const onFirst = ["--lane=batch", "--needs=peer-1", "--at-most-once"];
-      const id = await allot("submit", ...onFirst, "--", "sh", "-c", "echo begun; sleep 600");
+      const id = await allot(
+        "submit",
+        ...onFirst,
+        "--",
+        "sh",
+        "-c",
+        "sleep 20; echo begun; sleep 600",
+      );
       await find(page, id);
       await see(page.getByLabel("Standard output"), "begun");
       await first.kill();
@@ -42,6 +53,20 @@ test("the page tells the truth as first one peer dies, and then most", async (t)
       await inspect(page, "dead");
     },
   );
+
+  await t.test("output on its disk is not said to be gone", async () => {
+    await find(page, finished);
+    const output = page.getByLabel("Standard output");
+    await see(output, "20000");
+    assert.deepEqual(await output.getByText("not kept").allInnerTexts(), []);
+    await see(output, "the rest cannot be had from its peer");
+  });
+
+  await t.test("the lane's history names the work that was lost", async () => {
+    await follow(page, "Lanes");
+    await see(page, /Work that was lost.* of batch/);
+    await follow(page, "Peers");
+  });
 
   await t.test("in an outage no dead peer is up, and the ledger is unknown", async () => {
     await Promise.all(others.map((peer) => peer.kill()));

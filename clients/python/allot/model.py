@@ -331,6 +331,7 @@ class Job:
     held: int = 0
     priority: int | None = None
     rerun_id: int | None = None
+    on_hold: bool = False
 
     @property
     def ended(self) -> bool:

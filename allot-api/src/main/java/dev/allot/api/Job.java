@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param priority set if it was changed, and then stands in place of its tasks' own
  * @param rerunId the id of its rerun under the default name, even if that repeats only some of what
  *     did not succeed
+ * @param onHold true from a hold until its release, even while none of its tasks waits
  */
 public record Job(
     String lane,
@@ -53,7 +54,8 @@ public record Job(
     long skipped,
     long held,
     @Nullable Integer priority,
-    @Since(6) @Nullable Long rerunId) {
+    @Since(6) @Nullable Long rerunId,
+    @Since(6) @Nullable Boolean onHold) {
 
   /** A job of several parts has the first of their states. */
   public enum State {
@@ -109,6 +111,7 @@ public record Job(
         null,
         0,
         0,
+        null,
         null,
         null);
   }
@@ -168,7 +171,8 @@ public record Job(
         skipped + other.skipped,
         held + other.held,
         priority != null ? priority : other.priority,
-        rerunId != null ? rerunId : other.rerunId);
+        rerunId != null ? rerunId : other.rerunId,
+        onHold != null ? onHold : other.onHold);
   }
 
   public Job expectedToFinishAt(@Nullable Long atMs) {
@@ -196,7 +200,8 @@ public record Job(
         skipped,
         held,
         priority,
-        rerunId);
+        rerunId,
+        onHold);
   }
 
   private boolean endIsUnknown() {

@@ -15,11 +15,14 @@ public record Usage(long fromMs, long stepMs, List<Lane> lanes, List<Integer> un
    *
    * @param partial one of its shards did not answer, so the true figures may be higher
    * @param evictedMs the work that evictions in that step threw away, which is not received
+   * @param lostMs the work in that step of runs that ended with no charge, as with their peer. It
+   *     is not received either.
    */
   public record Lane(
       String lane,
       List<Long> dueMs,
       List<Long> receivedMs,
       boolean partial,
-      List<Long> evictedMs) {}
+      List<Long> evictedMs,
+      List<Long> lostMs) {}
 }

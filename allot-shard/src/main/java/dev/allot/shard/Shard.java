@@ -449,7 +449,7 @@ public final class Shard {
     jobs.seal();
     parking.seal();
     if (state.hasChanges()) {
-      history.seal();
+      history.seal(loop.wallMs());
     }
     if (state.hasChanges() || state.firstBlock != savedFirstBlock || ageUnsaved()) {
       ShardFacts.Committed fact =

@@ -131,6 +131,7 @@ final class JobSums {
         sum.tally().skipped(),
         sum.held(),
         record == null ? null : record.control().priority(),
-        link == null || link.id() <= 0 ? null : Long.valueOf(link.id()));
+        link == null || link.id() <= 0 ? null : Long.valueOf(link.id()),
+        record != null && record.control().held() ? Boolean.TRUE : null);
   }
 }

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Describes the pool from this peer's view, the load that its home has heard, and fresh counts. */
@@ -50,7 +51,7 @@ public final class StatusReader {
   public void status(boolean ready, List<String> waitingFor, Reply<PoolStatus> reply) {
     hear(
         loads -> {
-          Set<Integer> serving = Set.copyOf(loads.serving());
+          Set<Integer> serving = stillServing(loads.serving(), router.view());
           List<PoolStatus.Lane> heard = lanesOf(router.view(), loads.lanes(), serving);
           counter.recount(
               heard,
@@ -90,6 +91,14 @@ public final class StatusReader {
                                 new UpgradeProgress(view).unfinished()));
                       }));
         });
+  }
+
+  /** An owner's last report outlasts the loss of its replicas by some seconds. */
+  private static Set<Integer> stillServing(List<Integer> reported, View view) {
+    ShardOverview overview = new ShardOverview(view);
+    return reported.stream()
+        .filter(shard -> view.isExcerpt() || !overview.tooFew(view.shards().set(shard)))
+        .collect(Collectors.toSet());
   }
 
   /** A worker that is cut off must still say so, by the few members that it knows. */

@@ -1,5 +1,7 @@
 package dev.allot.gateway.pool;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Longs;
 import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
@@ -123,7 +125,8 @@ public final class UsageReader {
           Longs.asList(sum.dueMs()),
           Longs.asList(sum.serviceMs()),
           partial,
-          Longs.asList(sum.evictedMs()));
+          Longs.asList(sum.evictedMs()),
+          Longs.asList(requireNonNull(sum.lostMs())));
     }
 
     private LaneUsage sumOf(long lane) {

@@ -1,6 +1,6 @@
 // What a token that may change things can do to a job or a task.
 
-import { get, post } from "./api.js";
+import { get, post, Refusal } from "./api.js";
 import { counted, few, sentence } from "./format.js";
 import { unfinished, unsuccessful } from "./job-list.js";
 import { jobLink, link } from "./parts.js";
@@ -35,21 +35,14 @@ async function changeJob(verb, body) {
 export function jobActions(sources, job) {
   const name = { lane: job.lane, job: job.job };
   const held = job.held ?? 0;
+  /** @param {boolean} held the view says whether the job is, as others can change that too */
+  const setHeld = (held) => changeJob("change", { ...name, held }).then(() => "");
   const cancellable = unfinished(job) > 0 || (job.state === "incomplete" && !job.rerun);
   // A rerun that was broken off leaves its job incomplete, and is taken up by asking again.
   const mendable = job.state === (job.rerun ? "incomplete" : "failed") && unsuccessful(job) > 0;
   const actions = [
-    job.waiting > held && {
-      title: "Hold",
-      run: () =>
-        changeJob("change", { ...name, held: true }).then(
-          () => "The job is held. Tasks that have started go on.",
-        ),
-    },
-    held > 0 && {
-      title: "Release",
-      run: () => changeJob("change", { ...name, held: false }).then(() => "The job is released."),
-    },
+    job.waiting > held && !job.on_hold && { title: "Hold", run: () => setHeld(true) },
+    (held > 0 || (job.on_hold && cancellable)) && { title: "Release", run: () => setHeld(false) },
     mendable && rerun(job, false),
     mendable && rerun(job, true),
     cancellable && {
@@ -94,6 +87,35 @@ function rerun(job, followers) {
   };
 }
 
+/** @type {Map<string, string>} by task, the key of a rerun that got no answer */
+const keysInDoubt = new Map();
+
+/**
+ * Sends it under the first key that no earlier rerun has, unless one of those has yet to end.
+ *
+ * @param {string} id
+ * @param {object} request
+ */
+async function rerunTask(id, request) {
+  let key = keysInDoubt.get(id);
+  for (let number = 1; !key; number++) {
+    const next = number === 1 ? `rerun:${id}` : `rerun-${number}:${id}`;
+    /** @type {Task | undefined} */
+    const earlier = await get(`tasks/${next}`).catch((error) =>
+      error instanceof Refusal && error.status === 404 ? undefined : Promise.reject(error),
+    );
+    if (earlier && !earlier.result) {
+      return ["The task ", link({ task: earlier.id }, earlier.id), " is repeating it already."];
+    }
+    key = earlier ? undefined : next;
+  }
+  keysInDoubt.set(id, key);
+  const again = { ...request, key, followed: undefined };
+  const [{ id: task }] = (await post("tasks", { tasks: [again] })).tasks;
+  keysInDoubt.delete(id);
+  return ["The task ", link({ task }, task), " repeats it."];
+}
+
 /**
  * A task of a job is rerun with its job, as only that mends the job.
  *
@@ -117,11 +139,7 @@ export function taskActions(sources, { id, job, result, request }) {
       request && {
         title: "Rerun",
         question: `Run the task ${id} again, as a new task?`,
-        async run() {
-          const again = { ...request, key: `rerun:${id}`, followed: undefined };
-          const [{ id: task }] = (await post("tasks", { tasks: [again] })).tasks;
-          return ["The task ", link({ task }, task), " repeats it."];
-        },
+        run: () => rerunTask(id, request),
       },
   ];
   return mayChange(sources) ? actions : [];

@@ -67,7 +67,8 @@ export function jobBadge(job) {
         return badge("being rerun", "running");
       }
       if (job.running > 0 || job.waiting === 0) {
-        return badge(job.held ? "running, partly held" : "running", "running");
+        const hold = job.held ? ", partly held" : job.on_hold ? ", on hold" : "";
+        return badge(`running${hold}`, "running");
       }
       return badge(job.held === job.waiting ? "held" : "waiting");
     case "failed":
@@ -82,13 +83,17 @@ export function jobBadge(job) {
   }
 }
 
+/** @param {Job} job one that is being rerun has not finished, though its own tasks have */
+export const finishedAtMs = (job) => (job.state === "unfinished" ? undefined : job.finished_at_ms);
+
 /**
  * When the job finished, or is likely to.
  *
  * @param {Job} job
  * @param {number} readAtMs
  */
-export function finish({ finished_at_ms: atMs, expected_finish_at_ms: expectedMs }, readAtMs) {
+export function finish(job, readAtMs) {
+  const [atMs, expectedMs] = [finishedAtMs(job), job.expected_finish_at_ms];
   if (expectedMs === undefined) {
     return atMs === undefined ? undefined : moment(atMs);
   }
@@ -103,7 +108,7 @@ export function finish({ finished_at_ms: atMs, expected_finish_at_ms: expectedMs
 const columns = (readAtMs) => [
   { title: "Job", class: "words", cell: jobLink },
   { title: "Lane", class: "words", cell: (job) => laneLink(job.lane) },
-  { title: "State", cell: jobBadge },
+  { title: "State", class: "state", cell: jobBadge },
   { title: "Progress", class: "drawing extra", cell: progressBar },
   {
     title: "Finished",

@@ -34,6 +34,9 @@ export function jobView(sources, pool, actions) {
       jobs.progressBar(job),
       legend(jobs.stateCounts(job)),
       caveat(job),
+      job.on_hold &&
+        jobs.unfinished(job) > 0 &&
+        note("The job is held. Tasks that have started go on."),
       pool && jobs.unfinished(job) > 0 && standing(pool, job.lane),
       pastDelays(sources, scope),
       details(job, source.readAtMs),
@@ -110,7 +113,8 @@ function pastDelays(sources, scope) {
  * @param {number} readAtMs
  */
 function details(job, readAtMs) {
-  const { accepted_at_ms: fromMs, finished_at_ms: toMs, slowed, suspended } = job;
+  const { accepted_at_ms: fromMs, slowed, suspended } = job;
+  const toMs = jobs.finishedAtMs(job);
   const ofRunning = ` of its ${counted(job.running, "running task")}`;
   return facts({
     Id: job.id > 0 && job.id,

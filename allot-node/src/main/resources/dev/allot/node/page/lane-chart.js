@@ -80,7 +80,7 @@ export function historyCard(charted, usage) {
     "Slots received",
     [asOf(usage), choice("period", "Period", PERIODS)],
     usage.value ? historyChart(charted, usage.value) : absence(usage),
-    usage.value && evictions(charted, usage.value),
+    usage.value && losses(charted, usage.value),
     leftOut(usage.value?.unreachable_shards),
   );
 }
@@ -89,15 +89,25 @@ export function historyCard(charted, usage) {
  * @param {Charted} charted
  * @param {Usage} usage
  */
-function evictions({ coloured, rest }, usage) {
-  const losses = usage.lanes
-    .map(({ lane, evicted_ms: steps = [] }) => ({ lane, ms: sum(steps) }))
-    .filter(
-      ({ lane, ms }) => ms > 0 && [...coloured, ...rest].some(({ path }) => within(lane, path)),
-    )
-    .sort((one, other) => other.ms - one.ms)
-    .map(({ lane, ms }) => `${slotTime(ms)} of ${lane}`);
-  return losses.length > 0 && note(`Evictions threw away ${few(losses)}, at no charge.`);
+function losses({ coloured, rest }, usage) {
+  /** @param {(lane: Usage["lanes"][number]) => number} msOf */
+  const amounts = (msOf) =>
+    usage.lanes
+      .map((each) => ({ lane: each.lane, ms: msOf(each) }))
+      .filter(
+        ({ lane, ms }) => ms > 0 && [...coloured, ...rest].some(({ path }) => within(lane, path)),
+      )
+      .sort((one, other) => other.ms - one.ms)
+      .map(({ lane, ms }) => `${slotTime(ms)} of ${lane}`);
+  const evicted = amounts(({ evicted_ms = [] }) => sum(evicted_ms));
+  const lost = amounts(({ lost_ms = [] }) => sum(lost_ms));
+  return [
+    evicted.length > 0 && note(`Evictions threw away ${few(evicted)}, at no charge.`),
+    lost.length > 0 &&
+      note(
+        `Work that was lost, as with a dead peer or by eviction, is refunded and does not count as received: about ${few(lost)}.`,
+      ),
+  ];
 }
 
 /**

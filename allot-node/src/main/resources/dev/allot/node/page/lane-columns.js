@@ -50,7 +50,7 @@ export function laneColumns(charted, period) {
         !lane.partial && tinted(lane, sparkline(lane.history.received, lane.history.due)),
     },
     { title: "Of due", hint: "Slot-time received, of that due", class: "number", cell: shareCell },
-    waitColumn("Wait p50", "p50_ms"),
+    { ...waitColumn("Wait p50", "p50_ms"), class: "number extra" },
     waitColumn("Wait p99", "p99_ms"),
   ];
 }
@@ -107,7 +107,7 @@ function waitColumn(title, field) {
   return {
     title,
     hint: "From submission to start, for tasks started in the chosen period",
-    class: "number",
+    class: "number wait",
     cell: ({ lane }) => (lane.waits ? `≤ ${duration(lane.waits[field])}` : "–"),
   };
 }

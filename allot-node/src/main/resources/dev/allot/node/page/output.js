@@ -33,8 +33,10 @@ export function outputCard(sources, actions, task) {
     const path = `tasks/${task.id}/output?attempt=${attempt}&stream=${stream}`;
     const source = sources.read(path, {
       /** @param {Transcript} transcript */
-      load: (transcript = new Transcript()) => transcript.readMore(path),
-      everyMs: ({ ended, caughtUp }) => (ended ? Infinity : caughtUp ? 1000 : 0),
+      load: (transcript = new Transcript()) =>
+        (transcript.onlyTail ? new Transcript() : transcript).readMore(path),
+      everyMs: ({ onlyTail, ended, caughtUp }) =>
+        onlyTail ? 5000 : ended ? Infinity : caughtUp ? 1000 : 0,
       version: task.state,
       // Its peer may come back.
       refusalsPass: true,
@@ -77,8 +79,9 @@ function stream(title, { source, setting, buttons }, { going, lost, file, tail }
   const part = earlier.find(({ number }) => `p${number}` === wanted) ?? end;
   const gaps = [...earlier, end].flatMap((each) => (each?.afterGap ? `part ${each.number}` : []));
   // The result has the end of a stream, even if its peer is gone.
-  const onlyTail = !ended && !!source.failure && !!tail;
-  const text = onlyTail ? tail : part?.text;
+  const unanswered = !ended && !!source.failure && !!tail;
+  const onlyTail = unanswered || source.value?.onlyTail;
+  const text = unanswered ? tail : part?.text;
   const shown =
     chosen("form", FORMS) === "raw"
       ? { children: [text], lostText: false }
@@ -120,7 +123,7 @@ function stream(title, { source, setting, buttons }, { going, lost, file, tail }
     !!text &&
       html("pre", { tabindex: 0, "data-key": wanted, "data-follow": part === end }, shown.children),
     shown.lostText && note('Some text was drawn over. "As printed" shows all of it.'),
-    gaps.length > 0 && warning(`Some output before ${few(gaps)} was not kept.`),
+    gaps.length > 0 && !onlyTail && warning(`Some output before ${few(gaps)} was not kept.`),
     remark(),
   );
 }

@@ -39,6 +39,11 @@ export class Transcript {
   #offset = 0;
   #decoder = new TextDecoder();
 
+  /** A peer keeps the start of a stream, so without it this is only the result's copy. */
+  get onlyTail() {
+    return this.ended && this.end.number === 1 && !!this.end.afterGap;
+  }
+
   /** @param {string} path */
   async readMore(path) {
     this.caughtUp = false;
@@ -100,7 +105,8 @@ export async function download(path, name) {
   URL.revokeObjectURL(href);
   return [
     `${name} has ${counted(file.size, "byte")}.`,
-    missing > 0 && ` It lacks ${counted(missing, "byte")} that the pool did not keep.`,
+    missing > 0 &&
+      ` It lacks ${counted(missing, "byte")} that the pool did not keep, or cannot reach.`,
     !piece.ended && " The stream had not ended.",
   ];
 }

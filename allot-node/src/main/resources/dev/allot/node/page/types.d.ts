@@ -75,6 +75,7 @@ export interface Usage {
     due_ms: number[];
     received_ms: number[];
     evicted_ms?: number[];
+    lost_ms?: number[];
     partial?: boolean;
   }[];
   unreachable_shards: number[];
@@ -222,6 +223,7 @@ export interface Job {
   rerun_of?: string;
   skipped?: number;
   held?: number;
+  on_hold?: boolean;
   priority?: number;
 }
 

@@ -50,5 +50,6 @@ function chart({ history, unreachable_shards: unreachable }) {
       { name: "half started within (p50)", colour: "bar-low" },
       { name: "99% started within (p99)", colour: "bar-high" },
     ]),
+    note("The scale is logarithmic."),
   ];
 }

@@ -376,7 +376,7 @@ final class CannedPool implements PoolApi {
         new Usage(
             0,
             1,
-            List.of(new Usage.Lane("a", List.of(2L), List.of(3L), false, List.of(0L))),
+            List.of(new Usage.Lane("a", List.of(2L), List.of(3L), false, List.of(0L), List.of(0L))),
             List.of()));
   }
 

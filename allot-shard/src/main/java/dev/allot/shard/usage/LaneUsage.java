@@ -1,26 +1,41 @@
 package dev.allot.shard.usage;
 
+import dev.allot.api.Since;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The slot-time that a lane was due, received and lost to evictions, in each of some steps of time.
  * The lane goes by its serial.
+ *
+ * @param lostMs what runs had used that then ended with no charge; null if there were none
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-public record LaneUsage(long lane, long[] dueMs, long[] serviceMs, long[] evictedMs) {
+public record LaneUsage(
+    long lane,
+    long[] dueMs,
+    long[] serviceMs,
+    long[] evictedMs,
+    @Since(6) long @Nullable [] lostMs) {
   public static LaneUsage none(long lane, int steps) {
-    return new LaneUsage(lane, new long[steps], new long[steps], new long[steps]);
+    return onlyLost(lane, steps, new long[steps]);
+  }
+
+  private static LaneUsage onlyLost(long lane, int steps, long @Nullable [] lostMs) {
+    return new LaneUsage(lane, new long[steps], new long[steps], new long[steps], lostMs);
   }
 
   /** The rises from each sample to the next, of the lanes that have any. */
-  static List<LaneUsage> between(List<UsageSample> samples) {
+  static List<LaneUsage> between(List<UsageSample> samples, Map<Long, long[]> lostMs) {
     int steps = samples.size() - 1;
     Map<Long, LaneUsage> byLane = new LinkedHashMap<>();
     // A lane that the last sample lacks has been retired, and its totals have not fallen.
-    samples.getLast().lanes().forEach(total -> byLane.put(total.lane(), none(total.lane(), steps)));
+    for (UsageSample.Total total : samples.getLast().lanes()) {
+      byLane.put(total.lane(), onlyLost(total.lane(), steps, lostMs.get(total.lane())));
+    }
     for (int time = 0; time <= steps; time++) {
       for (UsageSample.Total total : samples.get(time).lanes()) {
         LaneUsage usage = byLane.get(total.lane());
@@ -38,6 +53,9 @@ public record LaneUsage(long lane, long[] dueMs, long[] serviceMs, long[] evicte
   public void add(int firstStep, LaneUsage part) {
     for (int step = 0; step < part.dueMs.length; step++) {
       add(firstStep + step, part.dueMs[step], part.serviceMs[step], part.evictedMs[step]);
+      if (lostMs != null && part.lostMs != null) {
+        lostMs[firstStep + step] += part.lostMs[step];
+      }
     }
   }
 
@@ -64,6 +82,11 @@ public record LaneUsage(long lane, long[] dueMs, long[] serviceMs, long[] evicte
 
   private boolean any() {
     return IntStream.range(0, dueMs.length)
-        .anyMatch(step -> dueMs[step] != 0 || serviceMs[step] != 0 || evictedMs[step] != 0);
+        .anyMatch(
+            step ->
+                dueMs[step] != 0
+                    || serviceMs[step] != 0
+                    || evictedMs[step] != 0
+                    || (lostMs != null && lostMs[step] != 0));
   }
 }

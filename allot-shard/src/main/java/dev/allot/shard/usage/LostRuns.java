@@ -32,8 +32,12 @@ public final class LostRuns {
    */
   public record Run(long lane, long startMs, long endMs, long countedUntilMs, long usedMs) {
     long countedAt(long wallMs) {
+      return wallMs > countedUntilMs ? 0 : usedBy(wallMs);
+    }
+
+    long usedBy(long wallMs) {
       double part = Math.clamp((double) (wallMs - startMs) / (endMs - startMs), 0, 1);
-      return wallMs > countedUntilMs ? 0 : Math.round(part * (double) usedMs);
+      return Math.round(part * (double) usedMs);
     }
   }
 
@@ -74,6 +78,38 @@ public final class LostRuns {
         .forEach(batch::delete);
   }
 
+  /** By lane, what its lost runs had used from each of these times to the next. */
+  Map<Long, long[]> between(List<Long> wallMs, long nowMs) {
+    Map<Long, long[]> byLane = new HashMap<>();
+    int steps = wallMs.size() - 1;
+    long lastMs = Math.min(wallMs.getLast(), nowMs);
+    long firstMs = Math.max(wallMs.getFirst(), lastMs - UsageHistory.LEAST_KEEP_MS);
+    for (long hour = firstMs / HOUR_MS; hour <= lastMs / HOUR_MS; hour++) {
+      long fromMs = hour * HOUR_MS;
+      for (Run run : read(hour)) {
+        long[] lostMs = byLane.computeIfAbsent(run.lane(), _ -> new long[steps]);
+        for (int step = 0; step < steps; step++) {
+          lostMs[step] +=
+              run.usedBy(Math.clamp(wallMs.get(step + 1), fromMs, fromMs + HOUR_MS))
+                  - run.usedBy(Math.clamp(wallMs.get(step), fromMs, fromMs + HOUR_MS));
+        }
+      }
+    }
+    return byLane;
+  }
+
+  private List<Run> read(long hour) {
+    return batch
+        .scan(
+            RowKeys.lostRuns(hour, 0),
+            RowKeys.lostRuns(hour + 1, 0),
+            Integer.MAX_VALUE,
+            Integer.MAX_VALUE)
+        .stream()
+        .flatMap(row -> decode(row.value()).runs().stream())
+        .toList();
+  }
+
   private static Row decode(byte[] value) {
     return Codec.PLAIN.decode(value, Row.class);
   }
@@ -85,22 +121,10 @@ public final class LostRuns {
     /** A sample of this time, as if the lost runs had never been. */
     UsageSample without(UsageSample sample, long wallMs) {
       Map<Long, Long> lostMs = new HashMap<>();
-      for (Run run : byHour.computeIfAbsent(wallMs / HOUR_MS, this::read)) {
+      for (Run run : byHour.computeIfAbsent(wallMs / HOUR_MS, LostRuns.this::read)) {
         lostMs.merge(run.lane(), run.countedAt(wallMs), Long::sum);
       }
       return sample.less(lostMs);
-    }
-
-    private List<Run> read(long hour) {
-      return batch
-          .scan(
-              RowKeys.lostRuns(hour, 0),
-              RowKeys.lostRuns(hour + 1, 0),
-              Integer.MAX_VALUE,
-              Integer.MAX_VALUE)
-          .stream()
-          .flatMap(row -> decode(row.value()).runs().stream())
-          .toList();
     }
   }
 }

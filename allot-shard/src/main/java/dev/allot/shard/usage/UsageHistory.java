@@ -12,6 +12,7 @@ import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The samples from which a shard says what its lanes used in the past. A row stands for a period in
@@ -34,6 +35,7 @@ public final class UsageHistory {
   private final ShardState state;
   private final ShardBatch batch;
   private final LostRuns lostRuns;
+  private final long openedAtWallMs;
   private UsageSample lastSample;
   private long lastSampleWallMs;
   private long changedAtWallMs;
@@ -44,6 +46,7 @@ public final class UsageHistory {
     this.state = state;
     this.batch = batch;
     lostRuns = new LostRuns(state, batch);
+    openedAtWallMs = wallMs;
     UsageSample open = batch.get(RowKeys.openUsage(), UsageSample.class);
     if (open == null) {
       // Before data format 4, a shard may have been served and closed before its first sample.
@@ -92,6 +95,9 @@ public final class UsageHistory {
   }
 
   public void sampleUsage(long wallMs) {
+    if (wallMs == lastSampleWallMs) {
+      return;
+    }
     // Any that are in the way are from when most clocks were ahead.
     long fromMs = Math.max(lastSampleWallMs, wallMs - 2 * USAGE_SAMPLE_MS) + 1;
     if (fromMs <= wallMs) {
@@ -135,8 +141,14 @@ public final class UsageHistory {
   }
 
   /** Adds what must be stored together with the shard's changes. */
-  public void seal() {
+  public void seal(long wallMs) {
     lostRuns.store(hasRoom());
+    // No sample is taken in an outage, and the next owner would squeeze all of it into one period.
+    if (wallMs - lastSampleWallMs > 2 * USAGE_SAMPLE_MS
+        && wallMs - openedAtWallMs > 2 * USAGE_SAMPLE_MS
+        && hasRoom()) {
+      sampleUsage(wallMs);
+    }
     if (!openPeriodStored && hasRoom()) {
       storeOpenPeriod();
     }
@@ -154,7 +166,8 @@ public final class UsageHistory {
     return LaneUsage.between(
         wallMs.stream()
             .map(time -> time >= nowMs ? present : usageAt(time, present, nowMs, lost))
-            .toList());
+            .toList(),
+        state.level >= 6 ? lostRuns.between(wallMs, nowMs) : Map.of());
   }
 
   /** Reads between two samples, or a short step would get all of a period's use or none. */

@@ -9,7 +9,9 @@ import dev.allot.api.TaskRequest;
 import dev.allot.gateway.PoolApi;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an autoscaler is told, on a pool of 5 peers with 2 slots each. */
 class DemandStoriesTest {
@@ -67,6 +69,18 @@ class DemandStoriesTest {
     stage.submit(200, task("a").job("limited").maxRunning(14).build());
 
     assertThat(demand()).extracting(Demand.OfShape::tasks).containsExactly(4L);
+  }
+
+  @Test
+  @ExpectedToFail("N27: each parked queue of a job is counted up to the whole job's limit")
+  void limitedJobsThatAreParkedAskOnlyForTheirPlaces() {
+    stage.submit(
+        IntStream.range(0, 6_000)
+            .mapToObj(
+                i -> task("a").job("j" + i / 2).maxRunning(1).needs(List.of("n" + i % 2)).build())
+            .toList());
+
+    assertThat(demand().stream().mapToLong(Demand.OfShape::tasks).sum()).isEqualTo(3_000);
   }
 
   @Test

@@ -18,12 +18,11 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs in the figures and causes that the pool reports. */
+/** The figures and causes that the pool reports are true. */
 class MisleadingReportsStoriesTest {
   /** It takes a shard that changes its owner, so three sets of peers are tried. */
   @Test
   @Tag("sweep")
-  @ExpectedToFail("screens-1: what was due in an outage is booked to the minute before it")
   void noMoreSlotsAreDueThanThePoolHas() {
     for (int first = 2; first >= 0; first--) {
       Stage stage = new Stage(8, Map.of("a", lane(1)), peers(5, 4));
@@ -44,7 +43,20 @@ class MisleadingReportsStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("screens-4: the status takes a shard's serving from the last view")
+  void workThatWasLostWithItsPeerIsShownAsLost() {
+    Stage stage = new Stage(2, Map.of("a", lane(1)), peers(4, 1), peers(1, 1, "doomed"));
+    stage.submit(1, Stage.sleep("a", 600_000, 0, 1, "doomed"));
+    stage.world.runForMs(65_000);
+    stage.pool.host(4).machine().crash();
+    stage.world.runForMs(40_000);
+
+    Usage usage = stage.call((api, reply) -> api.usage(600_000, 60, reply));
+    Usage.Lane lane = usage.lanes().getFirst();
+    assertThat(lane.receivedMs().stream().mapToLong(ms -> ms).sum()).isLessThan(5_000);
+    assertThat(lane.lostMs().stream().mapToLong(ms -> ms).sum()).isBetween(55_000L, 80_000L);
+  }
+
+  @Test
   void shardsThatAreOutOfReachAreNotSaidToServe() {
     Stage stage = new Stage(8, Map.of("a", lane(1)), peers(5, 4));
     for (SimulatedHost host : stage.pool.hosts().subList(2, 5)) {
