@@ -1,4 +1,4 @@
-# Globals arrived with other content (calls-5, part of N62)
+# Globals arrived with other content (calls-5, fronts-5, fronts-11, fronts-12, part of N62)
 
 **Found by.** A model tester of the clients.
 
@@ -11,6 +11,10 @@
 **What else was weighed.** Refusing arrays that overlap would refuse every script that uses both a table and a slice of it. Sharing all overlaps would reach into pandas, which counts on knowing who shares its memory. So only arrays that the program holds itself count.
 
 **What failed.** The program that goes with each task grew by 1.4 KB, and a call of 250 KB no longer fitted. It is now sent with narrower indents, and a call's room is computed from its real fields. About 300 bytes are left to spare.
+
+**The mend broke valid calls (fronts-5).** It refused masked arrays and those of objects if their addresses overlapped, so `X, y = data[:, :-1], data[:, -1]` no longer travelled. They are copies again. Those that have an element in common are read-only, so only a write fails. A write to a mask is not caught. Two plain columns also brought their whole table (fronts-11). Arrays now share a buffer only if they have an element in common, and fill half of it.
+
+**Two more kinds (fronts-12).** A subclass of `Random` lost its fields as it was split for a call, and a `WeakSet` arrived empty. The first now keeps them, and the second holds its members for the call.
 
 **Cost.** A call with overlapping arrays is pickled twice, and carries all the memory between them. A view of a dict brings the whole dict.
 

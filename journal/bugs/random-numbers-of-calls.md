@@ -1,4 +1,4 @@
-# Random numbers repeated, or failed to (calls-3, calls-8, calls-9, N18)
+# Random numbers repeated, or failed to (calls-3, calls-8, calls-9, fronts-4, N18)
 
 **Found by.** A model tester of the clients.
 
@@ -12,6 +12,8 @@
 
 **Cost.** Short joblib calls with a generator pay for a task each.
 
-**Left.** A generator that is reached only through an `import` inside a function, or through a table of functions, is not found.
+**The search was too narrow (fronts-4).** A later tester got one number from 20 calls that reached the generator through the arguments of a `map`, a default argument or a cached function. The search now follows those, tables of up to 1,000 entries, and an inner `import` of a loaded module. A row of a `map` that leads to a generator is pickled together with its function. `test_a_generator_moves_on_by_whatever_way_a_call_reaches_it` failed in all of its seven ways before.
+
+**Left.** A module that only the call imports is seeded anew in each task, as the program has no generator to split. A local pool seeds it once for each worker.
 
 **Tests.** `test_a_seeded_generator_of_an_own_module_moves_on_with_the_calls_that_use_it`, `test_seeded_numbers_do_not_depend_on_how_long_calls_take` and `test_resending_leaves_the_programs_random_numbers_alone`.

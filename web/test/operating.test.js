@@ -150,7 +150,7 @@ test("a phone shows a lane's wait with its unit", async (t) => {
   await pool.call("GET", `/v1/tasks/${id}?wait=60s`);
   const page = await visit(t);
   await page.setViewportSize(NARROW);
-  const waits = row(page, "batch").getByText("≤");
+  const waits = row(page, "batch").getByText("≤").filter({ visible: true });
   await waits.first().waitFor();
 
   const edges = await waits.evaluateAll((all) => all.map((it) => it.getBoundingClientRect().right));

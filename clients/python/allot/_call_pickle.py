@@ -2,6 +2,7 @@
 
 import copyreg
 import enum
+import functools
 import gc
 import io
 import operator
@@ -15,7 +16,8 @@ from typing import Any, NamedTuple
 import cloudpickle
 
 from allot import _environment, _globals, _pickler
-from allot._generators import Generators
+from allot._generators import Generators, leads_to_generator
+from allot._imported import Home, ImportedObjects, modules_of_script
 from allot._own_code import is_own_module
 from allot._parcel import Pieces, TooLargeError
 from allot._preload import module_of
@@ -27,6 +29,7 @@ cloudpickle.register_pickle_by_value(_globals)
 # Globals that a call does not name may well be unused, so they must not make it too large.
 _UNNAMED_GLOBALS_BYTES = 150_000
 _MOST_SHARED_CLASSES = 16
+_CODE = type, FunctionType, _pickler.CACHED
 
 
 class Head(NamedTuple):
@@ -56,8 +59,10 @@ def dumps(call: tuple[object, object, object], classes: Sequence[type] = ()) -> 
     generators, arrays = Generators(), SharedArrays()
     generators.take(call[0])
     (pickler := _CallPickler(pieces := Pieces(), generators, arrays)).dump_call(call, classes)
-    if arrays.plan():
-        (pickler := _CallPickler(pieces := Pieces(), generators, arrays)).dump_call(call, classes)
+    arrays_overlap = arrays.plan()
+    if (imported := pickler.imported_objects()) or arrays_overlap:
+        pickler = _CallPickler(pieces := Pieces(), generators, arrays)
+        pickler.dump_call(call, classes, imported)
     _environment.refuse_copy(pieces)
     bases = (kind for kind in pickler.definitions if type.__subclasses__(kind))
     if pickler.lists_subclasses and (base := next(bases, None)):
@@ -85,6 +90,7 @@ class RowPickler:
         self._function = function
         self._head: Head | None = None
         self._classes: list[type] = []
+        self._draws = functools.cache(leads_to_generator)
 
     def dump(self, row: tuple[Any, ...]) -> PickledCall:
         head = self._head = self._head or _copied(dumps((self._function, (), {}), self._classes))
@@ -92,7 +98,7 @@ class RowPickler:
             self._head = None
         if _pickler.ATOMS.issuperset(map(type, row)):
             return PickledCall(head, pickle.dumps((row,)))
-        pickler = _ArgumentPickler(pieces := Pieces(), head.definitions)
+        pickler = _ArgumentPickler(pieces := Pieces(), head.definitions, self._draws)
         try:
             pickler.dump((row,))
             _environment.refuse_copy(pieces)
@@ -116,8 +122,9 @@ class _DefinitionError(Exception):
 
 
 class _ArgumentPickler(_pickler.ReferringPickler):
-    def __init__(self, file: object, definitions: list[type]) -> None:
+    def __init__(self, file: object, definitions: list[type], draws: Callable[[Any], bool]) -> None:
         super().__init__(file, definitions)
+        self._draws = draws
         self.modules: set[str] = set()
 
     def reducer_override(self, value: Any) -> Any:
@@ -125,6 +132,8 @@ class _ArgumentPickler(_pickler.ReferringPickler):
         reduced = super().reducer_override(value)
         is_definition = reduced is not NotImplemented and isinstance(value, (type, FunctionType))
         if is_definition or value is sys.modules["__main__"]:
+            raise _DefinitionError
+        if isinstance(value, _CODE) and self._draws(value):
             raise _DefinitionError
         return reduced
 
@@ -144,6 +153,11 @@ def _then(value: object, function: Callable[[], object]) -> object:
     return _pickler.Step(operator.getitem, (value, _Late(function)), 0)
 
 
+def _after(first: object, value: object) -> object:
+    """Loads as the value, once the other is loaded."""
+    return _pickler.Step(operator.getitem, (first, value), 1)
+
+
 class _CallPickler(_pickler.Pickler):
     def __init__(self, file: object, generators: Generators, arrays: SharedArrays) -> None:
         super().__init__(file)
@@ -152,25 +166,69 @@ class _CallPickler(_pickler.Pickler):
         self.lists_subclasses = False
         self._generators = generators
         self._arrays = arrays
+        self._imported = ImportedObjects()
         # Inside a function or a class is what a fork would inherit. Outside are the arguments.
         self._open_definitions = 0
         self._readers_by_text: list[FunctionType] = []
         self._whole_namespaces: set[int] = set()
         self._travelling: dict[int, bool] = {}
 
-    def dump_call(self, call: object, classes: Sequence[type]) -> None:
+    def dump_call(
+        self, call: object, classes: Sequence[type], imported: Sequence[tuple[Any, Home]] = ()
+    ) -> None:
         decimal = sys.modules.get("decimal")
         precision = decimal and _pickler.Step(decimal.setcontext, decimal.getcontext())
         whole = _then(_then(call, lambda: classes) if classes else call, self.unnamed_globals)
+        if imported:
+            whole = _after(self._tie(imported), whole)
+        if modules := modules_of_script():
+            self.modules.update(modules)
+            whole = _after(_pickler.Step(_globals.import_all, modules), whole)
+        locks = [_pickler.Step(type(each).setflags, each, False) for each in self._arrays.read_only]
         # The lists are complete by the time that their turn comes.
-        self.dump((whole, self.definitions, self.hooks, precision, self._generators.of_modules))
+        rest = self.definitions, self.hooks, precision, self._generators.of_modules
+        self.dump((whole, *rest, *locks))
+
+    def imported_objects(self) -> list[tuple[Any, Home]]:
+        """Those of the call that it has dumped, unless they have another way to travel."""
+        if self._imported.found:
+            self._imported.note_parts(value for _, value in self.memo.copy().values())
+        return [
+            (value, home)
+            for key, (value, home) in self._imported.found.items()
+            if not (_environment.name_of(value) or _pickler.home_of(value))
+            and not (type(value) in self.dispatch_table or self.travels(type(value)))
+            and not self._arrays.is_planned(key)
+        ]
+
+    def _tie(self, imported: Sequence[tuple[Any, Home]]) -> object:
+        """From here on each stands for its module's own object, which is given its content."""
+        finders = {
+            # What `sys` has describes the process, so a call keeps its own.
+            id(value): _pickler.Step(getattr, sys, home[1])
+            if home[0] == "sys"
+            else _pickler.Step(_globals.find, *home, _pickler.Step(*_globals.blank_like(value)))
+            for value, home in imported
+        }
+
+        def refill() -> object:
+            # Only the memo can redirect a plain dict or list, for which no hook is called.
+            memo = self.memo.copy()
+            for value, _ in imported:
+                memo[id(value)] = memo.pop(id(finders[id(value)]))[0], value
+            self.memo: Any = memo
+            filled = (value for value, home in imported if home[0] != "sys")
+            return [_pickler.Step(*_globals.refilling(value)) for value in filled]
+
+        self._open_definitions += 1
+        return _then(_then(list(finders.values()), refill), self._close_definition)
 
     def reducer_override(self, value: Any) -> Any:
         if id(value) in self._generators.snapshots:
             return self._generators.reduce(value, self.proto)
         if id(value) in self._arrays.reductions:
             return self._arrays.reductions[id(value)]
-        if isinstance(value, (type, FunctionType)):
+        if isinstance(value, _CODE):
             self._generators.follow(value)
         if isinstance(value, CodeType):
             self.lists_subclasses |= "__subclasses__" in value.co_names
@@ -191,6 +249,8 @@ class _CallPickler(_pickler.Pickler):
         elif isinstance(value, type) and len(reduced) > 2:
             self.definitions.append(value)
             self._arrays.hold(dict(vars(value)))
+            for name, member in vars(value).items():
+                self._imported.note(member, name)
         elif not (_pickler.is_dispatcher(value) or type(value) is _pickler.CACHED):
             return reduced
         self._open_definitions += 1
@@ -216,9 +276,12 @@ class _CallPickler(_pickler.Pickler):
         return self._travelling[id(kind)]
 
     def _note_globals(self, function: FunctionType, named: dict[str, Any]) -> None:
-        for used in named.values():
+        for name, used in named.items():
             self._generators.take(used)
+            self._imported.note(used, name)
         cells = gc.get_referents(*function.__closure__ or ())
+        for used in *cells, *gc.get_referents(function.__defaults__, function.__kwdefaults__):
+            self._imported.note(used)
         self._arrays.hold((named, cells, function.__defaults__, function.__kwdefaults__))
         namespace, code = function.__globals__, function.__code__
         if namespace.get("__name__") == "__main__" and _globals.opens_main_module(code):
@@ -234,8 +297,9 @@ class _CallPickler(_pickler.Pickler):
         self._open_definitions += 1
         reader = self._readers_by_text.pop()
         values = _what_can_travel(reader.__globals__)
-        for value in values.values():
+        for name, value in values.items():
             self._generators.take(value)
+            self._imported.note(value, name)
         self._arrays.hold(values)
         return _then(_pickler.Step(_globals.set_all, reader, values), self.unnamed_globals)
 

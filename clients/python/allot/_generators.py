@@ -11,10 +11,13 @@ from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
 
 from allot import _globals, _pickler
+from allot._imported import own_homes
 from allot._own_code import codes_in, is_own_module
 
 # By process, as a fork can inherit a lock that is held.
 _locks: dict[int, threading.Lock] = {}
+# A longer one is data, and searching it would slow every call.
+_LONGEST_TABLE = 1000
 
 
 class Generators:
@@ -43,14 +46,23 @@ class Generators:
         if not _is_generator(value) or _pickler.home_of(value):
             return
         if id(value) not in self.snapshots:
-            with _locks.setdefault(os.getpid(), threading.Lock()):
-                self.snapshots[id(value)] = _split_off(value)
+            self.snapshots[id(value)] = self._snapshot(value)
         if home and id(value) not in self._homes:
             self._homes[id(value)] = home
             self.of_modules.append(value)
 
+    def _snapshot(self, generator: object) -> Any:
+        with _locks.setdefault(os.getpid(), threading.Lock()):
+            return _split_off(generator)
+
+    def _take_if_global(self, generator: object) -> None:
+        """One that is reached by no name, as a default argument is."""
+        home = own_homes().get(id(generator))
+        if home or id(generator) in map(id, vars(sys.modules["__main__"]).copy().values()):
+            self.take(generator, home)
+
     def follow(self, definition: object) -> None:
-        """Takes those in the program's own modules that a function or class leads to by name."""
+        """Takes those in the program's own modules that a function or class leads to."""
         left: list[tuple[Any, tuple[str, ...]]] = [(definition, ())]
         while left:
             value, names = left.pop()
@@ -59,6 +71,8 @@ class Generators:
             if (id(value), names) in self._seen:
                 continue
             self._seen.add((id(value), names))
+            if _is_generator(value) and id(value) not in self._homes:
+                self._take_if_global(value)
             namespace = vars(value) if names and is_own_module(value.__name__) else {}
             if type(value) is FunctionType:
                 names, namespace = _names_in(value.__code__), value.__globals__
@@ -68,7 +82,25 @@ class Generators:
                     if is_own:
                         self.take(namespace[name], (module, name))
                     left.append((namespace[name], names))
+                left += ((each, names) for each in _imported_inside(names, namespace))
             left += ((part, names) for part in _code_behind(value))
+
+
+class _Probe(Generators):
+    def _snapshot(self, generator: object) -> Any:
+        return generator
+
+
+def leads_to_generator(definition: object) -> bool:
+    (probe := _Probe()).follow(definition)
+    return bool(probe.snapshots)
+
+
+def _imported_inside(names: tuple[str, ...], namespace: dict[str, Any]) -> list[object]:
+    """The loaded modules that an `import` in code with these names may mean."""
+    package = namespace.get("__package__")
+    meant = [*names, *(f"{package}.{name}".rstrip(".") for name in names if package)]
+    return [sys.modules[name] for name in meant if name in sys.modules and is_own_module(name)]
 
 
 def _code_behind(value: Any) -> list[object]:
@@ -77,7 +109,14 @@ def _code_behind(value: Any) -> list[object]:
         own = (each for each in value.__mro__ if is_own_module(str(each.__module__)))
         return [member for each in own for member in vars(each).values()]
     if kind is FunctionType:
-        return gc.get_referents(*value.__closure__ or ())
+        return gc.get_referents(*value.__closure__ or (), value.__defaults__, value.__kwdefaults__)
+    if kind is _pickler.CACHED:
+        return [getattr(value, "__wrapped__", None)]
+    if kind in (dict, list, tuple):
+        entries = gc.get_referents(value) if len(value) <= _LONGEST_TABLE else []
+        return [*filter(callable, entries), *{id(type(e)): type(e) for e in entries}.values()]
+    if kind in _pickler.METHODS and _is_generator(value.__self__):
+        return [value.__self__]
     if kind in (staticmethod, classmethod, MethodType):
         return [value.__func__]
     if kind in (functools.partial, functools.cached_property):
@@ -93,7 +132,20 @@ def _names_in(code: CodeType) -> tuple[str, ...]:
 def _is_generator(value: object) -> bool:
     numpy = sys.modules.get("numpy.random")
     kinds = (numpy.Generator, numpy.RandomState) if numpy else ()
-    return isinstance(value, (random.Random, *kinds)) and not isinstance(value, random.SystemRandom)
+    kind = type(value)
+    return issubclass(kind, (random.Random, *kinds)) and not issubclass(kind, random.SystemRandom)
+
+
+class _RandomCopy:
+    """Loads as the generator is now. `Random` would drop a subclass's fields, and call it anew."""
+
+    def __init__(self, generator: random.Random) -> None:
+        self._reduced = _globals.reduce_with_state(
+            generator, random.Random, copy.deepcopy(generator.getstate())
+        )
+
+    def __reduce__(self) -> Any:
+        return self._reduced
 
 
 def _split_off(generator: Any) -> Any:
@@ -101,7 +153,9 @@ def _split_off(generator: Any) -> Any:
 
     The new seed comes from the generator itself, so a script that seeds it still repeats.
     """
-    snapshot = copy.deepcopy(generator)
+    kind: Any = type(generator)
+    is_heir = kind is not random.Random and kind.__reduce__ is random.Random.__reduce__
+    snapshot: Any = _RandomCopy(generator) if is_heir else copy.deepcopy(generator)
     if isinstance(generator, random.Random):
         generator.seed(generator.getrandbits(256))
     elif hasattr(generator, "bit_generator"):

@@ -11,9 +11,11 @@ import importlib
 import itertools
 import operator
 import pickle
+import sys
+import weakref
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable
-from types import CodeType, FunctionType, MappingProxyType, MemberDescriptorType
+from types import CodeType, FunctionType, MappingProxyType, MemberDescriptorType, SimpleNamespace
 from typing import Any
 
 _IMMUTABLE = (tuple, str, bytes, int, float, complex)
@@ -88,6 +90,79 @@ def set_generator(module: str, name: str, given: Any) -> Any:
     return found
 
 
+def import_all(modules: list[str]) -> None:
+    """Most calls need none of them, so one that a peer cannot import fails nothing."""
+    for module in modules:
+        try:
+            importlib.import_module(module)
+        except (Exception, SystemExit) as error:
+            # With no file store, modules do not travel.
+            if not (isinstance(error, ModuleNotFoundError) and error.name == module):
+                print(f"allot: the call goes without {module}: {error!r}", file=sys.stderr)
+
+
+def find(module: str, name: str, blank: Any) -> Any:
+    """The module's own object. The blank one takes its place if it has none of that kind."""
+    try:
+        namespace = vars(importlib.import_module(module))
+    except (Exception, SystemExit):
+        return blank
+    own: Any = namespace.get(name)
+    fits = type(own) is type(blank)
+    if fits and hasattr(type(own), "setflags"):
+        fits = (own.shape, own.dtype, own.flags.writeable) == (blank.shape, blank.dtype, True)
+    if not fits:
+        namespace[name] = blank
+    return namespace[name]
+
+
+def can_refill(value: Any) -> bool:
+    """Whether another object of its class can be made its equal, in place."""
+    kind = type(value)
+    if _is_array(value):
+        return bool(value.flags.writeable and value.flags.owndata)
+    is_plain = _base_in_c(kind) in (*_CONTAINERS, object, SimpleNamespace)
+    return is_plain and _reducer_of(kind).__module__ in ("builtins", "collections", "types")
+
+
+def blank_like(value: Any) -> tuple[Any, ...]:
+    """A function and its arguments."""
+    kind = type(value)
+    if _is_array(value):
+        return kind, value.shape, value.dtype
+    return _base_in_c(kind).__new__, kind
+
+
+def refilling(value: Any) -> tuple[Any, ...]:
+    """A function and its arguments, the first of which is the object that it fills."""
+    if _is_array(value):
+        return operator.setitem, value, ..., value.view()
+    return _refill, value, _content_and_state(value)
+
+
+def _is_array(value: object) -> bool:
+    return type(value) is getattr(sys.modules.get("numpy"), "ndarray", None)
+
+
+def _refill(value: Any, state: Any) -> None:
+    if hasattr(state[0], "clear"):
+        state[0].clear(value)
+    _fill(value, state)
+
+
+def _base_in_c(kind: type) -> Any:
+    return next(each for each in kind.__mro__ if each.__flags__ & _IMMUTABLE_TYPE)
+
+
+def _content_and_state(value: Any) -> tuple[Any, ...]:
+    base, content = _base_in_c(type(value)), None
+    if base in _CONTAINERS:
+        content = list(base.items(value) if isinstance(value, dict) else base.__iter__(value))
+    settings = {defaultdict: "default_factory", deque: "maxlen"}
+    setting = vars(base)[settings[base]].__get__(value) if base in settings else None
+    return base, setting, content, _own_state(value)
+
+
 def reduce(value: Any, protocol: int, travels: Callable[[type], bool], *, is_own: bool) -> Any:
     """An object is its base's content and its fields, unless its class says how it is pickled.
 
@@ -97,16 +172,15 @@ def reduce(value: Any, protocol: int, travels: Callable[[type], bool], *, is_own
     kind = type(value)
     if kind in _VIEWS:
         return _VIEWS[kind], tuple(gc.get_referents(value))
-    base: Any = next(each for each in kind.__mro__ if each.__flags__ & _IMMUTABLE_TYPE)
+    if kind is weakref.WeakSet:
+        # What keeps its members alive in the script may not travel.
+        return kind, (members := list(value),), {"_members": members}
+    base = _base_in_c(kind)
     if kind is base:
         return NotImplemented
     reducer = _reducer_of(kind)
     if is_own and base in _CONTAINERS and reducer.__module__ in ("builtins", "collections"):
-        content = list(base.items(value) if isinstance(value, dict) else base.__iter__(value))
-        settings = {defaultdict: "default_factory", deque: "maxlen"}
-        setting = vars(base)[settings[base]].__get__(value) if base in settings else None
-        state = base, setting, content, _own_state(value)
-        return _make, (kind, base, (), None), state, None, None, _fill
+        return _make, (kind, base, (), None), _content_and_state(value), None, None, _fill
     reduced = _reduce_without_new(value, protocol, travels)
     if reduced is not NotImplemented or not is_own or not _drops_fields(reducer):
         return reduced
@@ -116,6 +190,13 @@ def reduce(value: Any, protocol: int, travels: Callable[[type], bool], *, is_own
     if maker is kind:
         maker, arguments = _make, (kind, kind, arguments, reducer)
     return maker, arguments, (first, _fields(value)), items, pairs, _set_state_and_fields
+
+
+def reduce_with_state(value: object, base: type, state: object) -> Any:
+    """It gets the fields that it has now, and then the state, and its constructor does not run."""
+    kind, (plain, slots) = type(value), _fields(value)
+    whole = state, (dict(plain), slots)
+    return _make, (kind, base, (), None), whole, None, None, _set_state_and_fields
 
 
 def _drops_fields(reducer: type) -> bool:
@@ -139,7 +220,7 @@ def _fill(value: Any, state: Any) -> None:
     if base is OrderedDict:
         for key, each in content:
             base.__setitem__(value, key, each)
-    else:
+    elif content is not None:
         arguments = {defaultdict: (setting, content), deque: (content, setting)}
         base.__init__(value, *arguments.get(base, (content,)))
     if not hasattr(type(value), "__setstate__"):

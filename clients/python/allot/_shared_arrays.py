@@ -1,6 +1,5 @@
 """Global arrays that share memory share it on the peer too. NumPy pickles each as a copy."""
 
-import pickle
 import sys
 from collections.abc import Iterable, Iterator
 from types import SimpleNamespace
@@ -12,6 +11,8 @@ class SharedArrays:
 
     def __init__(self) -> None:
         self.reductions: dict[int, Any] = {}
+        # Those that cannot share it. A write must fail, as the others would miss it.
+        self.read_only: list[Any] = []
         self._numpy: Any = sys.modules.get("numpy")
         self._arrays: dict[int, Any] = {}
         self._held: list[object] = []
@@ -27,10 +28,15 @@ class SharedArrays:
     def plan(self) -> bool:
         """Returns whether any share memory."""
         if any(_overlapping(self._arrays.values())):
-            for group, start, end in _overlapping(self._held_arrays()):
+            near = (group for group, _, _ in _overlapping(self._held_arrays()))
+            meeting = (each for group in near for each in group if self._meets_another(each, group))
+            for group, start, end in _overlapping(meeting):
                 if any(each.flags.writeable for each in group):
                     self._share(group, start, end)
-        return bool(self.reductions)
+        return bool(self.reductions or self.read_only)
+
+    def is_planned(self, key: int) -> bool:
+        return key in self.reductions or key in map(id, self.read_only)
 
     def _held_arrays(self) -> Iterator[Any]:
         left, seen = list(self._held), set()
@@ -42,12 +48,17 @@ class SharedArrays:
                 elif isinstance(value, (dict, list, tuple)):
                     left += dict.values(value) if isinstance(value, dict) else value
 
+    def _meets_another(self, array: Any, group: list[Any]) -> bool:
+        """Two columns span the same addresses, and have no element in common."""
+        others = (each for each in group if each is not array)
+        return any(self._numpy.may_share_memory(array, each, 10_000) for each in others)
+
     def _share(self, group: list[Any], start: int, end: int) -> None:
-        if any(type(each) is not self._numpy.ndarray or each.dtype.hasobject for each in group):
-            raise pickle.PicklingError(
-                "two global arrays share memory, which only plain arrays without objects can do"
-                " on a peer; make one a copy, or take the view inside the call"
-            )
+        are_plain = all(type(a) is self._numpy.ndarray and not a.dtype.hasobject for a in group)
+        # Two views of one column would bring the whole table.
+        if not are_plain or end - start > 2 * sum(each.nbytes for each in group):
+            self.read_only += group
+            return
         interface = {"data": (start, False), "shape": (end - start,), "typestr": "|u1"}
         memory = self._numpy.asarray(SimpleNamespace(__array_interface__=interface, owners=group))
         for each in group:

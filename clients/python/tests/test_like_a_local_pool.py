@@ -87,6 +87,72 @@ class LikeALocalPoolTest(PoolTestCase):
         """
         self.assert_both_print("4 4 4 4 4 True", script)
 
+    def test_a_generator_moves_on_by_whatever_way_a_call_reaches_it(self) -> None:
+        script = """
+            dice = own_module("dice", '''
+                import functools, random
+                own = random.Random(7)
+                class Cup:
+                    def shake(self): return own.random()
+                def roll(): return own.random()
+                def by_default(_, generator=own): return generator.random()
+                @functools.cache
+                def cached(_): return own.random()
+                TABLE = {"roll": roll}
+                def by_table(_): return TABLE["roll"]()
+            ''')
+            import random
+            mine = random.Random(7)
+            def by_default(_, *, draw=mine.random): return draw()
+            def by_import(_):
+                from dice import roll
+                return roll()
+            def shake(cup): return cup.shake()
+            def apply(fn): return fn()
+            users = dice.by_default, dice.cached, dice.by_table, by_default, by_import
+            maps = [(shake, [dice.Cup()] * 3), (apply, [dice.roll] * 3)]
+            maps += ((fn, range(3)) for fn in users)
+            del dice
+            with new_pool() as pool:
+                print(*(len(set(each)) for each in [pool.map(*each) for each in maps]))
+        """
+        self.assert_both_print("3 3 3 3 3 3 3", script)
+
+    def test_an_imported_object_is_still_its_modules_own(self) -> None:
+        script = """
+            own_module("model", '''
+                class Options: size = 0
+                MISSING, OPTIONS = object(), Options()
+                SETTINGS = {"rate": 0, "gap": MISSING, "old": 0}
+                def train(): return SETTINGS["rate"] + SETTINGS["base"] + OPTIONS.size
+                def look_up(default=MISSING): return default
+            ''')
+            from model import OPTIONS, SETTINGS as GIVEN, look_up, train
+            from sys import path
+            GIVEN["base"], ALL = 10, [GIVEN]
+            del GIVEN["old"]
+            def sweep(rate):
+                ALL[0]["rate"], OPTIONS.size = rate, 100
+                return train(), look_up() is GIVEN["gap"] and path is sys.path, len(GIVEN)
+            with new_pool() as pool:
+                print(*pool.map(sweep, [1, 2]))
+        """
+        self.assert_both_print("(111, True, 3) (112, True, 3)", script)
+
+    def test_the_scripts_own_modules_are_imported_for_what_they_register(self) -> None:
+        script = """
+            import os
+            os.environ["ONLY_HERE"] = "1"
+            own_module("home", "import os; LIMITS = [int(os.environ['ONLY_HERE'])]")
+            own_module("prices", "UNITS = {}")
+            own_module("cents", "import prices; prices.UNITS['cent'] = 100")
+            from home import LIMITS
+            import prices, cents
+            def read(): return prices.UNITS, LIMITS
+            print(*call(read))
+        """
+        self.assert_both_print("{'cent': 100} [1]", script)
+
     def test_a_generator_in_an_argument_repeats_its_numbers(self) -> None:
         script = """
             import functools, random, types

@@ -126,6 +126,41 @@ class TravellingGlobalsTest(unittest.TestCase):
         """
         self.assert_gives("([0, 7, 0], 'm')", script)
 
+    @unittest.skipUnless(importlib.util.find_spec("numpy"), "it needs NumPy")
+    def test_arrays_that_cannot_share_memory_refuse_only_a_write_that_another_would_miss(
+        self,
+    ) -> None:
+        script = """
+            import numpy
+            for DATA in numpy.ones((2, 3), object), numpy.ma.ones((2, 3), int):
+                X, Y = DATA[:, :-1], DATA[:, -1]
+                call(lambda: Y.fill(2) or int(X.sum() + Y.sum()))
+                call(lambda: (int(DATA.sum()), Y.flags.writeable))
+        """
+        self.assertEqual(run(script), ["8", "(6, False)"] * 2)
+
+    @unittest.skipUnless(importlib.util.find_spec("numpy"), "it needs NumPy")
+    def test_columns_travel_without_their_table(self) -> None:
+        script = """
+            import numpy
+            from allot._call_pickle import dumps
+            TABLE = numpy.ones((100, 1000))
+            for A, B in (TABLE[:, 0], TABLE[:, 1]), (TABLE[:, 0], TABLE[1:, 0]):
+                print(dumps((lambda: (A, B), (), {})).pieces.size < 20_000)
+        """
+        self.assertEqual(run(script), ["True", "True"])
+
+    def test_a_generators_fields_and_a_weak_sets_members_travel(self) -> None:
+        script = """
+            import random, weakref
+            class Noise(random.Random):
+                def __init__(self, scale): self.scale = scale; super().__init__(1)
+            NOISE, KEPT = Noise(5), Noise(6)
+            ALL = weakref.WeakSet([KEPT])
+            def use(): return NOISE.scale, [each.scale for each in ALL]
+        """
+        self.assert_gives("(5, [6])", script)
+
     def test_a_new_type_and_a_function_that_dispatches_travel(self) -> None:
         script = """
             import functools, typing
