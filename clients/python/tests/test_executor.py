@@ -329,11 +329,16 @@ class ExecutorTest(PoolTestCase):
             large = self.executor().submit(os.urandom, 100_000)
             wait_until(lambda: Executor.task_id(large))
             victim = self.peer_of(self.client.wait(id_of(large)))
+            elsewhere = []
             while True:
                 stuck = self.executor().submit(first_time_stuck)
                 wait_until(stuck.running)
                 if self.peer_of(self.client.task(id_of(stuck))) == victim:
                     break
+                elsewhere.append(stuck)
+            # They could otherwise hold every slot that outlives the victim.
+            for each in elsewhere:
+                each.cancel()
             self.kill_peer(victim)
             crashed.set()
             self.assertEqual(len(large.result(PATIENCE_S)), 100_000)
