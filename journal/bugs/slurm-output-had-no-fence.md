@@ -10,7 +10,7 @@
 
 **Test.** `test_choices.py`, `test_an_earlier_attempt_cannot_write_into_the_output`. A held descriptor stands for the old attempt. The late start has no test.
 
-**An attempt that was over ten behind.** Under `allot submit --stdout`, an attempt marked only the ten before it as overtaken, to keep its list of system calls short. That list has room for thousands, so it now marks them all. `StaleAttemptTest.itLeavesTheFileOfAMuchLaterAttempt` was an expected failure.
+**An attempt that was over ten behind.** Under `allot submit --stdout`, an attempt marked only the ten before it as overtaken, to keep its list of system calls short. That list has room for thousands, so it now marks them all. Our first try left two descriptors open for each mark, which failed the 2,000th attempt under a limit of 1,024. `StaleAttemptTest.itLeavesTheFileOfAMuchLaterAttempt` was an expected failure.
 
 **Still open.** A file that elements share is not moved, as the others would lose their later lines, and neither is one that is appended to or that cannot be moved. The like cases of `allot submit --stdout`, and a link there, are unchanged.
 

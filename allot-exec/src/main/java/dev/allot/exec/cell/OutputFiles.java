@@ -134,12 +134,16 @@ final class OutputFiles {
     ifExists(kept, done);
     list.call(Syscall.RENAMEAT2, Linux.AT_FDCWD, path, Linux.AT_FDCWD, kept).ifLess(copy);
     list.mark(moved);
-    giveMode(list.open(path, WRITING | Linux.O_CREAT).ifLess(done), status).then(done);
+    CallList.Call fresh = list.open(path, WRITING | Linux.O_CREAT).ifLess(done);
+    giveMode(fresh, status);
+    close(fresh);
+    close(earlier).then(done);
 
     list.mark(copy);
     int anew = WRITING | Linux.O_CREAT | O_EXCL;
     list.call(Syscall.LSEEK, 0, 0, SEEK_END).argumentFrom(0, earlier.result()).ifGreater(filled);
-    list.open(kept, anew).then(done);
+    close(list.open(kept, anew));
+    close(earlier).then(done);
     list.mark(filled);
     String purpose =
         "keep an earlier attempt's %s as %s, which --append would make needless"
@@ -153,7 +157,7 @@ final class OutputFiles {
         .argumentFrom(0, to.result())
         .argumentFrom(1, from.result())
         .ifGreater(more);
-    need(list.call(Syscall.CLOSE).argumentFrom(0, to.result()), purpose);
+    need(close(to), purpose);
     list.call(Syscall.FTRUNCATE).argumentFrom(0, earlier.result());
     list.mark(done);
   }
@@ -166,8 +170,12 @@ final class OutputFiles {
     list.call(Syscall.FACCESSAT, Linux.AT_FDCWD, path).ifEqual(next);
   }
 
-  private CallList.Call giveMode(CallList.Call open, int status) {
-    return list.call(Syscall.FCHMOD)
+  private CallList.Call close(CallList.Call open) {
+    return list.call(Syscall.CLOSE).argumentFrom(0, open.result());
+  }
+
+  private void giveMode(CallList.Call open, int status) {
+    list.call(Syscall.FCHMOD)
         .argumentFrom(0, open.result())
         .argumentFrom(1, status + MODE_OFFSET);
   }

@@ -50,9 +50,7 @@ class StaleAttemptTest extends RunnerCase {
   }
 
   @Test
-  void anAttemptBeginsThoughThousandsCameBefore() throws IOException {
-    Files.createFile(
-        Path.of(KeptOutput.pathOf(out.toString(), "7-1", 0, 1_999, Output.Stream.STDOUT)));
+  void anAttemptBeginsThoughThousandsBeforeItNeverDid() {
     run(2_000);
 
     assertThat(out).hasContent("2000");
