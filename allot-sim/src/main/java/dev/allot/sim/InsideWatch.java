@@ -44,13 +44,13 @@ final class InsideWatch implements Observer {
   /** A task that starts later than this after its doubt has ended has no excuse. */
   private static final long GRACE_MICROS = 1_000_000;
 
-  private record Order(long atMicros, String worker) {}
+  record Order(long atMicros, String worker) {}
 
   /** A new owner's question about a claim, which was granted in that term. */
-  private record Check(long atMicros, String worker, long term) {}
+  record Check(long atMicros, String worker, long term) {}
 
   /** A watched task, up to its first start. */
-  private static final class Course {
+  static final class Course {
     final List<Order> orders = new ArrayList<>(1);
     int shard;
     List<Check> checks = List.of();
@@ -159,7 +159,7 @@ final class InsideWatch implements Observer {
           List<Seat> seats = set.seats();
           Predicate<Seat> gone = seat -> hidden.contains(seat.address().toString());
           boolean ownerHidden = gone.test(seats.getFirst());
-          if (inDoubt(course, set, outages)) {
+          if (inDoubt(course, seats.getFirst().address().toString(), set.term(), outages)) {
             inDoubt.add(task);
           } else if (ownerHidden && seats.stream().filter(gone).count() >= ReplicaSet.COPIES) {
             shardLost.add(task);
@@ -168,17 +168,16 @@ final class InsideWatch implements Observer {
     return new InsideView(inDoubt, shardLost, ownerMoves());
   }
 
-  private static boolean inDoubt(Course course, ReplicaSet set, List<History.Strike> outages) {
+  static boolean inDoubt(Course course, String owner, long term, List<History.Strike> outages) {
     LongFunction<Set<String>> hiddenSince =
         atMicros ->
             hiddenIn(
                 new Span(Math.max(atMicros, course.startedAt - GRACE_MICROS), course.startedAt),
                 outages);
-    String owner = set.seats().getFirst().address().toString();
     // Only the old owner or the worker can tell an heir whether a claim's orders were sent.
     Predicate<Check> unanswerable =
         check ->
-            check.term() <= set.term()
+            check.term() <= term
                 && hiddenSince.apply(check.atMicros()).containsAll(List.of(owner, check.worker()));
     return course.checks.stream().anyMatch(unanswerable)
         || course.orders.stream()

@@ -8,11 +8,13 @@ import dev.allot.api.ApiException;
 import dev.allot.api.Job;
 import dev.allot.api.JobRerun;
 import dev.allot.api.RerunProgress;
+import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Room;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** The disks are those of a simulated pool of 0.6.0 with two shards. */
@@ -28,6 +30,23 @@ class JobImportStoriesTest {
 
     assertThat(rerun.leftOut()).isNull();
     assertThat(job(stage, "ship").state()).isEqualTo(Job.State.SUCCEEDED);
+  }
+
+  @Test
+  void aJobWithAFailureOnEachSideOfTheUpgradeIsMendedByItsRerun() throws IOException {
+    Stage stage = open(Room.AMPLE);
+    TaskRequest added = TaskRequest.builder("a").job("compile").sleepMs(5_000L).build();
+    String later = stage.submit(List.of(added.withKey("later"))).getFirst();
+    stage.<Task>call((api, reply) -> api.cancel(later, reply));
+    stage.world.runForMs(1_000);
+    Set<Task.State> both = Set.of(Task.State.FAILED, Task.State.CANCELLED);
+
+    RerunProgress rerun =
+        stage.rerun(new JobRerun("a", "compile", both, null, null, null, null, null, 9_000L, null));
+    stage.world.runForMs(10_000);
+
+    assertThat(rerun.tasks()).isEqualTo(2);
+    assertThat(job(stage, "compile").state()).isEqualTo(Job.State.SUCCEEDED);
   }
 
   /** Its lane took four of seven identical tasks that had no keys. */

@@ -3,6 +3,7 @@ package dev.allot.sim.stories;
 import static dev.allot.sim.stories.Stage.inJob;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -241,7 +242,10 @@ class RerunStoriesTest {
     follow("ld", "cc");
 
     Stage.assertFails(() -> follow("cc", "ld"), ApiError.Code.INVALID);
-    assertThatThrownBy(() -> follow("cc.rerun-1", "ld")).hasMessageContaining("is a rerun");
+    TaskRequest added = inJob("a", "cc.rerun-1").toBuilder().after(List.of("ld")).build();
+    ApiError refusal = requireNonNull(stage.send(List.of(added)).getFirst().error());
+    assertThat(refusal.code()).isEqualTo(ApiError.Code.CONFLICT);
+    assertThat(refusal.message()).contains("is a rerun");
   }
 
   @Test
@@ -257,6 +261,53 @@ class RerunStoriesTest {
     stage.world.runForMs(2_000);
 
     assertThat(stage.jobs(null)).hasSize(4).map(Job::state).containsOnly(Job.State.SUCCEEDED);
+  }
+
+  @Test
+  void aFollowerDoesNotStartOnceItsJobUnderRerunHasGainedALane() {
+    cancelOneOf("cc", 5_000);
+    stage.forceLanes(Map.of("a", lane(1), "b", lane(1)));
+    stage.rerun("a", "cc");
+    String link = follow("ld", "cc");
+
+    extendToLaneB("cc");
+
+    assertThat(Stage.resultOf(stage.task(link)).reason()).contains("has gained a lane");
+  }
+
+  @Test
+  void anotherJobsLanesDoNotHideAGainedLane() {
+    stage.forceLanes(Map.of("a", lane(1), "b", lane(1), "c", lane(1)));
+    for (String lane : List.of("b", "c")) {
+      stage.submit(1, lasting("data", 5_000).toBuilder().lane(lane).build());
+    }
+    stage.submit(1, lasting("cc", 5_000));
+    TaskRequest both = inJob("a", "ld").toBuilder().after(List.of("cc", "data")).build();
+    String link = stage.submit(1, both).getFirst();
+
+    extendToLaneB("cc");
+
+    assertThat(Stage.resultOf(stage.task(link)).reason()).contains("has gained a lane");
+  }
+
+  @Test
+  void aFollowerOfARerunIsNotCancelledForTheFirstJob() {
+    cancelOneOf("cc", 3_000);
+    stage.rerun("a", "cc");
+    String added = stage.submit(1, lasting("cc", 600_000)).getFirst();
+    String link = follow("ld", "cc");
+    String report = follow("report", "cc.rerun-1");
+
+    stage.<Task>call((api, reply) -> api.cancel(added, reply));
+    stage.world.runForMs(15_000);
+
+    assertThat(stage.states(List.of(link, report)))
+        .containsExactly(Task.State.CANCELLED, Task.State.SUCCEEDED);
+  }
+
+  private void extendToLaneB(String job) {
+    stage.submit(List.of(inJob("a", job), lasting(job, 60_000).toBuilder().lane("b").build()));
+    stage.world.runForMs(15_000);
   }
 
   private String cancelOneOf(String job, long sleepMs) {

@@ -246,6 +246,22 @@ class RestartStoriesTest {
     assertThat(stage.states(ids)).containsOnly(Task.State.RUNNING);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"RESTART", "STOP"})
+  void tasksThatEndWithinTheWaitRunOnce(Action action) {
+    Stage stage = poolOf(4, 0, 0);
+    List<Peer> before = processes(stage);
+    List<String> ids = stage.submit(8, sleep("a", 110_000));
+
+    plan(stage, action, StopRequest.ALL.withTaskWait(Duration.ofSeconds(120)));
+    awaitRestartOf(stage, before);
+    down(stage).forEach(stage.pool::start);
+    stage.world.runForMs(30_000);
+
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+    assertThat(stage.runs(_ -> true)).hasSameSizeAs(ids);
+  }
+
   /** A power cut spares a quarter of the voters' disks. */
   @ParameterizedTest
   @CsvSource({"3, 0, ''", "5, 6, 4", "12, 0, 6 10 11"})
