@@ -71,12 +71,16 @@ class OldJobStoriesTest {
   @Test
   void aNewTaskOfAnOldJobHasItsIdOnceTheUpgradeIsFinished() {
     stage.call(PoolApi::finishUpgrade);
-    aNewTaskOfAnOldJobHasItsId();
+    assertThatANewTaskHasItsJobsId();
   }
 
   @Test
   @ExpectedToFail("levels-4: at level 5, no message can bring the id to the task's shard")
   void aNewTaskOfAnOldJobHasItsId() {
+    assertThatANewTaskHasItsJobsId();
+  }
+
+  private void assertThatANewTaskHasItsJobsId() {
     String id = stage.submit(List.of(inJob("paused", "train").withKey("later"))).getFirst();
 
     assertThat(stage.task(id).jobId()).isEqualTo(stage.jobs("train").getFirst().id());

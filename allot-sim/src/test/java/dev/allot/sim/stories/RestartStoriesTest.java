@@ -253,7 +253,7 @@ class RestartStoriesTest {
     List<Peer> before = processes(stage);
     List<String> ids = stage.submit(8, sleep("a", 110_000));
 
-    plan(stage, action, StopRequest.ALL.withTaskWait(Duration.ofSeconds(120)));
+    plan(stage, action, StopRequest.ALL.withTaskWait(Duration.ofMinutes(2)));
     awaitRestartOf(stage, before);
     down(stage).forEach(stage.pool::start);
     stage.world.runForMs(30_000);
