@@ -252,6 +252,8 @@ class RestartStoriesTest {
     Stage stage = poolOf(4, 0, 0);
     List<Peer> before = processes(stage);
     List<String> ids = stage.submit(8, sleep("a", 110_000));
+    stage.world.runForMs(1_000);
+    assertThat(stage.running()).hasSameSizeAs(ids);
 
     plan(stage, action, StopRequest.ALL.withTaskWait(Duration.ofMinutes(2)));
     awaitRestartOf(stage, before);
