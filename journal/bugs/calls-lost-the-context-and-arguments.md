@@ -10,8 +10,12 @@
 
 **Cost.** Each task carries the arguments, up to 16 KB, which count against its size. Programs with different arguments share no warm interpreter.
 
-**What a local pool does too.** Its `map` misses a global that changes after the first call, and a generator in an argument repeats. One that spawns misses what the main block did to a module. Tests run both pools on each.
+**What a local pool does too.** Its `map` misses a global that changes after the first call, and a generator in an argument repeats. Tests run both pools on each. Its workers' calls share a process. One that spawns also hashes text, and so orders sets, unlike the script.
 
-**Left.** A pool that spawns runs the script's top level again, and so has the changes made to modules there. A call does not. Sending modules' globals would also send what they took from the environment.
+**Changes to modules (N17).** `config.RATE = 5` in the script was lost on its calls. The script's text is now searched for the globals of modules that it changes by name, and those that the call's own code reaches go with it. Sending all of a module's globals would also send what it took from the environment. A test that required the loss, as under a pool that spawns, now requires what a pool that forks gives.
+
+**Left.** A change that a module's own function makes, one that only a library reads, and any in a notebook are still lost. Running the script's top level again, as a pool that spawns does, would send its calls again unless it has a guard, which the manual never asked for. `test_a_module_has_what_its_function_set_for_the_script` is expected to fail.
+
+**Data beside a lone module (N62)** stays behind on purpose. That folder is mostly the script's own, with whatever else lies there, and the call fails with the file's name.
 
 **Tests.** `test_like_a_local_pool.py`, `test_joblib.py`, and `test_a_callback_has_its_authors_context_and_may_raise_anything`.

@@ -10,6 +10,7 @@ import os
 import pickle
 import sys
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from types import CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
@@ -17,7 +18,7 @@ import cloudpickle
 
 from allot import _environment, _globals, _pickler
 from allot._generators import Generators, leads_to_generator
-from allot._imported import Home, ImportedObjects, modules_of_script
+from allot._imported import Home, ImportedObjects, changes_of_script, modules_of_script
 from allot._own_code import is_own_module
 from allot._parcel import Pieces, TooLargeError
 from allot._preload import module_of
@@ -179,6 +180,8 @@ class _CallPickler(_pickler.Pickler):
         decimal = sys.modules.get("decimal")
         precision = decimal and _pickler.Step(decimal.setcontext, decimal.getcontext())
         whole = _then(_then(call, lambda: classes) if classes else call, self.unnamed_globals)
+        if changes := changes_of_script():
+            whole = _then(whole, lambda: self._changed_globals(changes))
         if imported:
             whole = _after(self._tie(imported), whole)
         if modules := modules_of_script():
@@ -188,6 +191,22 @@ class _CallPickler(_pickler.Pickler):
         # The lists are complete by the time that their turn comes.
         rest = self.definitions, self.hooks, precision, self._generators.of_modules
         self.dump((whole, *rest, *locks))
+
+    def _changed_globals(self, changes: dict[Home, object]) -> object:
+        """Those that the call leads to. Each may lead to more."""
+        home = next(
+            (each for each in changes if self._generators.has_passed(each, changes[each])), None
+        )
+        if home is None:
+            return None
+        value, step = changes.pop(home), None
+        # One that cannot be pickled is like a connection, of which the peer's module makes its own.
+        with suppress(Exception):
+            _pickler.Pickler(Pieces()).dump(value)
+            self._imported.note(value, home[1])
+            step = _pickler.Step(_globals.assign, *home, value)
+        self._open_definitions += 1
+        return _then(step, lambda: self._changed_globals(changes))
 
     def imported_objects(self) -> list[tuple[Any, Home]]:
         """Those of the call that it has dumped, unless they have another way to travel."""

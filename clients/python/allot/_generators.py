@@ -27,6 +27,7 @@ class Generators:
         self.snapshots: dict[int, Any] = {}
         # A peer imports the program's modules anew, which would seed these alike for every task.
         self.of_modules: list[object] = []
+        self._named: set[tuple[str, str]] = set()
         self._homes: dict[int, tuple[str, str]] = {}
         self._seen: set[tuple[int, tuple[str, ...]]] = set()
 
@@ -38,11 +39,13 @@ class Generators:
 
     def take(self, used: Any, home: tuple[str, str] | None = None) -> None:
         """`home` is the module and the name of a global that does not travel."""
-        if isinstance(used, functools.partial):
+        # A proxy's `__class__`, which `isinstance` asks for, may raise.
+        kind = type(used)
+        if issubclass(kind, functools.partial):
             self.take(used.func, home)
-        elif isinstance(used, FunctionType) and vars(used).get("__wrapped__", used) is not used:
+        elif kind is FunctionType and vars(used).get("__wrapped__", used) is not used:
             self.take(vars(used)["__wrapped__"])
-        value = used.__self__ if isinstance(used, _pickler.METHODS) else used
+        value = used.__self__ if kind in _pickler.METHODS else used
         if not _is_generator(value) or _pickler.home_of(value):
             return
         if id(value) not in self.snapshots:
@@ -50,6 +53,10 @@ class Generators:
         if home and id(value) not in self._homes:
             self._homes[id(value)] = home
             self.of_modules.append(value)
+
+    def has_passed(self, home: tuple[str, str], value: object) -> bool:
+        """Whether the code that it has followed may read this global of a module."""
+        return home in self._named or (_globals.can_refill(value) and (id(value), ()) in self._seen)
 
     def _snapshot(self, generator: object) -> Any:
         with _locks.setdefault(os.getpid(), threading.Lock()):
@@ -73,6 +80,7 @@ class Generators:
             self._seen.add((id(value), names))
             if _is_generator(value) and id(value) not in self._homes:
                 self._take_if_global(value)
+            self._named.update((value.__name__, name) for name in names)
             namespace = vars(value) if names and is_own_module(value.__name__) else {}
             if type(value) is FunctionType:
                 names, namespace = _names_in(value.__code__), value.__globals__
@@ -80,6 +88,7 @@ class Generators:
             if (is_own := is_own_module(module)) or module == "__main__":
                 for name in filter(namespace.__contains__, names):
                     if is_own:
+                        self._named.add((module, name))
                         self.take(namespace[name], (module, name))
                     left.append((namespace[name], names))
                 left += ((each, names) for each in _imported_inside(names, namespace))

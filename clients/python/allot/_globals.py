@@ -48,8 +48,10 @@ def opens_main_module(code: CodeType) -> bool:
     """As by `import __main__` or `sys.modules[__name__]`."""
     words = [each for each in _instructions(code) if isinstance(each.argval, str)]
     return any(each.opname == "IMPORT_NAME" and each.argval == "__main__" for each in words) or any(
-        first == "modules" and second in ("__name__", "__main__")
-        for first, second in itertools.pairwise(w.argval for w in words if w.argval != "get")
+        first.argval == "modules"
+        and second.argval in ("__name__", "__main__")
+        and second.opname != "LOAD_ATTR"
+        for first, second in itertools.pairwise(word for word in words if word.argval != "get")
     )
 
 
@@ -99,6 +101,10 @@ def import_all(modules: list[str]) -> None:
             # With no file store, modules do not travel.
             if not (isinstance(error, ModuleNotFoundError) and error.name == module):
                 print(f"allot: the call goes without {module}: {error!r}", file=sys.stderr)
+
+
+def assign(module: str, name: str, value: object) -> None:
+    setattr(importlib.import_module(module), name, value)
 
 
 def find(module: str, name: str, blank: Any) -> Any:

@@ -30,11 +30,55 @@ def modules_of_script() -> list[str]:
     return [name for name in dict.fromkeys(done) if name in own]
 
 
+def changes_of_script() -> dict[Home, object]:
+    """The globals of modules that its text assigns to, or into, or changes by a method."""
+    script = vars(sys.modules["__main__"])
+    changes, homes = {}, functools.cache(own_homes)
+    for first, *names in _changed_paths(script.get("__file__")):
+        value = script.get(first)
+        home = homes().get(id(value)) if _globals.can_refill(value) else None
+        for name in names:
+            if not issubclass(type(value), ModuleType):
+                break
+            home = value.__name__, name  # type: ignore[union-attr]
+            value = _namespace(home[0]).get(name)
+        # These two describe the process, and a call has its own.
+        if home and home[0] not in ("sys", "os") and home[1] in _namespace(home[0]):
+            changes[home] = _namespace(home[0])[home[1]]
+    return changes
+
+
+@functools.lru_cache(maxsize=1)
+def _changed_paths(file: str | None) -> list[list[str]]:
+    paths = []
+    for node in _nodes_of(file):
+        if isinstance(node, (ast.Attribute, ast.Subscript)) and not isinstance(node.ctx, ast.Load):
+            paths.append(_path_of(node))
+        elif isinstance(node, ast.Expr) and isinstance(node.value, ast.Call):
+            paths.append(_path_of(node.value.func)[:-1])
+    return [path for path in paths if len(path) > 1]
+
+
+def _path_of(node: ast.expr) -> list[str]:
+    if isinstance(node, ast.Subscript):
+        return [*_path_of(node.value), "[]"]
+    if isinstance(node, ast.Attribute):
+        return [*_path_of(node.value), node.attr]
+    return [node.id if isinstance(node, ast.Name) else ""]
+
+
+@functools.lru_cache(maxsize=1)
+def _nodes_of(file: str | None) -> list[ast.AST]:
+    with suppress(OSError, SyntaxError, ValueError, RecursionError):
+        return list(ast.walk(ast.parse(Path(file or "").read_bytes())))
+    return []
+
+
 @functools.lru_cache(maxsize=1)
 def _imports_of(file: str | None, package: str | None) -> tuple[str, ...]:
     found: list[tuple[int, str]] = []
-    with suppress(OSError, SyntaxError, ValueError, RecursionError, ImportError):
-        for node in ast.walk(ast.parse(Path(file or "").read_bytes())):
+    with suppress(ValueError, ImportError):
+        for node in _nodes_of(file):
             if isinstance(node, ast.Import):
                 found += ((node.lineno, alias.name) for alias in node.names)
             elif isinstance(node, ast.ImportFrom):

@@ -173,17 +173,39 @@ class LikeALocalPoolTest(PoolTestCase):
         """
         self.assert_both_print("1 1 1", script)
 
-    def test_modules_are_imported_anew_as_by_a_pool_that_spawns(self) -> None:
+    def test_a_call_has_what_the_script_set_in_the_modules_that_it_reads(self) -> None:
         script = """
             import string
-            def read(): return string.digits
+            config = own_module("config", '''
+                import threading
+                class Proxy:
+                    __class__ = property(lambda self: 1 / 0)
+                RATE, SIZES, NAMES, LOCK, PROXY = 1, {}, [], threading.RLock(), Proxy()
+                def read(names=NAMES):
+                    with LOCK: return PROXY and RATE, SIZES, names
+            ''')
+            def read():
+                modules = [string]
+                return modules[0].__name__, string.digits, *config.read()
+            string.digits = "01"
             if __name__ == "__main__":
-                string.digits = "changed"
-                spawn = multiprocessing.get_context("spawn")
-                with concurrent.futures.ProcessPoolExecutor(1, spawn) as local:
-                    print(local.submit(read).result(), call(read))
+                config.RATE += 1
+                from config import SIZES
+                SIZES["a"] = 3
+                config.NAMES.append("b")
+                config.LOCK.acquire()
+                config.LOCK.release()
+                print(*call(read))
         """
-        self.assert_prints("0123456789 0123456789", script, "allot")
+        self.assert_both_print("string 01 2 {'a': 3} ['b']", script)
+
+    def test_what_the_script_set_in_a_module_stays_behind_if_the_call_never_reads_it(self) -> None:
+        script = """
+            import string
+            string.password = "secret"
+            print(call(lambda: hasattr(string, "password")))
+        """
+        self.assert_prints("False", script, "allot")
 
     def test_objects_that_come_back_leave_their_classes_alone(self) -> None:
         script = """

@@ -187,5 +187,6 @@ class TravellingGlobalsTest(unittest.TestCase):
         self.assert_gives("True", "NAN = float('nan'); GAPS = [NAN]; use = lambda: NAN in GAPS")
 
     @unittest.expectedFailure
-    def test_a_module_has_what_the_scripts_top_level_set_in_it(self) -> None:
-        self.assert_gives("01", "import string; string.digits = '01'; use = lambda: string.digits")
+    def test_a_module_has_what_its_function_set_for_the_script(self) -> None:
+        script = "import csv; csv.field_size_limit(5); use = lambda: csv.field_size_limit()"
+        self.assert_gives("5", script)
