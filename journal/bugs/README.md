@@ -14,7 +14,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | files-2, in part | [A follower loses its files in a long outage.](waiting-taker-loses-its-files.md) | `JobOutputsTest` |
 | N2, N50 | [Old folders that are put back are overruled, or wait.](waits-of-membership-that-stay.md) | `ReplacedDiskStoriesTest` |
 | N5, K2 | Long output is on one disk. | `test_open_bugs.py` |
-| N6 | [A stale attempt reaches a later one's file.](slurm-output-had-no-fence.md) | `StaleAttemptTest`, for `--append` and ten attempts |
+| N6 | [A stale attempt appends to a later one's file.](slurm-output-had-no-fence.md) | `StaleAttemptTest` |
 | N19, K7 | [A suspension cuts a call short.](suspension-cuts-calls-short.md) | `KernelLimitsTest` |
 | N20 | [A task takes a step after a limit.](next-step-after-memory-kill.md) | `KernelLimitsTest` |
 | N26 | [Charges are too high on crowded cores.](charges-on-crowded-cores.md) | `KernelLimitsTest` |
@@ -22,11 +22,11 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N15 | [A follower does not wait again after a restore.](attempts-after-going-back.md) | `LostWritesStoriesTest` |
 | N21 | Each lane of a job resolves a tag for itself. | `test_open_bugs.py` |
 | N25 | `jq {}`, a stored script with no index and a failed leftover all pass. | `test_open_bugs.py` |
-| N17 | [A call lacks changes to modules](calls-lost-the-context-and-arguments.md), and [a NaN's identity](globals-changed-on-the-way.md). | `test_travelling_globals.py` |
+| N17 | [A call lacks some changes to modules](calls-lost-the-context-and-arguments.md), and [a NaN's identity](globals-changed-on-the-way.md). | `test_travelling_globals.py` |
 | field-4 | [An element's id is no use as a seed.](element-ids-are-too-large.md) | `test_habits.py` |
-| N24 | [Late MPI, `--exclusive` and `sinfo` differ from Slurm.](a-steps-children-ran-on.md) | `test_open_bugs.py`, `ExclusiveTaskStoriesTest`, `test_habits.py` |
+| N24 | [`--exclusive` and `sinfo` differ from Slurm.](a-steps-children-ran-on.md) | `ExclusiveTaskStoriesTest`, `test_habits.py` |
 | N32 | [Variables are stored unencrypted.](sbatch-passed-the-wrong-variables.md) | `test_choices.py` |
-| N41 | The audit log has gaps, and a job's id can be probed. | `OversightStoriesTest` |
+| N41 | [The audit log has gaps.](limits-of-isolation.md) | `OversightStoriesTest` |
 | N42 | One lane's images evict another's. | `SharedImageCacheTest` |
 | N63, N64, N71 | [Shares are missed on some mixes.](shares-missed-on-some-mixes.md) | `MissedSharesTest` |
 | N65, shares-4 | Sleeping commands are not held back. | `WaitingCommandsStoriesTest` |
@@ -36,12 +36,11 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | levels-3, levels-4 | A job of 0.6.0 [stays incomplete](old-keyless-job-stays-incomplete.md), or [gives tasks no id](old-jobs-tasks-have-no-job-id.md). | `OldJobStoriesTest` |
 | backup-5, in part | [Old followers are not rerun.](old-followers-are-not-rerun.md) | `OldFollowerStoriesTest` |
 | N46 | Tasks wait for their own lane for ever. | `NestedTasksStoriesTest` |
-| N48 | A roll misses a bad build, or halts for a vanished worker. | `BadBuildStoriesTest` |
+| N48 | [A roll halts for a vanished worker](roll-went-on-past-a-bad-build.md), and misses some bad builds. | `BadBuildStoriesTest`, for the first |
 | N56 | One absent shard holds up jobs, and `--no-suspend` tasks. | `JobHomeAwayStoriesTest`, `CapsInASplitStoriesTest` |
 | contracts-12, in part | [A layer of `pzstd` fails.](whiteout-followed-a-link.md) | `ImageTest` |
-| screens-1 | [Too many slots are due after an outage.](usage-after-an-outage.md) | `MisleadingReportsStoriesTest` |
-| N27, N28 | `missing` is stale, a refill inflates `spent`, and a worker names a false cause. | `MisleadingReportsStoriesTest` |
-| screens-3 to screens-9 | [The page misleads.](the-page-misleads.md) | `dead-peer.test.js`, `misleading.test.js` |
+| N27 | `missing` is stale, and a refill inflates `spent`. | `MisleadingReportsStoriesTest` |
+| N27 | [Demand counts parked jobs several times.](demand-counts-parked-jobs-twice.md) | `DemandStoriesTest` |
 | K37 | Each waiting lane costs CPU. | `WaitingLanesStoriesTest` |
 | | [Placing a task takes too many messages.](fan-out-test-passed-by-luck.md) | `FanOutTest` |
 
@@ -54,19 +53,16 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | field-9, field-11, N62 | [Some valid images do not run](two-valid-images-do-not-run.md), nor do layers with `urls`. Loose data files do not travel. | There was no time. |
 | levels-6 | [An upgrade on full disks stalls.](import-on-full-disks-stalls.md) | It needs a very large pool of 0.6.0, and real CPU time. |
 | N8, N15, N40 | [A restore forgets](record-kept-what-shards-forgot.md) cancels, revocations and requests, and repeats attempts' numbers. | Nothing that survives knows of the first three. There was no time for the last. |
-| N40 | [A peer that is cut off takes old tokens for nine calls.](revocation-confirmed-beside-a-silent-peer.md) | There was no time. |
+| N40 | [A peer that is cut off takes old tokens for nine calls.](revocation-confirmed-beside-a-silent-peer.md) | No fix can lift it, and a revocation names such peers. |
 | N22, N23, N57, core-12 in part | Followers [start early](link-to-a-rerun-vanished.md), and [jobs stay open](late-opening-kept-a-job-open.md). [Late changes](late-cancel-ended-a-rerun.md) have a window of 2 s. | There was no time. |
-| N16, N17, N18 | Calls differ from a local pool in [order, hashes](globals-changed-on-the-way.md) and [hidden generators](random-numbers-of-calls.md). | There was no time. |
 | N29 | A single task of 0.5.0 is added again if it is resent. Slurm's [fence](attempts-after-going-back.md) may fail a restored attempt. | Neither was reproduced. |
-| N27 | `/v1/demand` counts too many tasks of parked jobs and `--no-suspend`. The page's counts of slowing are low. | Stories with 1,000 and 5,000 limited jobs got the right demand. There was no time for the rest. |
-| N28 | `sacct` named a false cause while peers were paused. `submit` can take new tasks for old. | The first was seen once. There was no time for the second. |
+| N28 | `submit` can take new tasks for old. | There was no time. |
 | N42, N55 | Idle interpreters are free, a quota can be passed for a minute, a full lane cannot delete, and ended tasks keep GPUs. | There was no time. |
-| N54 | A backup of a very busy shard fails. | There was no time. |
 | | A job avoids a peer for ten minutes after one failure (`FailingPeers.avoids`). | There was no time. |
 | N66, N68, N70, N74 to N76 | Shares are missed in single workloads or seeds. | They were not rerun after the scheduler's mends, which shift every seed. |
 | N69, N52, N53, N86, N87 | On starved cores, shares and waits are off, peers are taken for silent, and checks of real peers fail. [`main-job` swings.](main-job-shares-swing.md) | They depend on the load of real cores. |
 | N7, N47, N49, N51, N59 | [Waits and risks of membership](waits-of-membership-that-stay.md) | Most have no safe fix. The seeds of N47 were not replayed. |
-| N30, N33, N35 to N39 | Workers hold the pool key, and isolation has [limits](limits-of-isolation.md). | The manual states them. They were not gone through again. |
+| N30, N33, N35 to N39 | Workers hold the pool key, and isolation has [limits](limits-of-isolation.md). | The manual states them, and lifting them takes new features. |
 | N9, N10, N78 to N81, N83, N84 | Suspicions about copies and levels, and places where the manual's times or wording promise too much | They were not gone through again. |
 
 [The testers' leads](../testing-after-0.7.md) are not among these. [The mend of fair-5](small-lanes-kept-their-first-grab.md) is only partly confirmed on real peers. On one fresh seed, the worst lane was 4.6% off by the workers' records, and 19% by the find's own measure, which overstates slowed lanes.
