@@ -1,4 +1,4 @@
-# A restored task found its inputs deleted (N4)
+# A restored task found its inputs deleted (N4, admin-4)
 
 **Found by.** It was known from reading.
 
@@ -8,8 +8,12 @@
 
 **Fix.** Each sweep writes a pin of the sets that unfinished tasks name. A young pin keeps its sets, so they stay for a day after that.
 
-**Cost.** Inputs count toward the quota for up to a day longer.
+A model tester of the operator's tools then found that this missed `--input-from` (admin-4). That pin now also names the jobs that tasks wait for.
 
-**What else was tried.** An older backup, or a copy that runs beside its original, still needs its own copy of the store. A pool cannot know which backups exist, so it cannot keep files for them all.
+That left any backup of over a day ago. The peer that serves a backup's last page now notes it in the store. The next sweep of each lane lists all that it leaves, and those objects stay until there is a newer backup.
 
-**Test.** `JobOutputsTest.aTasksInputsOutlastItForTheSakeOfBackups`.
+**Cost.** Inputs count toward the quota for up to a day longer. What only the backup keeps does not count, as a lane could do nothing about it, so the store may hold twice the quotas. Each backup brings a sweep of every lane.
+
+**Still open.** A backup that is neither the newest nor under a day old needs its own copy of the store, and so does a pool that runs beside its original. A pool cannot know which backups still exist, so keeping files for all would mean never deleting any. A backup that fails at the client after its last page counts as the newest. A peer that dies within half a second of that page, or before the store is back, leaves no note.
+
+**Tests.** In `JobOutputsTest`, `aTasksInputsOutlastItForTheSakeOfBackups`, `aTakersInputsOutlastItToo` and `theNewestBackupFindsItsTasksInputsAtNoCostToTheirLane`. `anOlderBackupFindsItsTasksInputs` is expected to fail.

@@ -1,4 +1,4 @@
-# Followers of an extended job wait in their slots (recheck-files-3, open)
+# Followers of an extended job wait in their slots (recheck-files-3)
 
 **Found by.** A model tester who tried to break the mends of files.
 
@@ -6,6 +6,12 @@
 
 **Cause.** [A follower now waits again](taker-gets-other-files.md), where it took a part of the files. It does so on its worker, in `PeerFiles.listPatiently`, and not at its shard's gate. By reading, it fails for good after 200 attempts.
 
-**Fix.** None was tried. The change stays, as the bug that it ended was worse.
+**Fix.** The worker declines such a task at once, with the cause `TOO_EARLY`. Its shard pauses it for 15 s, four times as long after each further try, and at most ten minutes. A job's home already told each taker's queue when the job ended, and that letter now ends the pause. These tries never fail the task.
 
-**Test.** None yet.
+Closing the queue's gate again was not built. A failure of the job would then cancel the whole queue, with the tasks that already run on the right files. Giving the claim back would count no attempt, but two runs would then have one name in a worker's output.
+
+With five followers and an item of 50 s on real peers, they held 3.98 slots before and 0.01 after. They ended in their third attempt, and within the half second between two looks at the job.
+
+**Cost.** Each try still has an attempt's number. Until the upgrade is finished the old wait stays, as a shard of 0.7.0 would not pause.
+
+**Test.** `FileStoriesTest.aTakerOfAnExtendedJobWaitsInItsQueueAndStartsAsThatJobEnds` used up all 200 attempts without the pause.

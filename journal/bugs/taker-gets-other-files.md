@@ -10,6 +10,8 @@
 
 A task from level 5 has no id. It trusts a pin only of a job that had succeeded, its job is pinned as it is accepted, and it fails on an item that came twice.
 
-**Cost.** At level 5, a clean-up task fails if the failed job whose files it takes has expired.
+**Cost.** That [broke clean-up tasks from level 5](clean-up-lost-a-failed-jobs-files.md), which is mended.
 
 **Test.** `JobOutputsTest`.
+
+The script of files-13 waits for the job's record to expire, which a taker now prevents. To reach the search among pins alone, found its pool on 0.7.0, roll the peers without finishing the upgrade, and run the rest unchanged.

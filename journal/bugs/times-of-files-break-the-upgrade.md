@@ -1,4 +1,4 @@
-# Keeping files' times broke three uses (recheck-files-1, recheck-files-2, recheck-files-5, open)
+# Keeping files' times broke three uses (recheck-files-1, recheck-files-2, recheck-files-5)
 
 **Found by.** A model tester who tried to break the mends of files. Each case showed in two runs of two, and its control held.
 
@@ -10,6 +10,17 @@
 
 **Cause.** [The mend for `make`](make-keeps-a-stale-product.md) adds a time to each entry from level 6 on. So the same files have another digest, the old `FileSets.read` refuses the list, and each entry takes 25 bytes more of an unchanged `FileSet.MAX_BYTES`. By reading, `--collect` meets that limit too.
 
-**Fix.** None was tried. The change stays, as the bug that it ended was worse. The upgrade's steps now go around the first two, which mends neither.
+**Fix.** Times, and an item's leading zeros, now follow the JSON as a tail of blanks. The JSON is again byte for byte that of 0.7.0, so its readers take it, and its limit is unchanged. The tail has 3 MiB of its own. The peer that accepts a task adds the digest of the JSON alone to each name in `send`, and only that goes into the task's digest. So a file that was merely touched is no conflict either.
 
-**Test.** None yet.
+| Option | Why not |
+| --- | --- |
+| Strip the times for an old client | It checks the bytes against the result's digest. |
+| Keep times beside the set, under its digest | Two builds with equal content would get each other's times. |
+| A second digest in the result | `get(result.files)` would lose the times, and each task would store two sets. |
+| A hidden file in the set | Old Python programs would find it among their files. |
+
+None of these was built.
+
+**Cost.** The tail is odd to read. A check for conflicts now reads the sets that it names, once for each peer, so it needs the store. A client of 0.7.0 still fetches item `01` into the folder `1`.
+
+**Test.** All three cases failed on three real peers that had rolled from 0.7.0, and held after the fix, with 99,000 paths of 60 characters. `PackingTest.timesAreNoPartOfASetsJson`, `timesTakeNoRoomFromAListsFiles` and `test_the_same_files_with_other_times_make_the_same_task` keep them.

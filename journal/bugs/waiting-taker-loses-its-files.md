@@ -6,10 +6,14 @@
 
 **Cause.** A job was pinned only once it was half the retention old, and only if the store served then.
 
-**Fix.** A small job that has ended is pinned as its taker is accepted. The sweeper pins any other within about a minute of its end, and at every sweep. While the store is away it holds pins in memory. A worker waits 10 s for such a pin before it fails a task.
+**Fix.** A small job that has ended is pinned as its taker is accepted. The sweeper pins any other within about a minute of its end, and at every sweep. While the store is away it holds pins on its own disk. A worker waits 10 s for such a pin before it fails a task.
 
-**Cost.** The sweeper lists unfinished tasks more often, for at most a fiftieth of the time for each lane. A follower still fails, with the cause, if the store is away for a whole retention and the sweeper also changes in that time.
+At first those pins were only in memory, so a restart lost them. Now the peer writes them to the store even if another has become the sweeper, and that one deletes nothing in the lane for up to a day while a pin is missing.
 
-**What else was tried.** Shards could keep a row for each expired result of a job that has takers. That would close the last gap, but needs a second mechanism beside the pins that are already stored. It was not built.
+**Cost.** The sweeper lists unfinished tasks more often, for at most a fiftieth of the time for each lane.
 
-**Test.** `JobOutputsTest.aJobIsPinnedHoweverYoungItIs` and `resultsThatExpireWhileTheStoreIsAwayArePinnedOnceItIsBack`.
+**Still open.** A follower fails, with the cause, if the store is away until its job's results expire, and the peer that held their pin is down when the follower starts.
+
+**What else was considered.** Shards could keep a row for each expired result of a job that has takers. That would close the last gap, but needs a second mechanism beside the pins that are already stored. Shards could also stop all expiry while the store is away, but then its outage would fill their disks. Neither was built.
+
+**Tests.** In `JobOutputsTest`, `aJobIsPinnedHoweverYoungItIs`, `resultsThatExpireWhileTheStoreIsAwayArePinnedOnceItIsBack`, `aSweeperThatRestartsDuringAnOutageKeepsItsPins` and `anotherSweeperDeletesNothingWhileThosePinsMayStillCome`. `aSweeperThatLosesItsDiskDuringAnOutageLosesNoPins` is expected to fail.

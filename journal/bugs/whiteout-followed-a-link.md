@@ -19,6 +19,6 @@ The first fix looked only for symbolic links. A second model tester got past it 
 
 **Cost.** Each layer is decompressed once more in a pull. That was not timed.
 
-**Still open.** A layer that begins with a skippable frame of zstd fails its task.
+`LayerRepair` also cuts off the skippable frames with which `pzstd` begins a layer, and skopeo then copies the image a second time.
 
-**Tests.** `aWhiteoutDoesNotFollowALinkOfItsOwnLayer` and `aLayerMayHaveAGlobalHeader`, in `ImageTest`, failed before. `aLayerMayBeginWithASkippableFrame` is expected to fail.
+**Tests.** `aWhiteoutDoesNotFollowALinkOfItsOwnLayer`, `aLayerMayHaveAGlobalHeader` and `aLayerMayBeginWithASkippableFrame`, in `ImageTest`, failed before.

@@ -1,47 +1,17 @@
 """Open bugs that need real peers. Each test asserts the right behaviour."""
 
 import json
-import shutil
 import subprocess
-import threading
 import unittest
-from functools import partial
-from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import Any, ClassVar
+from typing import Any
 
 from .local_pool import PoolTestCase
 
 
-class QuietHandler(SimpleHTTPRequestHandler):
-    def log_message(self, *_: object) -> None:
-        pass
-
-
 class OpenBugs(PoolTestCase):
     lanes = "lanes: {a: {weight: 1}, b: {weight: 1}}"
-    registry: ClassVar[str]
-    served: ClassVar[Path]
-
-    @classmethod
-    def setUpClass(cls) -> None:
-        served = TemporaryDirectory(prefix="allot-registry")
-        cls.addClassCleanup(served.cleanup)
-        cls.served = Path(served.name)
-        handler = partial(QuietHandler, directory=served.name)
-        server = ThreadingHTTPServer(("127.0.0.1", 0), handler)
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        cls.addClassCleanup(server.server_close)
-        cls.addClassCleanup(server.shutdown)
-        cls.registry = f"127.0.0.1:{server.server_port}"
-        super().setUpClass()
-
-    @classmethod
-    def allot(cls, *arguments: str) -> str:
-        founds = arguments[0] == "up" and len(arguments) > 1
-        for_peers = ("--", "--insecure-registry", cls.registry) if founds else ()
-        return super().allot(*arguments, *for_peers)
 
     def read(self, *arguments: str) -> Any:
         return json.loads(self.allot(*arguments, "--json"))
@@ -63,20 +33,6 @@ class OpenBugs(PoolTestCase):
         self.kill_peer(indexes[addresses[task["result"]["peer"]]])
         self.assertEqual(len(self.allot("logs", task_id).split()), 5000)
 
-    @unittest.skipUnless(shutil.which("skopeo"), "it needs skopeo")
-    @unittest.expectedFailure
-    def test_a_job_has_one_image_in_all_its_lanes(self) -> None:
-        """N21: each lane asks the registry for itself."""
-        manifest = self.served / "v2/app/manifests/v1"
-        manifest.parent.mkdir(parents=True)
-        digests = []
-        for lane in "ab":
-            manifest.write_text(json.dumps({"schemaVersion": 2, "annotations": {"build": lane}}))
-            options = f"--lane={lane} --job=spread --hold --image={self.registry}/app:v1"
-            task = self.allot("submit", *options.split(), "--", "true").strip()
-            digests.append(self.read("task", task)["tags"]["allot.image_digest"])
-        self.assertEqual(digests[0], digests[1])
-
     @unittest.expectedFailure
     def test_the_braces_of_jq_are_not_taken_for_the_item(self) -> None:
         """N25: bare braces always stand for the item."""
@@ -85,9 +41,11 @@ class OpenBugs(PoolTestCase):
     @unittest.expectedFailure
     def test_a_stored_script_does_not_succeed_without_its_index(self) -> None:
         """N25: only the text that is sent is checked."""
-        script = self.served / "element.sh"
+        shared = TemporaryDirectory()
+        self.addCleanup(shared.cleanup)
+        script = Path(shared.name, "element.sh")
         script.write_text('test -z "$SLURM_ARRAY_TASK_ID" && echo "part-$SLURM_ARRAY_TASK_ID"')
-        options = ("--lane=a", "--array=1-2", "--wait", f"--cwd={self.served}")
+        options = ("--lane=a", "--array=1-2", "--wait", f"--cwd={shared.name}")
         self.assert_no_success("submit", *options, "--", "sh", script.name)
 
     @unittest.expectedFailure

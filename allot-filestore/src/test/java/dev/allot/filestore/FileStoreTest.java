@@ -30,6 +30,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FileStoreTest extends StoreCase {
   @Test
@@ -39,6 +40,25 @@ class FileStoreTest extends StoreCase {
         .hasMessageContaining("has no set");
     assertThatThrownBy(() -> send("x".repeat(2 << 20)))
         .hasMessageContaining("file_quota of 1.0 MiB");
+  }
+
+  @Test
+  @ExpectedToFail("N42: between two counts, a peer knows only what it wrote itself")
+  void aLaneKeepsToItsQuotaThroughSeveralPeers() {
+    send("x".repeat(700_000));
+
+    assertThatThrownBy(() -> send("y".repeat(700_000))).hasMessageContaining("file_quota");
+  }
+
+  @Test
+  @ExpectedToFail("N55: files that nothing needs stay for a day, and no call deletes them")
+  void aLaneAtItsQuotaCanMakeRoom() throws IOException {
+    send("x".repeat(700_000));
+    sweep();
+    var keys = new ObjectKeys(1);
+    Quotas.publish(store, keys, new LaneCensus(store, keys).bytes);
+
+    send("y".repeat(700_000));
   }
 
   @Test

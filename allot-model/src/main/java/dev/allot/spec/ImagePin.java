@@ -48,6 +48,32 @@ public record ImagePin(String name, String digest) {
     return task.toBuilder().image(fullName()).tags(tags).build();
   }
 
+  /** Gives the task the digest that its job has for that name, if another sender came first. */
+  public static TaskSpec agreeing(TaskSpec task, @Nullable Map<String, String> digestsOfJob) {
+    ImagePin own = digestsOfJob == null ? null : of(task);
+    String digest = own == null ? null : requireNonNull(digestsOfJob).get(own.name);
+    if (own == null || digest == null || digest.equals(own.digest)) {
+      return task;
+    }
+    TaskRequest other = new ImagePin(own.name, digest).addTo(task.toRequest());
+    return new TaskSpec(
+        task.lane(),
+        task.key(),
+        task.sender(),
+        ProcessSpec.of(other),
+        task.resources(),
+        task.policy(),
+        task.job(),
+        other.tags());
+  }
+
+  /** Null unless the task runs in the image that its tags name. */
+  public static @Nullable ImagePin of(TaskSpec task) {
+    ImageSpec image = task.process().image();
+    ImagePin pin = image == null ? null : in(task.tags());
+    return pin != null && pin.fullName().equals(requireNonNull(image).name()) ? pin : null;
+  }
+
   private String fullName() {
     return name + "@" + digest;
   }

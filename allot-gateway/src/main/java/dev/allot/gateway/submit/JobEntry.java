@@ -28,6 +28,7 @@ final class JobEntry {
   final List<OpenPart> parts = new ArrayList<>();
   final Set<JobRef> awaited = new LinkedHashSet<>();
   final Map<Integer, JobTally> tallies = new TreeMap<>();
+  final Map<String, String> images = new TreeMap<>();
   List<JobRef> siblings = List.of();
   long size;
   boolean anyHeld;
@@ -64,7 +65,8 @@ final class JobEntry {
         siblings,
         List.copyOf(awaited),
         rerun,
-        level >= 6 ? Boolean.valueOf(anyHeld) : null);
+        level >= 6 ? Boolean.valueOf(anyHeld) : null,
+        level >= 6 && !images.isEmpty() ? images : null);
   }
 
   private List<DeclaredTask> declared() {

@@ -38,6 +38,7 @@ import dev.allot.shard.queue.Admitted;
 import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.Opening;
 import dev.allot.shard.record.Settlement;
+import dev.allot.spec.ImagePin;
 import dev.allot.spec.TaskDigest;
 import dev.allot.spec.TaskSpec;
 import dev.allot.spec.WaitKind;
@@ -162,6 +163,10 @@ public final class RequestJobs {
       entry.tasks.put(members.size(), new DeclaredTask(task.key(), TaskDigest.of(task)));
       entry.size = Math.max(entry.size, requireNonNullElse(jobSize, 0));
       entry.anyHeld |= task.job().sentHeld();
+      ImagePin pin = ImagePin.of(task);
+      if (pin != null && rerun == null) {
+        entry.images.putIfAbsent(pin.name(), pin.digest());
+      }
       member.entry = entry;
     }
     members.add(member);
@@ -536,12 +541,14 @@ public final class RequestJobs {
               wait.naming(),
               wait.done()));
     }
+    TaskSpec spec =
+        level >= 6 && !(member.meanings.isEmpty() && member.sources.isEmpty())
+            ? resolved(member)
+            : member.spec;
     return new NewTask(
         member.lane.id(),
         origin,
-        level >= 6 && !(member.meanings.isEmpty() && member.sources.isEmpty())
-            ? resolved(member)
-            : member.spec,
+        opened == null || rerun != null ? spec : ImagePin.agreeing(spec, opened.images()),
         opened == null ? JobRef.UNNUMBERED : opened.job().id(),
         opened == null ? 0 : opened.tallies().getOrDefault(shard, JobTally.NONE).tasks(),
         after,

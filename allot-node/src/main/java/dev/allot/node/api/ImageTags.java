@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
+import dev.allot.api.OpenPart;
 import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
@@ -19,10 +20,14 @@ import dev.allot.spec.ImagePin;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,12 +55,12 @@ public final class ImageTags {
 
   CompletableFuture<TaskBatch> resolve(ApiRequest request, TaskBatch batch) {
     Map<Use, CompletableFuture<ImagePin>> pins = new HashMap<>();
-    Map<Use, CompletableFuture<String>> asked = new ConcurrentHashMap<>();
+    var choice = new Choice(request, batch);
     for (TaskRequest task : batch.tasks()) {
       if (task.image() != null
           && ImageName.parse(task.image()) instanceof ImageName.InRegistry image
           && image.digest() == null) {
-        var _ = pins.computeIfAbsent(Use.of(task), use -> choose(request, use, image, asked));
+        var _ = pins.computeIfAbsent(Use.of(task), use -> choice.choose(use, image));
       }
     }
     if (pins.isEmpty()) {
@@ -74,32 +79,64 @@ public final class ImageTags {
     return pin == null ? task : pin.join().addTo(task);
   }
 
-  /**
-   * The lane's credentials are used only for a token that may send to it.
-   *
-   * @param asked the registry's answers, which all of the request's jobs share
-   */
-  private CompletableFuture<ImagePin> choose(
-      ApiRequest request,
-      Use use,
-      ImageName.InRegistry image,
-      Map<Use, CompletableFuture<String>> asked) {
-    return request
-        .pool()
-        .<FileLane>call((api, reply) -> api.fileLane(use.lane(), true, reply))
-        .thenApplyAsync(
-            lane -> {
-              ImagePin earlier = use.job() == null ? null : earlierPin(request, use);
-              if (earlier != null) {
-                return earlier;
-              }
-              CompletableFuture<String> digest =
-                  asked.computeIfAbsent(
-                      new Use(use.lane(), null, use.image()),
-                      _ -> supplyAsync(() -> ask(image, lane.path()), Thread::startVirtualThread));
-              return new ImagePin(use.image(), digest.join());
-            },
-            Thread::startVirtualThread);
+  /** One request's. The lanes that it names for one job agree on their digests. */
+  private final class Choice {
+    private final ApiRequest request;
+    private final TaskBatch batch;
+
+    /** The registry's answers, which all of a lane's jobs share. */
+    private final Map<Use, CompletableFuture<String>> asked = new ConcurrentHashMap<>();
+
+    private final Map<Use, CompletableFuture<ImagePin>> ofJobs = new ConcurrentHashMap<>();
+
+    Choice(ApiRequest request, TaskBatch batch) {
+      this.request = request;
+      this.batch = batch;
+    }
+
+    /** The lane's credentials are used only for a token that may send to it. */
+    CompletableFuture<ImagePin> choose(Use use, ImageName.InRegistry image) {
+      return request
+          .pool()
+          .<FileLane>call((api, reply) -> api.fileLane(use.lane(), true, reply))
+          .thenApplyAsync(lane -> choose(use, image, lane), Thread::startVirtualThread);
+    }
+
+    private ImagePin choose(Use use, ImageName.InRegistry image, FileLane lane) {
+      ImagePin earlier = use.job() == null ? null : earlierPin(request, use);
+      if (earlier != null) {
+        return earlier;
+      }
+      var present =
+          new ImagePin(
+              use.image(),
+              once(asked, new Use(use.lane(), null, use.image()), () -> ask(image, lane.path())));
+      return use.job() == null
+          ? present
+          : once(
+              ofJobs,
+              new Use("", use.job(), use.image()),
+              () -> pinOfSiblings(use).orElse(present));
+    }
+
+    private Optional<ImagePin> pinOfSiblings(Use use) {
+      return Stream.concat(
+              batch.tasks().stream()
+                  .filter(task -> Objects.equals(task.job(), use.job()))
+                  .map(TaskRequest::lane),
+              batch.partsOrDefault().stream()
+                  .filter(part -> part.job().equals(use.job()))
+                  .map(OpenPart::lane))
+          .filter(lane -> lane != null && !lane.equals(use.lane()))
+          .distinct()
+          .flatMap(
+              lane -> Stream.ofNullable(earlierPin(request, new Use(lane, use.job(), use.image()))))
+          .findFirst();
+    }
+  }
+
+  private static <T> T once(Map<Use, CompletableFuture<T>> known, Use use, Supplier<T> find) {
+    return known.computeIfAbsent(use, _ -> supplyAsync(find, Thread::startVirtualThread)).join();
   }
 
   /** Null if no task of the job has named this image. */

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * record alone says whether the job is whole. The shards' tallies say how its tasks have ended.
  */
 public final class JobRecord {
+  /** Its row is written often. Any further image is found through its tasks. */
+  private static final int MOST_IMAGES = 16;
+
   static final String GAINED_A_LANE =
       "which has gained a lane since; rerun this task to wait for all of it";
 
@@ -118,6 +121,9 @@ public final class JobRecord {
   /** Whether no task can have been sent held since its last release. */
   boolean noneSentHeld;
 
+  /** By name, the digests that its first tasks with those images got. */
+  private final Map<String, String> images = new TreeMap<>();
+
   /** As it was read; null if it is new. */
   final @Nullable RecordRow stored;
 
@@ -155,6 +161,7 @@ public final class JobRecord {
     recount = row.recount();
     followedByItem = row.followedByItem();
     noneSentHeld = Boolean.TRUE.equals(row.noneSentHeld());
+    images.putAll(requireNonNullElse(row.images(), Map.of()));
     control = requireNonNullElse(row.control(), JobControl.NONE);
   }
 
@@ -189,7 +196,18 @@ public final class JobRecord {
         new LinkedHashMap<>(Maps.filterKeys(owedDigests, openParts::containsKey)),
         recount,
         List.copyOf(Maps.filterKeys(jointRequests, siblings::contains).values()),
-        noneSentHeld ? true : null);
+        noneSentHeld ? true : null,
+        imagesOrNull());
+  }
+
+  @Nullable Map<String, String> imagesOrNull() {
+    return images.isEmpty() ? null : new TreeMap<>(images);
+  }
+
+  void noteImage(String name, String digest) {
+    if (images.size() < MOST_IMAGES) {
+      images.putIfAbsent(name, digest);
+    }
   }
 
   public List<JobRef> siblings() {

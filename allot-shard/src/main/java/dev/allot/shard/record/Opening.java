@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param siblings the request's jobs of the same name in other lanes
  * @param awaited the jobs that its tasks wait for, by name
  * @param anyHeld whether some of its tasks are sent held; null if that is not known
+ * @param images by name, the digests that were chosen for its tasks' images; null if none
  */
 public record Opening(
     JobRef name,
@@ -28,7 +29,8 @@ public record Opening(
     List<JobRef> siblings,
     List<JobRef> awaited,
     @Nullable Rerun rerun,
-    @Since(6) @Nullable Boolean anyHeld) {
+    @Since(6) @Nullable Boolean anyHeld,
+    @Since(6) @Nullable Map<String, String> images) {
 
   /**
    * Says that the tasks repeat another job's.
@@ -51,6 +53,7 @@ public record Opening(
    * @param mayCloseCycle whether an older job has begun to wait for another
    * @param partsBefore those of the request's parts that were open already
    * @param refusal why the job takes no new task; a resend may still get its id
+   * @param images those that all the job's tasks must have
    */
   public record Answer(
       JobRef job,
@@ -59,9 +62,18 @@ public record Opening(
       boolean mayCloseCycle,
       List<String> partsBefore,
       @Nullable ApiError refusal,
-      JobControl control) {
+      JobControl control,
+      @Since(6) @Nullable Map<String, String> images) {
     Answer(JobRecord job, boolean mayCloseCycle, List<String> parts, @Nullable ApiError refusal) {
-      this(job.ref, job.id, job.tallies, mayCloseCycle, parts, refusal, job.control);
+      this(
+          job.ref,
+          job.id,
+          job.tallies,
+          mayCloseCycle,
+          parts,
+          refusal,
+          job.control,
+          job.imagesOrNull());
     }
   }
 }

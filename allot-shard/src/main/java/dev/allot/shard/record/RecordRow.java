@@ -37,7 +37,8 @@ public record RecordRow(
     Map<String, Long> owedDigests,
     @Nullable Census recount,
     List<JointRequests> jointRequests,
-    @Since(6) @Nullable Boolean noneSentHeld) {
+    @Since(6) @Nullable Boolean noneSentHeld,
+    @Since(6) @Nullable Map<String, String> images) {
 
   /**
    * The requests that have named both this job and a sibling. The sibling's record has the same

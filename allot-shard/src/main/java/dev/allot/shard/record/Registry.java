@@ -91,6 +91,9 @@ public final class Registry {
     record.discountIfExpired();
     record.noneSentHeld =
         (known == null || record.noneSentHeld) && Boolean.FALSE.equals(opening.anyHeld());
+    if (opening.images() != null) {
+      opening.images().forEach(record::noteImage);
+    }
     opening.siblings().forEach(job -> record.addSibling(job, request));
     if (!opening.siblings().isEmpty()) {
       record.openParts.remove(RecordImport.OTHER_LANES);

@@ -6,6 +6,7 @@ import dev.allot.api.Explanation;
 import dev.allot.api.JobInput;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.spec.ImagePin;
 import dev.allot.task.Outcome;
 import dev.allot.testkit.Commands;
 import java.util.List;
@@ -13,7 +14,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** What tasks hold while they wait for files, or for the store. */
+/** Tasks that have files or images, as their shards and workers see them. */
 class FileStoriesTest {
   private final Stage stage =
       new Stage(
@@ -85,6 +86,20 @@ class FileStoriesTest {
     stage.world.runForMs(5_000);
 
     assertThat(Stage.resultOf(stage.task(ended.getFirst())).attempt()).isOne();
+  }
+
+  @Test
+  void twoSendersWhoSawATagAtDifferentDigestsRunOneImage() {
+    for (String digit : List.of("1", "2")) {
+      var pin = new ImagePin("hub.test/app:v1", "sha256:" + digit.repeat(64));
+      stage.submit(1, pin.addTo(command().job("train").image(pin.name()).build()));
+    }
+    stage.world.runForMs(1_000);
+
+    assertThat(PipelineStage.runsOf(stage, "train"))
+        .hasSize(2)
+        .map(run -> run.request().image())
+        .containsOnly("hub.test/app:v1@sha256:" + "1".repeat(64));
   }
 
   private static TaskRequest.Builder command() {
