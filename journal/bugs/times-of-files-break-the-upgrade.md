@@ -10,7 +10,7 @@
 
 **Cause.** [The mend for `make`](make-keeps-a-stale-product.md) adds a time to each entry from level 6 on. So the same files have another digest, the old `FileSets.read` refuses the list, and each entry takes 25 bytes more of an unchanged `FileSet.MAX_BYTES`. By reading, `--collect` meets that limit too.
 
-**Fix.** Times, and an item's leading zeros, now follow the JSON as a tail of blanks. The JSON is again byte for byte that of 0.7.0, so its readers take it, and its limit is unchanged. The tail has 3 MiB of its own. The peer that accepts a task adds the digest of the JSON alone to each name in `send`, and only that goes into the task's digest. So a file that was merely touched is no conflict either.
+**Fix.** Times, and an item's leading zeros, now follow the JSON as a tail of blanks. The JSON is again byte for byte that of 0.7.0, so its readers take it, and its limit is unchanged. The tail has 3 MiB of its own. The peer that accepts a task adds the digest of the JSON alone to each name in `send`, and only that goes into the task's digest. So a file that was merely touched is no conflict either. The first version showed both digests in a task's request, which the command line would have taken for a path.
 
 | Option | Why not |
 | --- | --- |

@@ -52,6 +52,10 @@ public record FileSpec(
     return Lists.transform(names(), FileSpec::setIn);
   }
 
+  @Nullable List<String> setsAsSent() {
+    return send == null ? null : List.copyOf(sets());
+  }
+
   private static String setIn(String name) {
     return name.indexOf(WITH) < 0 ? name : name.substring(0, name.indexOf(WITH));
   }

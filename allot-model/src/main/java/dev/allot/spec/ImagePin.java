@@ -36,16 +36,18 @@ public record ImagePin(String name, String digest) {
     var tags = new TreeMap<>(requireNonNull(task.tags()));
     tags.remove(NAME_TAG);
     tags.remove(DIGEST_TAG);
-    TaskRequest request = task.toRequest();
-    String image = pin.fullName().equals(request.image()) ? pin.name : request.image();
-    return TaskSpec.of(request.toBuilder().image(image).tags(tags).build(), task.sender());
+    return task.with(of(task) == null ? task.process() : task.process().inImage(pin.name), tags);
   }
 
   public TaskRequest addTo(TaskRequest task) {
-    var tags = new TreeMap<String, String>(requireNonNullElse(task.tags(), Map.of()));
+    return task.toBuilder().image(fullName()).tags(notedIn(task.tags())).build();
+  }
+
+  private Map<String, String> notedIn(@Nullable Map<String, String> others) {
+    var tags = new TreeMap<String, String>(requireNonNullElse(others, Map.of()));
     tags.put(NAME_TAG, name);
     tags.put(DIGEST_TAG, digest);
-    return task.toBuilder().image(fullName()).tags(tags).build();
+    return tags;
   }
 
   /** Gives the task the digest that its job has for that name, if another sender came first. */
@@ -55,16 +57,8 @@ public record ImagePin(String name, String digest) {
     if (own == null || digest == null || digest.equals(own.digest)) {
       return task;
     }
-    TaskRequest other = new ImagePin(own.name, digest).addTo(task.toRequest());
-    return new TaskSpec(
-        task.lane(),
-        task.key(),
-        task.sender(),
-        ProcessSpec.of(other),
-        task.resources(),
-        task.policy(),
-        task.job(),
-        other.tags());
+    var other = new ImagePin(own.name, digest);
+    return task.with(task.process().inImage(other.fullName()), other.notedIn(task.tags()));
   }
 
   /** Null unless the task runs in the image that its tags name. */

@@ -1,6 +1,7 @@
 package dev.allot.spec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.JobInput;
 import dev.allot.api.PackedWords;
@@ -72,7 +73,7 @@ public record ProcessSpec(
     }
     if (files != null) {
       request
-          .send(files.send())
+          .send(files.setsAsSent())
           .collect(files.collect())
           .inputFrom(files.inputFrom())
           .mayCollect(files.mayCollect());
@@ -95,7 +96,7 @@ public record ProcessSpec(
 
   /** The sets that the file store must keep for it. */
   public @Nullable List<String> sets() {
-    List<String> sent = files == null || files.send() == null ? null : List.copyOf(files.sets());
+    List<String> sent = files == null ? null : files.setsAsSent();
     String layout = setOfImage();
     return layout == null
         ? sent
@@ -129,21 +130,29 @@ public record ProcessSpec(
   ProcessSpec withInputs(List<JobInput> inputs) {
     return files == null || inputs.isEmpty()
         ? this
-        : new ProcessSpec(
-            command,
-            script,
-            sleepMs,
-            env,
-            cwd,
-            stdin,
-            stdinBase64,
-            stdout,
-            stderr,
-            append,
-            followed,
-            killLeftovers,
-            forkServer,
-            new FileSpec(files.send(), files.collect(), inputs, files.mayCollect()),
-            image);
+        : with(new FileSpec(files.send(), files.collect(), inputs, files.mayCollect()), image);
+  }
+
+  ProcessSpec inImage(String name) {
+    return with(files, new ImageSpec(name, requireNonNull(image).mounts()));
+  }
+
+  private ProcessSpec with(@Nullable FileSpec otherFiles, @Nullable ImageSpec otherImage) {
+    return new ProcessSpec(
+        command,
+        script,
+        sleepMs,
+        env,
+        cwd,
+        stdin,
+        stdinBase64,
+        stdout,
+        stderr,
+        append,
+        followed,
+        killLeftovers,
+        forkServer,
+        otherFiles,
+        otherImage);
   }
 }

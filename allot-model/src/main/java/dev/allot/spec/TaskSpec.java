@@ -67,6 +67,10 @@ public record TaskSpec(
         tags);
   }
 
+  TaskSpec with(ProcessSpec otherProcess, Map<String, String> otherTags) {
+    return new TaskSpec(lane, key, sender, otherProcess, resources, policy, job, otherTags);
+  }
+
   /** The Unix account of its sender's token, or empty if that has none. */
   public String accountOrNone() {
     return sender == null ? "" : requireNonNullElse(sender.account(), "");

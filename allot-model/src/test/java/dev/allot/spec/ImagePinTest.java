@@ -13,6 +13,19 @@ class ImagePinTest {
   private static final ImagePin NEW = new ImagePin(NAME, "sha256:" + "2".repeat(64));
 
   @Test
+  void aSetsTimesAreNoPartOfATaskAndItsRequestIsShownAsSent() {
+    var task = OLD.addTo(TaskRequest.command("a", "k", List.of("true"))).toBuilder();
+    String timed = "1".repeat(64);
+    String content = "2".repeat(64);
+
+    TaskSpec stored = TaskSpec.of(task.send(List.of(FileSpec.nameOf(timed, content))).build());
+
+    assertThat(stored.toRequest().send()).containsExactly(timed);
+    assertThat(TaskDigest.of(stored))
+        .isEqualTo(TaskDigest.of(TaskSpec.of(task.send(List.of(content)).build())));
+  }
+
+  @Test
   void aResendIsTheSameTaskWhereverItsTagPoints() {
     TaskRequest noted = in(NAME).toBuilder().tags(Map.of("own", "note")).build();
     for (TaskRequest sent : List.of(in(NAME), noted)) {
