@@ -1,0 +1,72 @@
+# Reading the changed tests
+
+A failing test is never eased, and a wrong one is replaced by one as strict. A model that wrote none of them read the tests, checkers and CI scripts that lost or changed lines from 6ec30c84 to 4a2b6185. A verdict is by reading, unless it names a run. [Earlier verdicts](testing-after-0.7.md) cover some others. No bug of the product was found.
+
+## The swarm
+
+| Change | Verdict |
+| --- | --- |
+| `RunCheck` (10ff663a) | Sound, but it does not guard the task wait. With peers that took every wait for over at once, seeds 1 to 600 passed, probably as an exit excuses any repeat. So did all the stories that set a wait. The new `RestartStoriesTest.tasksThatEndWithinTheWaitRunOnce` fails then. |
+| `ViewCheck` (10ff663a) | Sound. Only a stopping suspect may lose its vote, and only if the voters do not shrink. |
+| `Operator` (10ff663a) | Stricter. It reads the machines' own folders. |
+| `CommitCheck` (de28d9e2) | Justified. The manual promises that `lost`, and `ResultCheck` still allows it only for at-most-once tasks. |
+| Seed 667 in `SwarmTest` | It no longer reaches its case, as it passed with that excuse taken out. Other seeds that once failed may have drifted too. `StopRequestStoriesTest` has the case. |
+| `PlantedBug` | As strict. No bug or promise was dropped, and six bugs are new. |
+| `PlantedBugTest`, `RepairEnding` (55370215) | As strict. A search of fewer seeds can only fail more often, and the endings keep their chances. |
+| `PlannedStops`, `Trial` (2a7ba493) | More faults, with the same deadlines |
+| `LateRepeats` (578419b5) | Narrower, as it now avoids lanes with a limit of waiting tasks. That is fair, since its own held tasks could fill them for good. |
+| `SimulatedStore`, `SimulatedRunner`, and the other checkers | Renames and new faults |
+
+## Stories and other tests
+
+| Change | Verdict |
+| --- | --- |
+| `FanOutTest` | Weaker. CI allows 2.2 messages, where it allowed 1.5. The old limit [held by luck](bugs/fan-out-test-passed-by-luck.md), and stays as an expected failure on five seeds. It was left so. |
+| `TaskUsersTest` | As strict, for a named account's new home. A lane's account is still checked for its scratch folder. |
+| `test_connections.py` | As strict. The patch had stopped working. |
+| The stories Lane, Quarantine, Hold, AuditLog and BrokenRequest | Only names and arguments changed. |
+| The stories of backups | As strict. A repeated restore must change nothing, and another backup is still refused. |
+| The stories of `after`, and two tests of the command line | As strict. The job's id stands where its lane's name did. |
+| The stories of upgrades | As strict. They still begin at level 5. |
+| The stories of siblings | Stricter. Another team's job is not even found. |
+| The stories of forced shards, and `JobModelTest` | Stricter. A job keeps its id, and reruns in doubt have no excuse. |
+| The stories of reruns (980d1b3e) | A little weaker, as a refusal was checked only by its text. Its code is checked again, and is now `conflict`. |
+| `ShardSnapshotTest` | Weaker alone, as a stand-in makes its snapshot. A new case in `RocksStoreTest` covers the real one. |
+| `SchedulerTest` | As strict. Its formula follows the changed rule, so it is no evidence for that rule. |
+| `PackingTest`, `FileStoreTest`, `JobOutputsTest` | The two earlier weak spots are mended. What remains of files-2 and N4 has expected failures. |
+| `StaleAttemptTest`, `SharedImageCacheTest`, and the trial of MPI | Harder cases than before |
+| The test of N21 | Its case changed with the mend. That is fair, as two commands to two lanes make two jobs. |
+| Python's tests of what a script sets in a module | As strict. A local pool must print the same. |
+| The page's tests of screens-3 to screens-9 | As strict. That of screens-4 went, as the peer was mended, and a story covers it. |
+| The page's test of a mistyped id | As strict. It counts the problems at once. |
+| `.ci/check-slurm`, the black box, and new `sweep` tags | As strict. Every class of trials is named, and CI runs the tagged tests. |
+
+## Adapted scripts
+
+| Script | Verdict |
+| --- | --- |
+| backup-2, 4, 6, 10 and 12 | As strict. They follow the new order of shards, and fail if their trigger is not reached. |
+| files-13 | As strict. It stays at level 5, where the job still expires. |
+| levels-4 | Narrower, as it first finishes the upgrade. The original's case is still open, and has an expected failure. |
+
+## Changes before 0.7.0
+
+| Id | Verdict |
+| --- | --- |
+| N89 | Closed by 29fed383. `Trial` requires that restarts end in a healed pool, though it may cancel them itself. |
+| N90, f83fef5d | Justified. A copy from before a wipe has another disk id, and the ordinary drain already discarded it. |
+| N90, 8d0632b5 | Justified. The client waited to release a job that had filled its own lane. It is a little weaker, as `HoldCheck` judges such a job only until its first release. |
+| N90, 56034812 and b6e8057c | Justified. Only a worker outside the pool with no address that leads in is restarted. A task with no id had crashed the checker. |
+| N91 | Still weaker than the old judge for late trickles. Only [its entry](checking-the-judge.md) was read, and nothing was changed. |
+| N92 | `drawn-mix` is bounded again. `SharedStartsTest` keeps its 5%, against the weights. The ten-minute runs were not repeated. |
+| N93 | The narrowed rule now has `InsideWatchTest`, of which three cases fail without the bound of a second. `shard-lost` gained a check of whole jobs, so it is as strict. |
+| N94 | Acceptable, by [the recorded comparison](trying-slurm.md) with Slurm. Parsl's longer timeout is an easing. Its cause is still unproved, and that trial would miss a slow `sbatch`. |
+| N95 | Four dropped stories are back, in `RerunStoriesTest` and `JobImportStoriesTest`, and pass. The two of gained lanes fail without the product's check. That of a rerun which gains a lane stays out, as a rerun now takes no other task. The original promises-4 only printed the code of `job wait --lane a`, so nothing was lost there. |
+
+## Not read
+
+- Tests that are wholly new, and `format-5.json`
+- The adapted promises-4, and the job rewrite's other replaced tests
+- Single commits since 35e6108f, which were mostly read as a sum
+
+No adapted script, planted bug, Python test, browser test or Slurm trial was run.
