@@ -92,7 +92,7 @@ Promises that need scale or other tools were not judged.
 | `LateRepeats` | New. It runs only at level 6, and repeats no rerun or signal. |
 | `format-5.json` | Not judged |
 
-The first three were then tightened (10ff663a), and nobody else has read that.
+The first three were then tightened (10ff663a), which [a second reader](reading-changed-tests.md) has checked.
 
 **Leads.**
 

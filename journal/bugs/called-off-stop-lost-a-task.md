@@ -6,6 +6,6 @@
 
 **Cause.** The check was out of date. A stop's task wait had killed the run, and the stop was then called off. Such a peer used to restart, and now works on. The task may not run again, so `lost` is right.
 
-**Fix.** `CommitCheck` allows that only if `RunCheck` saw that very attempt killed after a task wait had run out. It takes nothing from the result's own reason. No second reader has checked this change yet.
+**Fix.** `CommitCheck` allows that only if `RunCheck` saw that very attempt killed after a task wait had run out. It takes nothing from the result's own reason. A [second reader](../reading-changed-tests.md) found it justified.
 
-**Test.** The seed, which is among those that once failed in `SwarmTest`.
+**Test.** `StopRequestStoriesTest` has the case. The seed is still in `SwarmTest`, but no longer reaches it.
