@@ -67,6 +67,9 @@ class Steps(SlurmTestCase):
         script = "set -e; export SHELLOPTS; srun bash -c 'false; echo on' 2>errors || echo stopped"
         self.assertEqual(self.job("", script), "stopped\n")
 
+    def test_a_step_outlasts_the_senders_idle_time(self) -> None:
+        self.assertEqual(self.job("", "TMOUT=1 srun sh -c 'sleep 2; echo whole'"), "whole\n")
+
     def test_late_input_arrives(self) -> None:
         self.assertEqual(self.ok("(sleep 3; seq 10) | timeout 300 srun wc -l"), "10\n")
 

@@ -17,7 +17,4 @@ endif
 SHELL := env ALLOT_MAKE_PID=$(shell exec sh -c 'echo $$PPID') $(SUBMIT) $(SHELL)
 # With this, an interrupted make cancels its tasks, and leaves no half-made target.
 export ALLOT_MAKE_TARGET = $@
-# Make works this out once for a recipe. It has the target's time before the first line, and an id.
-export ALLOT_MAKE_RECIPE = $(foreach SHELL,sh,$(foreach .SHELLFLAGS,-c,$(shell \
-  date -r '$(subst ','\'',$@)' +%s%3N 2>/dev/null || echo 0; cat /proc/sys/kernel/random/uuid)))
 endif

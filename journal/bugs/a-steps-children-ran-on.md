@@ -23,6 +23,6 @@ That watcher at first began after the ranks, so an early SIGKILL left them runni
 | `PMIX_NAMESPACE` and `PMIX_RANK` | Fails at its start | Does the work alone, and then crashes |
 | `OMPI_MCA_pml`, naming no component | | Fails at its start |
 
-A step of several ranks now gets the second and the last, unless it has `--mpi=none`. The cost is that ranks which are meant to use MPI alone need that option. `test_tools.py` has the test, with the real MPICH. It replaces an expected failure whose stand-in for mpi4py was an empty module, which no fix could have told from any other.
+A step of several ranks now gets the second and the last, unless it has `--mpi=none`. The cost is that ranks which are meant to use MPI alone need that option. So do ranks that call Open MPI's `mpirun` themselves, as a tester of the mend found (recheck-runs-3), so the error now names it. `test_tools.py` has the test, with the real MPICH. It replaces an expected failure whose stand-in for mpi4py was an empty module, which no fix could have told from any other.
 
 **Still open of N24.** `--exclusive` runs beside slowed tasks, which is how the pool gives back a share at once. `sinfo` spreads the pool's use evenly over its machines, which `test_habits.py` shows as an expected failure.

@@ -6,10 +6,6 @@
 
 **Cause.** Each line is a process of allot, which noted the target's time when it began. Make notes it before the recipe.
 
-**Fix.** `pool.mk` exports that time. Make builds a recipe's environment once, so all its lines get the same value. A line that the pool refuses now sets a changed target aside too.
+**Fix.** A line that did not end by itself now dies of a signal, so make deletes the target by its own rule. [The entry on ignored failures](make-lost-lines-after-an-ignored-failure.md) has the tries before that.
 
-**Options that we dropped.** Setting every such target aside would also rename a file that shares a phony target's name. Comparing with the start of make would take a file that another rule makes on the side, such as `y.tab.h`, which the next make could then not make again.
-
-**Cost.** Each recipe starts one `date`.
-
-**Test.** `LocalPoolTest.aKilledLineLeavesNoTargetThatAnEarlierLineBegan` fails without the fix. The refused line has no test.
+**Test.** `LocalPoolTest.aKilledLineLeavesNoTargetThatAnEarlierLineBegan` fails without the fix. A line that the pool refuses has no test.

@@ -63,7 +63,7 @@ allot_become_rank() {
   export SLURM_STEP_ID=$allot_id SLURM_STEPID=$allot_id SLURM_PROCID=$1 SLURM_LOCALID=$1
   export SLURM_TASK_PID=$BASHPID "${allot_mark?}"
   # These make MPICH and Open MPI fail to start, in a program that loads one of them late.
-  ! $allot_bar_mpi || export PMI_FD=999999 OMPI_MCA_pml=start-MPI-programs-with-mpirun
+  ! $allot_bar_mpi || export PMI_FD=999999 OMPI_MCA_pml=use-mpirun-alone-or-give-srun--mpi=none
   $allot_preserve || export SLURM_NTASKS=$allot_ranks SLURM_NPROCS=$allot_ranks
   export SLURM_STEP_NUM_TASKS=$allot_ranks SLURM_STEP_TASKS_PER_NODE=$allot_ranks
   export SLURM_STEP_NUM_NODES=1 SLURM_STEP_NODELIST=$SLURM_JOB_NODELIST SLURM_GTIDS="${allot_all[*]}"
@@ -117,7 +117,7 @@ allot_signal_all() {
     # If a rank has ended and its pid is in use, that is a stranger's.
     [[ -z ${allot_running[rank]} && -e /proc/${allot_groups[rank]} ]] || groups+="|${allot_groups[rank]}"
   done
-  while read -r file; do
+  while TMOUT=0 read -r file; do
     found[${file//[^0-9]/}]=1
   done < <(set +f && LC_ALL=C command -p grep -lszE "^$allot_mark\$|^[0-9]+ \(.*\) [^Z] [0-9]+ ($groups) " /proc/[0-9]*/{stat,environ})
   ((${#found[@]})) && kill -"$1" "${!found[@]}"
@@ -130,7 +130,7 @@ set -m
 command -p mkfifo "$allot_dir/alive"
 (
   trap '' "${allot_signals[@]}"
-  while read -r allot_rank allot_pid; do
+  while TMOUT=0 read -r allot_rank allot_pid; do
     [[ -n $allot_pid ]] || exit
     allot_running[allot_rank]=$allot_pid allot_groups[allot_rank]=$allot_pid
   done <"$allot_dir/alive"

@@ -10,7 +10,7 @@ import java.util.List;
  */
 final class MakeFunction {
   /** Set by examples/make/pool.mk. */
-  private static final String PID_VARIABLE = "ALLOT_MAKE_PID";
+  static final String PID_VARIABLE = "ALLOT_MAKE_PID";
 
   private MakeFunction() {}
 

@@ -1,10 +1,6 @@
 package dev.allot.cli.command.task;
 
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
-
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Submission;
@@ -23,9 +19,6 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A task that is a line of a Makefile. Once this command ends, or make is interrupted, make takes
@@ -35,12 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class MakeLine {
   private static final String NOTE_PREFIX = ".allot-unfinished-";
 
-  /** Set by examples/make/pool.mk. */
-  private static final String RECIPE_VARIABLE = "ALLOT_MAKE_RECIPE";
-
-  /** The target's time before the recipe's first line, and an id that its lines share. */
-  private static final Pattern RECIPE = Pattern.compile("(\\d{1,18}) ([\\da-f-]+)");
-
   private final AllotClient client;
   private final PrintWriter err;
   private final String target;
@@ -48,9 +35,6 @@ final class MakeLine {
   private final long modifiedAtMs;
   private final Path ownNote = Path.of(NOTE_PREFIX + UUID.randomUUID());
   private boolean hasLeft;
-
-  /** Lists each file that a line of this recipe has set aside, and then its new name. */
-  private final @Nullable Path renames;
 
   /** The task's id, or empty if none was stored. */
   private final CompletableFuture<Optional<String>> sent = new CompletableFuture<>();
@@ -68,42 +52,44 @@ final class MakeLine {
     this.client = client;
     this.err = err;
     this.target = target;
-    Matcher recipe = RECIPE.matcher(environment.getOrDefault(RECIPE_VARIABLE, ""));
-    boolean known = !target.isEmpty() && recipe.matches();
-    modifiedAtMs = known ? Long.parseLong(recipe.group(1)) : new File(target).lastModified();
-    renames =
-        known
-            ? Path.of(System.getProperty("java.io.tmpdir"), "allot-make-" + recipe.group(2))
-            : null;
+    modifiedAtMs = new File(target).lastModified();
   }
 
   int run(Supplier<Submission> submit, TaskWaiter waiter, TaskRequest request) throws IOException {
     if (target.isEmpty()) {
       takeBackEarlierLines();
     }
-    putBack();
-    try (var _ = new ExitGuard(this::leave)) {
+    boolean endedByItself = false;
+    try (var _ = new ExitGuard(() -> leave(true))) {
       int exitCode = waiter.await(send(submit), request);
-      // Make removes the target of a line that a signal killed, but sees only an exit code here.
-      if (exitCode != 0 && !waiter.hasFailedByItself()) {
-        leave();
+      endedByItself = exitCode == 0 || waiter.hasFailedByItself();
+      if (!endedByItself) {
+        leave(!isChildOfMake());
       }
       return exitCode;
     } finally {
-      if (sent.getNow(Optional.empty()).isEmpty()) {
-        setAsideIfChanged(target, modifiedAtMs, "unsent");
+      if (!endedByItself && isChildOfMake()) {
+        Runtime.getRuntime().addShutdownHook(new Thread(this::dieBySignal));
       }
     }
   }
 
-  /** A recipe goes on after a killed line only if make ignores that, and so keeps its targets. */
-  private void putBack() throws IOException {
-    if (renames != null && Files.exists(renames)) {
-      for (List<String> names : Lists.partition(Files.readAllLines(renames), 2)) {
-        Files.move(Path.of(names.getLast()), Path.of(names.getFirst()));
-        err.printf("allot: make goes on, so %s is put back%n", names.getFirst());
-      }
-      Files.delete(renames);
+  private boolean isChildOfMake() {
+    String make = environment.get(MakeFunction.PID_VARIABLE);
+    return !target.isEmpty()
+        && ProcessHandle.current().parent().filter(parent -> Long.toString(parent.pid()).equals(make)).isPresent();
+  }
+
+  /**
+   * Make then deletes what the recipe has changed. Only it knows that, and whether the Makefile
+   * ignores the failure or calls a target precious.
+   */
+  private void dieBySignal() {
+    err.flush();
+    try {
+      new ProcessBuilder("/bin/sh", "-c", "kill -KILL $PPID").start().onExit().join();
+    } catch (IOException e) {
+      err.printf("allot: %s may be half made: %s%n", target, e.getMessage());
     }
   }
 
@@ -121,7 +107,7 @@ final class MakeLine {
     }
   }
 
-  private synchronized void leave() {
+  private synchronized void leave(boolean setsAside) {
     String id = sent.join().orElse(null);
     if (id == null || hasLeft) {
       return;
@@ -130,7 +116,7 @@ final class MakeLine {
     Line line = ownLine(id);
     writeNote(line);
     try {
-      takeBack(line, ownNote);
+      takeBack(line, ownNote, setsAside);
     } catch (ApiException | IOException e) {
       err.printf("allot: task %s may still write %s: %s%n", line.id(), target, e.getMessage());
     }
@@ -174,12 +160,12 @@ final class MakeLine {
         }
         List<String> others = fields.subList(3, fields.size());
         takeBack(
-            new Line(fields.get(0), Long.parseLong(fields.get(1)), fields.get(2), others), note);
+            new Line(fields.get(0), Long.parseLong(fields.get(1)), fields.get(2), others), note, true);
       }
     }
   }
 
-  private void takeBack(Line line, Path note) throws IOException {
+  private void takeBack(Line line, Path note, boolean setsAside) throws IOException {
     boolean mayHaveRun = true;
     try {
       mayHaveRun = client.cancel(line.id()).attempts() > 0;
@@ -189,20 +175,16 @@ final class MakeLine {
         throw e;
       }
     } finally {
-      setAsideIfChanged(line.target(), line.modifiedAtMs(), line.id());
+      File file = new File(line.target());
+      if (setsAside && file.lastModified() != line.modifiedAtMs()) {
+        setAside(file, line.id());
+      }
       // Nobody knew them when the line began, so nothing tells whether they have changed.
-      for (String other : mayHaveRun ? line.others() : List.<String>of()) {
+      for (String other : setsAside && mayHaveRun ? line.others() : List.<String>of()) {
         setAside(new File(other), line.id());
       }
     }
     Files.deleteIfExists(note);
-  }
-
-  private void setAsideIfChanged(String name, long timeMs, String id) throws IOException {
-    File file = new File(name);
-    if (file.lastModified() != timeMs) {
-      setAside(file, id);
-    }
   }
 
   /** It is not deleted, as it may be one that the Makefile calls precious. */
@@ -215,9 +197,6 @@ final class MakeLine {
       }
       if (file.renameTo(new File(aside))) {
         err.printf("allot: %s may be half made, and is now %s%n", file, aside);
-        if (renames != null) {
-          Files.write(renames, List.of(file.toString(), aside), CREATE, APPEND);
-        }
       } else if (file.exists()) {
         throw new IOException(file + " may be half made, and cannot be renamed");
       }
