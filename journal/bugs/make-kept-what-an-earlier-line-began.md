@@ -1,4 +1,4 @@
-# Make kept a target that an earlier line had begun (fronts-6)
+# Make kept a target that an earlier line had begun (fronts-6, recheck-runs-4)
 
 **Found by.** A model tester of the clients.
 
