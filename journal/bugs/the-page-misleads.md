@@ -16,6 +16,6 @@ A job that is being rerun no longer shows a time of finishing, and the chart of 
 
 **Left as they are.** "Furthest behind" ranks by the slots that a lane lacks now or lacked on average, so one at 174% of its due can lead. Sleeping tasks can receive more slots than the pool has, which is the open bug N65. A job's count of slowed tasks (N27) covers only those that its view lists, and its sentence says so.
 
-**Tests.** `MisleadingReportsStoriesTest` has screens-3 and screens-4. The others were expected failures in Chromium, and are now in `operating.test.js` and `outage.test.js`, which saves starting two pools. The browser's test of screens-4 is gone, as it fed the page a status that peers no longer send. That of screens-3 passed if the history stayed or the loss was named, and now demands the second.
+**Tests.** `MisleadingReportsStoriesTest` has screens-3 and screens-4. The others were expected failures in Chromium, and are now in `operating.test.js` and `outage.test.js`, which saves starting two pools. The browser's test of screens-4 is gone, as it fed the page a status that peers no longer send. That of screens-3 passed if the history stayed or the loss was named, and now demands the second. A test of scrolling now uses a narrower phone, as the table no longer scrolls on the usual one.
 
 **Cost.** A question about usage scans the lost runs of each hour that it spans.

@@ -194,12 +194,14 @@ test("it names who waits and why, and who gives way to whom", async (t) => {
 test("on a phone, figures are in view, and a line that goes moves neither scroll nor focus", async (t) => {
   const replies = { ...LARGE_POOL };
   const page = await visit(t, { replies });
-  await page.setViewportSize(NARROW);
+  // At the usual width of a phone, the table fits and does not scroll.
+  const width = 320;
+  await page.setViewportSize({ ...NARROW, width });
   const cells = row(page, "team-1").getByRole("cell");
   /** @param {number} index */
   const inView = async (index) => {
     const box = await cells.nth(index).boundingBox();
-    return !!box && box.x >= 0 && box.x + box.width <= NARROW.width;
+    return !!box && box.x >= 0 && box.x + box.width <= width;
   };
   assert.ok(await inView(3));
   await cells.getByRole("link").focus();
