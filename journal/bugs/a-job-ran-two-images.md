@@ -16,4 +16,4 @@ The expected failure had sent one name to two lanes by two commands. Those are t
 
 **Still open.** If two senders begin a job in the same several lanes at once, each lane has one image, but two lanes may differ. The same race remains for a job's 17th image.
 
-**Tests.** `FileStoriesTest.twoSendersWhoSawATagAtDifferentDigestsRunOneImage` and `test_image_tags.py`.
+**Tests.** `FileStoriesTest.twoSendersWhoSawATagAtDifferentDigestsRunOneImage` and `test_image_tags.py` failed before. `twoSendersWhoBeginAJobInTwoLanesRunOneImage` is expected to fail.

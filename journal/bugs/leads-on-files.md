@@ -15,4 +15,4 @@ The story of the eviction first passed without the fix, because the simulated co
 
 **Cost.** A task that waits for the store keeps its memory, and no eviction frees that.
 
-**Still open.** If some of a job's results had expired before the backup, its later pins still count, and its taker may fail. A damaged pin that no waiting task needs stops its lane's expiry for a day, or while a failed taker is kept for a rerun.
+**Still open.** If some of a job's results had expired before the backup, its later pins still count, and its taker may fail, as `norDoesItIfOlderResultsHadExpired` expects. A damaged pin that no waiting task needs stops its lane's expiry for a day, or while a failed taker is kept for a rerun.

@@ -8,6 +8,6 @@
 
 **Fix.** `ImageRoot` follows the image's links, and makes the mount point where they lead. Removing the link would have been shorter, but it may lead into another of the task's mounts. The second case needed no change, as `SentLayout` now looks up the tag itself.
 
-**Still open.** A registry's image whose layers have `urls` does not run (N62). Fetching them would let a lane make a peer call any URL, which N31 forbids. The task's reason now names that cause; this was not run.
+**Still open.** A registry's image whose layers have `urls` does not run (N62). Fetching them would let a lane make a peer call any URL, which N31 forbids. The task's reason now names that cause. That was run only with a layout, in `aLayerThatIsKeptElsewhereIsRefusedForThat`.
 
 **Test.** `ImageTest.aMountPointMayBeALinkToNothing` failed before.

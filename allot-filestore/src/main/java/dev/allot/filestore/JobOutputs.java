@@ -230,7 +230,8 @@ final class JobOutputs {
     Pin counts = Pin.of(chain, List.of());
     boolean urgent = pool.dateMs() - counts.acceptedAtMs() >= lane.retentionMs() / 2;
     if (urgent || (storeServes && chain.ended() && chain.succeeded() <= QUICKLY_LISTED)) {
-      if (!pin(lane.identity(), input, chain, _ -> {})) {
+      JobInput asKnown = pool.isAt(6) ? input.withJobId(counts.id()) : input;
+      if (!pin(lane.identity(), asKnown, chain, _ -> {})) {
         throw ApiException.invalid(String.valueOf(new Expired(lane, job).getMessage()));
       }
     } else if (storeServes && !pool.isAt(6)) {

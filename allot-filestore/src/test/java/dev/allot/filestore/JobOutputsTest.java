@@ -242,6 +242,21 @@ class JobOutputsTest extends StoreCase {
   }
 
   @Test
+  @ExpectedToFail("nothing tells the pins from before a backup from those after it")
+  void norDoesItIfOlderResultsHadExpired() throws IOException {
+    job("map", 7, "unfinished", "'succeeded': 1");
+    String saved = item(7, 0, "before the backup");
+    pinAndExpire();
+    job("map", 7, "succeeded", "'succeeded': 2");
+    item(7, 1, "never redone");
+    pinAndExpire();
+    era = 1_000_000;
+    job("map", 7, "failed", "'succeeded': 1, 'failed': 1");
+
+    assertThat(find(MAP, task -> task.afterAny(List.of("map")))).containsExactly(saved);
+  }
+
+  @Test
   void aCleanUpFromLevel5GetsTheFilesOfAFailedJobThatHasExpired() throws IOException {
     level = 5;
     job("map", 7, "failed", "'succeeded': 1, 'failed': 1");

@@ -175,9 +175,7 @@ final class OutputFiles {
   }
 
   private void giveMode(CallList.Call open, int status) {
-    list.call(Syscall.FCHMOD)
-        .argumentFrom(0, open.result())
-        .argumentFrom(1, status + MODE_OFFSET);
+    list.call(Syscall.FCHMOD).argumentFrom(0, open.result()).argumentFrom(1, status + MODE_OFFSET);
   }
 
   /**

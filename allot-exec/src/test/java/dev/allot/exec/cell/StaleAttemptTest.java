@@ -2,16 +2,13 @@ package dev.allot.exec.cell;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.allot.api.Output;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
 import dev.allot.exec.RunnerCase;
 import dev.allot.exec.TestRunner;
 import dev.allot.exec.host.Folders;
 import dev.allot.spec.TaskSpec;
-import dev.allot.task.KeptOutput;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;

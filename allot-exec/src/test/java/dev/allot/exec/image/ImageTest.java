@@ -285,6 +285,19 @@ class ImageTest extends RunnerCase {
   }
 
   @Test
+  void aLayerThatIsKeptElsewhereIsRefusedForThat() throws IOException {
+    onHost(
+        EDIT_LAYOUT
+            + """
+            old=$(ls -S blobs/sha256 | head -1); skopeo inspect --raw oci:.:x >manifest; rm blobs/sha256/$old
+            sed 's|'$old'"|&,"urls":["http://127.0.0.1:25999/"]|' manifest >new; store manifest
+            index "$blob" >index.json
+            """);
+
+    assertRefused(run("true"), "is kept at a URL");
+  }
+
+  @Test
   void aLayoutsUrlIsNotFetched() throws IOException {
     try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       onHost(

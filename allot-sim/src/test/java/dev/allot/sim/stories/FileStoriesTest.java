@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tasks that have files or images, as their shards and workers see them. */
 class FileStoriesTest {
@@ -100,6 +101,23 @@ class FileStoriesTest {
         .hasSize(2)
         .map(run -> run.request().image())
         .containsOnly("hub.test/app:v1@sha256:" + "1".repeat(64));
+  }
+
+  @Test
+  @ExpectedToFail("N21: each lane's record takes the digest of the sender that reaches it first")
+  void twoSendersWhoBeginAJobInTwoLanesRunOneImage() {
+    var early = new ImagePin("hub.test/app:v1", "sha256:" + "1".repeat(64));
+    var late = new ImagePin(early.name(), "sha256:" + "2".repeat(64));
+    TaskRequest.Builder task = command().job("train").image(early.name());
+    stage.submit(1, early.addTo(task.build()));
+    stage.submit(List.of(late.addTo(task.build()), late.addTo(task.lane("b").build())));
+    stage.world.runForMs(1_000);
+
+    assertThat(
+            PipelineStage.runsOf(stage, "train").stream()
+                .map(run -> run.request().image())
+                .distinct())
+        .hasSize(1);
   }
 
   private static TaskRequest.Builder command() {
