@@ -11,12 +11,12 @@ Restores had `RestoreChecks`, and forced recoveries had a weaker recount by lett
 
 A home does not know which shards were forced, so it compares with all. It may itself be healthy and have requests under way. So gaps explain extra tasks unless it was restored, and it asks again if a request settles while it waits.
 
-A record has only the number of tasks that its rerun repeats. Comparing counts is not enough, as a quick task can fail anew before its shard is asked. So each shard also says whether any of the job's tasks has ended in this era.
+A record has only the number of tasks that its rerun repeats. Comparing counts is not enough, as a quick task can fail anew before its shard is asked. So each shard also says whether any of the job's tasks has failed in this era.
 
 **Costs.**
 
 - While one of a lane's shards waits for its disks after another was forced, its jobs cannot be followed or changed. Letters between two shards keep their order, so followers in other lanes may wait too.
-- A mended job can read as failed if a task of it ends between the start of the era and its check. Another rerun mends it.
+- A mended job can read as failed if a task of it fails between the start of the era and its check. Another rerun mends it.
 - A whole job of several lanes may read as `unknown` after a forced recovery, as it already could after a restore.
 
 **The swarm** still draws no restores, as `CommitCheck` cannot follow a shard back. `LostWritesStoriesTest.whateverWasForgottenEveryJobEndsAndOnlyWholeOnesSucceed` draws requests, holds and failures around each kind of loss instead. `-DlostWrites.seeds=N` runs more seeds.

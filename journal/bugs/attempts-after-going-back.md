@@ -16,4 +16,4 @@ The stories are in `LostWritesStoriesTest`. I first meant to report an overtaken
 
 **Cost.** A forced shard ends all its waiting at-most-once tasks as `lost`, even if it has lost nothing, as it cannot tell. At level 5 only its first owner knows to.
 
-**What stays.** Attempt numbers still repeat. A number is a place in the task's list of peers, which results and logs go by, so a leap needs another format, and I did not try it. The fence in the Slurm commands' own shell goes by that number too, and by reading it still fails such an attempt. A follower whose wait was met does not wait again for a forgotten result, which a story shows as an expected failure. A backup cannot know of a later cancel.
+**What stays.** Attempt numbers still repeat. A number is a place in the task's list of peers, which results and logs go by, so a leap needs another format, and I did not try it. The fence in the Slurm commands' own shell goes by that number too, and by reading it still fails such an attempt. Followers [now wait again](met-wait-outlived-its-result.md) for a forgotten result. A backup cannot know of a later cancel.

@@ -15,6 +15,6 @@ Followers by item need care. Their homes hear of no cancel, so each is a suspect
 | List the lane's cancelled tasks, and send them again | Not built. It scans all of a lane's results, and the new tasks would have no name to wait by. |
 | Name the lane, and fail | Built. |
 
-**Cost.** The command fails every time for a job that had such a follower, or that is from before 0.7.0, even once the user has rerun those by hand.
+**Cost.** The command fails every time for a job that had such a follower, even once the user has sent it again. Followers that 0.6.0 cancelled [are now rerun](old-followers-are-not-rerun.md).
 
 **Tests.** `FalseSuccessStoriesTest`, `JobModelTest` and `PipelinesTest.aFollowerThatCannotBeRerunFailsTheCommand`.

@@ -1,4 +1,4 @@
-# An upgrade on full disks stalls reads and cancels (levels-6, open)
+# An upgrade on full disks stalled reads and cancels (levels-6)
 
 **Found by.** A model tester of upgrades.
 
@@ -6,6 +6,12 @@
 
 **Cause.** `LaneImport` writes each job's record without asking for room, and so spends the reserve that cancels need. Calls about jobs wait for the import. Both thread dumps of the busy peer were in `WriteBehind.within`, under `ShardBatch.scan`.
 
-**Fix.** None was tried.
+**Fix.** On a full disk, the import stops after each lane's first page. A read, hold or cancel that names a job imports that job and its reruns at once. Other calls are refused, with the advice to free space.
 
-**Test.** None. It needs a stored pool of 0.6.0 with tens of thousands of jobs, and the stall is one of real CPU time, which the simulator does not count.
+My first version went by the room that the view shows, and its story still imported everything. It now asks the owner's own store too.
+
+**Cost.** Until there is room, such a lane's jobs cannot be listed, closed or rerun with their followers, and most are not found by id.
+
+**Test.** `JobImportStoriesTest.onFullDisksOnlyTheJobsThatAreAskedForAreImportedBeyondAPage`.
+
+The find's script failed again in its set-up, where 0.6.0 refuses the cancel of `before`. A copy leaves out that one call. In it, the job was cancelled 1 s after the upgraded peers were ready. With this release from the start, the first cancel took 0.2 s, and the one after a restart 3 s. Each ran once, with 60,000 jobs.

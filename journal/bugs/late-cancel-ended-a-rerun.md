@@ -25,6 +25,8 @@ This mend first left new clients unable to cancel through a peer of the release 
 
 **Cost.** One more request from the client, and for a cancel four more rounds between peers. No job can be cancelled while its home shard is away; before, the other shards' tasks were cancelled, and the answer was 503. Each cancelled job leaves a small row on its lane's shards until it expires. The fence needs level 6.
 
-**What is left.** A call that its caller gave up, and never repeated, may still touch tasks that were sent within 2 s of its read. Nothing can protect a plain HTTP call that names no revision, behind a proxy that keeps waiting.
+**The window of 2 s.** Tasks that were sent within 2 s of the read could be touched by a call that came any time later. From level 6 the home gives its age with the record, and the call itself must come within those 2 s (`onlyAPromptCancelReachesTasksThatCameRightAfterItsRead`). With no slack at all, a job with a live sender could not be cancelled.
+
+**What is left.** A call that has passed that check, stalls, and is never repeated can still touch tasks that were sent meanwhile. Its caller got no answer. `aCancelThatWasGivenUpAtItsLastStepSparesLaterTasks` is expected to fail. Nothing can protect a plain HTTP call that names no revision, behind a proxy that keeps waiting.
 
 **Tests.** `LateJobChangeStoriesTest` stalls a peer at each step. `LateRequestsTest` lists every route that changes anything. `ChangeTest` and `test_late_changes.py` cover the clients. In the fault swarm, `LateRepeats` replays every try of a user's calls. With the comparisons taken out, which is the old behaviour, 4 of seeds 1 to 20 failed.

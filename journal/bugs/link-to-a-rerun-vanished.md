@@ -14,6 +14,8 @@ A follower of `JOB.rerun-1` also waits for the reruns of the job's other lanes, 
 
 **Cost.** A rerun whose tasks have expired is listed while its job is. `submit --job JOB.rerun-1` is refused.
 
-**What is left.** A rerun that is extended after some of its tasks have expired could count one twice, so those steps mend nothing, and the job reads as failed. No follower can wait for calls that another program has not declared yet.
+**A rerun that was extended after some of its tasks had expired** mended nothing, as it could have counted one twice. From level 6 the job keeps the most tasks that were repeated of each state, and those cannot overlap. `JobModelTest` no longer excuses the case, and `FollowerTimingStoriesTest.aRerunThatIsExtendedAfterItsFirstTasksHaveExpiredMendsItsJob` shows it.
+
+**What is left.** No follower can wait for calls that another program has not declared yet. An `Executor` that kept its job open until it shut down would hang each program that awaits a follower before then. `test_so_does_a_follower_that_another_program_sends` is expected to fail.
 
 **Tests.** `FalseSuccessStoriesTest` and `JobModelTest`.

@@ -1,4 +1,4 @@
-# New tasks of a job of 0.6.0 have no job id (levels-4, open)
+# New tasks of a job of 0.6.0 had no job id (levels-4, open at level 5)
 
 **Found by.** A model tester of upgrades.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `RecordImport.add` gives the job a `JobRef` with no number, for good. `Claims` and `Results` take the id from that, by way of the queue's key.
 
-**Fix.** None was tried.
+**Fix.** From level 6, a new task of such a job brings the record's id, and its queue keeps it. Deriving the id from the name would need no format, but would not match the ids that 0.7.0 has given.
 
-**Test.** `OldJobStoriesTest.aNewTaskOfAnOldJobHasItsId` is expected to fail.
+**What stays.** Tasks that are sent before `allot upgrade finish` have no id, as level 5 has no place for it. So the find's script still shows the bug. A copy of it runs `allot upgrade finish` right after `pool.upgrade()`, and so asks for less.
+
+**Tests.** `OldJobStoriesTest.aNewTaskOfAnOldJobHasItsIdOnceTheUpgradeIsFinished`. `aNewTaskOfAnOldJobHasItsId` is still expected to fail.
