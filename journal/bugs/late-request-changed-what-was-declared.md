@@ -4,13 +4,15 @@
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| The late end of `load/1` closed `load/2`, and the job succeeded with 6 of 104 tasks. | Each end of a part closed all the tries of its stem. | Only its first end does, and only those that were opened before it. |
+| The late end of `load/1` closed `load/2`, and the job succeeded with 6 of 104 tasks. | Each end of a part closed all the tries of its stem. | Only its first end does. |
 | A late resend with `job_size` opened a job that had been closed by hand. | Duplicates declared their size anew. | The size that was given up is kept among the closed parts. A request of nothing but duplicates cannot bring it back. |
 
 Duplicates must still declare any other size, as a sender that resumes with more tasks begins with them.
 
-**Cost.** Of two concurrent tries, a later one that dies is not closed by the earlier. A program cannot end its old tries by closing one name twice.
+At first I also spared the tries that were opened later. A model tester showed that a job with all its tasks then stayed open (recheck-jobs-4), against the released manual, so I took that back.
 
-**What stays.** By reading, the size still comes back if the late copy's peer dies before it settles, and the first end of a part that was never open closes every try.
+**Cost.** A program cannot end its old tries by closing one name twice.
+
+**What stays.** By reading, the size still comes back if the late copy's peer dies before it settles, and an end that was delayed and never resent closes later tries too.
 
 **Tests.** `LateOpeningStoriesTest.aLateEndOfAPartLeavesALaterTryOpen` and `aLateResendDoesNotBringBackASizeThatWasGivenUp`.

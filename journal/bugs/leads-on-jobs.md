@@ -9,7 +9,9 @@
 | `submit` said that the pool had new tasks already (N28). | Its own resend was answered with `duplicate`. | It compares with what the job had before. | `JobEndingsTest.tasksThatOnlyAnEarlierTryStoredAreNew` |
 | `missing` ignored indexes that another `submit` had brought (N27). | Only a part's own sender set its count. | `submit` counts what the other part lacks, if that lists its indexes and is in one lane. | `JobEndingsTest.indexesThatAnotherSubmissionBroughtAreNotMissing` |
 
-**Cost.** A failed item now cancels its follower before that one's other waits are over. A resumed `submit` reads its job once more.
+At first a failed item also cancelled its follower early. A model tester showed that a handler which was not needed then failed (recheck-jobs-3). Only successes count early now (`aFailedItemCountsOnlyIfItsHandlerIsNeeded`).
+
+**Cost.** A resumed `submit` reads its job once more.
 
 **What failed.** I had the home lower every other part's count by each new task. `aLaterPartDoesNotHideTasksThatWereNeverSent` then failed, as the home cannot tell a part's rest from other tasks. So `missing` stays stale for other senders, and `MisleadingReportsStoriesTest.tasksThatAnotherSenderBroughtAreNotMissing` is still expected to fail.
 

@@ -15,7 +15,9 @@
 
 The second verdict is milder than the first. A lost task does not run again, so cancelling the followers of a damaged job would lose work for nothing. `aWaitThatWasMetStaysMetIfTheJobIsLost` guards that.
 
-**Costs.** The waits, holds and cancels need level 6. After a recovery, an unfinished follower also waits for tasks that its job has gained since, and is cancelled, with its running tasks, if the job has failed. A shard that has ever gone back starts nothing of a lane at a new era until the lane's other shards answer, or are known to wait for their disks or a backup.
+My first version judged the job as it was by then. A model tester showed that a restore which lost nothing then cancelled a follower, for a task that had joined its job later (recheck-jobs-1). Now a job that was sent anything after its first end is not checked again, so its followers behave as before the mend. `aTaskThatJoinedTheJobLaterDoesNotCountAgainstAWaitThatWasMet` shows it.
+
+**Costs.** The waits, holds and cancels need level 6. If a task fails when it runs again, its follower is cancelled, with its running tasks. A shard that has ever gone back starts nothing of a lane at a new era until the lane's other shards answer, or are known to wait for their disks or a backup.
 
 ## What stays
 

@@ -342,6 +342,10 @@ public final class RequestJobs {
       } else {
         member.sources.put(input, source);
         remember(source, resolver);
+        if (member.entry != null) {
+          // Even if that job has ended, the task waits for whatever it gains.
+          member.entry.awaited.add(source);
+        }
       }
     }
   }

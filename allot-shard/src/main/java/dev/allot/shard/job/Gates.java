@@ -172,6 +172,8 @@ public final class Gates {
     }
     if (again && queue.items != null) {
       queue.items.awaitAgain();
+    } else if (queue.items != null) {
+      queue.items.askLater();
     }
     decide(queue, reason);
   }

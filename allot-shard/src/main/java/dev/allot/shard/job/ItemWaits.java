@@ -129,6 +129,10 @@ public final class ItemWaits {
     if (queue == null || queue.items == null) {
       return;
     }
+    if (ended.ending() != ItemEnding.SUCCEEDED && queue.awaitsJobs()) {
+      // The queue may yet be skipped. If not, it asks again.
+      return;
+    }
     if (ended.ending() == ItemEnding.MISSING) {
       // An item that has expired or is lost does not run again.
       ended.indexes().stream().filter(queue.items::wasReady).forEach(queue.items::release);

@@ -64,7 +64,7 @@ public final class ItemFront {
         wereReady.isEmpty() ? null : Longs.asList(wereReady.toLongArray()));
   }
 
-  /** For a queue that has grown, as the other job may have too. */
+  /** Has all the items that it still awaits asked for anew, once its gate allows. */
   public void askLater() {
     asked = false;
     early = false;

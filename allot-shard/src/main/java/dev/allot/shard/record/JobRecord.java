@@ -121,6 +121,9 @@ public final class JobRecord {
   /** Whether no task can have been sent held since its last release. */
   boolean noneSentHeld;
 
+  /** Whether it is known to have been sent nothing since it first ended. */
+  boolean neverExtended;
+
   /** By name, the digests that its first tasks with those images got. */
   private final Map<String, String> images = new TreeMap<>();
 
@@ -161,6 +164,7 @@ public final class JobRecord {
     recount = row.recount();
     followedByItem = row.followedByItem();
     noneSentHeld = Boolean.TRUE.equals(row.noneSentHeld());
+    neverExtended = Boolean.TRUE.equals(row.neverExtended());
     images.putAll(requireNonNullElse(row.images(), Map.of()));
     control = requireNonNullElse(row.control(), JobControl.NONE);
   }
@@ -197,6 +201,7 @@ public final class JobRecord {
         recount,
         List.copyOf(Maps.filterKeys(jointRequests, siblings::contains).values()),
         noneSentHeld ? true : null,
+        neverExtended ? true : null,
         imagesOrNull());
   }
 
@@ -371,19 +376,13 @@ public final class JobRecord {
     }
   }
 
-  /**
-   * Names that differ only after their last slash are tries at sending the same tasks. One that was
-   * opened after this one stays open, as this end may have been delayed.
-   */
+  /** Names that differ only after their last slash are tries at sending the same tasks. */
   void closePart(String name) {
     Stream.concat(triesAt(name).stream(), Stream.of(name)).forEach(this::closeOne);
   }
 
   private List<String> triesAt(String name) {
-    return openParts.keySet().stream()
-        .takeWhile(part -> !part.equals(name))
-        .filter(part -> stemOf(part).equals(stemOf(name)))
-        .toList();
+    return openParts.keySet().stream().filter(part -> stemOf(part).equals(stemOf(name))).toList();
   }
 
   private static String stemOf(String part) {
@@ -531,11 +530,16 @@ public final class JobRecord {
 
   /** A wait that was met stands, unless a task runs again or has failed this time. */
   private Letter.@Nullable Verdict secondVerdictOn(Letter.Follow follower) {
+    if (!neverExtended) {
+      // Its later tasks, which the follower never waited for, cannot be told from the others.
+      return new Letter.Verdict(follower, null, false, endings);
+    }
     WaitKind kind = follower.on().kind();
     if (kind != WaitKind.EACH && !over()) {
       return null;
     }
-    boolean failed = kind == WaitKind.SUCCESS && state() == Job.State.FAILED;
+    boolean failed =
+        kind == WaitKind.SUCCESS && state() == Job.State.FAILED && total().unsuccessful() > 0;
     return new Letter.Verdict(follower, failed ? failure() : null, false, endings);
   }
 

@@ -89,6 +89,7 @@ public final class Registry {
         opening.parts().stream().map(OpenPart::part).filter(record.openParts::containsKey).toList();
     record.sentAtAgeMs = state.ageMs;
     record.discountIfExpired();
+    record.neverExtended = state.level >= 6 && record.endings == 0;
     record.noneSentHeld =
         (known == null || record.noneSentHeld) && Boolean.FALSE.equals(opening.anyHeld());
     if (opening.images() != null) {

@@ -4,8 +4,10 @@ import static dev.allot.sim.stories.PipelineStage.job;
 import static dev.allot.sim.stories.PipelineStage.runsOf;
 import static dev.allot.sim.stories.PipelineStage.sleep;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.api.Job;
+import dev.allot.api.JobInput;
 import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.RerunProgress;
@@ -109,6 +111,37 @@ class FollowerTimingStoriesTest {
     stage.world.runForMs(30_000);
 
     assertThat(stage.running()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFailedItemCountsOnlyIfItsHandlerIsNeeded(boolean needed) {
+    stage.submit(
+        List.of(
+            PipelineStage.failing("j").key("j:1").build(),
+            sleep("slow", 3_000).timeLimitMs(needed ? 2_000L : 9_000L).build()));
+    stage.submit(
+        1, sleep("undo", 1).position(1L).afterEach("j").afterFailure(List.of("slow")).build());
+    stage.world.runForMs(5_000);
+
+    assertThat(job(stage, "undo").state())
+        .isEqualTo(needed ? Job.State.FAILED : Job.State.SUCCEEDED);
+  }
+
+  @Test
+  void aJobCannotComeToWaitForATaskThatIsYetToTakeItsFiles() {
+    stage.submit(1, sleep("j", 1).build());
+    stage.world.runForMs(1_000);
+    stage.submit(
+        1,
+        PipelineStage.failing("fit")
+            .after(List.of("j"))
+            .inputFrom(List.of(JobInput.of("j")))
+            .hold(true)
+            .build());
+
+    assertThatThrownBy(() -> stage.submit(1, sleep("j", 1).after(List.of("fit")).build()))
+        .hasMessageContaining("cycle");
   }
 
   private void keepResultsFor(String time) {

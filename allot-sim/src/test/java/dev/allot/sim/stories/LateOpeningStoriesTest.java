@@ -40,11 +40,20 @@ class LateOpeningStoriesTest {
     assertThat(job(stage, "j").openParts()).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aLateEndOfAPartLeavesALaterTryOpen(boolean resent) {
+  @Test
+  void theFirstEndOfAPartClosesATryThatBeganAfterIt() {
+    stage.send(List.of(sleep("j", 1).build()), new OpenPart("a", "j", "load/1", 0L, false));
+    stage.send(List.of(), new OpenPart("a", "j", "load/2", 1L, false));
+
+    stage.close("a", "j", "load/1");
+
+    assertThat(job(stage, "j").openParts()).isEmpty();
+  }
+
+  @Test
+  void aLateEndOfAPartLeavesALaterTryOpen() {
     OpenPart end = new OpenPart("a", "j", "load/1", 0L, true);
-    stage.send(List.of(sleep("j", 1).build()), new OpenPart("a", "j", "load/1", 0L, resent));
+    stage.send(List.of(sleep("j", 1).build()), end);
     stage.send(List.of(), new OpenPart("a", "j", "load/2", 9L, false));
 
     stage.send(List.of(), end);

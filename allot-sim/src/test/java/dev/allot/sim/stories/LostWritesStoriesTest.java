@@ -414,6 +414,22 @@ class LostWritesStoriesTest {
   }
 
   @Test
+  void aTaskThatJoinedTheJobLaterDoesNotCountAgainstAWaitThatWasMet() {
+    String job = jobAt(kept);
+    String next = jobAt(kept);
+    insist(on(lost, sleep(job, 1_000).build()));
+    String id = insist(on(kept, sleep(next, 10).after(List.of(job)).hold(true).build()));
+    stage.world.runForMs(3_000);
+    insist(on(lost, failing(job).build()));
+    Disasters.prepare(stage, Kind.REFILL, lost).run();
+
+    hold(next, false);
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
+  }
+
+  @Test
   void aWaitThatWasMetStaysMetIfTheJobIsLost() {
     Runnable goBack = Disasters.prepare(stage, Kind.EMPTY, lost);
     String next = jobAt(kept);
