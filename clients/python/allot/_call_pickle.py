@@ -18,7 +18,7 @@ import cloudpickle
 
 from allot import _environment, _globals, _pickler
 from allot._generators import Generators, leads_to_generator
-from allot._imported import Home, ImportedObjects, changes_of_script, modules_of_script
+from allot._imported import Changes, Home, ImportedObjects, modules_of_script
 from allot._own_code import is_own_module
 from allot._parcel import Pieces, TooLargeError
 from allot._preload import module_of
@@ -167,7 +167,8 @@ class _CallPickler(_pickler.Pickler):
         self.lists_subclasses = False
         self._generators = generators
         self._arrays = arrays
-        self._imported = ImportedObjects()
+        self._changes = Changes()
+        self._imported = ImportedObjects(self._changes)
         # Inside a function or a class is what a fork would inherit. Outside are the arguments.
         self._open_definitions = 0
         self._readers_by_text: list[FunctionType] = []
@@ -180,7 +181,7 @@ class _CallPickler(_pickler.Pickler):
         decimal = sys.modules.get("decimal")
         precision = decimal and _pickler.Step(decimal.setcontext, decimal.getcontext())
         whole = _then(_then(call, lambda: classes) if classes else call, self.unnamed_globals)
-        if changes := changes_of_script():
+        if changes := dict(self._changes.of_modules):
             whole = _then(whole, lambda: self._changed_globals(changes))
         if imported:
             whole = _after(self._tie(imported), whole)
@@ -202,9 +203,10 @@ class _CallPickler(_pickler.Pickler):
         value, step = changes.pop(home), None
         # One that cannot be pickled is like a connection, of which the peer's module makes its own.
         with suppress(Exception):
-            _pickler.Pickler(Pieces()).dump(value)
+            _pickler.Pickler(trial := Pieces()).dump(value)
+            _environment.refuse_copy(trial)
             self._imported.note(value, home[1])
-            step = _pickler.Step(_globals.assign, *home, value)
+            step = _pickler.Step(_globals.once, ("assign", home), _globals.assign, *home, value)
         self._open_definitions += 1
         return _then(step, lambda: self._changed_globals(changes))
 
@@ -237,7 +239,10 @@ class _CallPickler(_pickler.Pickler):
                 memo[id(value)] = memo.pop(id(finders[id(value)]))[0], value
             self.memo: Any = memo
             filled = (value for value, home in imported if home[0] != "sys")
-            return [_pickler.Step(*_globals.refilling(value)) for value in filled]
+            return [
+                _pickler.Step(_globals.once, _pickler.Step(id, value), *_globals.refilling(value))
+                for value in filled
+            ]
 
         self._open_definitions += 1
         return _then(_then(list(finders.values()), refill), self._close_definition)

@@ -103,6 +103,15 @@ def import_all(modules: list[str]) -> None:
                 print(f"allot: the call goes without {module}: {error!r}", file=sys.stderr)
 
 
+def once(key: object, function: Any, *args: object) -> None:
+    """A chunk's calls share their modules, so each finds those as the one before left them."""
+    done = vars(sys).setdefault("_allot_changes", {})
+    if key not in done:
+        # They are kept, so that no id is used again.
+        done[key] = args
+        function(*args)
+
+
 def assign(module: str, name: str, value: object) -> None:
     setattr(importlib.import_module(module), name, value)
 

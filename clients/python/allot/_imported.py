@@ -15,6 +15,7 @@ from allot._own_code import is_own_module, loaded_spec
 
 # A module's name, and the name that an object has in it.
 Home = tuple[str, str]
+_CHANGERS = "add append clear discard extend insert pop remove reverse setdefault sort update"
 
 
 def modules_of_script() -> list[str]:
@@ -30,22 +31,27 @@ def modules_of_script() -> list[str]:
     return [name for name in dict.fromkeys(done) if name in own]
 
 
-def changes_of_script() -> dict[Home, object]:
-    """The globals of modules that its text assigns to, or into, or changes by a method."""
-    script = vars(sys.modules["__main__"])
-    changes, homes = {}, functools.cache(own_homes)
-    for first, *names in _changed_paths(script.get("__file__")):
-        value = script.get(first)
-        home = homes().get(id(value)) if _globals.can_refill(value) else None
-        for name in names:
-            if not issubclass(type(value), ModuleType):
-                break
-            home = value.__name__, name  # type: ignore[union-attr]
-            value = _namespace(home[0]).get(name)
-        # These two describe the process, and a call has its own.
-        if home and home[0] not in ("sys", "os") and home[1] in _namespace(home[0]):
-            changes[home] = _namespace(home[0])[home[1]]
-    return changes
+class Changes:
+    """What the script's text assigns to, or into, or changes by a container's method."""
+
+    def __init__(self) -> None:
+        self.of_modules: dict[Home, object] = {}
+        self.rebound: set[Home] = set()
+        self.ids_of_altered: set[int] = set()
+        script, homes = vars(sys.modules["__main__"]), functools.cache(own_homes)
+        for first, *names in _changed_paths(script.get("__file__")):
+            value: Any = script.get(first)
+            home = homes().get(id(value)) if _globals.can_refill(value) else None
+            while names and issubclass(type(value), ModuleType):
+                home = value.__name__, names.pop(0)
+                value = _namespace(home[0]).get(home[1])
+            if names:
+                self.ids_of_altered.add(id(value))
+            elif home:
+                self.rebound.add(home)
+            # These two describe the process, and a call has its own.
+            if home and home[0] not in ("sys", "os") and home[1] in _namespace(home[0]):
+                self.of_modules[home] = value
 
 
 @functools.lru_cache(maxsize=1)
@@ -55,7 +61,9 @@ def _changed_paths(file: str | None) -> list[list[str]]:
         if isinstance(node, (ast.Attribute, ast.Subscript)) and not isinstance(node.ctx, ast.Load):
             paths.append(_path_of(node))
         elif isinstance(node, ast.Expr) and isinstance(node.value, ast.Call):
-            paths.append(_path_of(node.value.func)[:-1])
+            path = _path_of(node.value.func)
+            if path[-1] in _CHANGERS.split():
+                paths.append(path)
     return [path for path in paths if len(path) > 1]
 
 
@@ -118,9 +126,13 @@ def _namespace(name: str) -> dict[str, Any]:
 
 
 class ImportedObjects:
-    """Those of one call, as by `from model import SETTINGS`. A copy would part from its module."""
+    """Those of one call, as by `from model import SETTINGS`. A copy would part from its module.
 
-    def __init__(self) -> None:
+    One that the script only reads stays a copy, as filling the module's own replaces its members.
+    """
+
+    def __init__(self, changes: Changes) -> None:
+        self._changes = changes
         self.found: dict[int, tuple[Any, Home]] = {}
 
     @functools.cached_property
@@ -129,10 +141,13 @@ class ImportedObjects:
 
     def note(self, value: object, name: str = "") -> None:
         """Libraries have too many globals to search, so theirs are found only by name."""
-        if _globals.can_refill(value) and not name.startswith("__"):
+        is_one = type(value) is object or vars(sys).get(name) is value
+        is_altered = id(value) in self._changes.ids_of_altered
+        if (is_one or is_altered) and _globals.can_refill(value) and not name.startswith("__"):
             libraries = _libraries_with(name, len(sys.modules))
             homes = ((each, name) for each in libraries if _namespace(each).get(name) is value)
-            if home := next(homes, None) or self._homes.get(id(value)):
+            home = next(homes, None) or self._homes.get(id(value))
+            if home and home not in self._changes.rebound:
                 self.found.setdefault(id(value), (value, home))
 
     def note_parts(self, pickled: Iterable[object]) -> None:

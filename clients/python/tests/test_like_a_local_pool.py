@@ -139,6 +139,60 @@ class LikeALocalPoolTest(PoolTestCase):
         """
         self.assert_both_print("(111, True, 3) (112, True, 3)", script)
 
+    def test_a_module_keeps_whatever_the_script_has_not_changed(self) -> None:
+        script = """
+            model = own_module("model", '''
+                import os, random
+                class City:
+                    def __init__(self): self.dice = random.Random()
+                    def check(self): pass
+                CITIES, SMALL, LARGE, TABLE, LOADED = [City(), City()], [1], [9], [], []
+                HOME, ACTIVE, ENV = CITIES[0], SMALL, os.environ.copy()
+                def work():
+                    if not LOADED: TABLE.append(1), LOADED.append(1)
+                    return HOME in CITIES, SMALL + ACTIVE + TABLE, bool(ENV)
+                def draw(): return HOME.dice.random()
+            ''')
+            from model import CITIES, HOME
+            model.ACTIVE, model.ENV["LC_ALL"] = model.LARGE, "C"
+            model.HOME.check()
+            model.TABLE.clear()
+            def work(_): return str((len(CITIES), *model.work()))
+            def draw(): return HOME and model.draw()
+            with new_pool() as pool:
+                print(*set(pool.map(work, range(300))), count_draws(draw))
+        """
+        self.assert_both_print("(2, True, [1, 9, 1], True) 4", script)
+
+    @unittest.expectedFailure
+    def test_an_object_that_the_script_changes_keeps_its_other_members(self) -> None:
+        script = """
+            model = own_module("model", "ALL = [{}]; FIRST = ALL[0]")
+            model.ALL.append(1)
+            print(call(lambda: model.ALL[0] is model.FIRST))
+        """
+        self.assert_prints("True", script, "allot")
+
+    @unittest.expectedFailure
+    def test_a_call_sees_what_a_module_puts_into_an_imported_object(self) -> None:
+        script = """
+            own_module("data", "TABLE = []; load = lambda: TABLE.append(1)")
+            import data
+            from data import TABLE
+            print(call(lambda: data.load() or TABLE))
+        """
+        self.assert_prints("[1]", script, "allot")
+
+    @unittest.expectedFailure
+    def test_a_setting_reaches_a_module_that_imports_it_later(self) -> None:
+        script = """
+            model = own_module("model", "RATE = 1")
+            model.RATE = 5
+            user = own_module("user", "from model import RATE")
+            print(call(lambda: user.RATE))
+        """
+        self.assert_prints("5", script, "allot")
+
     def test_the_scripts_own_modules_are_imported_for_what_they_register(self) -> None:
         script = """
             import os
