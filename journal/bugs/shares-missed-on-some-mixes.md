@@ -19,3 +19,22 @@ Replay a seed with `./allot swarm --shares --seeds N`. The figures are from `061
 When they were traced again, seeds 87 and 19 turned out to have wide tasks in the trickle's way too. The test for K61 and K69 shows their likely cause. K61's own workload, `short-of-cpu.json`, is too slow for a test, and missed by too little to fail every time.
 
 Seeds 10, 37 and 62 now pass, which may be chance, as any change reshuffles a run. For that reason a test has several seeds, and ends at the first that shows its fault.
+
+## Traced after 0.7.0
+
+| Id | Cause | Test |
+| --- | --- | --- |
+| N66 | Nobody knows how long a task will run. A lane of whole machines reserved half of six peers, and the first cleared after about 400 s. | `aLaneOfWholeMachineTasksGetsItsShare` |
+| N68 | Tasks do not move. When a burst has drained, what is left of it may share peers with another lane's sure share, while other peers idle. The lane had 6 of its 8 slots. | `LostSharesStoriesTest` |
+| N70, N88 | A lane is 4 s behind or ahead when its due falls to a tenth, which makes that 40 s. Seeds 62 to 64 are back in the tests. | `soTheyDoWhateverTheirLagWasWhenTheirDuesFell` |
+| N74 | Work that is lost with a worker is lag, and only 8 s of it are repaid. The lane was 9% short. To repay it all would spoil the next ten minutes. | `LostSharesStoriesTest` |
+| N75 | A shard whose log stalls reports no task that could start. Its lane ends its reservations, and borrowers get the cleared peers. With syncs of 900 ms, 40 tasks were evicted for 24. | `LostSharesStoriesTest` |
+| N76 | In seed 70591, a lane's wide bursts wait for memory anew each time, for up to 40 s. It is 49% short. | `aLaneOfWideBurstsGetsItsShare` |
+
+Two tries failed. For N70, scaling a tiny lane's lag with its due moved the error to the windows that begin before the fall, and three seeds of four failed, against two. For N75, keeping reservations while a shard is doubted changed nothing, as no shard was. We tried nothing new for the other four, and did not rerun the other cases of N76.
+
+These seeds were traced and not mended:
+
+- In 810121, a lane that cannot be slowed is far ahead, so all others are at the bound of their lag. A tiny lane on a crowded peer then looks no worse off than the rest, and keeps a third of its due for minutes.
+- In 810151 and 810185, a lane of bursts waits each time for long tasks to leave room under a shared cap. Its lag fades between bursts.
+- In 810055, a trickle's scarce peer goes to long tasks whenever the trickle pauses, as in K57.

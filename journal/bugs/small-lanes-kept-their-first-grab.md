@@ -28,6 +28,22 @@ With that, two lanes of `many-light-lanes.json` were 5.7% short, having lost lag
 
 **A wrong guess.** We thought that the lane's own account missed its lead, because its due was stale. The trace showed that it saw most of it, and that the bound then threw it away.
 
-**The find's measure overstates slowed lanes.** It spreads each task's work evenly over its time. A task that was slowed in the window, and ran at full speed while the script cancelled the others, is so counted inside. In a window of 4 s it counted 453 slots in a pool of 384, and the workers' run records 382. After the fix, with teams arriving 0.3 s apart, it called a lane with 105 slowed tasks 39% over. `allot usage` had that lane at 99.7% of its due, and all sixty between 99.1 and 100.3%.
+## The grab itself
 
-We first believed that figure, and blamed stalls. So we had a worker keep freed slots for 2 s from a lane that is far ahead. The script failed as before, and the rule was dropped.
+After that fix the find's script still called a lane 19 to 39% over, while `allot usage` had it at 99.7%. We first blamed stalls, and had a worker keep freed slots for 2 s from a lane that is far ahead. That changed nothing, and was dropped. We then blamed the script, which was half right.
+
+The script spreads each task's work evenly over its time. A task that was slowed in the window, and ran at full speed while the script cancelled the others, is so counted inside. But only a lane with very many slowed tasks is overstated, and that state breaks the promise of completed service. In a run of 240 s, a lane that was due 1.6 slots started 29 tasks at once, and **finished none**. The script called it 13% over.
+
+**Cause.** A paused lane asks for nothing, so it counts as within its share, and its shards hold budgets for the whole idle pool. They spent those when it was resumed. Other lanes waited only 10 ms for news that takes up to a second. 0.6.0 had [a rule for lanes that wake together](../fair-order.md#lanes-that-wake-together), which was lost with the deciders.
+
+**Fix.** `Rush` brings that rule back. If a peer sees two lanes begin to ask for over twice their sure shares within 1.2 s, it keeps each to its sure share and to the slots that workers offer, for that time. A view wakes all the lanes that it resumes in one round. Workers now also hear when a lane stops paying for its tasks' floor. They did not if its weight was already the least, and a lane then kept 2.3 times its due for 25 s.
+
+**Tests.** `SmallTeamsStoriesTest.teamsThatAreResumedTogetherEachCompleteTheirShare`, and `SchedulerTest` for the floor.
+
+**Cost.** A lone burst loses nothing. On a simulated idle pool of 30 teams, the slots idled for 0.47 s on average if two woke together, 0.36 s if five did, and not at all if all did. Tasks within a sure share start as soon as before. Others may wait up to 1.2 s longer.
+
+**What failed.** With a limit of 0.6 s, a lane on real peers still took five times its due, just after it ended. Without the common waking, the unchanged script held on four seeds, and seed 15 was 5.7% off with a lane of 12 slowed tasks. We infer that it woke alone, before its owner's tick, as a lane does in the story.
+
+RESULTS
+
+**Still open.** A team that is alone for a moment borrows the idle pool, as it should. If sixty others then come, it gets its share of progress, but spread over so many tasks that it may finish none in ten minutes. That is K58, in `MissedSharesTest.aLaneOfLongTasksCompletesItsShare`. [Running the oldest first](../slowing.md#even-slowing-against-oldest-first) was tried earlier, and only halved the error.

@@ -77,6 +77,7 @@ public final class BudgetedPart {
   private @Nullable PartReport told;
   private long toldAtMs;
   private boolean mustReport;
+  private boolean paused;
 
   private record Pending(PartOrder.Grant grant, long untilMs) {}
 
@@ -262,6 +263,11 @@ public final class BudgetedPart {
             && !Objects.equals(decider, pool.deciders().of(lane));
     mustReport |= moved;
     return moved;
+  }
+
+  /** Whether its lane was paused when it last read its backlog, and no longer is. */
+  boolean resumed() {
+    return paused && !pool.settings(lane).paused();
   }
 
   /** Reports at once, unless its budget leaves the decider nothing to do about the news. */
@@ -515,7 +521,8 @@ public final class BudgetedPart {
   /** Keeps those that some peer fits and the cap admits. The others are no demand. */
   private void readLines() {
     LaneSettings settings = pool.settings(lane);
-    lines = settings.paused() || backlog.waitingTasks() == 0 ? List.of() : backlog.lines();
+    paused = settings.paused();
+    lines = paused || backlog.waitingTasks() == 0 ? List.of() : backlog.lines();
     Predicate<Backlog.Line> fits = line -> fit(line).peers() > 0 && width(line) <= settings.cap();
     lines = lines.stream().allMatch(fits) ? lines : lines.stream().filter(fits).toList();
     if (!lines.isEmpty()) {

@@ -183,9 +183,13 @@ final class FairOrder {
         modest
             ? (double) demand
             : Math.min((double) demand, entitlement * (tally.slowable() ? pool.stretch(lane) : 1));
+    // Brief tasks beyond the due first make up for their lane's own wait.
+    boolean inherits =
+        settings.capped()
+            && !(account.behindMs() > 0 && tally.queues.stream().allMatch(ShapeQueue::brief));
     account.set(
         tally,
-        ownDue + (settings.capped() ? caps().inherited(this) : 0),
+        ownDue + (inherits ? caps().inherited(this) : 0),
         modest ? 0 : Math.max(0, ownDue - entitlement),
         modest);
     turnInCapsMs = Float.POSITIVE_INFINITY;
@@ -319,7 +323,11 @@ final class FairOrder {
 
   /** Slowing gives back no permits, so under a shared cap it cannot undo a start too many. */
   private boolean comesWhole(ShapeQueue queue) {
-    return !queue.slowable || (settings.capped() && caps().members.size() > 1);
+    return !queue.slowable || sharesCap();
+  }
+
+  private boolean sharesCap() {
+    return settings.capped() && caps().members.size() > 1;
   }
 
   private double halfwayFill(double slots) {
@@ -435,8 +443,11 @@ final class FairOrder {
     if (!owed) {
       // Loans go first to tasks that will give them back.
       fill += queue.slowable || queue.brief() ? 0 : MOST_FILL / 2;
-      fill +=
-          (account.boundedMs() - account.behindMs() + overshootMs(queue)) / LaneAccount.REPAID_MS;
+      fill += overshootMs(queue) / LaneAccount.REPAID_MS;
+    }
+    // Claims in transit count against a cap, so all the lanes under it can pass their bounds.
+    if (!owed || sharesCap()) {
+      fill += (account.boundedMs() - account.behindMs()) / LaneAccount.REPAID_MS;
     }
     double deadlineMs = Math.clamp(fill - 1, -MOST_FILL, MOST_FILL) * LaneAccount.REPAID_MS;
     return (float) (deadlineMs + (modest(queue) ? -Bid.CLASS_MS : owed ? 0 : Bid.CLASS_MS));
@@ -558,6 +569,11 @@ final class FairOrder {
   private LaneAccount.Memory memory() {
     LaneAccount.Memory memory = LaneAccount.Memory.SHORT;
     for (ShapeQueue queue : tally.queues) {
+      if (queue.tasks > 0
+          && sharesCap()
+          && Math.abs(tally.claimed - account.due) < queue.width() + NEARLY) {
+        return LaneAccount.Memory.LONG;
+      }
       if (queue.tasks > 0 && Math.abs(tally.served - account.due) < queue.width() - NEARLY) {
         if (comesWhole(queue)) {
           return LaneAccount.Memory.LONG;

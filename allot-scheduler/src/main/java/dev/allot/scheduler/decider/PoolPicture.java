@@ -168,14 +168,20 @@ public final class PoolPicture implements LaneReadings {
     return !report.congested() && report.serving() > due(report.lane()) * (1 + CLEARLY_MORE) + 1;
   }
 
-  /** Lanes cannot all be repaid for slots that idled, and only that much of their lag is drift. */
+  /**
+   * Lanes cannot all be repaid for slots that idled, so that much of their lag is drift. So is the
+   * lag that every one of them has, if no other backlog could owe it. Only lanes of brief tasks
+   * could spend that, and at the others' cost.
+   */
   private void measureDrift() {
     double lagMs = 0;
     double slots = Shares.ROUNDING;
     double idle = 0;
+    boolean othersMayOwe = false;
     double earliestMs = Double.POSITIVE_INFINITY;
     for (LaneReport report : heard) {
       idle += due(report.lane()) - report.serving();
+      othersMayOwe |= !report.evensOut() && backlogged(report.lane());
       if (report.evensOut()) {
         lagMs += report.behindMs() * due(report.lane());
         slots += due(report.lane());
@@ -187,7 +193,8 @@ public final class PoolPicture implements LaneReadings {
     double meanMs = Math.clamp(lagMs / slots, -LaneAccount.BOUND_MS, LaneAccount.BOUND_MS);
     commonLagMs = Math.max(0, meanMs);
     anyFarAhead = earliestMs < meanMs - FAR_AHEAD_MS;
-    driftMs = Math.min(meanMs, Math.max(0, idle / slots) * LaneAccount.DRIFT_FADES_MS);
+    double idledMs = Math.max(0, idle / slots) * LaneAccount.DRIFT_FADES_MS;
+    driftMs = Math.min(meanMs, othersMayOwe ? idledMs : Math.max(idledMs, earliestMs));
   }
 
   /** Slowed tasks fill the slots that their widths leave over, and commands that wait need none. */

@@ -40,7 +40,7 @@ class MissedSharesTest {
   @Test
   @ExpectedToFail("K57: one start that passes a trickle by holds a scarce peer for minutes")
   void aTrickleThatNeedsScarcePeersGetsItsShare() {
-    assertNever(OFF_ITS_DUE, ShareTrial::report, 87, 64, 19, 6);
+    assertNever(OFF_ITS_DUE, ShareTrial::report, 810055, 87, 64, 19, 6);
   }
 
   @Test
@@ -69,8 +69,45 @@ class MissedSharesTest {
   @Test
   @Tag("sweep")
   void lanesThatAreDueAFiftiethOfASlotGetIt() {
+    assertLightLanesGetTheirShares(61);
+  }
+
+  @Test
+  @Tag("sweep")
+  @ExpectedToFail("N70: a few seconds of a lane's old due are most of a minute of its new one")
+  void soTheyDoWhateverTheirLagWasWhenTheirDuesFell() {
+    assertLightLanesGetTheirShares(62, 63, 64);
+  }
+
+  @Test
+  @Tag("sweep")
+  @ExpectedToFail("N66: the peers that it reserves may be those whose tasks last longest")
+  void aLaneOfWholeMachineTasksGetsItsShare() {
+    String workload =
+        """
+        {"seed": SEED, "run_s": 660, "warmup_s": 60,
+         "pool": [{"peers": 6, "slots": 16, "devices": {"gpu": 8}}],
+         "lanes": {"ranking": 8, "vision": 3, "train": 8},
+         "streams": [
+           {"lane": "ranking", "arrival": {"outstanding": 80}, "duration_ms": {"log_uniform": [30000, 600000]}, "slots": 2, "devices": {"gpu": 1}},
+           {"lane": "vision", "arrival": {"outstanding": 40}, "duration_ms": {"log_uniform": [20000, 400000]}, "devices": {"gpu": 1}},
+           {"lane": "train", "arrival": {"per_s": 0.03}, "duration_ms": {"log_uniform": [20000, 60000]}, "slots": 14, "devices": {"gpu": 8}, "from_s": 60}]}
+        """;
+    assertNever(OFF_ITS_DUE, seed -> run(workload.replace("SEED", "" + seed)), 1, 2, 3, 4);
+  }
+
+  @Test
+  @Tag("sweep")
+  @ExpectedToFail("N76: a lane of wide bursts must gather its memory anew for each burst")
+  void aLaneOfWideBurstsGetsItsShare() {
+    assertNever(OFF_ITS_DUE, ShareTrial::report, 70591);
+  }
+
+  private static void assertLightLanesGetTheirShares(long... seeds) {
     Path file = Path.of("../workloads/real-pools/many-light-lanes.json");
-    assertThat(Simulation.run(WorkloadFile.read(file)).violations()).isEmpty();
+    for (long seed : seeds) {
+      assertThat(Simulation.run(WorkloadFile.read(file).withSeed(seed)).violations()).isEmpty();
+    }
   }
 
   private static Report run(String workload) {

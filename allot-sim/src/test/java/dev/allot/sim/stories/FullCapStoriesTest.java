@@ -7,8 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.allot.api.Lanes;
+import dev.allot.sim.Simulation;
+import dev.allot.workload.format.WorkloadFile;
+import dev.allot.workload.report.LaneShare;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,6 +51,35 @@ class FullCapStoriesTest {
     stage.world.runForMs(180_000);
 
     assertThat(stage.slotsUsed(120_000, "a")).isCloseTo(18, withinPercentage(2));
+  }
+
+  /** Claims count against a cap while they wait for disks, and brief tasks make the most. */
+  @Test
+  @Tag("sweep")
+  void whatSlowDisksCostACapIsSharedByWeight() {
+    String workload =
+        """
+        {"seed": 1, "run_s": 600, "warmup_s": 5, "pool": [{"peers": 3, "slots": 16}],
+         "lanes": {"plain": 5, "g": 3, "g/short": 1, "g/long": 1, "g/wide": 1, "g/mid": 3}, "caps": {"g": 12},
+         "streams": [
+           {"lane": "g/short", "arrival": {"outstanding": 200}, "duration_ms": {"log_uniform": [100, 300]}},
+           {"lane": "g/long", "arrival": {"outstanding": 60}, "duration_ms": {"log_uniform": [20000, 60000]}},
+           {"lane": "g/wide", "arrival": {"outstanding": 60}, "duration_ms": {"log_uniform": [2000, 8000]}, "slots": 2},
+           {"lane": "g/mid", "arrival": {"outstanding": 60}, "duration_ms": {"log_uniform": [1000, 5000]}},
+           {"lane": "plain", "arrival": {"outstanding": 60}, "duration_ms": {"log_uniform": [20000, 60000]}}],
+         "faults": [{"at_s": 0, "do": "slow_disk", "count": 3, "ms": 20}]}
+        """;
+    List<LaneShare> lanes =
+        Simulation.run(WorkloadFile.parse(workload)).lanes().stream()
+            .filter(lane -> lane.lane().startsWith("g/"))
+            .toList();
+
+    double used = lanes.stream().mapToDouble(LaneShare::servedSlots).sum() / 12;
+    assertThat(lanes)
+        .allSatisfy(
+            lane ->
+                assertThat(lane.servedSlots())
+                    .isCloseTo(used * lane.dueSlots(), withinPercentage(5)));
   }
 
   private static Stage fullCap(double weight) {

@@ -51,6 +51,8 @@ class SmallTeamsStoriesTest {
     stage.world.runForMs(3_000);
 
     stage.forceLanes(teams(30));
+    // This wakes one lane before its owners' next tick would wake the others.
+    stage.submit(20, sleep("t0", 10_000));
     stage.world.runForMs(60_000);
 
     // Each is due 12 tasks, of which the last two have yet to end.

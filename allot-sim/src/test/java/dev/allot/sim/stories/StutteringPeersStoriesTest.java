@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.allot.api.Lanes;
+import dev.allot.api.TaskRequest;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -67,6 +69,33 @@ class StutteringPeersStoriesTest {
     assertThat(lanes.keySet())
         .allSatisfy(
             team -> assertThat(stage.slotsUsed(30_000, team)).isCloseTo(24, withinPercentage(5)));
+  }
+
+  @Test
+  @Tag("sweep")
+  void aLaneThatTurnsBusyIsNotRepaidAStallThatAllLanesHad() {
+    Stage stage = new Stage(4, Map.of("busy", lane(1), "slow", lane(3)), peers(4, 40));
+    RandomGenerator random = stage.world.forkRandom();
+    List<TaskRequest> tasks = new ArrayList<>();
+    // Slow disks put both lanes behind. Their tasks stay alike until those with a priority end.
+    for (int i = 0; i < 2_400; i++) {
+      String lane = i % 4 == 0 ? "busy" : "slow";
+      tasks.add(
+          i < 1600 ? sleep(lane, 500, 2, 1) : sleep(lane, random.nextLong(4_000, 6_000), 1, 1));
+    }
+    for (int i = 0; i < 2_000; i++) {
+      tasks.add(sleep("busy", random.nextLong(2_500)));
+      tasks.add(sleep("slow", random.nextLong(20_000)));
+    }
+    stage.submit(
+        IntStream.range(0, tasks.size()).mapToObj(i -> tasks.get(i).withKey("b" + i)).toList());
+
+    stage.world.machines().forEach(machine -> machine.disk().setSyncDelayMs(400));
+    stage.world.runForMs(8_000);
+    stage.world.machines().forEach(machine -> machine.disk().setSyncDelayMs(0));
+    stage.world.runForMs(60_000);
+
+    assertThat(stage.slotsUsed(30_000, "busy")).isCloseTo(40, withinPercentage(5));
   }
 
   private static void stutter(World world, Machine machine, RandomGenerator random) {
