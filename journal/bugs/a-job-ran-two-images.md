@@ -14,6 +14,6 @@ The expected failure had sent one name to two lanes by two commands. Those are t
 
 **Cost.** A record keeps up to 16 names. Beginning a job in several lanes takes one more listing for each.
 
-**Still open.** If two senders begin a job in the same several lanes at once, each lane has one image, but two lanes may differ. The same race remains for a job's 17th image.
+**Still open.** If two senders begin a job in the same several lanes at once, each lane has one image, but two lanes may differ. The same race remains for a job's 17th image. A model tester also showed that a joining lane gets the new image if the job's earlier tasks with the old one have expired (recheck-store-15). The cause is the same, as each lane's record decides alone.
 
 **Tests.** `FileStoriesTest.twoSendersWhoSawATagAtDifferentDigestsRunOneImage` and `test_image_tags.py` failed before. `twoSendersWhoBeginAJobInTwoLanesRunOneImage` is expected to fail.

@@ -24,3 +24,7 @@ None of these was built.
 **Cost.** The tail is odd to read. A check for conflicts now reads the sets that it names, once for each peer, so it needs the store. A client of 0.7.0 still fetches item `01` into the folder `1`.
 
 **Test.** All three cases failed on three real peers that had rolled from 0.7.0, and held after the fix, with 99,000 paths of 60 characters. `PackingTest.timesAreNoPartOfASetsJson`, `timesTakeNoRoomFromAListsFiles` and `test_the_same_files_with_other_times_make_the_same_task` keep them.
+
+**A model tester then tried the fix.** The command line still made a lone task's key, and an unnamed job's name, from the digest with times, so a touched file ran a task twice (recheck-store-14). It now uses the digest of the content, as `test_a_touched_file_makes_no_new_key_or_name` checks.
+
+**Still open.** If the store has lost a set's list, a resend with touched files is a duplicate that mends nothing, and the task fails with the cause (recheck-store-18). The first times are then gone, and other times could give `make` a wrong result. No fix was built. `FileStoreTest.sendingATouchedFileAgainMendsALostSet` is expected to fail.

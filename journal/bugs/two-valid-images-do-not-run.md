@@ -11,3 +11,5 @@
 **Still open.** A registry's image whose layers have `urls` does not run (N62). Fetching them would let a lane make a peer call any URL, which N31 forbids. The task's reason now names that cause. That was run only with a layout, in `aLayerThatIsKeptElsewhereIsRefusedForThat`.
 
 **Test.** `ImageTest.aMountPointMayBeALinkToNothing` failed before.
+
+A later tester found that an image whose `/var` is a link to `tmp` does not run either (recheck-store-16, open). The task's own `/tmp` covers its scratch folder. No fix was tried, and `anImagesVarMayLeadToItsTmp` is expected to fail.

@@ -183,6 +183,15 @@ print(links, seen[0])"""
         again = TaskRequest("batch", ["true"], key="same", send=[self.files.send(file)])
         self.assertEqual(self.client.run(again).id, first.id)
 
+    def test_a_touched_file_makes_no_new_key_or_name(self) -> None:
+        (file := self.here / "input").write_text("same")
+        (self.here / "lines").write_text('{"key": "own", "command": ["true"]}')
+        for seconds in 1000, 2000:
+            os.utime(file, (0, seconds))
+            self.cli("submit --lane batch --job once --send input -- true")
+            self.cli("submit --lane batch --send input --json-lines lines")
+        self.assertEqual(len(list(self.client.tasks("batch", job="once"))), 1)
+
     def test_an_items_folder_keeps_its_leading_zeros(self) -> None:
         submit = "submit --lane batch --array 009-010 --wait --job"
         self.cli(f"{submit} padded --collect part -- touch part")

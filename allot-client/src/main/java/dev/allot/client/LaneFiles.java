@@ -43,11 +43,18 @@ public final class LaneFiles {
   }
 
   public String send(List<Path> paths, Packer.Progress progress) throws IOException {
+    return store(paths, progress).set();
+  }
+
+  /** The digest of a set, and one that its files' times have no part in. */
+  public record Digests(String set, String content) {}
+
+  public Digests store(List<Path> paths, Packer.Progress progress) throws IOException {
     Packer packer = new Packer();
     for (Path path : paths) {
       packer.add(path);
     }
-    return packer.store(depot, progress);
+    return new Digests(packer.store(depot, progress), packer.digestOfContent());
   }
 
   /**

@@ -61,6 +61,7 @@ public final class Packer {
   private final SetLimits limits = new SetLimits();
   private long listBytes = "{'entries':[]}".length();
   private boolean withTimes = true;
+  private @Nullable String digestOfContent;
   private @Nullable String item;
 
   private final FolderWalk.Listener allOrNothing =
@@ -174,6 +175,7 @@ public final class Packer {
     Map<String, Piece> pieces = new HashMap<>();
     digests.forEach((piece, digest) -> pieces.put(digest, piece));
     String digest = FileSets.digest(json);
+    digestOfContent = FileSets.digestOfContent(json);
     for (int round = 0; round < MOST_ROUNDS; round++) {
       List<String> missing = depot.putSet(digest, json);
       if (missing.isEmpty()) {
@@ -184,6 +186,11 @@ public final class Packer {
     throw new ApiException(
         ApiError.Code.UNAVAILABLE,
         "the file store does not keep what it is given; do all peers have the same one?");
+  }
+
+  /** Once it is stored, the digest that the set would have without its times. */
+  public String digestOfContent() {
+    return requireNonNull(digestOfContent);
   }
 
   private FileSet.Entry withDigests(Found file, boolean timed) {

@@ -48,8 +48,10 @@ final class BackupHold {
         count == null ? 0 : requireNonNullElse(Longs.tryParse(new String(count, UTF_8)), 0L);
   }
 
-  static void noteBackup(ObjectStore store) throws IOException {
-    store.put(NEWEST, UUID.randomUUID().toString().getBytes(UTF_8));
+  /** A full store must hear of it too, as it frees what the last backup kept. */
+  static void noteBackup(WatchedStore store) throws IOException {
+    store.recognize();
+    Ballast.putEvenIfFull(store.unwatched(), NEWEST, UUID.randomUUID().toString().getBytes(UTF_8));
   }
 
   static @Nullable Backup newest(ObjectStore store) throws IOException {

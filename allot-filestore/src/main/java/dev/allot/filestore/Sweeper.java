@@ -61,11 +61,13 @@ final class Sweeper {
   /** What any peer may owe the store. */
   private void catchUp() {
     try {
-      pinner.writeHeld();
       int backups = unnotedBackups.get();
       if (backups > 0) {
         BackupHold.noteBackup(watched);
         unnotedBackups.addAndGet(-backups);
+      }
+      if (watched.trouble() == null) {
+        pinner.writeHeld();
       }
     } catch (IOException | RuntimeException e) {
       log.sayRarely("sweep", "cannot tell the file store what it must keep: " + e);
@@ -75,7 +77,7 @@ final class Sweeper {
   /** Call it often, from one thread. */
   void review() {
     View view = pool.view();
-    if (view != null && watched.trouble() == null) {
+    if (view != null) {
       catchUp();
     }
     if (view == null || !pool.sweeps()) {

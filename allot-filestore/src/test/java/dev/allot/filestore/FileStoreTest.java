@@ -62,6 +62,19 @@ class FileStoreTest extends StoreCase {
   }
 
   @Test
+  @ExpectedToFail("recheck-store-18: a task needs the list that has its files' first times")
+  void sendingATouchedFileAgainMendsALostSet() throws IOException {
+    String set = send("text");
+    store.delete(new ObjectKeys(1).set(set));
+
+    new Packer()
+        .add(Files.writeString(local.resolve("file"), "text"))
+        .store(depot(LANE), Packer.Progress.NONE);
+
+    depot(LANE).requireWhole(set);
+  }
+
+  @Test
   void aDamagedPieceIsNeverServedAndSendingAgainMendsIt() throws IOException {
     send("sound");
     Files.writeString(fileOf("sound"), "sOund");

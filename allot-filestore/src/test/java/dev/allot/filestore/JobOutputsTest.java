@@ -299,6 +299,28 @@ class JobOutputsTest extends StoreCase {
     depot(LANE).requireWhole(set);
   }
 
+  @Test
+  @ExpectedToFail("recheck-store-17: a piece that is there already is not charged")
+  void whatOnlyABackupKeptIsChargedWhenItIsSentAgain() throws IOException {
+    String set = finishATaskAfterABackup();
+    Quotas.publish(store, new ObjectKeys(1), LANE.quotaBytes());
+
+    assertThatThrownBy(() -> depot(LANE).requireWhole(set)).hasMessageContaining("file_quota");
+  }
+
+  @Test
+  @ExpectedToFail("recheck-store-12: a backup's files are listed only at the next sweep")
+  void aBackupInAnOutageKeepsWhatExpiresBeforeItsEnd() throws IOException {
+    tasks.add(succeeded("1", send("made")));
+    age();
+    BackupHold.noteBackup(store);
+    tasks.clear();
+
+    sweep();
+
+    assertThat(fileOf("made")).exists();
+  }
+
   private String finishATaskAfterABackup() throws IOException {
     String set = send("input");
     tasks.add(task("1", "waiting", "'send': ['" + set + "']"));

@@ -60,7 +60,7 @@ public record FileSpec(
     return name.indexOf(WITH) < 0 ? name : name.substring(0, name.indexOf(WITH));
   }
 
-  private static String contentIn(String name) {
+  public static String contentIn(String name) {
     return name.substring(name.indexOf(WITH) + 1);
   }
 

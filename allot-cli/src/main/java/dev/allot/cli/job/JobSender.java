@@ -23,6 +23,7 @@ import dev.allot.cli.command.ExitGuard;
 import dev.allot.cli.output.ProgressBar;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
+import dev.allot.spec.FileSpec;
 import dev.allot.task.TaskRules;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -356,9 +357,16 @@ public final class JobSender {
    */
   private void measure(JobSource.Item item) {
     try {
-      // A relative --begin differs each time, and must not give the same tasks a new name.
+      // A relative --begin and files' times may differ, and must not give the same tasks a new
+      // name.
+      List<String> send = item.task().send();
       byte[] json =
-          JSON.writeValueAsBytes(item.task().toBuilder().hold(null).beginAtMs(null).build());
+          JSON.writeValueAsBytes(
+              item.task().toBuilder()
+                  .hold(null)
+                  .beginAtMs(null)
+                  .send(send == null ? null : send.stream().map(FileSpec::contentIn).toList())
+                  .build());
       fingerprint.putLong(item.number()).putBytes(json);
       largestBytes = Math.max(largestBytes, json.length);
     } catch (IOException e) {

@@ -8,6 +8,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.cli.output.TransferBar;
 import dev.allot.client.AllotClient;
 import dev.allot.files.Parallel;
+import dev.allot.spec.FileSpec;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -83,9 +84,10 @@ public final class Uploads {
     try (var bar = new TransferBar(err, "sent")) {
       Parallel.forEach(
           paths,
-          sent ->
-              digests.put(
-                  sent, client.files(sent.lane()).send(List.of(Path.of(sent.path())), bar.part())));
+          sent -> {
+            var stored = client.files(sent.lane()).store(List.of(Path.of(sent.path())), bar.part());
+            digests.put(sent, FileSpec.nameOf(stored.set(), stored.content()));
+          });
     }
   }
 

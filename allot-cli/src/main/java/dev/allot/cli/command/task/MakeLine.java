@@ -77,7 +77,10 @@ final class MakeLine {
   private boolean isChildOfMake() {
     String make = environment.get(MakeFunction.PID_VARIABLE);
     return !target.isEmpty()
-        && ProcessHandle.current().parent().filter(parent -> Long.toString(parent.pid()).equals(make)).isPresent();
+        && ProcessHandle.current()
+            .parent()
+            .filter(parent -> Long.toString(parent.pid()).equals(make))
+            .isPresent();
   }
 
   /**
@@ -160,7 +163,9 @@ final class MakeLine {
         }
         List<String> others = fields.subList(3, fields.size());
         takeBack(
-            new Line(fields.get(0), Long.parseLong(fields.get(1)), fields.get(2), others), note, true);
+            new Line(fields.get(0), Long.parseLong(fields.get(1)), fields.get(2), others),
+            note,
+            true);
       }
     }
   }
