@@ -1862,4 +1862,4 @@ components:
         partial: {type: boolean, description: "One of its shards did not answer, so the true figures may be higher."}
         received_ms: {type: array, items: {type: integer}}
         evicted_ms: {type: array, items: {type: integer}, description: "The work that evictions in that step threw away, which is not received."}
-        lost_ms: {type: array, items: {type: integer}, description: "The work in that step of runs that ended with no charge, as when their peer died. It is not received. It lacks up to 10 s of each run, and is 0 before level 6."}
+        lost_ms: {type: array, items: {type: integer}, description: "The work in that step of runs that ended with no charge, as when their peer died. It is not received. It is an estimate, which can be some seconds off for each run either way, and is 0 before level 6."}

@@ -18,4 +18,6 @@ A job that is being rerun no longer shows a time of finishing, and the chart of 
 
 **Tests.** `MisleadingReportsStoriesTest` has screens-3 and screens-4. The others were expected failures in Chromium, and are now in `operating.test.js` and `outage.test.js`, which saves starting two pools. The browser's test of screens-4 is gone, as it fed the page a status that peers no longer send. That of screens-3 passed if the history stayed or the loss was named, and now demands the second. A test of scrolling now uses a narrower phone, as the table no longer scrolls on the usual one.
 
+**Still open (recheck-calls-8).** A later model tester got 25 lost slot-seconds for four short tasks that had used at most 7. By reading, an owner counts a run until it suspects its worker, as it does not know when that died. There was no time to try a fix. `MisleadingReportsStoriesTest.lostWorkEndsWithItsPeer` is expected to fail.
+
 **Cost.** A question about usage scans the lost runs of each hour that it spans.

@@ -57,6 +57,19 @@ class MisleadingReportsStoriesTest {
   }
 
   @Test
+  @ExpectedToFail("recheck-calls-8: an owner counts a run until it suspects the worker")
+  void lostWorkEndsWithItsPeer() {
+    Stage stage = new Stage(2, Map.of("a", lane(1)), peers(4, 1), peers(1, 1, "doomed"));
+    stage.submit(1, Stage.sleep("a", 2_000, 0, 1, "doomed"));
+    stage.world.runForMs(1_000);
+    stage.pool.host(4).machine().crash();
+    stage.world.runForMs(40_000);
+
+    Usage usage = stage.call((api, reply) -> api.usage(600_000, 1, reply));
+    assertThat(usage.lanes().getFirst().lostMs().getFirst()).isLessThanOrEqualTo(2_000);
+  }
+
+  @Test
   void shardsThatAreOutOfReachAreNotSaidToServe() {
     Stage stage = new Stage(8, Map.of("a", lane(1)), peers(5, 4));
     for (SimulatedHost host : stage.pool.hosts().subList(2, 5)) {
