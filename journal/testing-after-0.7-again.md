@@ -69,6 +69,35 @@ Shares were measured among seven lanes of sleeps, over less than the promised te
 - A Python call lacks a logger's level that the script set, and splits a file that was opened with `newline=""` differently at a lone CR.
 - Peers were not killed under these clients. The Java client's own calls, HTTPS, named accounts, Dask and Parsl were not tried.
 
+## Attempts to break the new mends
+
+Four more model testers each took some of the mends. None tried those of shares, or those that answered these finds. Nobody checked a record of clients' calls against the promises after the last mend.
+
+| Mends of | Ids | Finds | What held |
+| --- | --- | --- | --- |
+| Jobs, backups and recoveries | `recheck-jobs-*` | 4 | 72 random pipelines through reruns, four backups under faults, seven shapes of clean-up, and a roll that halted after one peer of seven |
+| Tasks' ends, Slurm and `make` | `recheck-runs-*` | 4 | Tasks ended within 0.4 s of their peer. None of 417 submissions that a cut-off peer refused ran. `sbatch --wait` outlasted an outage of 75 s. |
+| Files and images | `recheck-store-11` to `recheck-store-19` | 9 | Sending and fetching across the upgrade by both releases, seven verdicts on signature rules, and 16 tasks through a small cache |
+| Python, `make` and usage | `recheck-calls-*` | 8 | Its report did not say. |
+
+**Leads on jobs.**
+
+- `allot stops` says that a peer which starts no command has yet to stay up for a minute, after 105 s.
+- A late hold gets 412 if the job was sent a task within 2 s of the read, where the manual says over 2 s.
+- By reading, `ReplicaSet.bestAway` ignores a best disk that has no seat in a view that a recovery rolled back.
+
+**Leads on tasks.**
+
+- Ranks that set `OMPI_MCA_pml` themselves still run as lone copies of MPI.
+- `sbatch --wait` says nothing during an outage.
+- By reading, nothing kills a task's children under Landlock if the JDK is on the hung disk, or an upgrade has deleted it.
+
+**Leads on files.**
+
+- A job with padded items that spans the upgrade's finish gets folders such as `2` and `03`.
+- Five takers once had their second attempts at once, with no pause of 15 s.
+- By reading, `Sweeper.removeDead` deletes a lane's files while a backup's hold on them is still due.
+
 ## Seen while mending
 
 - `test_a_dead_peer_loses_no_running_call_and_no_large_outcome` timed out once on crowded cores, and then passed 28 times. It was not traced. Its own stuck calls could have filled every slot that survives, so it now cancels them.

@@ -10,35 +10,41 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 
 | Id | What | Test |
 | --- | --- | --- |
-| N4 | [An old backup's files are deleted.](backup-outlives-its-inputs.md) | `JobOutputsTest` |
-| files-2, in part | [A follower loses its files in a long outage.](waiting-taker-loses-its-files.md) | `JobOutputsTest` |
+| N4, recheck-store-11, recheck-store-12, recheck-store-17 | [A backup's files can be deleted, or escape the quota.](backup-outlives-its-inputs.md) | `JobOutputsTest` |
+| files-2 in part, recheck-store-19 | A follower loses its files [in a long outage](waiting-taker-loses-its-files.md), or [after a restore](leads-on-files.md). | `JobOutputsTest` |
 | N2, N50 | [Old folders that are put back are overruled, or wait.](waits-of-membership-that-stay.md) | `ReplacedDiskStoriesTest` |
-| N5, K2 | Long output is on one disk. | `test_open_bugs.py` |
+| N5, K2 | [Long output is on one disk.](output-is-on-one-disk.md) | `test_open_bugs.py` |
 | N6 | [A stale attempt appends to a later one's file.](slurm-output-had-no-fence.md) | `StaleAttemptTest` |
 | N19, K7 | [A suspension cuts a call short.](suspension-cuts-calls-short.md) | `KernelLimitsTest` |
 | N20 | [A task takes a step after a limit.](next-step-after-memory-kill.md) | `KernelLimitsTest` |
 | N26 | [Charges are too high on crowded cores.](charges-on-crowded-cores.md) | `KernelLimitsTest` |
 | N13 | [An identical task fills another's gap.](identical-task-fills-anothers-gap.md) | `LateOpeningStoriesTest` |
-| N15 | [A follower does not wait again after a restore.](attempts-after-going-back.md) | `LostWritesStoriesTest` |
-| N21 | Each lane of a job resolves a tag for itself. | `test_open_bugs.py` |
+| N15 | [After a restore, late followers do not wait again, attempts' numbers repeat, and jobs read as unknown.](met-wait-outlived-its-result.md) | `LostWritesStoriesTest` |
+| N22 | [A follower misses another program's unsent calls.](link-to-a-rerun-vanished.md) | `test_executor_faults.py` |
+| N23, in part | [A clean-up starts beside a stalled peer.](clean-up-started-beside-a-silent-peer.md) | `FollowerTimingStoriesTest` |
+| | [A cancel that was given up touches later tasks.](late-cancel-ended-a-rerun.md) | `LateJobChangeStoriesTest` |
+| core-12 in part, N57 | [A job stays open.](late-opening-kept-a-job-open.md) | `LateOpeningStoriesTest`, but not for generators or conflicts |
+| N21 in part, recheck-store-15 | [Each lane of a job fixes a tag for itself.](a-job-ran-two-images.md) | `FileStoriesTest` |
 | N25 | `jq {}`, a stored script with no index and a failed leftover all pass. | `test_open_bugs.py` |
 | N17 | [A call lacks some changes to modules](calls-lost-the-context-and-arguments.md), and [a NaN's identity](globals-changed-on-the-way.md). | `test_travelling_globals.py` |
+| recheck-calls-5, and parts of recheck-calls-2 and recheck-calls-3 | [A call misses settings, and its copies part from a module's objects.](calls-parted-from-their-imports.md) | `test_like_a_local_pool.py` |
 | field-4 | [An element's id is no use as a seed.](element-ids-are-too-large.md) | `test_habits.py` |
 | N24 | [`--exclusive` and `sinfo` differ from Slurm.](a-steps-children-ran-on.md) | `ExclusiveTaskStoriesTest`, `test_habits.py` |
 | N32 | [Variables are stored unencrypted.](sbatch-passed-the-wrong-variables.md) | `test_choices.py` |
 | N41 | [The audit log has gaps.](limits-of-isolation.md) | `OversightStoriesTest` |
-| N42 | One lane's images evict another's. | `SharedImageCacheTest` |
-| N63, N64, N71 | [Shares are missed on some mixes.](shares-missed-on-some-mixes.md) | `MissedSharesTest` |
+| N42, N55 | [A lane can pass its file quota, and cannot make room.](file-quota-is-rough.md) | `FileStoreTest` |
+| N63, N64, N66, N68, N70, N71, N74 to N76 | [Shares are missed on some mixes.](shares-missed-on-some-mixes.md) | `MissedSharesTest`, `LostSharesStoriesTest` |
 | N65, shares-4 | Sleeping commands are not held back. | `WaitingCommandsStoriesTest` |
-| N67 | GPU tasks and small ones keep each other out, and GPUs are repaid late. | `UnfairStoriesTest`, `GpuRepaymentStoriesTest` |
+| N67, in part | [GPU tasks and small ones keep each other out.](stranded-behind-gpu-tasks.md) | `UnfairStoriesTest` |
 | N72 | Busy owners delay other lanes, and pacing wastes starts. | `BusyOwnersTest`, `SharedStartsTest` |
 | N73 | Linux leaves a lane short of CPU. | `SpeedTest` |
-| levels-3, levels-4 | A job of 0.6.0 [stays incomplete](old-keyless-job-stays-incomplete.md), or [gives tasks no id](old-jobs-tasks-have-no-job-id.md). | `OldJobStoriesTest` |
-| backup-5, in part | [Old followers are not rerun.](old-followers-are-not-rerun.md) | `OldFollowerStoriesTest` |
-| N46 | Tasks wait for their own lane for ever. | `NestedTasksStoriesTest` |
+| levels-4, at level 5 | [A job of 0.6.0 gives tasks no id.](old-jobs-tasks-have-no-job-id.md) | `OldJobStoriesTest` |
+| N46 | [Tasks wait for their own lane for ever.](tasks-wait-for-their-own-lane.md) | `NestedTasksStoriesTest` |
 | N48 | [A roll halts for a vanished worker](roll-went-on-past-a-bad-build.md), and misses some bad builds. | `BadBuildStoriesTest`, for the first |
-| N56 | One absent shard holds up jobs, and `--no-suspend` tasks. | `JobHomeAwayStoriesTest`, `CapsInASplitStoriesTest` |
-| contracts-12, in part | [A layer of `pzstd` fails.](whiteout-followed-a-link.md) | `ImageTest` |
+| N56 | [One absent shard holds up jobs, and `--no-suspend` tasks.](absent-shard-holds-up-jobs.md) | `JobHomeAwayStoriesTest`, `CapsInASplitStoriesTest` |
+| recheck-store-16 | [An image whose `/var` leads to `tmp` fails.](two-valid-images-do-not-run.md) | `ImageTest` |
+| recheck-store-18 | [A resend of touched files mends no lost list.](times-of-files-break-the-upgrade.md) | `FileStoreTest` |
+| recheck-calls-8 | [Lost work is counted beyond its peer's death.](the-page-misleads.md) | `MisleadingReportsStoriesTest` |
 | N27 | `missing` is stale, and a refill inflates `spent`. | `MisleadingReportsStoriesTest` |
 | N27 | [Demand counts parked jobs several times.](demand-counts-parked-jobs-twice.md) | `DemandStoriesTest` |
 | K37 | Each waiting lane costs CPU. | `WaitingLanesStoriesTest` |
@@ -48,24 +54,19 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 
 | Id | What | Why there is no test |
 | --- | --- | --- |
-| recheck-files-1, recheck-files-2, recheck-files-5 | [Files' times broke resends, old clients and large folders.](times-of-files-break-the-upgrade.md) | They were found too late to write one. |
-| recheck-files-3 | [Followers wait in their slots.](followers-wait-in-their-slots.md) | The same |
-| field-9, field-11, N62 | [Some valid images do not run](two-valid-images-do-not-run.md), nor do layers with `urls`. Loose data files do not travel. | There was no time. |
-| levels-6 | [An upgrade on full disks stalls.](import-on-full-disks-stalls.md) | It needs a very large pool of 0.6.0, and real CPU time. |
-| N8, N15, N40 | [A restore forgets](record-kept-what-shards-forgot.md) cancels, revocations and requests, and repeats attempts' numbers. | Nothing that survives knows of the first three. There was no time for the last. |
+| N62 | [Layers with `urls` are refused](two-valid-images-do-not-run.md), and [loose data files do not travel](calls-lost-the-context-and-arguments.md). | Both are on purpose, as either fix would open a hole. |
+| levels-3, in part | [A keyless job that 0.7.0 has imported stays incomplete.](old-keyless-job-stays-incomplete.md) | That import dropped what a fix would need. |
+| N8, N40 | [A restore forgets](record-kept-what-shards-forgot.md) cancels, revocations and requests. | Nothing that survives knows of them. |
 | N40 | [A peer that is cut off takes old tokens for nine calls.](revocation-confirmed-beside-a-silent-peer.md) | No fix can lift it, and a revocation names such peers. |
-| N22, N23, N57, core-12 in part | Followers [start early](link-to-a-rerun-vanished.md), and [jobs stay open](late-opening-kept-a-job-open.md). [Late changes](late-cancel-ended-a-rerun.md) have a window of 2 s. | There was no time. |
 | N29 | A single task of 0.5.0 is added again if it is resent. Slurm's [fence](attempts-after-going-back.md) may fail a restored attempt. | Neither was reproduced. |
-| N28 | `submit` can take new tasks for old. | There was no time. |
-| N42, N55 | Idle interpreters are free, a quota can be passed for a minute, a full lane cannot delete, and ended tasks keep GPUs. | There was no time. |
-| | A job avoids a peer for ten minutes after one failure (`FailingPeers.avoids`). | There was no time. |
-| N66, N68, N70, N74 to N76 | Shares are missed in single workloads or seeds. | They were not rerun after the scheduler's mends, which shift every seed. |
+| N42 | Idle interpreters are free. | There was no time. |
+| | [A job avoids a peer for ten minutes after two failures.](retry-waited-beside-an-idle-peer.md) | A shorter time would feed a broken peer task after task. |
 | N69, N52, N53, N86, N87 | On starved cores, shares and waits are off, peers are taken for silent, and checks of real peers fail. [`main-job` swings.](main-job-shares-swing.md) | They depend on the load of real cores. |
 | N7, N47, N49, N51, N59 | [Waits and risks of membership](waits-of-membership-that-stay.md) | Most have no safe fix. The seeds of N47 were not replayed. |
 | N30, N33, N35 to N39 | Workers hold the pool key, and isolation has [limits](limits-of-isolation.md). | The manual states them, and lifting them takes new features. |
 | N9, N10, N78 to N81, N83, N84 | Suspicions about copies and levels, and places where the manual's times or wording promise too much | They were not gone through again. |
 
-[The testers' leads](../testing-after-0.7.md) are not among these. [The mend of fair-5](small-lanes-kept-their-first-grab.md) is only partly confirmed on real peers. On one fresh seed, the worst lane was 4.6% off by the workers' records, and 19% by the find's own measure, which overstates slowed lanes.
+The leads of [the first testers](../testing-after-0.7.md) and of [the next](../testing-after-0.7-again.md) are not among these.
 
 ## Known from before 0.7.0, with no test
 
