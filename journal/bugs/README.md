@@ -25,7 +25,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | | [A cancel that was given up touches later tasks.](late-cancel-ended-a-rerun.md) | `LateJobChangeStoriesTest` |
 | core-12 in part, N57 | [A job stays open.](late-opening-kept-a-job-open.md) | `LateOpeningStoriesTest`, but not for generators or conflicts |
 | N21 in part, recheck-store-15 | [Each lane of a job fixes a tag for itself.](a-job-ran-two-images.md) | `FileStoriesTest` |
-| N25 | `jq {}`, a stored script with no index and a failed leftover all pass. | `test_open_bugs.py` |
+| N25 | [`jq {}`, a stored script with no index and a failed leftover all pass.](checks-see-only-what-is-sent.md) | `test_open_bugs.py` |
 | N17 | [A call lacks some changes to modules](calls-lost-the-context-and-arguments.md), and [a NaN's identity](globals-changed-on-the-way.md). | `test_travelling_globals.py` |
 | recheck-calls-5, and parts of recheck-calls-2 and recheck-calls-3 | [A call misses settings, and its copies part from a module's objects.](calls-parted-from-their-imports.md) | `test_like_a_local_pool.py` |
 | field-4 | [An element's id is no use as a seed.](element-ids-are-too-large.md) | `test_habits.py` |
@@ -34,10 +34,10 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N41 | [The audit log has gaps.](limits-of-isolation.md) | `OversightStoriesTest` |
 | N42, N55 | [A lane can pass its file quota, and cannot make room.](file-quota-is-rough.md) | `FileStoreTest` |
 | N63, N64, N66, N68, N70, N71, N74 to N76 | [Shares are missed on some mixes.](shares-missed-on-some-mixes.md) | `MissedSharesTest`, `LostSharesStoriesTest` |
-| N65, shares-4 | Sleeping commands are not held back. | `WaitingCommandsStoriesTest` |
+| N65, shares-4 | [Sleeping commands are not held back.](sleeping-commands-pay-less.md) | `WaitingCommandsStoriesTest` |
 | N67, in part | [GPU tasks and small ones keep each other out.](stranded-behind-gpu-tasks.md) | `UnfairStoriesTest` |
-| N72 | Busy owners delay other lanes, and pacing wastes starts. | `BusyOwnersTest`, `SharedStartsTest` |
-| N73 | Linux leaves a lane short of CPU. | `SpeedTest` |
+| N72 | [Busy owners delay other lanes](shares-missed-on-some-mixes.md), and pacing wastes starts. | `BusyOwnersTest`, `SharedStartsTest` |
+| N73 | [Linux leaves a lane short of CPU.](borrower-takes-a-neighbours-cpu.md) | `SpeedTest` |
 | levels-4, at level 5 | [A job of 0.6.0 gives tasks no id.](old-jobs-tasks-have-no-job-id.md) | `OldJobStoriesTest` |
 | N46 | [Tasks wait for their own lane for ever.](tasks-wait-for-their-own-lane.md) | `NestedTasksStoriesTest` |
 | N48 | [A roll halts for a vanished worker](roll-went-on-past-a-bad-build.md), and misses some bad builds. | `BadBuildStoriesTest`, for the first |
@@ -45,9 +45,9 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | recheck-store-16 | [An image whose `/var` leads to `tmp` fails.](two-valid-images-do-not-run.md) | `ImageTest` |
 | recheck-store-18 | [A resend of touched files mends no lost list.](times-of-files-break-the-upgrade.md) | `FileStoreTest` |
 | recheck-calls-8 | [Lost work is counted beyond its peer's death.](the-page-misleads.md) | `MisleadingReportsStoriesTest` |
-| N27 | `missing` is stale, and a refill inflates `spent`. | `MisleadingReportsStoriesTest` |
+| N27 | [`missing` is stale](leads-on-jobs.md), and [a refill inflates `spent`](refill-books-holdings-as-spent.md). | `MisleadingReportsStoriesTest` |
 | N27 | [Demand counts parked jobs several times.](demand-counts-parked-jobs-twice.md) | `DemandStoriesTest` |
-| K37 | Each waiting lane costs CPU. | `WaitingLanesStoriesTest` |
+| K37 | [Each waiting lane costs CPU.](many-lanes-cost-each-start.md) | `WaitingLanesStoriesTest` |
 | | [Placing a task takes too many messages.](fan-out-test-passed-by-luck.md) | `FanOutTest` |
 
 ## Open, with no test
