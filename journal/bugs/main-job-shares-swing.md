@@ -8,14 +8,16 @@
 2. The runs of a suspected worker stopped counting with all their past work, and counted again when it came back. Lag leapt by seconds each way.
 3. A new decider threw away the lag of the first shard that it heard, as its due was not yet set. If it took over between those two leaps, it kept only the second. It also claimed the whole sure share for the shards that it had heard.
 
-**Fix.** Common lag fades in about 10 s, unless there is a backlog that slowing cannot even out, which may owe it. A silent run keeps the work that it had done until it is written off. A new decider begins with the gossiped due, and claims only the heard shards' part of the share.
+**Fix.** The lag that every backlog has fades in about 10 s, unless there is a backlog that slowing cannot even out, which may owe it. A new decider begins with the gossiped due, and claims only the heard shards' part of the share. The second cause is **not mended**.
 
-**Tests.** Both are in `StutteringPeersStoriesTest`. In `aLaneThatTurnsBusyIsNotRepaidAStallThatAllLanesHad`, the lane was 6.2% over for 30 s, and is now 1.3% over. The other is `aPeerThatIsSuspectedForAMomentMovesNoLanesShare`. On six of its seeds the worst lane was 4.6 to 8.9% off, and with the last two fixes 0.7 to 3.3%.
-
-**Cost.** A lane is repaid for a dead worker's runs when that worker is removed, and no longer when it is suspected.
+**Tests.** Both are in `StutteringPeersStoriesTest`. In `aLaneThatTurnsBusyIsNotRepaidAStallThatAllLanesHad`, the lane was 6.2% over for 30 s, and is now within 5%. The other is `aPeerThatIsSuspectedForAMomentMovesNoLanesShare`. Its worst lane was 7.7% off, and is now within 5%.
 
 **What failed.** Leaving common lag out of the budgets alone gave 5.5% in the first story. A lane that is owed a start also keeps the slots that it frees.
 
-RESULTS
+Fading the mean lag, and not the least, put the tiny lanes of `many-light-lanes.json` up to 14% off.
+
+We had a silent run keep its work until it is written off. With that and the third fix, six seeds of the second story went from 4.6 to 8.9% off to 0.7 to 3.3%. But lost work was then repaid later, and `FrozenHoldingsTest` found lanes 6 to 9% off after a crash. We undid it.
+
+**On real peers it is not confirmed.** These runs had that undone change, and lacked the first fix. On six cores, one uncut `main-job` had its large lanes within 1.8%. With 8 peers, a pause of 2 s and a window of 30 s, they were 7.6 and 11.4% off before, and 3.9, 15.7, 2.8 and 3.7% after. In the run with 15.7%, the lane had been short by about as much in the cold start. The aim of ten runs within 5% has not been checked.
 
 **Leads.** After a pause of all peers for 5 s, a lane with 135 claims counted 2.7 slots, as the pause was taken for transit, and it started more. While a peer's CPU is full, the report compares a lane by its starts even if its tasks are long. It called a lane 100% off that had 2.1 of its 2.3 slots.

@@ -44,6 +44,6 @@ The script spreads each task's work evenly over its time. A task that was slowed
 
 **What failed.** With a limit of 0.6 s, a lane on real peers still took five times its due, just after it ended. Without the common waking, the unchanged script held on four seeds, and seed 15 was 5.7% off with a lane of 12 slowed tasks. We infer that it woke alone, before its owner's tick, as a lane does in the story.
 
-RESULTS
+**Results.** With the common waking, the unchanged script holds on seeds 21, 22 and 23, run side by side on six full cores. The worst lanes are 2.3, 1.3 and 0.6% off. Two more seeds and the control were stopped early to free the cores.
 
 **Still open.** A team that is alone for a moment borrows the idle pool, as it should. If sixty others then come, it gets its share of progress, but spread over so many tasks that it may finish none in ten minutes. That is K58, in `MissedSharesTest.aLaneOfLongTasksCompletesItsShare`. [Running the oldest first](../slowing.md#even-slowing-against-oldest-first) was tried earlier, and only halved the error.

@@ -54,10 +54,6 @@ public final class Meter {
 
   private long allowanceMs;
   private double usedMs;
-
-  /** What silent runs had used when they were last heard, unless they are written off. */
-  private double unheardMs;
-
   private long meteredAtMs;
   private long endedRuns;
   private long endedAtWallMs;
@@ -89,7 +85,6 @@ public final class Meter {
     givenSlots = runningSlots == 0 ? 0 : givenSlots;
     gainedSlots = runningSlots == 0 ? 0 : gainedSlots;
     usedMs = runs.isEmpty() ? 0 : usedMs;
-    unheardMs = runs.isEmpty() ? 0 : unheardMs;
   }
 
   /** Tells of the slots of each claim so far, and from now on of each change. */
@@ -145,9 +140,7 @@ public final class Meter {
     Run run = run(claim);
     double thenMs = run.presumedMs(Math.max(run.openedAtMs, loop.nowMs() - agoMs));
     silence(claim, true);
-    count(run, -1);
     run.writtenOff = true;
-    count(run, 1);
     return Math.round(Math.max(0, thenMs));
   }
 
@@ -234,9 +227,9 @@ public final class Meter {
             .sum());
   }
 
-  /** What workers still hold. A silent one may come back, so its work is not yet lost. */
+  /** What workers still hold. */
   public long unspentMs() {
-    return allowanceMs - usedMs() - Math.round(unheardMs);
+    return allowanceMs - usedMs();
   }
 
   /** The oldest first. */
@@ -338,7 +331,6 @@ public final class Meter {
     allowanceMs += sign * run.allowanceMs;
     neverSlowedSlots += run.shape.neverSlowed() ? slots : 0;
     if (run.state == Run.State.SILENT) {
-      unheardMs += run.writtenOff ? 0 : sign * run.usedMs;
       return;
     }
     activeByShape.setCount(run.shape, activeByShape.count(run.shape) + slots);
