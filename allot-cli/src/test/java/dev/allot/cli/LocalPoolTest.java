@@ -326,6 +326,20 @@ class LocalPoolTest {
 
   @Test
   @Tag("sweep")
+  void norDoesALineWhoseOwnProcessIsToldToEnd(@TempDir Path dir)
+      throws IOException, InterruptedException {
+    Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxrwxrwx"));
+    Process process = make(dir, "out:\n\t@echo half >$@\n\t@echo begun; sleep 600\n");
+    process.inputReader().readLine();
+
+    process.children().forEach(ProcessHandle::destroy);
+
+    assertThat(process.waitFor()).isEqualTo(2);
+    assertThat(dir.resolve("out")).doesNotExist();
+  }
+
+  @Test
+  @Tag("sweep")
   void aLineWhoseFailureMakeIgnoresKeepsItsTarget(@TempDir Path dir)
       throws IOException, InterruptedException {
     Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxrwxrwx"));

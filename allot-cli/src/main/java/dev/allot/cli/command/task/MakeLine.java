@@ -60,7 +60,7 @@ final class MakeLine {
       takeBackEarlierLines();
     }
     boolean endedByItself = false;
-    try (var _ = new ExitGuard(() -> leave(true))) {
+    try (var _ = new ExitGuard(this::onSignal)) {
       int exitCode = waiter.await(send(submit), request);
       endedByItself = exitCode == 0 || waiter.hasFailedByItself();
       if (!endedByItself) {
@@ -71,6 +71,13 @@ final class MakeLine {
       if (!endedByItself && isChildOfMake()) {
         Runtime.getRuntime().addShutdownHook(new Thread(this::dieBySignal));
       }
+    }
+  }
+
+  private void onSignal() {
+    leave(true);
+    if (isChildOfMake()) {
+      dieBySignal();
     }
   }
 
