@@ -46,4 +46,6 @@ The script spreads each task's work evenly over its time. A task that was slowed
 
 **Results.** With the common waking, the unchanged script holds on seeds 21, 22 and 23, run side by side on six full cores. The worst lanes are 2.3, 1.3 and 0.6% off. Two more seeds and the control were stopped early to free the cores.
 
+One run had the teams resumed 0.3 s apart, a small lane of long tasks first, with the window beginning 5 s after the last. Its peers ran with `--record-runs`. By those records every lane was within 2.4%. But the first lane finished no task, and the script's own measure called it 88% over.
+
 **Still open.** A team that is alone for a moment borrows the idle pool, as it should. If sixty others then come, it gets its share of progress, but spread over so many tasks that it may finish none in ten minutes. That is K58, in `MissedSharesTest.aLaneOfLongTasksCompletesItsShare`. [Running the oldest first](../slowing.md#even-slowing-against-oldest-first) was tried earlier, and only halved the error.
