@@ -187,6 +187,20 @@ class StopRequestStoriesTest {
   }
 
   @Test
+  void aPeerThatDiedJustAfterItsRestartIsNotTakenToBeRestarting() {
+    SimulatedHost host = formWithLast(true);
+    plan(Action.RESTART, StopRequest.of("m4"));
+    assertThat(stage.pool.await(() -> !host.machine().running(), 30_000)).isTrue();
+    stage.pool.start(host);
+    stage.world.runForMs(3_000);
+    plan(Action.RESTART, StopRequest.of("m3"));
+    cutOffUntilRemoved(host);
+
+    assertThatThrownBy(() -> plan(Action.RESTART, StopRequest.of("m4")))
+        .hasMessageContaining("removed for silence");
+  }
+
+  @Test
   void nothingWaitsBehindADrainThatCannotEnd() {
     form(peers(3, 1));
     plan(Action.RESTART, StopRequest.of("m2"));
