@@ -8,4 +8,4 @@
 
 **Why it is not mended.** Any used folder in the lost one's place could be allowed to stand for it. But if two disks were swapped between machines, one would then stand for another that may still come back, which is how disks-1 lost tasks. We tried no other rule. The status gives the remedy, which is to empty the folder.
 
-**Test.** `ReplacedDiskStoriesTest.aShardOpensThoughOnePeerIsRestoredFromBeforeItsFolderWasEmptied` is the expected failure. The swarm still has this fault, so about one seed in 7,000 fails.
+**Test.** `ReplacedDiskStoriesTest.aShardOpensThoughOnePeerIsRestoredFromBeforeItsFolderWasEmptied` is the expected failure. The swarm no longer rolls a disk back to before it was emptied.

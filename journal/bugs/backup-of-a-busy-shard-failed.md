@@ -10,4 +10,4 @@ A model tester of backups found it, and it was a known issue of 0.7.0.
 
 **Cost.** While a shard is read, that peer's compactions cannot free rows that are deleted meanwhile. A snapshot that a client abandons lasts two minutes. The speed of a backup was not measured again.
 
-**Tests.** `BackupStoriesTest.aShardIsReadOnceHoweverMuchOfItChangesMeanwhile`, and `RocksStoreTest.aSnapshotHasTheRowsOfItsMomentWhetherOrNotTheyWereSynced` for the real store.
+**Tests.** `ShardSnapshotTest.aSnapshotLastsHoweverMuchOfItsShardChanges`, and `RocksStoreTest.aSnapshotHasTheRowsOfItsMomentWhetherOrNotTheyWereSynced` for the real store. A first story, which cancelled 72 MB of tasks during a backup, passed on the old code too, and was dropped.

@@ -9,3 +9,5 @@
 **Fix.** Each goes by the backup's id, and a shard that has finished answers that it needs no page. A plain success would have misled an operator who restores the same file a week later to go back once more. So the command says that nothing was changed, and both clients return false.
 
 **Tests.** `BackupStoriesTest.aRefillThatHasFinishedMayBeRunAgain`. Another story there demanded the refusal. It now demands that the second restore changes no revision and loses no later task, and that another backup is still refused.
+
+Both were later seen to fail with the fix undone.

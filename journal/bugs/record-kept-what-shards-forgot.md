@@ -15,3 +15,7 @@
 [The design](../going-back-in-time.md) has the options and costs.
 
 **What stays.** A request that the record and all its tasks' shards have forgotten leaves no trace. Nor does a revocation or the finish of an upgrade that no surviving voter has. A lane that was lost over a retention after the job's last request looks like one that has expired.
+
+A single task's cancel is stored only on its own shard, and a restored pool has only its backup. So no fix is possible for those, or for a revocation after the backup. `LostWritesStoriesTest.aTasksCancelStands` and `ForgottenChangesStoriesTest.aRevokedTokenStaysRevokedAfterARestore` are expected to fail.
+
+**The scripts.** Those of backup-4, 6, 10 and 12 take the lowest shard for the first that is saved, but shard 0 now comes last. To adapt them, sort the lane's shards by `(shard == 0, shard)` wherever they use `min`, `max` or `sorted`. In backup-2, have the proxy make the tokens at the `GET /v1/backup` that follows shard 0. Assert in each that `steps` is empty after the backup. So adapted, all five held once, as did their controls.

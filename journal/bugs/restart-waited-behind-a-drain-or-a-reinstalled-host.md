@@ -13,3 +13,5 @@ Ids: rolls-4, rolls-5. A model tester of stops and restarts found them on real p
 **Cost.** None known. A name ends only a wait that an operator could end too, and no vote or seat.
 
 **Tests.** In `StopRequestStoriesTest`, `nothingWaitsBehindADrainThatCannotEnd` and `aMachineThatIsInstalledAnewHoldsUpNoOther`.
+
+Both were later seen to fail with the fixes undone.

@@ -20,3 +20,5 @@ Ids: rolls-1, rolls-3, N14. A model tester of stops and restarts found the first
 **At level 5** a request is dropped with its member, and the command fails. The first fix excused any missing worker under `--all`, at level 5 too, where it may be only cut off (recheck-stops-2). It also confirmed a stop of a peer that was away for a restart, and dropped it (recheck-stops-3). A model tester of the fix found both. Such a worker now fails the command, even if it has drained, and such a stop is refused. A peer that missed its grant still asks again by itself, as the view then shows that nobody has cancelled.
 
 **Tests.** `StopRequestStoriesTest`, `StopVerdictTest`, and `RestartStoriesTest.aPeerThatWasCutOffFromTheRequestRestartsToo`, which was expected to fail.
+
+Later, `aStopWaitsForAPeerThatIsCutOffUnlessItIsCalledOff` was seen to fail if the view drops the request, or if the process asks again by itself, and `StopVerdictTest` if absence counts as success. `aPeerThatDiedJustAfterItsRestartIsNotTakenToBeRestarting` fails if the mark `failing` passes for a request to restart.

@@ -1,6 +1,6 @@
 # Waits and risks of membership that stay
 
-A model that mended the bugs of stops and votes went through these again. All that follows is reasoned from the code, and no fix was built.
+A model that mended the bugs of stops and votes went through these again. What follows is reasoned from the code unless it tells of a run, and no fix was built.
 
 ## No safe fix
 
@@ -12,7 +12,15 @@ A model that mended the bugs of stops and votes went through these again. All th
 
 **A failure during a restart in a pool of four or five (the rest of N49).** Three must run, so there is no second peer to spare.
 
+**Orders in doubt, and the allowance of a shard that has lost three replicas (N83).** A worker that may have got its orders may be running the task, and such a shard may have spent what it held. To free either sooner would run a task twice or spend twice.
+
+**A reserve on a copy-on-write file system (N9).** There, overwriting the reserve takes new blocks, which a full disk lacks. The manual says so. N9's other half, the emptying of a replica that is far behind, was not gone through again.
+
 ## Left as they are
+
+**A pool that is stopped by SIGTERM depends on its last eight disks (N103).** The pool shrinks as its peers go, and cannot know that all will. `allot stop --all` keeps every vote. The manual now says which disks count.
+
+**Tasks missing after a restore with `allot forget` (N10).** That path was run once more on four real peers, with three copies refounded and the fourth forgotten. All 40 tasks from before the copies were there.
 
 **A folder that is restored from before it was emptied (N50).** Its shards wait for the disk that came in between, until `allot forget`. The old folder could stand for that disk, as an empty one does. But the view does not remember where a replaced disk was. So this looks just like a folder that was moved to that machine, whose own disk is only late, and may have the last writes. A fix needs a list of each node's earlier disks in the view. Its story is expected to fail.
 

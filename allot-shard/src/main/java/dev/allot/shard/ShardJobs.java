@@ -288,7 +288,7 @@ public final class ShardJobs {
   }
 
   void viewChanged(View view) {
-    restoreChecks.follow(view);
+    restoreChecks.follow(view, state.isNew ? NEVER : mark.era());
     if (state.era() > mark.era() && (recovery == null || recovery.era < state.era())) {
       recovery = new Recovery();
       if (state.era() > 0) {

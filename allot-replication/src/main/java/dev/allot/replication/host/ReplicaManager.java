@@ -198,7 +198,11 @@ public final class ReplicaManager implements Replication {
         context.trace().log("an operator forces the recovery of shard " + shard);
         insist(new ShardAmendment.Force(shard, set.term(), stamp));
       }
-      whatCouldBeLost.ok("Shard " + shard + " " + set.waiting() + ".");
+      String unfinished =
+          view.level() >= 6
+              ? ""
+              : " Unless you run `allot upgrade finish` first, its at-most-once tasks may then run again, and it may forget holds and cancels of jobs.";
+      whatCouldBeLost.ok("Shard " + shard + " " + set.waiting() + "." + unfinished);
     }
   }
 

@@ -126,9 +126,10 @@ public final class RestoreChecks {
     start();
   }
 
-  public void follow(View view) {
+  /** {@code eraDone} may be ahead of the mark, as 0.7.0 left none after a forced recovery. */
+  public void follow(View view, long eraDone) {
     retentionMs = view.poolConfig().retentionMs();
-    boolean newEra = state.era() > mark.era();
+    boolean newEra = state.era() > Math.max(mark.era(), eraDone);
     if (newEra) {
       beginEra(view);
     } else if (unchecked.isEmpty()) {

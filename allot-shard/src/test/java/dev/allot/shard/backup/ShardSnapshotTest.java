@@ -6,11 +6,18 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import com.google.common.reflect.Reflection;
+import dev.allot.env.Context;
+import dev.allot.env.Loop;
 import dev.allot.replication.Change;
 import dev.allot.shard.MemoryLog;
 import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.ShardBatch;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,6 +51,30 @@ class ShardSnapshotTest {
     }
 
     assertThat(digests(copy)).isEqualTo(expected);
+  }
+
+  @Test
+  void aSnapshotLastsHoweverMuchOfItsShardChanges() {
+    MemoryLog log = new MemoryLog();
+    byte[] value = new byte[1 << 20];
+    List<byte[]> keys = IntStream.range(0, 100).mapToObj(Ints::toByteArray).toList();
+    log.append(keys.stream().map(key -> new Change(key, null, value)).toList(), () -> {});
+    Loop stoppedClock = Reflection.newProxy(Loop.class, (_, _, _) -> 0L);
+    var context = new Context(null, stoppedClock, null, null, null, new SplittableRandom(1), null);
+    var batch = new ShardBatch(log, () -> {});
+    var snapshots = new ShardSnapshots(0, log, batch, () -> {}, context);
+    List<ShardSnapshots.Read> pages = new ArrayList<>();
+    snapshots.begin(pages::add);
+    batch.append();
+    log.commit();
+
+    keys.forEach(key -> batch.add(new Change(key, value, null)));
+    batch.append();
+    snapshots.tick();
+    snapshots.read(pages.getFirst().snapshot(), 1, pages::add);
+    log.commit();
+
+    assertThat(pages).hasSize(2).doesNotContainNull();
   }
 
   private static void change(MemoryLog log, SplittableRandom random, int rows) {

@@ -418,33 +418,6 @@ class BackupStoriesTest {
   }
 
   @Test
-  @Tag("sweep")
-  void aShardIsReadOnceHoweverMuchOfItChangesMeanwhile() {
-    Stage stage = original(1, 3);
-    TaskRequest large =
-        TaskRequest.builder("a")
-            .command(List.of("cat"))
-            .needs(List.of("gpu"))
-            .stdin("x".repeat(250_000))
-            .build();
-    List<String> ids = new ArrayList<>();
-    while (ids.size() < 290) {
-      ids.addAll(stage.submit(1, large));
-    }
-
-    SimulatedBackup backup =
-        SimulatedBackup.take(
-            stage,
-            _ -> {
-              ids.forEach(id -> stage.<Task>call((api, reply) -> api.cancel(id, reply)));
-              stage.world.runForMs(ids.isEmpty() ? 0 : 2_000);
-              ids.clear();
-            });
-
-    assertThat(backup.restarts()).isZero();
-  }
-
-  @Test
   void aRestoreTakesOnlyWholePagesOfItsOwnAndServesNobodyUntilItHasThemAll() {
     Stage stage = original(1, 3);
     stage.addToken(new Token("ann", "a", null));

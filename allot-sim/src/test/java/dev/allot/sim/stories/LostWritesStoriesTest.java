@@ -18,17 +18,20 @@ import dev.allot.api.Lanes;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.codec.Codec;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Request;
 import dev.allot.shard.model.JobRef;
+import dev.allot.shard.store.RowKeys;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.sim.stories.Disasters.Kind;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -591,6 +594,42 @@ class LostWritesStoriesTest {
     stage.world.runForMs(10_000);
 
     assertThat(job(stage, job).state()).isEqualTo(Job.State.SUCCEEDED);
+  }
+
+  @Test
+  void aRecoveryUnderTheReleaseBeforeIsNotHeldAgainstLaterJobs() {
+    Disasters.prepare(stage, Kind.EMPTY, lost).run();
+    stage.world.runForMs(10_000);
+    String job = jobAt(kept);
+    stage.<Lanes>call((api, reply) -> api.setLanes(new Lanes(LANES, "90s"), false, reply));
+    stage.submit(List.of(on(kept, sleep(job, 120_000).build()), Stage.inJob("b", job)));
+    stage.world.runForMs(120_000);
+    insist(on(kept, sleep(job, 10).build()));
+
+    stage.world.machines().forEach(Machine::crash);
+    byte[] noMark = Codec.PLAIN.encode(new Object[] {0, List.of(), List.of()});
+    String markKey = "...." + HexFormat.of().formatHex(RowKeys.restoreChecks());
+    for (Machine machine : stage.world.machines()) {
+      DiskImage disk = DiskImage.of(machine);
+      disk.rows().replaceAll((key, row) -> key.matches(markKey) ? noMark : row);
+      disk.writeTo(machine, stage.world);
+    }
+    stage.pool.hosts().forEach(stage.pool::start);
+    stage.world.runForMs(20_000);
+
+    assertThat(job(stage, job).state()).isEqualTo(Job.State.SUCCEEDED);
+  }
+
+  @Test
+  @ExpectedToFail("N8: only the task's own shard hears of its cancel")
+  void aTasksCancelStands() {
+    String id = insist(on(lost, sleep(jobAt(kept), 10).hold(true).build()));
+    Runnable goBack = Disasters.prepare(stage, Kind.REFILL, lost);
+    stage.<Task>call((api, reply) -> api.cancel(id, reply));
+    goBack.run();
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.CANCELLED);
   }
 
   static IntStream seeds() {

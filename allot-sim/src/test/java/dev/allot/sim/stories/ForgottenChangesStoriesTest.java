@@ -1,0 +1,106 @@
+package dev.allot.sim.stories;
+
+import static com.google.common.base.Preconditions.checkState;
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.Revocation;
+import dev.allot.api.TaskRequest;
+import dev.allot.api.Token;
+import dev.allot.env.Release;
+import dev.allot.gateway.PoolApi;
+import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.testkit.Disk;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.World;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Open bugs of pools that go back in time. */
+class ForgottenChangesStoriesTest {
+  @Test
+  @ExpectedToFail(
+      value = "N8: a backup cannot know what came after it",
+      withExceptions = AssertionError.class)
+  void aRevokedTokenStaysRevokedAfterARestore() {
+    Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 1));
+    stage.addToken(new Token("ann", "a", null));
+    SimulatedBackup backup = SimulatedBackup.take(stage, _ -> {});
+    stage.<Revocation>call((api, reply) -> api.revokeToken("ann", reply));
+    Stage restored = new Stage(new World(2), peers(3, 1));
+
+    backup.restore(restored, () -> {});
+
+    assertThat(restored.<List<Token>>call(PoolApi::tokens)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a refound tells no shard that it has gone back",
+      withExceptions = AssertionError.class)
+  void anAtMostOnceTaskDoesNotRunAgainFromRefoundedCopies() {
+    Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 1));
+    runATaskAndGoBack(stage, host -> host.editFolder(state -> state.refounded("copies")));
+
+    assertThat(runsOnANewWorker(stage)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "admin-7: level 5 cannot store that a shard was forced",
+      withExceptions = AssertionError.class)
+  void norFromAShardThatIsForcedBeforeTheUpgradeIsFinished() {
+    Stage stage =
+        new Stage(
+            1,
+            Map.of("a", lane(1)),
+            host -> host.install(() -> new Release("earlier", 5, 5)),
+            peers(3, 1));
+    runATaskAndGoBack(stage, _ -> {});
+    Disasters.tearAllLogs(stage);
+    Disasters.force(stage, 0);
+    stage.world.runForMs(10_000);
+    stage.world.machines().forEach(Machine::crash);
+    start(stage, stage.pool.hosts());
+
+    assertThat(runsOnANewWorker(stage)).isEmpty();
+  }
+
+  private static void runATaskAndGoBack(Stage stage, Consumer<SimulatedHost> withEachCopy) {
+    stage.attemptsRepeat = true;
+    stage.submit(
+        1,
+        TaskRequest.builder("a")
+            .command(List.of("true"))
+            .needs(List.of("rare"))
+            .atMostOnce(true)
+            .build());
+    stage.world.runForMs(1_000);
+    List<SimulatedHost> hosts = List.copyOf(stage.pool.hosts());
+    List<Disk.Snapshot> copies =
+        hosts.stream().map(host -> host.machine().disk().snapshot()).toList();
+    checkState(runsOnANewWorker(stage).size() == 1);
+    stage.world.machines().forEach(Machine::crash);
+    for (int i = 0; i < hosts.size(); i++) {
+      hosts.get(i).machine().disk().restore(copies.get(i));
+      withEachCopy.accept(hosts.get(i));
+    }
+    start(stage, hosts);
+  }
+
+  private static List<Stage.Run> runsOnANewWorker(Stage stage) {
+    SimulatedHost worker = stage.pool.add(peers(1, 1, "rare").asWorkerOnly());
+    start(stage, List.of(worker));
+    stage.pool.retire(worker);
+    return stage.runs(run -> run.machine().equals(worker.machine()));
+  }
+
+  private static void start(Stage stage, List<SimulatedHost> hosts) {
+    hosts.forEach(stage.pool::start);
+    stage.world.runForMs(20_000);
+  }
+}
