@@ -71,14 +71,14 @@ Shares were measured among seven lanes of sleeps, over less than the promised te
 
 ## Attempts to break the new mends
 
-Four more model testers each took some of the mends. None tried those of shares, or those that answered these finds. Nobody checked a record of clients' calls against the promises after the last mend.
+Four more model testers each took some of the mends. Those of shares got only a few short runs, and nobody tried those that answered these finds. Nobody checked a record of clients' calls against the promises after the last mend.
 
 | Mends of | Ids | Finds | What held |
 | --- | --- | --- | --- |
 | Jobs, backups and recoveries | `recheck-jobs-*` | 4 | 72 random pipelines through reruns, four backups under faults, seven shapes of clean-up, and a roll that halted after one peer of seven |
 | Tasks' ends, Slurm and `make` | `recheck-runs-*` | 4 | Tasks ended within 0.4 s of their peer. None of 417 submissions that a cut-off peer refused ran. `sbatch --wait` outlasted an outage of 75 s. |
 | Files and images | `recheck-store-11` to `recheck-store-19` | 9 | Sending and fetching across the upgrade by both releases, seven verdicts on signature rules, and 16 tasks through a small cache |
-| Python, `make` and usage | `recheck-calls-*` | 8 | Its report did not say. |
+| Python, `make` and usage | `recheck-calls-*` | 8 | scikit-learn under joblib, 14 of 15 endings of a line of `make`, and the status through three deaths |
 
 **Leads on jobs.**
 
@@ -97,6 +97,11 @@ Four more model testers each took some of the mends. None tried those of shares,
 - A job with padded items that spans the upgrade's finish gets folders such as `2` and `03`.
 - Five takers once had their second attempts at once, with no pause of 15 s.
 - By reading, `Sweeper.removeDead` deletes a lane's files while a backup's hold on them is still due.
+
+**Leads on shares.**
+
+- Device tasks of a lower priority had not started after 643 s, though the manual lets them go first after ten minutes. By reading, `FairOrder.urgentOf` returns before that test while the lane's other tasks fill its due.
+- Once, 40 s after an outage, the status gave equal lanes dues of 3 and 17, while each ran 10.
 
 ## Seen while mending
 

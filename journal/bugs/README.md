@@ -20,6 +20,8 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N26 | [Charges are too high on crowded cores.](charges-on-crowded-cores.md) | `KernelLimitsTest` |
 | N13 | [An identical task fills another's gap.](identical-task-fills-anothers-gap.md) | `LateOpeningStoriesTest` |
 | N15 | [After a restore, late followers do not wait again, attempts' numbers repeat, and jobs read as unknown.](met-wait-outlived-its-result.md) | `LostWritesStoriesTest` |
+| N8, N40 | [A restore forgets](record-kept-what-shards-forgot.md) cancels, revocations and requests. | `LostWritesStoriesTest` and `ForgottenChangesStoriesTest`, for the first two |
+| admin-7 | [At-most-once tasks run again on old copies.](at-most-once-tasks-run-again-unmarked.md) | `ForgottenChangesStoriesTest` |
 | N22 | [A follower misses another program's unsent calls.](link-to-a-rerun-vanished.md) | `test_executor_faults.py` |
 | N23, in part | [A clean-up starts beside a stalled peer.](clean-up-started-beside-a-silent-peer.md) | `FollowerTimingStoriesTest` |
 | | [A cancel that was given up touches later tasks.](late-cancel-ended-a-rerun.md) | `LateJobChangeStoriesTest` |
@@ -34,6 +36,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N41 | [The audit log has gaps.](limits-of-isolation.md) | `OversightStoriesTest` |
 | N42, N55 | [A lane can pass its file quota, and cannot make room.](file-quota-is-rough.md) | `FileStoreTest` |
 | N63, N64, N66, N68, N70, N71, N74 to N76 | [Shares are missed on some mixes.](shares-missed-on-some-mixes.md) | `MissedSharesTest`, `LostSharesStoriesTest` |
+| fair-5 in part, K58 | [The first of many teams may finish no task.](small-lanes-kept-their-first-grab.md) | `MissedSharesTest` |
 | N65, shares-4 | [Sleeping commands are not held back.](sleeping-commands-pay-less.md) | `WaitingCommandsStoriesTest` |
 | N67, in part | [GPU tasks and small ones keep each other out.](stranded-behind-gpu-tasks.md) | `UnfairStoriesTest` |
 | N72 | [Busy owners delay other lanes](shares-missed-on-some-mixes.md), and pacing wastes starts. | `BusyOwnersTest`, `SharedStartsTest` |
@@ -41,11 +44,12 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | levels-4, at level 5 | [A job of 0.6.0 gives tasks no id.](old-jobs-tasks-have-no-job-id.md) | `OldJobStoriesTest` |
 | N46 | [Tasks wait for their own lane for ever.](tasks-wait-for-their-own-lane.md) | `NestedTasksStoriesTest` |
 | N48 | [A roll halts for a vanished worker](roll-went-on-past-a-bad-build.md), and misses some bad builds. | `BadBuildStoriesTest`, for the first |
+| pool-5 | [A stop beside a hung disk makes a pool of four refuse tasks.](stop-beside-a-hung-disk.md) | `StopRequestStoriesTest` |
 | N56 | [One absent shard holds up jobs, and `--no-suspend` tasks.](absent-shard-holds-up-jobs.md) | `JobHomeAwayStoriesTest`, `CapsInASplitStoriesTest` |
 | recheck-store-16 | [An image whose `/var` leads to `tmp` fails.](two-valid-images-do-not-run.md) | `ImageTest` |
 | recheck-store-18 | [A resend of touched files mends no lost list.](times-of-files-break-the-upgrade.md) | `FileStoreTest` |
 | recheck-calls-8 | [Lost work is counted beyond its peer's death.](the-page-misleads.md) | `MisleadingReportsStoriesTest` |
-| N27 | [`missing` is stale](leads-on-jobs.md), and [a refill inflates `spent`](refill-books-holdings-as-spent.md). | `MisleadingReportsStoriesTest` |
+| N27 | [`missing` is stale](leads-on-jobs.md), and [a refill inflates `spent`](refill-books-its-loss-as-spent.md). | `MisleadingReportsStoriesTest` |
 | N27 | [Demand counts parked jobs several times.](demand-counts-parked-jobs-twice.md) | `DemandStoriesTest` |
 | K37 | [Each waiting lane costs CPU.](many-lanes-cost-each-start.md) | `WaitingLanesStoriesTest` |
 | | [Placing a task takes too many messages.](fan-out-test-passed-by-luck.md) | `FanOutTest` |
@@ -56,7 +60,6 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | --- | --- | --- |
 | N62 | [Layers with `urls` are refused](two-valid-images-do-not-run.md), and [loose data files do not travel](calls-lost-the-context-and-arguments.md). | Both are on purpose, as either fix would open a hole. |
 | levels-3, in part | [A keyless job that 0.7.0 has imported stays incomplete.](old-keyless-job-stays-incomplete.md) | That import dropped what a fix would need. |
-| N8, N40 | [A restore forgets](record-kept-what-shards-forgot.md) cancels, revocations and requests. | Nothing that survives knows of them. |
 | N40 | [A peer that is cut off takes old tokens for nine calls.](revocation-confirmed-beside-a-silent-peer.md) | No fix can lift it, and a revocation names such peers. |
 | N29 | A single task of 0.5.0 is added again if it is resent. Slurm's [fence](attempts-after-going-back.md) may fail a restored attempt. | Neither was reproduced. |
 | N42 | Idle interpreters are free. | There was no time. |
@@ -64,7 +67,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N69, N52, N53, N86, N87 | On starved cores, shares and waits are off, peers are taken for silent, and checks of real peers fail. [`main-job` swings.](main-job-shares-swing.md) | They depend on the load of real cores. |
 | N7, N47, N49, N51, N59 | [Waits and risks of membership](waits-of-membership-that-stay.md) | Most have no safe fix. The seeds of N47 were not replayed. |
 | N30, N33, N35 to N39 | Workers hold the pool key, and isolation has [limits](limits-of-isolation.md). | The manual states them, and lifting them takes new features. |
-| N9, N10, N78 to N81, N83, N84 | Suspicions about copies and levels, and places where the manual's times or wording promise too much | They were not gone through again. |
+| N9, N83, N103 | [Limits of copies and of returning allowance](waits-of-membership-that-stay.md) | That entry has the reasons. |
 
 The leads of [the first testers](../testing-after-0.7.md) and of [the next](../testing-after-0.7-again.md) are not among these.
 
