@@ -25,3 +25,7 @@ The check of repeated runs also had to learn something. A task that `--task-wait
 ## Not covered
 
 The refound starts from the folders as they were stopped. It never goes back to older copies, as `CommitCheck` cannot follow a shard back in time. `StopCheck` excuses a process that ever had a grant.
+
+## Runs
+
+Seeds 1 to 4,000 passed with these endings, the first 100 on a slightly earlier build. With the storms, the six planted bugs were caught by seeds 21 to 138, which took 513 s on three shared cores. So the seed alone now draws the endings (`RepairEnding`), and the search skips seeds that lack the one that it needs.
