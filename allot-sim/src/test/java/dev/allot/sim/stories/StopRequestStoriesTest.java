@@ -28,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the pool answers to a stop, a restart or a cancel is what then happens. */
 class StopRequestStoriesTest {
@@ -198,6 +199,18 @@ class StopRequestStoriesTest {
 
     assertThatThrownBy(() -> plan(Action.RESTART, StopRequest.of("m4")))
         .hasMessageContaining("removed for silence");
+  }
+
+  @Test
+  @ExpectedToFail("pool-5: a grant counts on a disk that has hung unnoticed")
+  void aStopBesideAHungDiskRefusesNoTask() {
+    form(peers(3, 1), peers(1, 0));
+    stage.pool.host(3).machine().disk().hangUntilMs(stage.world.nowMs() + HOUR_MS);
+    stage.world.runForMs(10_000);
+    plan(Action.STOP, StopRequest.of("m1"));
+    stage.world.runForMs(15_000);
+
+    assertThat(stage.submit(12, sleep("a", 1))).hasSize(12);
   }
 
   @Test
