@@ -1,13 +1,13 @@
-# A team could learn that another's job id exists (N41, in part)
+# A team can learn that another's job id exists (N41, in part)
 
-**Found by.** A model tester of pipelines.
+**Open.** A model tester of pipelines found it.
 
-**How it showed.** Reading a job by its id gave 403 if it was another team's, and 404 if there was none.
+**How it shows.** Reading a job by its id gives 403 if it is another team's, and 404 if there is none.
 
-**Cause.** `TeamApi` can check the lane only once the job is found, and then had an error of its own.
+**Cause.** `TeamApi` can check the lane only once the job is found.
 
-**Fix.** Both cases give the same 404. A task's id still gives 403, but those ids are counted up, so that tells no more than a team's own next id does.
+**What we tried.** We gave both cases the same 404. The Slurm trial `test_a_teams_token_needs_no_account` then failed: `sacct -j` with the wrong token printed an empty table and succeeded, as for an expired job. By reading, `scancel` would have succeeded too, and left the job running. That is worse than a team learning that a counter has passed a number, so we undid it.
 
-**Test.** `OversightStoriesTest.anotherTeamsJobLooksLikeNone` was an expected failure. `SiblingStoriesTest` asked for the 403, and now asks for the 404.
+**Test.** `OversightStoriesTest.anotherTeamsJobLooksLikeNone`, which is expected to fail.
 
 **The rest of N41** is among [the limits that stay](limits-of-isolation.md).

@@ -39,7 +39,6 @@ import dev.allot.api.Token;
 import dev.allot.api.Upgrade;
 import dev.allot.api.Usage;
 import dev.allot.api.Waits;
-import dev.allot.gateway.job.JobCalls;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.pool.PeerReadings;
 import dev.allot.lane.FileLane;
@@ -228,7 +227,8 @@ public final class TeamApi implements PoolApi {
           if (Lane.within(job.lane(), subtree)) {
             reply.ok(job);
           } else {
-            reply.fail(JobCalls.absent(id));
+            forbid(
+                reply, "id: this token is for lane " + subtree + ", and the job is another team's");
           }
         };
     pool.job(id, Reply.of(ifOwn, reply::fail));

@@ -68,13 +68,9 @@ public final class JobCalls {
     fresh.withLatestLeaves(lane, reply, leaves -> count(lane, leaves, null, from, reply));
   }
 
-  public static ApiError absent(long id) {
-    return new ApiError(
-        ApiError.Code.NOT_FOUND, "id: there is no job " + id + ", or it has expired");
-  }
-
   public void withId(long id, Reply<Job> reply) {
-    ApiError absent = absent(id);
+    ApiError absent =
+        new ApiError(ApiError.Code.NOT_FOUND, "id: there is no job " + id + ", or it has expired");
     Reply<List<Job>> counted =
         Reply.of(
             jobs ->

@@ -124,10 +124,9 @@ class SiblingStoriesTest {
     JobClose close = new JobClose("b", "nightly", null, true);
     JobRerun rerun = new JobRerun("b", "nightly", null, null, null, null);
 
-    Stage.assertFails(
-        () -> stage.<Job>as("team", (api, reply) -> api.job(id, reply)), ApiError.Code.NOT_FOUND);
     List<ThrowingCallable> calls =
         List.of(
+            () -> stage.<Job>as("team", (api, reply) -> api.job(id, reply)),
             () -> stage.<List<Submission>>as("team", (api, reply) -> api.submit(part, null, reply)),
             () -> stage.<List<Job>>as("team", (api, reply) -> api.closeJob(close, reply)),
             () ->
