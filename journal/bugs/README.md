@@ -33,7 +33,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | field-4 | [An element's id is no use as a seed.](element-ids-are-too-large.md) | `test_habits.py` |
 | N24 | [`--exclusive` and `sinfo` differ from Slurm.](a-steps-children-ran-on.md) | `ExclusiveTaskStoriesTest`, `test_habits.py` |
 | N32 | [Variables are stored unencrypted.](sbatch-passed-the-wrong-variables.md) | `test_choices.py` |
-| N41 | [The audit log has gaps.](limits-of-isolation.md) | `OversightStoriesTest` |
+| N41 | [The audit log has gaps](limits-of-isolation.md), and [a job's id can be probed](job-id-could-be-probed.md). | `OversightStoriesTest` |
 | N42, N55 | [A lane can pass its file quota, and cannot make room.](file-quota-is-rough.md) | `FileStoreTest` |
 | N63, N64, N66, N68, N70, N71, N74 to N76 | [Shares are missed on some mixes.](shares-missed-on-some-mixes.md) | `MissedSharesTest`, `LostSharesStoriesTest` |
 | fair-5 in part, K58 | [The first of many teams may finish no task.](small-lanes-kept-their-first-grab.md) | `MissedSharesTest` |
