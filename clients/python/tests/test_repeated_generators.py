@@ -1,22 +1,23 @@
 """A call that stopped is ended by one that repeats or completes it, and by no other."""
 
 from collections.abc import Iterable, Iterator
+from unittest import expectedFailure
 from unittest.mock import patch
 
 from allot import Client, TaskRequest
 from tests.local_pool import PoolTestCase
 
 WAITING = """
-import time
+import sys, time
 from allot import Client, TaskRequest
 
-def steps():
+def steps(job):
     for n in range(7):
-        yield TaskRequest("a", sleep_ms=1, job="killed", key=f"killed-{n}", stdin="x" * 200_000)
+        yield TaskRequest("a", sleep_ms=1, job=job, key=f"{job}-{n}", stdin="x" * 200_000)
     print("waiting", flush=True)
     time.sleep(600)
 
-Client().submit(steps())
+Client().submit(steps(sys.argv[1]))
 """
 
 
@@ -77,7 +78,7 @@ class RepeatedGeneratorsTest(PoolTestCase):
         self.assertFalse(self.is_open("alive"))
 
     def test_one_in_another_process_holds_the_job_open_until_it_is_killed(self) -> None:
-        with self.python(WAITING, self.folder) as other:
+        with self.python(WAITING, self.folder, "killed") as other:
             try:
                 assert other.stdout
                 self.assertEqual(other.stdout.readline(), "waiting\n")
@@ -90,6 +91,25 @@ class RepeatedGeneratorsTest(PoolTestCase):
         self.assertTrue(self.is_open("killed"))
         self.send(steps("killed", range(8)))
         self.assertFalse(self.is_open("killed"))
+
+    def kill_one(self, job: str) -> None:
+        with self.python(WAITING, self.folder, job) as other:
+            assert other.stdout
+            other.stdout.readline()
+            other.kill()
+
+    @expectedFailure  # N57: from another machine, a dead generator looks like a slow one.
+    def test_one_that_was_killed_may_be_repeated_on_any_machine(self) -> None:
+        self.kill_one("moved")
+        with patch("allot._senders._machine", lambda: "elsewhere"):
+            self.send(steps("moved", range(8)))
+        self.assertFalse(self.is_open("moved"))
+
+    @expectedFailure  # N57: a repeat is known only by beginning with the same keys.
+    def test_one_that_was_killed_may_be_repeated_in_another_order(self) -> None:
+        self.kill_one("turned")
+        self.send(steps("turned", reversed(range(8))))
+        self.assertFalse(self.is_open("turned"))
 
     def test_one_that_raised_may_be_repeated_on_any_machine(self) -> None:
         with patch("allot._senders._machine", lambda: "elsewhere"):

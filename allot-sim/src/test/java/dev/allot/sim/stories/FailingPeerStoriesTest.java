@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One machine of five on which commands fail at once, as with a missing mount. */
 class FailingPeerStoriesTest {
@@ -119,6 +120,21 @@ class FailingPeerStoriesTest {
     small.pool.host(2).machine().commands().setFailing(false);
 
     small.world.runForMs(40_000);
+
+    assertThat(small.states(ids)).containsOnly(Task.State.RUNNING);
+  }
+
+  @Test
+  @ExpectedToFail("after two failures, a job avoids a peer for ten minutes though it is mended")
+  void norBesideAMendedPeerThatFailedTwoTasks() {
+    TaskRequest half = command(1, "sleep", "3600").toBuilder().slots(4).build();
+    Stage small = new Stage(1, Map.of("a", lane(1)), peers(3, 8));
+    small.pool.host(2).machine().commands().setFailing(true);
+    List<String> ids = small.submit(6, half);
+    small.world.runForMs(2_000);
+    small.pool.host(2).machine().commands().setFailing(false);
+
+    small.world.runForMs(180_000);
 
     assertThat(small.states(ids)).containsOnly(Task.State.RUNNING);
   }

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No work is taken for done that was skipped, left out, or done after the wrong job. */
 class FalseSuccessStoriesTest {
@@ -67,6 +68,7 @@ class FalseSuccessStoriesTest {
     assertThat(mend("a", "build").leftOut()).singleElement().asString().contains("have no job");
   }
 
+
   @Test
   void soAreThoseOfARerunThatHasFailedAlready() {
     send(tooSlow("build"));
@@ -81,6 +83,19 @@ class FalseSuccessStoriesTest {
         .singleElement()
         .asString()
         .contains("'link'", "still not succeeded");
+  }
+
+  @Test
+  @ExpectedToFail("jobs-4: a rerun finds followers only by their jobs")
+  void aFollowerWithNoJobIsRerun() {
+    send(tooSlow("build"));
+    send(quick("any").job(null).lane("b").after(List.of("build")));
+
+    mend("a", "build");
+    pass(10);
+
+    assertThat(job(stage, "build").state()).isEqualTo(Job.State.SUCCEEDED);
+    assertThat(stage.runs(run -> run.request().lane().equals("b"))).hasSize(1);
   }
 
   @Test

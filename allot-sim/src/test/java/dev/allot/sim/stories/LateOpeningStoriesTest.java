@@ -93,14 +93,7 @@ class LateOpeningStoriesTest {
     stage.send(List.of(sleep("j", 1).build()), new OpenPart("a", "j", "p", 1L, false));
     stage.send(List.of(task), part);
     // To the home it is all one whether the opening was late, or its answer is.
-    Lane lane = requireNonNull(stage.view().poolConfig().lanes().leaf("a"));
-    SimulatedHost home = stage.replicas(JobRef.named(lane, "j").homeIn(lane)).getFirst();
-    SimulatedHost gateway =
-        stage.pool.hosts().stream()
-            .skip(1)
-            .filter(host -> !host.equals(home))
-            .findFirst()
-            .orElseThrow();
+    SimulatedHost gateway = awayFromTheHome();
     stage
         .world
         .network()
@@ -125,6 +118,59 @@ class LateOpeningStoriesTest {
 
     assertThat(answers).map(Submission::status).containsExactly(Submission.Status.REFUSED);
     assertThat(job(stage, "j").state()).isEqualTo(Job.State.SUCCEEDED);
+  }
+
+  @Test
+  void aConflictIsMendedUnderAnotherKey() {
+    resendAConflictUnderAnotherKey(false);
+  }
+
+  @Test
+  @ExpectedToFail("N57: only its own peer knows that a request's task was in conflict")
+  void soIsOneWhosePeerDied() {
+    resendAConflictUnderAnotherKey(true);
+  }
+
+  private void resendAConflictUnderAnotherKey(boolean peerDies) {
+    stage.submit(List.of(sleep("other", 1).key("k").build()));
+    TaskRequest task = sleep("j", 1).build();
+    List<TaskRequest> tasks = List.of(task.withKey("free"), task.withKey("k"));
+    SimulatedHost gateway = awayFromTheHome();
+    stage
+        .world
+        .network()
+        .lose(
+            envelope ->
+                peerDies
+                    && envelope.body() instanceof CallMessage.Call call
+                    && call.request() instanceof Request.SettleJobs);
+    stage.<List<Submission>>call(gateway, (api, reply) -> api.submit(tasks, reply));
+    if (peerDies) {
+      gateway.machine().crash();
+    }
+    stage.world.network().heal();
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.send(tasks))
+        .map(Submission::status)
+        .containsExactly(Submission.Status.DUPLICATE, Submission.Status.CONFLICT);
+    stage.submit(List.of(task.withKey("another")));
+    stage.world.runForMs(120_000);
+
+    assertThat(job(stage, "j"))
+        .extracting(Job::state, Job::succeeded, Job::missing)
+        .containsExactly(Job.State.SUCCEEDED, 2L, 0L);
+  }
+
+  private SimulatedHost awayFromTheHome() {
+    Lane lane = requireNonNull(stage.view().poolConfig().lanes().leaf("a"));
+    SimulatedHost home = stage.replicas(JobRef.named(lane, "j").homeIn(lane)).getFirst();
+    return
+        stage.pool.hosts().stream()
+            .skip(1)
+            .filter(host -> !host.equals(home))
+            .findFirst()
+            .orElseThrow();
   }
 
   @Test

@@ -472,6 +472,25 @@ class LostWritesStoriesTest {
   }
 
   @Test
+  @ExpectedToFail("N15: a job that was sent anything after its first end is not checked again")
+  void aFollowerOfAJobThatWasExtendedAfterItsEndWaitsAgainToo() {
+    String job = jobAt(kept);
+    String next = jobAt(kept);
+    String forgotten = insist(on(lost, sleep(job, 60_000).build()));
+    String id = insist(on(kept, sleep(next, 10).after(List.of(job)).hold(true).build()));
+    Runnable goBack = Disasters.prepare(stage, Kind.REFILL, lost);
+    stage.world.runForMs(65_000);
+    insist(on(kept, sleep(job, 10).build()));
+    goBack.run();
+
+    hold(next, false);
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.states(List.of(forgotten, id)))
+        .containsExactly(Task.State.RUNNING, Task.State.WAITING);
+  }
+
+  @Test
   void aJobStaysMendedThoughItsForgottenTasksSucceedAgainAtOnce() {
     String job = jobAt(kept);
     String failed;
