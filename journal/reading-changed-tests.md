@@ -70,3 +70,21 @@ A failing test is never eased, and a wrong one is replaced by one as strict. A m
 - Single commits since 35e6108f, which were mostly read as a sum
 
 No adapted script, planted bug, Python test, browser test or Slurm trial was run.
+
+## A later reading, up to c3e954c0
+
+Another model, which wrote none of these changes, went on from 4a2b6185. It ran no adapted script or browser test.
+
+| Change | Verdict |
+| --- | --- |
+| 746064a1, by the first reader | Stricter. `InsideWatch` is given the same owner and term as before. A refusal's code is checked again, and the rest is new. |
+| `aLateEndOfAPartLeavesALaterTryOpen` | Narrower, but justified. Its dropped case contradicted the released manual, by which closing `X/n` closes every open `X/...`. A new story asks for that. So a first end that is delayed [still closes a later try](bugs/late-request-changed-what-was-declared.md). |
+| `aLineWhoseFailureMakeIgnoresKeepsItsTarget` | It gained a killed last line, but lost the killed line that another follows. It now has both. |
+| The story of a busy shard's backup | Justified, as by its author's run the old code passed it. The unit test in its place changes 100 MiB, but asks only that a page still comes. Other cases check a snapshot's rows. |
+| `MissedSharesTest` | As strict. Seed 61 keeps its check. The trickle's expected failure gained a seed and lost none. |
+| The page's test of a phone | As strict. The same styles apply at 320 pixels as at 390, with less room. |
+| `test_a_dead_peer_loses_no_running_call_and_no_large_outcome` | Its assertions and limits are the same, on a lighter load. Calls that sleep for ten minutes could hold every slot, so cancelling them is fair. That this caused its one timeout is unproved. |
+| The expected failure of N17 | Fair. It asks for a local pool's answer in a case that is still open. |
+| `StaleAttemptTest`, `test_executor_faults.py` | Only imports were lost or changed. |
+| The adapted levels-6 | Its check is the same, but it passes without the mend too, in 61 s of the 90 allowed. Its pass proves nothing, so the evidence is its time of 1 s, and the story. |
+| fair-5 with teams that come one by one | A further case, with the same 5% over ten minutes. It judges by the workers' records and ignores `--control`, so it cannot stand for the original. |

@@ -17,4 +17,4 @@ Followers by item need care. Their homes hear of no cancel, so each is a suspect
 
 **Cost.** The command fails every time for a job that had such a follower, even once the user has sent it again. Followers that 0.6.0 cancelled [are now rerun](old-followers-are-not-rerun.md).
 
-**Tests.** `FalseSuccessStoriesTest`, `JobModelTest` and `PipelinesTest.aFollowerThatCannotBeRerunFailsTheCommand`.
+**Tests.** `FalseSuccessStoriesTest`, `JobModelTest` and `PipelinesTest.aFollowerThatCannotBeRerunFailsTheCommand`. `FalseSuccessStoriesTest.aFollowerWithNoJobIsRerun` is expected to fail.

@@ -14,4 +14,4 @@ From level 6, closed parts beyond the last 100 get rows of their own. A longer l
 
 **What is left.** The job still stays open until it is closed by hand if the late opening's peer dies, or the home moves, before the request is settled. The same goes for a killed generator that is repeated elsewhere or in another order, and for a keyed task in conflict whose peer died. We made no try at those two. In each, the pool cannot tell the rest from other tasks, and a guess would let a job succeed without them.
 
-**Test.** `LateOpeningStoriesTest`. Its `norDoesOneWhosePeerThenDies` is expected to fail. To the home, that history is the same as one in which a further identical task was sent, and its peer died before storing it.
+**Test.** `LateOpeningStoriesTest`. Its `norDoesOneWhosePeerThenDies` is expected to fail. To the home, that history is the same as one in which a further identical task was sent, and its peer died before storing it. `soIsOneWhosePeerDied` shows the conflict, and two expected failures in `test_repeated_generators.py` show the generators.

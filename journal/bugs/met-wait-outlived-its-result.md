@@ -15,7 +15,7 @@
 
 The second verdict is milder than the first. A lost task does not run again, so cancelling the followers of a damaged job would lose work for nothing. `aWaitThatWasMetStaysMetIfTheJobIsLost` guards that.
 
-My first version judged the job as it was by then. A model tester showed that a restore which lost nothing then cancelled a follower, for a task that had joined its job later (recheck-jobs-1). Now a job that was sent anything after its first end is not checked again, so its followers behave as before the mend. `aTaskThatJoinedTheJobLaterDoesNotCountAgainstAWaitThatWasMet` shows it.
+My first version judged the job as it was by then. A model tester showed that a restore which lost nothing then cancelled a follower, for a task that had joined its job later (recheck-jobs-1). Now a job that was sent anything after its first end is not checked again, so its followers behave as before the mend. `aTaskThatJoinedTheJobLaterDoesNotCountAgainstAWaitThatWasMet` shows it. Such a follower can still start beside a task that runs again, so `aFollowerOfAJobThatWasExtendedAfterItsEndWaitsAgainToo` is expected to fail.
 
 **Costs.** The waits, holds and cancels need level 6. If a task fails when it runs again, its follower is cancelled, with its running tasks. A shard that has ever gone back starts nothing of a lane at a new era until the lane's other shards answer, or are known to wait for their disks or a backup.
 

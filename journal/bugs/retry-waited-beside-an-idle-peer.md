@@ -10,4 +10,6 @@
 
 **Cost.** A broken peer that has failed just one task of a job may fail a second sooner, and that may use up a task's last retry. After two failures, the wait is as long as before.
 
+**What stays.** After two failures, a mended peer gets one task every ten minutes until one succeeds. In a story, the second of two long retries still waited after 16 minutes. Meanwhile `allot why` said that the idle slots were with tasks that cannot be slowed. `norBesideAMendedPeerThatFailedTwoTasks` and `aWaitBesideAnAvoidedPeerIsNotBlamedOnOtherTasks` are expected to fail. Neither case was run on real peers.
+
 **Tests.** `FailingPeerStoriesTest.aRetryDoesNotWaitLongBesideThePeerThatFailedItOnce`. `retriesOutwaitLongTasksIfOnlyABrokenPeerHasRoom` guards the other side.

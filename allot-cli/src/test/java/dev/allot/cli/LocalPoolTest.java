@@ -343,7 +343,8 @@ class LocalPoolTest {
   void aLineWhoseFailureMakeIgnoresKeepsItsTarget(@TempDir Path dir)
       throws IOException, InterruptedException {
     Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxrwxrwx"));
-    String recipe = "out:\n\t-@echo 1 >$@; exit 137\n\t-@echo 2 >>$@; exit 255\n\t-@echo 3 >>$@; exit 137\n";
+    String recipe =
+        "out:\n\t-@echo 1 >$@; exit 137\n\t-@echo 2 >>$@; exit 255\n\t-@echo 3 >>$@; exit 137\n";
 
     assertThat(make(dir, recipe).waitFor()).isZero();
     assertThat(dir.resolve("out")).hasContent("1\n2\n3\n");

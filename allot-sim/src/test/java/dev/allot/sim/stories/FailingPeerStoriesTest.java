@@ -140,6 +140,21 @@ class FailingPeerStoriesTest {
   }
 
   @Test
+  @ExpectedToFail("the slots of an avoided peer are said to be with other tasks")
+  void aWaitBesideAnAvoidedPeerIsNotBlamedOnOtherTasks() {
+    Stage small = new Stage(1, Map.of("a", lane(1)), peers(3, 8));
+    small.pool.host(2).machine().commands().setFailing(true);
+    List<String> ids = small.submit(6, command(1, "sleep", "3600").toBuilder().slots(4).build());
+    small.world.runForMs(60_000);
+
+    assertThat(ids)
+        .filteredOn(id -> small.task(id).state() == Task.State.WAITING)
+        .map(id -> PipelineStage.whyText(small, id))
+        .isNotEmpty()
+        .noneMatch(text -> text.contains("tasks that cannot be slowed"));
+  }
+
+  @Test
   void retriesOutwaitLongTasksIfOnlyABrokenPeerHasRoom() {
     stage.pool.host(2).machine().commands().setFailing(true);
     List<String> ids = stage.submit(10, command(1, "sleep", "60").toBuilder().slots(4).build());

@@ -68,7 +68,6 @@ class FalseSuccessStoriesTest {
     assertThat(mend("a", "build").leftOut()).singleElement().asString().contains("have no job");
   }
 
-
   @Test
   void soAreThoseOfARerunThatHasFailedAlready() {
     send(tooSlow("build"));

@@ -165,12 +165,11 @@ class LateOpeningStoriesTest {
   private SimulatedHost awayFromTheHome() {
     Lane lane = requireNonNull(stage.view().poolConfig().lanes().leaf("a"));
     SimulatedHost home = stage.replicas(JobRef.named(lane, "j").homeIn(lane)).getFirst();
-    return
-        stage.pool.hosts().stream()
-            .skip(1)
-            .filter(host -> !host.equals(home))
-            .findFirst()
-            .orElseThrow();
+    return stage.pool.hosts().stream()
+        .skip(1)
+        .filter(host -> !host.equals(home))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test
