@@ -71,7 +71,7 @@ A failing test is never eased, and a wrong one is replaced by one as strict. A m
 
 No adapted script, planted bug, Python test, browser test or Slurm trial was run.
 
-## A later reading, up to c3e954c0
+## A later reading, up to 043a1f7f
 
 Another model, which wrote none of these changes, went on from 4a2b6185. It ran no adapted script or browser test.
 
@@ -88,3 +88,4 @@ Another model, which wrote none of these changes, went on from 4a2b6185. It ran 
 | `StaleAttemptTest`, `test_executor_faults.py` | Only imports were lost or changed. |
 | The adapted levels-6 | Its check is the same, but it passes without the mend too, in 61 s of the 90 allowed. Its pass proves nothing, so the evidence is its time of 1 s, and the story. |
 | fair-5 with teams that come one by one | A further case, with the same 5% over ten minutes. It judges by the workers' records and ignores `--control`, so it cannot stand for the original. |
+| `SiblingStoriesTest`, `OversightStoriesTest` (8fc02d43) | Justified, as [the mend was undone](bugs/job-id-could-be-probed.md). The read must still be refused, and the check for 404 stays as an expected failure. This replaces the verdict on siblings above. |
