@@ -25,7 +25,9 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N22 | [A follower misses another program's unsent calls.](link-to-a-rerun-vanished.md) | `test_executor_faults.py` |
 | N23, in part | [A clean-up starts beside a stalled peer.](clean-up-started-beside-a-silent-peer.md) | `FollowerTimingStoriesTest` |
 | | [A cancel that was given up touches later tasks.](late-cancel-ended-a-rerun.md) | `LateJobChangeStoriesTest` |
-| core-12 in part, N57 | [A job stays open.](late-opening-kept-a-job-open.md) | `LateOpeningStoriesTest`, but not for generators or conflicts |
+| core-12 in part, N57 | [A job stays open.](late-opening-kept-a-job-open.md) | `LateOpeningStoriesTest`, `test_repeated_generators.py` |
+| jobs-4, in part | [Followers with no job are named, and not rerun.](followers-were-left-out-in-silence.md) | `FalseSuccessStoriesTest` |
+| | [A job avoids a mended peer after two failures.](retry-waited-beside-an-idle-peer.md) | `FailingPeerStoriesTest` |
 | N21 in part, recheck-store-15 | [Each lane of a job fixes a tag for itself.](a-job-ran-two-images.md) | `FileStoriesTest` |
 | N25 | [`jq {}`, a stored script with no index and a failed leftover all pass.](checks-see-only-what-is-sent.md) | `test_open_bugs.py` |
 | N17 | [A call lacks some changes to modules](calls-lost-the-context-and-arguments.md), and [a NaN's identity](globals-changed-on-the-way.md). | `test_travelling_globals.py` |
@@ -63,7 +65,6 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N40 | [A peer that is cut off takes old tokens for nine calls.](revocation-confirmed-beside-a-silent-peer.md) | No fix can lift it, and a revocation names such peers. |
 | N29 | A single task of 0.5.0 is added again if it is resent. Slurm's [fence](attempts-after-going-back.md) may fail a restored attempt. | Neither was reproduced. |
 | N42 | Idle interpreters are free. | There was no time. |
-| | [A job avoids a peer for ten minutes after two failures.](retry-waited-beside-an-idle-peer.md) | A shorter time would feed a broken peer task after task. |
 | N69, N52, N53, N86, N87 | On starved cores, shares and waits are off, peers are taken for silent, and checks of real peers fail. [`main-job` swings.](main-job-shares-swing.md) | They depend on the load of real cores. |
 | N7, N47, N49, N51, N59 | [Waits and risks of membership](waits-of-membership-that-stay.md) | Most have no safe fix. The seeds of N47 were not replayed. |
 | N30, N33, N35 to N39 | Workers hold the pool key, and isolation has [limits](limits-of-isolation.md). | The manual states them, and lifting them takes new features. |
