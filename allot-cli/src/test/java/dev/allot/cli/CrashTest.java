@@ -136,10 +136,13 @@ class CrashTest {
     } while (answers.stream().anyMatch(answer -> answer.status() != Submission.Status.REFUSED));
 
     pool.peer(2).start();
-    assertThat(client(pool.peers()).submit(tasks("try " + (tries - 1))))
+    // This client's own resends are duplicates. So the tasks differ, and a stored one conflicts.
+    List<TaskRequest> others =
+        tasks("try " + (tries - 1)).stream().map(task -> TaskRequest.sleep(task.lane(), task.key(), 51)).toList();
+    assertThat(client(pool.peers()).submit(others))
         .as("a refused request stored nothing")
         .extracting(Submission::status)
-        .containsOnly(Submission.Status.ACCEPTED);
+        .isSubsetOf(Submission.Status.ACCEPTED, Submission.Status.DUPLICATE);
   }
 
   @Test

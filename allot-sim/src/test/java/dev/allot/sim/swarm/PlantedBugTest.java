@@ -1,5 +1,9 @@
 package dev.allot.sim.swarm;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.platform.commons.support.ReflectionSupport;
+import org.junit.jupiter.api.Test;
+import java.lang.reflect.Method;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.sim.patch.PatchedPeer;
@@ -21,8 +25,21 @@ class PlantedBugTest {
   /** A bug that only a late seed catches would otherwise keep the whole run waiting on one core. */
   private static final int MOST_AT_ONCE = 32;
 
+  /** The swarm hardly ever draws its case. See journal/bugs/swarm-misses-a-planted-bug.md. */
+  @Test
+  void aStoryCatchesAWholeJobThatIsTakenForOneCutShort(@TempDir Path folder)
+      throws IOException, ReflectiveOperationException {
+    try (PatchedPeer peer = new PatchedPeer(PlantedBug.TAKE_A_WHOLE_JOB_FOR_ONE_CUT_SHORT.patches, folder)) {
+      Class<?> stories = peer.loadClass("dev.allot.sim.stories.FalseSuccessStoriesTest");
+      Method story = stories.getDeclaredMethod("aRerunInTwoStepsMendsAndTakesNoOtherTask");
+
+      assertThatThrownBy(() -> ReflectionSupport.invokeMethod(story, ReflectionSupport.newInstance(stories)))
+          .isInstanceOf(AssertionError.class);
+    }
+  }
+
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "TAKE_A_WHOLE_JOB_FOR_ONE_CUT_SHORT")
   @Execution(ExecutionMode.CONCURRENT)
   void theSwarmCatches(PlantedBug bug, @TempDir Path folder) throws IOException {
     try (PatchedPeer peer = new PatchedPeer(bug.patches, folder)) {
