@@ -138,7 +138,9 @@ class CrashTest {
     pool.peer(2).start();
     // This client's own resends are duplicates. So the tasks differ, and a stored one conflicts.
     List<TaskRequest> others =
-        tasks("try " + (tries - 1)).stream().map(task -> TaskRequest.sleep(task.lane(), task.key(), 51)).toList();
+        tasks("try " + (tries - 1)).stream()
+            .map(task -> TaskRequest.sleep(task.lane(), task.key(), 51))
+            .toList();
     assertThat(client(pool.peers()).submit(others))
         .as("a refused request stored nothing")
         .extracting(Submission::status)

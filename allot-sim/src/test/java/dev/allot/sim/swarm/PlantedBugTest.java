@@ -1,22 +1,22 @@
 package dev.allot.sim.swarm;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.platform.commons.support.ReflectionSupport;
-import org.junit.jupiter.api.Test;
-import java.lang.reflect.Method;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.sim.patch.PatchedPeer;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 @Tag("sweep")
 class PlantedBugTest {
@@ -29,11 +29,13 @@ class PlantedBugTest {
   @Test
   void aStoryCatchesAWholeJobThatIsTakenForOneCutShort(@TempDir Path folder)
       throws IOException, ReflectiveOperationException {
-    try (PatchedPeer peer = new PatchedPeer(PlantedBug.TAKE_A_WHOLE_JOB_FOR_ONE_CUT_SHORT.patches, folder)) {
+    try (PatchedPeer peer =
+        new PatchedPeer(PlantedBug.TAKE_A_WHOLE_JOB_FOR_ONE_CUT_SHORT.patches, folder)) {
       Class<?> stories = peer.loadClass("dev.allot.sim.stories.FalseSuccessStoriesTest");
       Method story = stories.getDeclaredMethod("aRerunInTwoStepsMendsAndTakesNoOtherTask");
 
-      assertThatThrownBy(() -> ReflectionSupport.invokeMethod(story, ReflectionSupport.newInstance(stories)))
+      assertThatThrownBy(
+              () -> ReflectionSupport.invokeMethod(story, ReflectionSupport.newInstance(stories)))
           .isInstanceOf(AssertionError.class);
     }
   }
