@@ -15,11 +15,14 @@ import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.testkit.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends chains of jobs, some of them with limits. A job goes in slow pieces, and the next one is
- * sent as soon as the pool knows of it, or in the same request as its last piece.
+ * sent as soon as the pool knows of it, in the same request as its last piece, or after it has been
+ * cancelled at its very end.
  */
 final class Pipelines {
   private static final int MOST_UNFINISHED = 30;
@@ -33,6 +36,7 @@ final class Pipelines {
   private final TaskCheck tasks;
   private final JobCheck jobs;
   private final SwarmSubmitter submitter;
+  private final Consumer<TaskRequest> cancelJobOf;
   private final Dice dice;
   private final Holds holds;
   private final List<TaskStory> stories = new ArrayList<>();
@@ -44,13 +48,15 @@ final class Pipelines {
       LanePlan lanes,
       TaskCheck tasks,
       JobCheck jobs,
-      SwarmSubmitter submitter) {
+      SwarmSubmitter submitter,
+      Consumer<TaskRequest> cancelJobOf) {
     this.pool = pool;
     world = pool.world();
     this.lanes = lanes;
     this.tasks = tasks;
     this.jobs = jobs;
     this.submitter = submitter;
+    this.cancelJobOf = cancelJobOf;
     dice = new Dice(world.forkRandom());
     holds = new Holds(pool);
   }
@@ -133,7 +139,7 @@ final class Pipelines {
     if (inPart) {
       submitter.partsByJob().put(name, new OpenPart(lane, name, "all", null, null));
       tasks.partOpened(name);
-      onceAllKnown(job, () -> close(lane, name));
+      once(() -> job.stream().allMatch(story -> story.id() != null), () -> close(lane, name));
     }
     if (sentHeld) {
       holds.willBeSentHeld(name);
@@ -177,14 +183,6 @@ final class Pipelines {
     world.afterMs(dice.logBetween(100, LONGEST_POLL_MS), () -> poll(lane, name, job));
   }
 
-  private void onceAllKnown(List<TaskStory> job, Runnable action) {
-    if (job.stream().allMatch(story -> story.id() != null)) {
-      action.run();
-    } else {
-      world.afterMs(LOOK_EVERY_MS, () -> onceAllKnown(job, action));
-    }
-  }
-
   /** {@code lastPiece} is of the job before, and goes with the first piece of this one. */
   private void send(List<List<TaskStory>> chain, List<TaskStory> lastPiece) {
     List<TaskStory> job = chain.getFirst();
@@ -199,16 +197,31 @@ final class Pipelines {
     for (List<TaskStory> piece : pieces) {
       world.afterMs(dice.between(0, LONGEST_GAP_MS), () -> submitter.send(piece, true));
     }
-    if (!rest.isEmpty()) {
+    if (rest.isEmpty()) {
+      return;
+    }
+    if (joins || dice.chance(0.8)) {
       onceKnown(job, () -> send(rest, joined));
+    } else {
+      // Few other cancels come too late to stop any task, and only those must spare a follower.
+      once(
+          () -> job.stream().allMatch(story -> story.outcome() != null),
+          () -> {
+            cancelJobOf.accept(job.getFirst().request());
+            world.afterMs(dice.logBetween(1, LONGEST_GAP_MS), () -> send(rest, joined));
+          });
     }
   }
 
   private void onceKnown(List<TaskStory> job, Runnable action) {
-    if (job.stream().anyMatch(story -> story.id() != null)) {
+    once(() -> job.stream().anyMatch(story -> story.id() != null), action);
+  }
+
+  private void once(BooleanSupplier condition, Runnable action) {
+    if (condition.getAsBoolean()) {
       action.run();
     } else {
-      world.afterMs(LOOK_EVERY_MS, () -> onceKnown(job, action));
+      world.afterMs(LOOK_EVERY_MS, () -> once(condition, action));
     }
   }
 }

@@ -68,7 +68,7 @@ final class Teams {
           throw PLACEMENT.broken("%s", excess);
         });
     this.submitter = new SwarmSubmitter(pool, check, dice, new HashMap<>());
-    pipelines = new Pipelines(pool, scenario.lanes(), check, jobs, submitter);
+    pipelines = new Pipelines(pool, scenario.lanes(), check, jobs, submitter, this::cancelJobOf);
     keyless = new KeylessClient(pool, scenario.lanes(), check, new Dice(world.forkRandom()));
     world.watch(keyless);
   }

@@ -1,22 +1,18 @@
 package dev.allot.sim.swarm;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.sim.patch.PatchedPeer;
 import java.io.IOException;
-import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.platform.commons.support.ReflectionSupport;
 
 @Tag("sweep")
 class PlantedBugTest {
@@ -25,23 +21,8 @@ class PlantedBugTest {
   /** A bug that only a late seed catches would otherwise keep the whole run waiting on one core. */
   private static final int MOST_AT_ONCE = 32;
 
-  /** The swarm hardly ever draws its case. See journal/bugs/swarm-misses-a-planted-bug.md. */
-  @Test
-  void aStoryCatchesAWholeJobThatIsTakenForOneCutShort(@TempDir Path folder)
-      throws IOException, ReflectiveOperationException {
-    try (PatchedPeer peer =
-        new PatchedPeer(PlantedBug.TAKE_A_WHOLE_JOB_FOR_ONE_CUT_SHORT.patches, folder)) {
-      Class<?> stories = peer.loadClass("dev.allot.sim.stories.FalseSuccessStoriesTest");
-      Method story = stories.getDeclaredMethod("aRerunInTwoStepsMendsAndTakesNoOtherTask");
-
-      assertThatThrownBy(
-              () -> ReflectionSupport.invokeMethod(story, ReflectionSupport.newInstance(stories)))
-          .isInstanceOf(AssertionError.class);
-    }
-  }
-
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "TAKE_A_WHOLE_JOB_FOR_ONE_CUT_SHORT")
+  @EnumSource
   @Execution(ExecutionMode.CONCURRENT)
   void theSwarmCatches(PlantedBug bug, @TempDir Path folder) throws IOException {
     try (PatchedPeer peer = new PatchedPeer(bug.patches, folder)) {
