@@ -1,6 +1,6 @@
 # Tasks ran twice, or not at all, after their shard went back in time
 
-**Ids:** backup-9, N29, repairs-8, and N15, which stays open.
+**Ids:** backup-9, N29, repairs-8, and N15.
 
 **Found by** a model tester of backups, and one of the operator's tools. The last three rows came from reading, and a story then showed each.
 
@@ -16,4 +16,14 @@ The stories are in `LostWritesStoriesTest`. I first meant to report an overtaken
 
 **Cost.** A forced shard ends all its waiting at-most-once tasks as `lost`, even if it has lost nothing, as it cannot tell. At level 5 only its first owner knows to.
 
-**What stays.** Attempt numbers still repeat. A number is a place in the task's list of peers, which results and logs go by, so a leap needs another format, and I did not try it. The fence in the Slurm commands' own shell goes by that number too, and by reading it still fails such an attempt. Followers [now wait again](met-wait-outlived-its-result.md) for a forgotten result. A backup cannot know of a later cancel.
+## Numbers of attempts repeated (N15, N29)
+
+`ALLOT_ATTEMPT` is offered as a fencing token, but a restored task counted on from its backup. By reading, the fence in the Slurm commands' shell then took a forgotten attempt's file for a later one's, and failed the job.
+
+**Fix.** The token and the count are now two numbers. Results, logs and limits keep the count, which a task reads as `ALLOT_ATTEMPT_COUNT`. From level 6, the token of a task that may have been forgotten leaps by the seconds since 2026 began, or by 1,000 over the shard's last leap if that is more. A count of restores would not do, as two restores of one backup know nothing of each other. Slurm's fence passes over the skipped numbers, and `SLURM_RESTART_COUNT` goes by the count.
+
+**Test.** `anAttemptsNumberIsNotGivenAgain` was expected to fail. It now compares the tokens that the launches got, where it asked for a higher count. On real peers, one task got 1, 32283820 and 32283829 from two refounds of the same copies.
+
+**Cost.** A script that takes `ALLOT_ATTEMPT` for a count sees millions after a restore, even if it never ran. So does `SLURM_RESTART_COUNT` in a job that the `sbatch` of 0.7.0 sent. Two restores of one backup are told apart only if the date is right.
+
+**What stays.** At level 5 the numbers repeat. A backup cannot know of a later cancel.

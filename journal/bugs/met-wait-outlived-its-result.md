@@ -21,12 +21,11 @@ My first version judged the job as it was by then. A model tester showed that a 
 
 ## What stays
 
-The first three have expected failures in the same class. I built no fix for them.
+These have expected failures in the same class. I built no fix for them.
 
 | Bug | Why | Test |
 | --- | --- | --- |
 | A follower that was sent after the job had succeeded does not wait again. | It is stored with no wait. Storing one would give each such request a queue and a round of letters. | `aFollowerThatWasSentLateWaitsAgainToo` |
-| Attempts' numbers repeat. | The forgotten number is unknown, so every waiting task would have to leap, even one that never ran. Results, logs and limits on retries all take the number for a count. | `anAttemptsNumberIsNotGivenAgain` |
 | A whole job of several lanes reads as `unknown`. | A lane that has expired looks like a lost one. Guessing that it expired would let a job with a lost lane succeed. Telling all siblings of each expiry takes letters by the square of the lanes. | `aWholeJobIsNotUnknownAfterARecovery` |
 
 A job whose task fails anew after the recovery reads as failed until it is rerun again, even if its old rerun repeats that very task.

@@ -84,6 +84,7 @@ public interface Runner {
    * @param jobId not positive unless its job has an id
    * @param imagePinned whether its sender named no digest, so that the pool chose one
    * @param after the jobs whose success it has waited for
+   * @param attemptsSkipped the numbers that are left to attempts which a restore may have forgotten
    */
   record Launch(
       TaskName name,
@@ -100,7 +101,8 @@ public interface Runner {
       double speed,
       long jobId,
       boolean imagePinned,
-      List<String> after) {
+      List<String> after,
+      int attemptsSkipped) {
     private static final String GPU = "gpu";
 
     /** At full speed. */
@@ -130,18 +132,28 @@ public interface Runner {
           1,
           0,
           ImagePin.in(task.tags()) != null,
-          task.job().awaited(WaitKind.SUCCESS));
+          task.job().awaited(WaitKind.SUCCESS),
+          0);
     }
 
     public Launch withSpeed(double first) {
-      return with(first, jobId);
+      return with(first, jobId, attemptsSkipped);
     }
 
     public Launch inJob(long id) {
-      return with(speed, id);
+      return with(speed, id, attemptsSkipped);
     }
 
-    private Launch with(double first, long job) {
+    public Launch skipping(int attempts) {
+      return with(speed, jobId, attempts);
+    }
+
+    /** Higher than that of any earlier attempt of the task. */
+    public int fencingToken() {
+      return attemptsSkipped + attempt;
+    }
+
+    private Launch with(double first, long job, int skipped) {
       return new Launch(
           name,
           acceptedAtMs,
@@ -157,7 +169,8 @@ public interface Runner {
           first,
           job,
           imagePinned,
-          after);
+          after,
+          skipped);
     }
 
     public String taskId() {

@@ -1,5 +1,8 @@
 package dev.allot.task;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.Since;
 import dev.allot.spec.TaskSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param warned the owner knows that this job has been failing on this worker
  * @param jobId not positive unless its job has an id
  * @param preemptible this attempt may be evicted
+ * @param attemptsSkipped see {@code ShardRestore}
  */
 public record Assignment(
     TaskRef task,
@@ -29,7 +33,11 @@ public record Assignment(
     long offer,
     boolean warned,
     long jobId,
-    boolean preemptible) {
+    boolean preemptible,
+    @Since(6) @Nullable Integer attemptsSkipped) {
+  public int skipped() {
+    return requireNonNullElse(attemptsSkipped, 0);
+  }
 
   /**
    * What the lane file says of the task's lane. The worker's own view may be too old to tell.

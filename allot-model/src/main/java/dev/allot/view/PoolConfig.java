@@ -9,8 +9,11 @@ import dev.allot.api.Times;
 import dev.allot.env.Release;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Mint;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *     outlasts the member, so a peer that restarts or comes back from repair is still under it.
  * @param level of the formats that peers may send and store; see {@link Release}
  * @param audit the latest records of the audit log, which a shard may not have yet
- * @param restores the last restore of each shard that has had one
+ * @param restores of each shard, the last from a backup and the last from old disks
  * @param hasFileStore true once a peer has found or made the pool's mark in a file store
  */
 public record PoolConfig(
@@ -45,6 +48,9 @@ public record PoolConfig(
     @Since(6) @Nullable Boolean hasFileStore) {
   private static final int CHANGES_REMEMBERED = 64;
   private static final int MOST_AUDIT_RECORDS = 1_000;
+  private static final long FIRST_SKIP_MS = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
+  private static final long LEAST_SKIP = 1_000;
+  private static final int MOST_SKIPPED = 2_000_000_000;
   private static final long DEFAULT_RETENTION_MS = Lanes.DEFAULT_RETENTION.toMillis();
 
   /**
@@ -126,7 +132,45 @@ public record PoolConfig(
         .orElse(0);
   }
 
-  /** The latest, which is listed first. */
+  /** Begins an era, at that epoch or later, in which these shards go on from old disks. */
+  public Revision revisionToOldDisks(List<Integer> shards, long pool, long epoch, long wallMs) {
+    long first = Math.max(epoch, lanes.epochOfEra() + 1);
+    long era = lanes.recoveredIn(first).version();
+    List<ShardRestore> listed = new ArrayList<>(restores);
+    for (int shard : shards) {
+      // The first stays, as a shard that has not served since its restore would delete those rows.
+      restores.stream()
+          .filter(each -> each.shard() == shard && !each.pending())
+          .skip(1)
+          .forEach(listed::remove);
+      listed.add(finishedRestore(shard, pool, era, wallMs));
+    }
+    return Revision.ofRestore(new ShardRestore.Step(List.copyOf(listed), Map.of(), first));
+  }
+
+  /**
+   * Only a clock tells two restores of one backup apart, so attempts skip a number for each second.
+   * No task has been tried that often.
+   */
+  public ShardRestore finishedRestore(int shard, long backup, long era, long wallMs) {
+    long skipped = Math.max((wallMs - FIRST_SKIP_MS) / 1000, attemptsSkipped(shard) + LEAST_SKIP);
+    return new ShardRestore(
+        shard,
+        backup,
+        era,
+        level >= 6 ? Integer.valueOf(Math.clamp(skipped, 0, MOST_SKIPPED)) : null);
+  }
+
+  /** See {@link ShardRestore#attemptsSkipped}. */
+  public int attemptsSkipped(int shard) {
+    return restores.stream()
+        .filter(restore -> restore.shard() == shard)
+        .mapToInt(restore -> requireNonNullElse(restore.attemptsSkipped(), 0))
+        .max()
+        .orElse(0);
+  }
+
+  /** The latest from a backup, if it has had any. That is listed first. */
   public @Nullable ShardRestore restoreOf(int shard) {
     return restores.stream().filter(restore -> restore.shard() == shard).findFirst().orElse(null);
   }

@@ -1,14 +1,24 @@
 package dev.allot.view;
 
+import dev.allot.api.Since;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * That a shard is filled from a backup.
+ * That a shard is filled from a backup, or goes on from disks that may be old.
  *
+ * @param backup its id, or the pool's own for such disks
  * @param era the one that began when it was filled, or 0 while it waits for its rows
+ * @param attemptsSkipped added to {@code ALLOT_ATTEMPT} for tasks of earlier eras, as the shard may
+ *     have forgotten their attempts
  */
-public record ShardRestore(int shard, long backup, long era) {
+public record ShardRestore(
+    int shard, long backup, long era, @Since(6) @Nullable Integer attemptsSkipped) {
+  public static ShardRestore awaiting(int shard, long backup) {
+    return new ShardRestore(shard, backup, 0, null);
+  }
+
   public boolean pending() {
     return era == 0;
   }

@@ -82,7 +82,7 @@ final class RestoreServer {
     LongPredicate takes =
         backup ->
             loader.writable()
-                && new ShardRestore(call.shard(), backup, 0)
+                && ShardRestore.awaiting(call.shard(), backup)
                     .equals(poolConfig().restoreOf(call.shard()));
     switch (call.request()) {
       case Request.LoadPage(long backup, byte[] page) when takes.test(backup) ->

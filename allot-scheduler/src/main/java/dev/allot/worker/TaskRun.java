@@ -114,6 +114,7 @@ final class TaskRun {
             (int) assignment.team().identity(),
             assignment.team().account(),
             limitMb)
+        .skipping(assignment.skipped())
         .inJob(assignment.jobId());
   }
 

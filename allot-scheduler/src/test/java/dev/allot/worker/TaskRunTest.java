@@ -271,7 +271,8 @@ class TaskRunTest {
             0,
             false,
             0,
-            false);
+            false,
+            null);
     var context =
         new Context(
             new PeerId(1),

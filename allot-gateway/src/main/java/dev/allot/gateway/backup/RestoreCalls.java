@@ -97,7 +97,7 @@ public final class RestoreCalls {
                     if (view.shards().set(shard).waiting() != null
                         || poolConfig.awaitsBackup(shard)) {
                       lacking.add(shard);
-                    } else if (!new ShardRestore(shard, saved.id(), 0).isDoneIn(poolConfig)) {
+                    } else if (!ShardRestore.awaiting(shard, saved.id()).isDoneIn(poolConfig)) {
                       throw conflict(
                           "shard "
                               + shard
@@ -111,7 +111,7 @@ public final class RestoreCalls {
 
   public void load(
       String name, int shard, byte[] rows, Precondition condition, Reply<Integer> reply) {
-    ShardRestore restore = new ShardRestore(shard, parse(name), 0);
+    ShardRestore restore = ShardRestore.awaiting(shard, parse(name));
     Consumer<View> send =
         view -> {
           if (restore.isDoneIn(view.poolConfig())) {
@@ -324,7 +324,8 @@ public final class RestoreCalls {
                   .map(
                       each ->
                           filled.contains(each)
-                              ? new ShardRestore(each.shard(), each.backup(), era)
+                              ? poolConfig.finishedRestore(
+                                  each.shard(), each.backup(), era, loop.wallMs())
                               : each)
                   .toList(),
               new TreeMap<>(Maps.transformValues(toMintMs, units -> units + startMs)),

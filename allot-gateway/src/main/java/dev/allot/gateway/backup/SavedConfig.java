@@ -47,7 +47,7 @@ public record SavedConfig(long id, long pool, long epoch, PoolConfig poolConfig)
     // An earlier restore stays behind the pending one, which may be given up.
     List<ShardRestore> all =
         Stream.concat(
-                shards.stream().distinct().map(shard -> new ShardRestore(shard, id, 0)),
+                shards.stream().distinct().map(shard -> ShardRestore.awaiting(shard, id)),
                 present.restores().stream()
                     .filter(each -> !each.pending() || !shards.contains(each.shard())))
             .toList();

@@ -107,7 +107,8 @@ public final class Acceptor {
             self.description(),
             self.admitted(),
             self.disk().vote(),
-            call.forcing() && forcing.values().stream().anyMatch(nonce -> nonce < call.nonce()));
+            call.forcing() && forcing.values().stream().anyMatch(nonce -> nonce < call.nonce()),
+            (self.disk().justRefounded() && self.view().level() >= 6) ? true : null);
     self.send(call.replyTo(), from, present);
     feed.heardOf(call.epoch(), call.replyTo());
   }

@@ -191,6 +191,9 @@ public final class ForcedRecovery {
         List<PeerId> ended = base.roster().livesOf(peer).stream().map(Member::id).toList();
         draft.admit(new Application(peer, base.epoch(), ended, List.of(), false));
       }
+      if (present.justRefounded() != null || self.disk().justRefounded()) {
+        draft.noteRefound();
+      }
       draft.mark(peer.id(), State.UP);
       heard += draft.member(peer.id()) == null ? 0 : 1;
     }

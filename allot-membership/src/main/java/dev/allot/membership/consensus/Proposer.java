@@ -318,6 +318,9 @@ public final class Proposer implements PaxosRound.Question {
     if (!self.admitted()) {
       draft.noteRestart();
     }
+    if (self.disk().justRefounded()) {
+      draft.noteRefound();
+    }
     suspicionPolicy.suspect(draft);
     absencePolicy.suspect(draft);
     weighed = requests.values();

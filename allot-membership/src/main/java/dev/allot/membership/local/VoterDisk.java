@@ -53,6 +53,10 @@ public final class VoterDisk {
   private @Nullable AgreedView view;
   private boolean ofAnotherNode;
   private List<Long> refoundedFrom = List.of();
+
+  /** The large file bears this id while it is not 0, so that a restart does not forget it. */
+  private long poolBeforeRefound;
+
   private Vote vote = Vote.NONE;
   private Ancestry ancestry = Ancestry.NONE;
   private boolean viewFileBehind;
@@ -111,7 +115,9 @@ public final class VoterDisk {
   private void restore(FolderState stored) {
     formerPool = stored.formerPool();
     if (stored.viewId() != 0) {
-      view = replay(stored).inPool(stored.pool());
+      AgreedView found = replay(stored);
+      poolBeforeRefound = found.pool() == stored.pool() ? 0 : found.pool();
+      view = found.inPool(stored.pool());
     }
     id = stored.disk();
     pool = stored.pool();
@@ -173,6 +179,11 @@ public final class VoterDisk {
     return refoundedFrom;
   }
 
+  /** Whether it has a view from before a refound, and none has admitted it since. */
+  public boolean justRefounded() {
+    return poolBeforeRefound != 0;
+  }
+
   public @Nullable AgreedView view() {
     return view;
   }
@@ -201,6 +212,8 @@ public final class VoterDisk {
 
   public void setAncestry(Ancestry later) {
     ancestry = later;
+    viewFileBehind |= justRefounded();
+    poolBeforeRefound = 0;
     changed();
   }
 
@@ -297,7 +310,10 @@ public final class VoterDisk {
     Write first = writeOf(STATE_FILE, stored, () -> written(covered, epoch));
     if (viewFileBehind) {
       viewFileBehind = false;
-      first = writeOf(VIEW_FILE, requireNonNull(view), first::attempt);
+      AgreedView whole = requireNonNull(view);
+      first =
+          writeOf(
+              VIEW_FILE, justRefounded() ? whole.inPool(poolBeforeRefound) : whole, first::attempt);
     }
     if (stampBehind) {
       stampBehind = false;

@@ -1,5 +1,6 @@
 package dev.allot.membership.message;
 
+import dev.allot.api.Since;
 import dev.allot.env.Address;
 import dev.allot.env.Message;
 import dev.allot.env.PeerId;
@@ -120,6 +121,7 @@ public sealed interface MembershipMessage extends Message {
    * The answer to a roll call.
    *
    * @param overtaken whether another peer is about to force a view too, and has the lower nonce
+   * @param justRefounded true if no view has admitted its folder since that was refounded, or null
    */
   record Present(
       long nonce,
@@ -130,7 +132,8 @@ public sealed interface MembershipMessage extends Message {
       Member peer,
       boolean admitted,
       Vote vote,
-      boolean overtaken)
+      boolean overtaken,
+      @Since(6) @Nullable Boolean justRefounded)
       implements MembershipMessage {}
 
   /** Asks a voter to take the room for a large change, before that is proposed. */

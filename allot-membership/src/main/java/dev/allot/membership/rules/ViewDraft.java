@@ -64,6 +64,7 @@ public final class ViewDraft {
   private int size;
   private int trusted;
   private boolean afterRestart;
+  private boolean afterRefound;
 
   public ViewDraft(AgreedView base, long wallMs) {
     this.base = base;
@@ -295,6 +296,10 @@ public final class ViewDraft {
     afterRestart = true;
   }
 
+  public void noteRefound() {
+    afterRefound = true;
+  }
+
   public void amend(Amendment amendment) {
     amendments.add(amendment);
   }
@@ -363,8 +368,10 @@ public final class ViewDraft {
     followCordons(poolConfig, LeaveRules.halting(roster.stable(), voters.size()));
     ShardTable before = base.shards();
     ShardTable table = ShardPlanner.next(noted, roster.stable(), ofShards, epoch);
-    if (table.sets().stream().anyMatch(set -> set.forced() && set.term() == epoch)) {
-      ofConfig.add(new ConfigAmendment.Recovered(epoch));
+    List<Integer> goingBack = shardsGoingBack(table, epoch);
+    if (!goingBack.isEmpty()) {
+      Revision revision = poolConfig.revisionToOldDisks(goingBack, base.pool(), epoch, wallMs);
+      ofConfig.add(new ConfigAmendment.Revised(poolConfig.revision(), id, revision));
       ofConfig.addAll(notesOfForces(ofShards, table, epoch));
     }
     if (sameMembers() && ofConfig.isEmpty() && table.equals(before) && stops.excused().isEmpty()) {
@@ -404,6 +411,18 @@ public final class ViewDraft {
             .allMatch(member -> member.release().speaks(level))
         ? asked
         : new ConfigAmendment.Revised(change.fromRevision(), 0, Revision.EMPTY);
+  }
+
+  /** Those that are forced now, or all if no earlier view has told them of a refound. */
+  private List<Integer> shardsGoingBack(ShardTable table, long epoch) {
+    boolean all =
+        afterRefound
+            && base.poolConfig().restores().stream()
+                .noneMatch(each -> each.backup() == base.pool());
+    return IntStream.range(0, table.count())
+        .filter(shard -> all || (table.set(shard).forced() && table.set(shard).term() == epoch))
+        .boxed()
+        .toList();
   }
 
   private List<ConfigAmendment> notesOfForces(

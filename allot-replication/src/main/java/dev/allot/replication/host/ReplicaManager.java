@@ -201,7 +201,7 @@ public final class ReplicaManager implements Replication {
       String unfinished =
           view.level() >= 6
               ? ""
-              : " Unless you run `allot upgrade finish` first, its at-most-once tasks may then run again, and it may forget holds and cancels of jobs.";
+              : " Unless you run `allot upgrade finish` first, it may forget holds and cancels of jobs, and repeat the numbers of attempts.";
       whatCouldBeLost.ok("Shard " + shard + " " + set.waiting() + "." + unfinished);
     }
   }

@@ -140,7 +140,8 @@ public final class Claims {
             queue.failing != null && queue.failing.tries(worker, loop.nowMs()),
             queue.key().shownJobId(),
             Retries.preemptible(
-                claim, task.spec().policy(), state.lanes.preemptible(queue.lanePart.lane()))));
+                claim, task.spec().policy(), state.lanes.preemptible(queue.lanePart.lane())),
+            state.attemptsSkippedBy(task.ref())));
     if (task.spec().policy().runsAtMostOnce() && state.mayHaveForgottenRunOf(task.ref())) {
       // It has no allowance, so it cannot start, and its worker's answer frees the slots.
       Claim stopping = claim.stopped();

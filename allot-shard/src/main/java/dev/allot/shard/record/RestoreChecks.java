@@ -56,14 +56,9 @@ public final class RestoreChecks {
    *
    * @param shards those that were restored since the last check
    * @param firstBlock this shard's first block of results since then
-   * @param forcedInEra the last era in which it was opened by force
    */
   private record Mark(
-      long era,
-      List<Integer> shards,
-      List<Integer> lanes,
-      @Since(6) @Nullable Long firstBlock,
-      @Since(6) @Nullable Long forcedInEra) {}
+      long era, List<Integer> shards, List<Integer> lanes, @Since(6) @Nullable Long firstBlock) {}
 
   public final JobTraces traces;
 
@@ -99,8 +94,7 @@ public final class RestoreChecks {
     mark =
         requireNonNullElse(
             batch.get(RowKeys.restoreChecks(), Mark.class),
-            new Mark(0, List.of(), List.of(), null, null));
-    state.noteForcedIn(requireNonNullElse(mark.forcedInEra(), 0L));
+            new Mark(0, List.of(), List.of(), null));
     unchecked = new TreeSet<>(mark.lanes());
     traces = new JobTraces(state, rows, this);
   }
@@ -158,7 +152,7 @@ public final class RestoreChecks {
   private void beginEra(View view) {
     Set<Integer> restored = new TreeSet<>(unchecked.isEmpty() ? List.of() : mark.shards());
     view.poolConfig().restores().stream()
-        .filter(each -> each.era() > mark.era())
+        .filter(each -> each.era() > mark.era() && each.backup() != view.pool())
         .map(ShardRestore::shard)
         .forEach(restored::add);
     if (restored.contains(state.shard)) {
@@ -167,34 +161,23 @@ public final class RestoreChecks {
     long firstBlock =
         unchecked.isEmpty() ? state.nextBlock : Math.min(state.nextBlock, firstBlockOfEra());
 
-    Long forcedInEra = mark.forcedInEra();
-    boolean opening = source == null;
-    if (opening && view.shards().set(state.shard).forced()) {
-      forcedInEra = state.era();
-      state.noteForcedIn(forcedInEra);
-    }
     state.lanes.leavesWithin("").stream()
         .filter(
             lane -> (mayLackControls() ? lane.shards() : lane.firstShards()).contains(state.shard))
         .map(Lane::id)
         .forEach(unchecked::add);
-    if (view.level() >= 6) {
-      save(state.era(), List.copyOf(restored), firstBlock, forcedInEra);
-    } else {
-      save(state.era(), List.copyOf(restored), null, null);
-    }
+    save(state.era(), List.copyOf(restored), view.level() >= 6 ? firstBlock : null);
   }
 
   /** Call it before each batch is appended. */
   public void seal() {
     if (unchecked.size() != mark.lanes().size()) {
-      save(mark.era(), mark.shards(), mark.firstBlock(), mark.forcedInEra());
+      save(mark.era(), mark.shards(), mark.firstBlock());
     }
   }
 
-  private void save(
-      long era, List<Integer> restored, @Nullable Long firstBlock, @Nullable Long forcedInEra) {
-    mark = new Mark(era, restored, List.copyOf(unchecked), firstBlock, forcedInEra);
+  private void save(long era, List<Integer> restored, @Nullable Long firstBlock) {
+    mark = new Mark(era, restored, List.copyOf(unchecked), firstBlock);
     batch.put(RowKeys.restoreChecks(), mark);
   }
 

@@ -69,10 +69,10 @@ public final class ShardState {
   private boolean wholeEraUnsaved;
   private long firstOpenQueue;
 
-  /** Queues with lower numbers came from a backup. */
+  /** Queues with lower numbers came from a backup, or from disks that may be old. */
   private long restoredInEra;
 
-  private long forcedInEra;
+  private int attemptsSkipped;
 
   /** Null in a new shard. */
   private @Nullable List<PeerId> replicas;
@@ -125,6 +125,7 @@ public final class ShardState {
     ledgers.follow(poolConfig);
     closings.follow(poolConfig);
     restoredInEra = poolConfig.restoredInEra(shard);
+    attemptsSkipped = poolConfig.attemptsSkipped(shard);
     level = poolConfig.level();
     if (poolConfig.lanes().version() != lanes.version()) {
       lanes = poolConfig.lanes();
@@ -151,15 +152,15 @@ public final class ShardState {
 
   /** Whether the task may have run since a backup or an old disk, without the shard knowing. */
   public boolean mayHaveForgottenRunOf(TaskRef task) {
-    return task.queue() < Math.max(restoredInEra, forcedInEra);
+    return task.queue() < restoredInEra;
+  }
+
+  public @Nullable Integer attemptsSkippedBy(TaskRef task) {
+    return (attemptsSkipped > 0 && mayHaveForgottenRunOf(task)) ? attemptsSkipped : null;
   }
 
   public boolean hasEverGoneBack() {
-    return restoredInEra > 0 || forcedInEra > 0;
-  }
-
-  public void noteForcedIn(long someEra) {
-    forcedInEra = someEra;
+    return restoredInEra > 0;
   }
 
   public long era() {

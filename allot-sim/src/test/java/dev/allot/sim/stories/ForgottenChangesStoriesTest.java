@@ -20,8 +20,15 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs of pools that go back in time. */
+/** Whole pools that go back in time. */
 class ForgottenChangesStoriesTest {
+  private static final TaskRequest ONCE =
+      TaskRequest.builder("a")
+          .command(List.of("true"))
+          .needs(List.of("rare"))
+          .atMostOnce(true)
+          .build();
+
   @Test
   @ExpectedToFail(
       value = "N8: a backup cannot know what came after it",
@@ -39,20 +46,58 @@ class ForgottenChangesStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a refound tells no shard that it has gone back",
-      withExceptions = AssertionError.class)
   void anAtMostOnceTaskDoesNotRunAgainFromRefoundedCopies() {
     Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 1));
-    runATaskAndGoBack(stage, host -> host.editFolder(state -> state.refounded("copies")));
+    runATaskAndGoBack(stage, ForgottenChangesStoriesTest::refound);
 
     assertThat(runsOnANewWorker(stage)).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "admin-7: level 5 cannot store that a shard was forced",
-      withExceptions = AssertionError.class)
+  void norIfEachCopyWasFirstStartedAlone() {
+    Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 1));
+
+    runATaskAndGoBack(
+        stage,
+        host -> {
+          refound(host);
+          start(stage, List.of(host));
+          host.machine().crash();
+        });
+
+    assertThat(runsOnANewWorker(stage)).isEmpty();
+  }
+
+  @Test
+  void norIfAnEmptyFolderRecoversThem() {
+    Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 1));
+    SimulatedHost empty = stage.pool.host(0);
+    runATaskAndGoBack(
+        stage,
+        host -> {
+          refound(host);
+          empty.machine().disk().wipe();
+        });
+
+    stage.<String>call(empty, (api, reply) -> api.forceRecovery(null, true, reply));
+
+    assertThat(runsOnANewWorker(stage)).isEmpty();
+    assertThat(empty.ready()).isTrue();
+  }
+
+  @Test
+  void oneThatIsSentAfterTheRefoundOutlastsARestart() {
+    Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 1));
+    runATaskAndGoBack(stage, ForgottenChangesStoriesTest::refound);
+    stage.submit(1, ONCE);
+
+    stage.world.machines().forEach(Machine::crash);
+    start(stage, stage.pool.hosts());
+
+    assertThat(runsOnANewWorker(stage)).hasSize(1);
+  }
+
+  @Test
   void norFromAShardThatIsForcedBeforeTheUpgradeIsFinished() {
     Stage stage =
         new Stage(
@@ -70,15 +115,13 @@ class ForgottenChangesStoriesTest {
     assertThat(runsOnANewWorker(stage)).isEmpty();
   }
 
+  private static void refound(SimulatedHost host) {
+    host.editFolder(state -> state.refounded("copies"));
+  }
+
   private static void runATaskAndGoBack(Stage stage, Consumer<SimulatedHost> withEachCopy) {
     stage.attemptsRepeat = true;
-    stage.submit(
-        1,
-        TaskRequest.builder("a")
-            .command(List.of("true"))
-            .needs(List.of("rare"))
-            .atMostOnce(true)
-            .build());
+    stage.submit(1, ONCE);
     stage.world.runForMs(1_000);
     List<SimulatedHost> hosts = List.copyOf(stage.pool.hosts());
     List<Disk.Snapshot> copies =

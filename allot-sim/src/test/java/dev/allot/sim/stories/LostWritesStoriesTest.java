@@ -7,6 +7,7 @@ import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
@@ -29,6 +30,7 @@ import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.sim.stories.Disasters.Kind;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
+import dev.allot.view.ShardRestore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -296,7 +298,10 @@ class LostWritesStoriesTest {
     Stage.assertFails(() -> backup.send(stage, refill, lost, () -> {}), ApiError.Code.CONFLICT);
     stage.world.runForMs(20_000);
 
-    assertThat(stage.view().poolConfig().restores()).isEmpty();
+    assertThat(stage.view().poolConfig().restores())
+        .extracting(ShardRestore::shard, ShardRestore::pending, ShardRestore::backup)
+        .containsExactlyInAnyOrder(
+            tuple(lost, false, stage.view().pool()), tuple(kept, false, stage.view().pool()));
   }
 
   @ParameterizedTest
@@ -587,18 +592,24 @@ class LostWritesStoriesTest {
         .containsExactly(Task.State.CANCELLED, Task.State.RUNNING);
   }
 
-  @Test
-  @ExpectedToFail("N15: a shard cannot know the numbers of the attempts that it has forgotten")
-  void anAttemptsNumberIsNotGivenAgain() {
+  @ParameterizedTest
+  @EnumSource(names = {"REFILL", "OLD_COPY"})
+  void anAttemptsNumberIsNotGivenAgain(Kind kind) {
     String job = jobAt(kept);
-    String id = insist(on(lost, sleep(job, 10).hold(true).build()));
-    Runnable goBack = Disasters.prepare(stage, Kind.REFILL, lost);
+    List<Integer> tokens = new ArrayList<>();
+    stage
+        .world
+        .machines()
+        .forEach(
+            each -> each.commands().watchSpawns((launch, _) -> tokens.add(launch.fencingToken())));
+    insist(on(lost, failing(job).hold(true).build()));
+    Runnable goBack = Disasters.prepare(stage, kind, lost);
     hold(job, false);
     stage.world.runForMs(5_000);
     goBack.run();
     stage.world.runForMs(10_000);
 
-    assertThat(stage.task(id).attempts()).isGreaterThan(1);
+    assertThat(tokens).hasSize(2).isSorted().doesNotHaveDuplicates();
   }
 
   @Test

@@ -15,7 +15,10 @@ allot_open() {
     [[ ! -L $1 ]] || allot_file=$(command -p readlink -f -- "$1")
     [[ $allot_file == */* ]] || allot_file=./$allot_file
     allot_kept=${allot_file%/*}/.allot-$ALLOT_TASK_KEY.$((allot_fenced = ${allot_fenced:-0} + 1)).attempt-
-    for ((allot_earlier = ALLOT_ATTEMPT - 1; allot_earlier > 0; allot_earlier--)); do
+    # A restore skips numbers. The last of those stands for all the attempts that it forgot.
+    local allot_skipped=$((ALLOT_ATTEMPT - ${ALLOT_ATTEMPT_COUNT:-$ALLOT_ATTEMPT}))
+    [[ $allot_skipped == 0 || ! -s $allot_file ]] || allot_skipped=$((allot_skipped - 1))
+    for ((allot_earlier = ALLOT_ATTEMPT - 1; allot_earlier > allot_skipped; allot_earlier--)); do
       command -p touch -a -- "$allot_file" && command -p mv -n -- "$allot_file" "$allot_kept$allot_earlier" || :
     done 2>/dev/null
   fi
