@@ -27,6 +27,8 @@ This mend first left new clients unable to cancel through a peer of the release 
 
 **The window of 2 s.** Tasks that were sent within 2 s of the read could be touched by a call that came any time later. From level 6 the home gives its age with the record, and the call itself must come within those 2 s (`onlyAPromptCancelReachesTasksThatCameRightAfterItsRead`). With no slack at all, a job with a live sender could not be cancelled.
 
-**What is left.** A call that has passed that check, stalls, and is never repeated can still touch tasks that were sent meanwhile. Its caller got no answer. `aCancelThatWasGivenUpAtItsLastStepSparesLaterTasks` is expected to fail. Nothing can protect a plain HTTP call that names no revision, behind a proxy that keeps waiting.
+**A call that was given up.** One that had passed that check, stalled, and was never repeated could still cancel later tasks, or lift their hold. From level 6 its message says what the shard had at the read, and until what date it is prompt. A shard that has more by a later date sends the call back to its check. A date alone would let no cancel through a slow pool, and a count alone none past a live sender. If a try is sent back within 2 s by its own peer's clock, the next bears no date, so a wrong clock cannot block a cancel. An abandon goes by its home's age. The tests are `aCancelThatWasGivenUpAtItsLastStepSparesLaterTasks` and `soDoesARelease`. The cost is that a job with a live sender may get 412, or 503 with no revision, while a shard takes over 2 s to reach.
+
+**What is left.** A shard whose date is behind widens the window by as much. Nothing can protect a plain HTTP call that names no revision, behind a proxy that keeps waiting.
 
 **Tests.** `LateJobChangeStoriesTest` stalls a peer at each step. `LateRequestsTest` lists every route that changes anything. `ChangeTest` and `test_late_changes.py` cover the clients. In the fault swarm, `LateRepeats` replays every try of a user's calls. With the comparisons taken out, which is the old behaviour, 4 of seeds 1 to 20 failed.

@@ -10,8 +10,10 @@
 
 From level 6, closed parts beyond the last 100 get rows of their own. A longer list would have been written again with every request.
 
+A keyed task in conflict stayed missing under another key if its first peer had died. Its sender must repeat the request to learn of the conflict, and the home now marks the key as taken in the earlier gaps when it does (`soIsOneWhosePeerDied`). That was not run on real peers.
+
 **Cost.** A small row for each such part, until the job expires.
 
-**What is left.** The job still stays open until it is closed by hand if the late opening's peer dies, or the home moves, before the request is settled. The same goes for a killed generator that is repeated elsewhere or in another order, and for a keyed task in conflict whose peer died. We made no try at those two. In each, the pool cannot tell the rest from other tasks, and a guess would let a job succeed without them.
+**What is left.** The job still stays open until it is closed by hand if the late opening's peer dies, or the home moves, before the request is settled. The same goes for a killed generator that is repeated elsewhere or in another order. There the pool cannot tell the rest from other tasks, and a guess would let a job succeed without them.
 
-**Test.** `LateOpeningStoriesTest`. Its `norDoesOneWhosePeerThenDies` is expected to fail. To the home, that history is the same as one in which a further identical task was sent, and its peer died before storing it. `soIsOneWhosePeerDied` shows the conflict, and two expected failures in `test_repeated_generators.py` show the generators.
+**Test.** `LateOpeningStoriesTest`. Its `norDoesOneWhosePeerThenDies` is expected to fail. To the home, that history is the same as one in which a further identical task was sent, and its peer died before storing it. Two expected failures in `test_repeated_generators.py` show the generators.

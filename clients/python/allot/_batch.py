@@ -16,6 +16,7 @@ from allot._transport import Attempts, Transport
 from allot.model import TRANSIENT, AllotError, Job, Json, Status, Submission, TaskRequest
 
 _KEY_BYTES = 16
+_AGAIN = "-again-"
 _MAX_TASKS = 10_000
 # Far below a peer's limit on a request, so that one batch never holds a peer up for long.
 _MAX_BYTES = 1 << 20
@@ -162,8 +163,9 @@ class _Body(NamedTuple):
     json: str
 
     @staticmethod
-    def of(place: int, task: TaskRequest) -> "_Body":
-        key = MADE_UP + secrets.token_hex(_KEY_BYTES) if task.key is None else task.key
+    def of(place: int, task: TaskRequest, key: str | None = None) -> "_Body":
+        if key is None:
+            key = MADE_UP + secrets.token_hex(_KEY_BYTES) if task.key is None else task.key
         return _Body(place, task, key, json.dumps(task.to_json() | {"key": key}))
 
 
@@ -258,18 +260,27 @@ class _Batch:
             unsettled = [i for i in unsettled if not _is_final(self.outcomes[i])]
             if not unsettled:
                 return True
+            begun = {
+                body.given.job
+                for body, outcome in zip(self._bodies, self.outcomes, strict=True)
+                if body.given.job and outcome.status == "accepted"
+            }
             for index in unsettled:
-                self._redraw_key_if_refused(index)
+                self._redraw_key_if_refused(index, begun)
         return False
 
-    def _redraw_key_if_refused(self, index: int) -> None:
+    def _redraw_key_if_refused(self, index: int, begun_jobs: set[str]) -> None:
         """A key picks one of the lane's shards, and that one may be out of reach for long.
 
         A key that this client made up, and that nothing can have stored, is therefore replaced.
+        Once its job lacks the task, the new key names the old, or it could fill another's gap too.
         """
         given = self._bodies[index].given
         if given.key is None and self.outcomes[index].status == "refused":
-            self._bodies[index] = _Body.of(self.places[index], given)
+            key = None
+            if given.job in begun_jobs:
+                key = self._bodies[index].key.partition(_AGAIN)[0] + _AGAIN + secrets.token_hex(4)
+            self._bodies[index] = _Body.of(self.places[index], given, key)
 
     def _record(self, index: int, latest: Submission) -> None:
         # A refusal speaks for one request only: an earlier one may have stored the task.

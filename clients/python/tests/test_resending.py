@@ -1,5 +1,6 @@
 """The failures that a real pool cannot be made to give on cue, from a scripted server."""
 
+import itertools
 import time
 import unittest
 
@@ -27,7 +28,8 @@ class ResendingTest(unittest.TestCase):
                     refusal = {"key": keys[-1][0], "status": "refused", "error": error}
                     self.reply({"tasks": [refusal]}, 409)
                 elif status != HANG_UP:
-                    replies = [{"key": key, "status": status} for key in keys[-1]]
+                    statuses = zip(keys[-1], itertools.cycle(status.split()))
+                    replies = [{"key": key, "status": each} for key, each in statuses]
                     self.reply({"tasks": replies}, 200 if status == "duplicate" else 503)
 
         return f"http://{Peer.serve(self)}"
@@ -54,6 +56,13 @@ class ResendingTest(unittest.TestCase):
         made_up, _ = client.submit(tasks)
         self.assertNotEqual(self.keys[0][0], made_up.key)
         self.assertEqual(self.keys[1:], [[made_up.key, "mine"]] * 3)
+
+    def test_the_new_key_of_a_task_that_its_job_lacks_names_the_first(self) -> None:
+        client = Client(self.serve("accepted refused", "refused", "duplicate"), "token")
+        client.submit([TaskRequest("batch", sleep_ms=1, job="j")] * 2)
+        [[_, first], [second], [third]] = self.keys
+        self.assertRegex(f"{second} {third} ", f"^({first}-again-[0-9a-f]{{8}} ){{2}}$")
+        self.assertNotEqual(second, third)
 
     def test_a_peer_that_says_that_it_is_slow_gets_no_second_call(self) -> None:
         slow_calls: list[bool] = []

@@ -1,5 +1,7 @@
 package dev.allot.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
@@ -17,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -29,6 +32,7 @@ final class SubmissionBatch {
   /** The pool knows a task that has such a key by its content, so the key may be drawn again. */
   static final String MADE_UP = "auto-";
 
+  private static final String AGAIN = "-again-";
   private static final int MAX_TASKS = 10_000;
 
   /** Far below a peer's limit on a request, so that one batch never holds a peer up for long. */
@@ -94,8 +98,12 @@ final class SubmissionBatch {
 
   /** Those with a task that is in conflict, or follows one. */
   Set<String> spoiltJobs() {
+    return jobsWith(outcome -> isFinal(outcome) && outcome.error() != null);
+  }
+
+  private Set<String> jobsWith(Predicate<Submission> outcome) {
     return IntStream.range(0, tasks.size())
-        .filter(index -> isFinal(outcomes.get(index)) && outcomes.get(index).error() != null)
+        .filter(index -> outcome.test(outcomes.get(index)))
         .mapToObj(index -> tasks.get(index).job())
         .filter(Objects::nonNull)
         .collect(Collectors.toCollection(HashSet::new));
@@ -181,7 +189,8 @@ final class SubmissionBatch {
         open.forEach(index -> record(index, withoutId(tasks.get(index), status, cause)));
       }
       open = unsettled();
-      open.forEach(this::redrawKeyIfRefused);
+      Set<String> begun = open.isEmpty() ? Set.of() : begunJobs();
+      open.forEach(index -> redrawKeyIfRefused(index, begun));
       if (open.isEmpty() || !attempts.prepareNext()) {
         return open.isEmpty();
       }
@@ -219,12 +228,23 @@ final class SubmissionBatch {
 
   /**
    * A key picks one of the lane's shards, and that one may be out of reach for long. A key that
-   * this client made up, and that nothing can have stored, is therefore replaced.
+   * this client made up, and that nothing can have stored, is therefore replaced. Once its job
+   * lacks the task, the new key names the old, or it could fill another sender's gap too.
    */
-  private void redrawKeyIfRefused(int index) {
-    if (outcomes.get(index).status() == Submission.Status.REFUSED) {
-      tasks.set(index, keyed(given.get(index)));
+  private void redrawKeyIfRefused(int index, Set<String> begunJobs) {
+    TaskRequest task = given.get(index);
+    if (task.key() == null && outcomes.get(index).status() == Submission.Status.REFUSED) {
+      String first = requireNonNull(tasks.get(index).key()).replaceFirst(AGAIN + ".*", "");
+      tasks.set(
+          index,
+          task.job() != null && begunJobs.contains(task.job())
+              ? task.withKey(first + AGAIN + UUID.randomUUID().toString().substring(0, 8))
+              : keyed(task));
     }
+  }
+
+  private Set<String> begunJobs() {
+    return jobsWith(outcome -> outcome.status() == Submission.Status.ACCEPTED);
   }
 
   private static TaskRequest keyed(TaskRequest task) {

@@ -1,5 +1,7 @@
 package dev.allot.rpc;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Lists;
 import dev.allot.api.AuditAction;
 import dev.allot.api.JobChange;
@@ -117,8 +119,11 @@ final class JobServer {
   static Response close(ShardJobs jobs, Request.CloseJob close) {
     JobRecord record = jobs.home.records.named(close.name());
     JobRevision expected = close.expected();
+    if (record != null) {
+      record.readAtAgeMs = requireNonNullElse(jobs.ageToTellMs(), 0L);
+    }
     if (expected != null
-        && !JobRevision.of(record == null ? List.of() : List.of(record))
+        && !JobRevision.asOfReading(record == null ? List.of() : List.of(record))
             .allowsClose(close.abandon(), expected)) {
       return new Response.Overtaken(Map.of());
     }
@@ -140,9 +145,11 @@ final class JobServer {
     JobRef name = JobRef.named(lanes.get(cancel.lane()), cancel.job());
     Map<Long, Long> found = jobs.cancellable(name);
     Map<Long, Long> allowed = cancel.versions();
-    if (allowed != null
-        && found.entrySet().stream()
-            .anyMatch(job -> job.getValue() > allowed.getOrDefault(job.getKey(), -1L))) {
+    boolean changedSince =
+        allowed != null
+            && found.entrySet().stream()
+                .anyMatch(job -> job.getValue() > allowed.getOrDefault(job.getKey(), -1L));
+    if (changedSince || (!found.isEmpty() && jobs.hasOutgrown(cancel.scope()))) {
       jobs.afterCommit(() -> reply.accept(new Response.Overtaken(found)));
       return;
     }
@@ -167,7 +174,10 @@ final class JobServer {
   static Response setControl(ShardJobs jobs, View view, Request.SetControl set) {
     JobRef job = set.job();
     JobRecord before = jobs.home.records.named(job);
-    JobControl control = jobs.home.setControl(job, set.expected(), set.next(), view.level());
+    JobControl control =
+        before != null && jobs.hasOutgrown(set.scope())
+            ? before.control()
+            : jobs.home.setControl(job, set.expected(), set.next(), view.level());
     if (before != null && control != null && !control.equals(before.control())) {
       audit(jobs, before, set);
     }

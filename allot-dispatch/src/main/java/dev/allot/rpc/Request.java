@@ -12,6 +12,7 @@ import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.LaneKey;
 import dev.allot.shard.model.Letter;
 import dev.allot.shard.model.NewTask;
+import dev.allot.shard.record.ChangeScope;
 import dev.allot.shard.record.JobRevision;
 import dev.allot.shard.record.Opening;
 import dev.allot.shard.record.Settlement;
@@ -63,7 +64,11 @@ public sealed interface Request {
    * @param versions by id, the jobs of the name that it may cancel, with their latest controls
    */
   record CancelJob(
-      int lane, String job, AuditStamp stamp, @Since(6) @Nullable Map<Long, Long> versions)
+      int lane,
+      String job,
+      AuditStamp stamp,
+      @Since(6) @Nullable Map<Long, Long> versions,
+      @Since(6) @Nullable ChangeScope scope)
       implements Request {}
 
   /** Answered with {@link Response.JobPermits}. */
@@ -170,7 +175,8 @@ public sealed interface Request {
       long expected,
       JobControl next,
       JobChange asked,
-      AuditStamp stamp)
+      AuditStamp stamp,
+      @Since(6) @Nullable ChangeScope scope)
       implements Request {}
 
   /** To a shard of the job's lane. Answered with {@link Response.Controlled}. */

@@ -3,6 +3,7 @@ package dev.allot.shard;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.allot.env.Context;
+import dev.allot.env.Loop;
 import dev.allot.env.Room;
 import dev.allot.env.Store;
 import dev.allot.lane.Lane;
@@ -23,6 +24,7 @@ import dev.allot.shard.model.JobTally;
 import dev.allot.shard.model.Letter;
 import dev.allot.shard.model.QueueRow;
 import dev.allot.shard.queue.TaskQueue;
+import dev.allot.shard.record.ChangeScope;
 import dev.allot.shard.record.JobCounts;
 import dev.allot.shard.record.JobHome;
 import dev.allot.shard.record.JobRecord;
@@ -81,6 +83,7 @@ public final class ShardJobs {
   private final JobRows rows;
   private final Cancellations cancellations;
   private final RandomGenerator random;
+  private final Loop loop;
   private final Store ownStore;
   private final Map<Integer, LaneImport> imports = new TreeMap<>();
   private Mark mark;
@@ -103,6 +106,7 @@ public final class ShardJobs {
     this.rows = rows;
     this.cancellations = cancellations;
     random = context.random();
+    loop = context.loop();
     ownStore = context.store();
     mail = new JobMail(term, batch, context.loop());
     home = new JobHome(state, batch, mail, shardCount, flush, context.loop());
@@ -234,6 +238,16 @@ public final class ShardJobs {
       versions.merge(record.ref.id(), record.control().version(), Math::max);
     }
     return versions;
+  }
+
+  /** Whether a change has come late, and would touch what was sent since. */
+  public boolean hasOutgrown(@Nullable ChangeScope scope) {
+    if (scope == null) {
+      return false;
+    }
+    JobRecord record = home.records.named(scope.job());
+    return !scope.covers(
+        record != null ? record.contents() : rows.tallyOf(scope.job()).tasks(), loop.wallMs());
   }
 
   /** The opening of a new job may not have been committed, and have gone with the last owner. */

@@ -18,6 +18,7 @@ import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
+import dev.allot.shard.record.ChangeScope;
 import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.JobRevision;
 import dev.allot.task.TaskRules;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,6 +118,10 @@ public final class JobChanger {
     private final @Nullable JobRevision seen;
     private int tries;
 
+    // Until when the present try is prompt, by this peer's clock and by the pool's date.
+    private long promptUntilMs;
+    private long promptUntilDateMs;
+
     Call(JobChange change, Terms terms, Reply<List<Job>> reply) {
       this.change = change;
       this.terms = terms;
@@ -142,6 +148,10 @@ public final class JobChanger {
     }
 
     final void read() {
+      // A shard whose date is ahead would take every try for late.
+      boolean wasPrompt = tries > 0 && loop.nowMs() < promptUntilMs;
+      promptUntilMs = loop.nowMs() + JobRevision.SENDING_SLACK_MS;
+      promptUntilDateMs = wasPrompt ? Long.MAX_VALUE : loop.wallMs() + JobRevision.SENDING_SLACK_MS;
       overtaken = false;
       error = null;
       if (++tries > MOST_TRIES) {
@@ -160,6 +170,11 @@ public final class JobChanger {
         line.forEach(job -> noteVersion(job.ref.id(), job.control().version()));
         goOn(() -> act(line, () -> forEach(line, this::setControl, this::answer)));
       }
+    }
+
+    final @Nullable ChangeScope scopeOn(int shard, JobRecord job) {
+      long had = shard == name.homeIn(jobs.lanes()) ? job.contents() : job.tasksOn(shard);
+      return ifShardsCompare(new ChangeScope(job.ref, had, promptUntilDateMs));
     }
 
     final void noteVersion(long id, long version) {
@@ -188,10 +203,13 @@ public final class JobChanger {
 
     private void setControl(JobRecord job, AuditStamp stamp, Runnable done) {
       JobControl next = nextControl(job);
+      int home = name.homeIn(jobs.lanes());
+      // After a cancel or a close, the new control is only a fence.
+      ChangeScope scope = this instanceof Control ? scopeOn(home, job) : null;
       rpc.call(
-          name.homeIn(jobs.lanes()),
+          home,
           new Request.SetControl(
-              jobs.lanes().version(), job.ref, job.control().version(), next, change, stamp),
+              jobs.lanes().version(), job.ref, job.control().version(), next, change, stamp, scope),
           0,
           Response.Controlled.class,
           answer -> {
@@ -285,10 +303,15 @@ public final class JobChanger {
 
     @Override
     void act(List<JobRecord> line, Runnable then) {
-      // A job whose record was lost may still have tasks.
-      List<JobRef> names =
-          line.isEmpty() ? List.of(name) : line.stream().map(job -> job.ref).toList();
-      forEach(names, this::cancel, then);
+      if (line.isEmpty()) {
+        // A job whose record was lost may still have tasks.
+        forEach(List.of(name), (job, stamp, done) -> cancel(job, _ -> null, stamp, done), then);
+      } else {
+        forEach(
+            line,
+            (job, stamp, done) -> cancel(job.ref, shard -> scopeOn(shard, job), stamp, done),
+            then);
+      }
     }
 
     @Override
@@ -297,10 +320,12 @@ public final class JobChanger {
       return jobs.level() >= 6 ? next.asCancel() : next;
     }
 
-    private void cancel(JobRef job, AuditStamp stamp, Runnable done) {
-      Request request =
-          new Request.CancelJob(
-              job.lane(), job.job(), stamp, ifShardsCompare(new TreeMap<>(versions)));
+    private void cancel(
+        JobRef job, IntFunction<@Nullable ChangeScope> scopes, AuditStamp stamp, Runnable done) {
+      Map<Long, Long> allowed = ifShardsCompare(new TreeMap<>(versions));
+      IntFunction<Request> request =
+          shard ->
+              new Request.CancelJob(job.lane(), job.job(), stamp, allowed, scopes.apply(shard));
       Consumer<Response> onAnswer =
           answer -> {
             if (answer instanceof Response.Overtaken later) {
@@ -311,7 +336,7 @@ public final class JobChanger {
       new Gather<>(rpc, Response.class, onAnswer)
           .atOnce(
               jobs.lanes().get(job.lane()).shards().stream()
-                  .map(shard -> new Gather.Question(shard, request))
+                  .map(shard -> new Gather.Question(shard, request.apply(shard)))
                   .toList(),
               CANCEL_HOLD_MS,
               away -> {
@@ -341,7 +366,7 @@ public final class JobChanger {
 
     @Override
     void act(List<JobRecord> line, Runnable then) {
-      send(ifShardsCompare(JobRevision.of(line.stream().limit(1).toList())), then);
+      send(ifShardsCompare(JobRevision.asOfReading(line.stream().limit(1).toList())), then);
     }
 
     void send(@Nullable JobRevision expected, Runnable then) {

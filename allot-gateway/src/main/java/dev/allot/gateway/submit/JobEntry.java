@@ -80,6 +80,11 @@ final class JobEntry {
         || !with(answers, Submission.Status.UNKNOWN).isEmpty();
   }
 
+  /** Whether its sender says that the job lacks these, though others may have taken their place. */
+  boolean retries() {
+    return opened != null && tasks.values().stream().anyMatch(DeclaredTask::isRetry);
+  }
+
   /** A sender that gives a smaller size keeps the right to drop what is refused. */
   Settlement settlement(List<Submission> answers, boolean counts, boolean resent) {
     boolean mayDrop = size > 0 && size < declared().size() && parts.isEmpty();

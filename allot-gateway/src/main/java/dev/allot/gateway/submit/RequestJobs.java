@@ -644,12 +644,12 @@ public final class RequestJobs {
 
   /**
    * Tells the homes what was stored. A request that adds nothing under a name leaves those jobs as
-   * they were, unless it has a part of them or a task that waits for them.
+   * they were, unless it has a part of them, a retry or a task that waits for them.
    */
   public void settle(List<Submission> answers, Runnable then) {
     Set<String> counted = new HashSet<>();
     entries.values().stream()
-        .filter(entry -> entry.grew(answers) || !entry.parts.isEmpty())
+        .filter(entry -> entry.grew(answers) || !entry.parts.isEmpty() || entry.retries())
         .forEach(entry -> counted.add(entry.name.job()));
     for (int place = 0; place < members.size(); place++) {
       Submission.Status status = answers.get(place).status();

@@ -24,7 +24,7 @@ import java.util.stream.LongStream;
 public record JobRevision(
     long controls, long contents, long rerunContents, long lastId, long sentAtAgeMs) {
   /** A job that is being sent moves on between any read and the change that follows it. */
-  private static final long SENDING_SLACK_MS = 2_000;
+  public static final long SENDING_SLACK_MS = 2_000;
 
   /** {@code line} is the job, its rerun, that one's rerun and so on. It may be empty. */
   public static JobRevision of(List<JobRecord> line) {

@@ -247,7 +247,7 @@ public final class Registry {
     if (gap != null) {
       Set<String> taken = keysOf(outcome.conflicts());
       records.tasksOfGap(record, request).stream()
-          .filter(task -> !arrived.contains(task.key()) && !taken.contains(task.key()))
+          .filter(task -> !arrived.contains(task.firstKey()) && !taken.contains(task.firstKey()))
           .forEach(lacking::add);
       boolean onlyResends = lacking.isEmpty() && taken.isEmpty() && outcome.accepted().isEmpty();
       boolean counts =
@@ -257,6 +257,7 @@ public final class Registry {
     }
     outcome.conflicts().forEach(task -> lacking.add(new DeclaredTask(null, task.digest())));
     List<DeclaredTask> kept = keepsGap ? lacking : List.of();
+    noteConflicts(record, Set.copyOf(outcome.conflicts()), earlier);
     // A task that is refused again moves to the new gap, so that it is listed once.
     Set<String> listed =
         strikeOff(
@@ -314,20 +315,14 @@ public final class Registry {
     if (keys.isEmpty() && Iterables.isEmpty(sent)) {
       return Set.of();
     }
-    SequencedMap<Long, List<DeclaredTask>> left = new LinkedHashMap<>();
-    record.gaps.forEach(
-        (request, gap) -> {
-          if (gap.stage() != RecordRow.Stage.UNDER_WAY || earlier.contains(request)) {
-            left.put(request, records.tasksOfGap(record, request));
-          }
-        });
+    SequencedMap<Long, List<DeclaredTask>> left = readGaps(record, earlier);
     if (left.isEmpty()) {
       return Set.of();
     }
     Set<String> listed = keysOf(Iterables.concat(left.values()));
     Multiset<Long> later = HashMultiset.create();
     Streams.stream(sent)
-        .filter(task -> !listed.contains(task.key()))
+        .filter(task -> !task.isRetry() && !listed.contains(task.firstKey()))
         .forEach(task -> later.add(task.digest()));
     left.reversed()
         .forEach(
@@ -337,7 +332,7 @@ public final class Registry {
               List<DeclaredTask> rest = new ArrayList<>();
               List<Long> arrived = new ArrayList<>();
               for (DeclaredTask task : tasks) {
-                if (keys.contains(task.key())) {
+                if (keys.contains(task.firstKey())) {
                   arrived.add(task.digest());
                 } else if (!task.knownByContent()
                     || met.add(task.digest(), 1) >= later.count(task.digest())) {
@@ -363,9 +358,39 @@ public final class Registry {
     return listed;
   }
 
+  /** An earlier try may have died before it could say that these must come under other keys. */
+  private void noteConflicts(JobRecord record, Set<DeclaredTask> conflicts, Set<Long> earlier) {
+    if (conflicts.isEmpty()) {
+      return;
+    }
+    readGaps(record, earlier)
+        .forEach(
+            (request, tasks) -> {
+              RecordRow.Gap gap = requireNonNull(record.gaps.get(request));
+              List<DeclaredTask> noted =
+                  tasks.stream()
+                      .map(task -> conflicts.contains(task) ? task.withKeyTaken() : task)
+                      .toList();
+              if (!noted.equals(tasks)) {
+                records.setGap(record, request, gap.stage(), gap.size(), noted);
+              }
+            });
+  }
+
+  private SequencedMap<Long, List<DeclaredTask>> readGaps(JobRecord record, Set<Long> earlier) {
+    SequencedMap<Long, List<DeclaredTask>> tasks = new LinkedHashMap<>();
+    record.gaps.forEach(
+        (request, gap) -> {
+          if (gap.stage() != RecordRow.Stage.UNDER_WAY || earlier.contains(request)) {
+            tasks.put(request, records.tasksOfGap(record, request));
+          }
+        });
+    return tasks;
+  }
+
   private static Set<String> keysOf(Iterable<DeclaredTask> tasks) {
     return Streams.stream(tasks)
-        .map(DeclaredTask::key)
+        .map(DeclaredTask::firstKey)
         .filter(Objects::nonNull)
         .collect(Collectors.toCollection(HashSet::new));
   }

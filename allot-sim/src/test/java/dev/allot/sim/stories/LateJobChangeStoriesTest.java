@@ -40,7 +40,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A peer stalls in a call about a job. Its caller repeats that elsewhere, and goes on. */
 class LateJobChangeStoriesTest {
@@ -191,7 +190,6 @@ class LateJobChangeStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("a cancel that has passed its check is fenced only by a try that is answered")
   void aCancelThatWasGivenUpAtItsLastStepSparesLaterTasks() {
     String revision = revision();
     stallAt(Request.CancelJob.class, (api, reply) -> api.cancelJob("a", "j", revision, reply));
@@ -199,6 +197,18 @@ class LateJobChangeStoriesTest {
     wake();
 
     assertThat(stage.states(later)).containsOnly(Task.State.WAITING);
+  }
+
+  @Test
+  void soDoesARelease() {
+    String revision = revision();
+    stallAt(Request.SetControl.class, (api, reply) -> api.changeJob(RELEASE, revision, reply));
+    stage.submit(1, sleep("j", 1).hold(true).build());
+    stage.world.runForMs(2_000);
+
+    wake();
+
+    assertThat(job(stage, "j").held()).isEqualTo(1);
   }
 
   @Test
