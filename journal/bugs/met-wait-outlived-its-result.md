@@ -15,17 +15,27 @@
 
 The second verdict is milder than the first. A lost task does not run again, so cancelling the followers of a damaged job would lose work for nothing. `aWaitThatWasMetStaysMetIfTheJobIsLost` guards that.
 
-My first version judged the job as it was by then. A model tester showed that a restore which lost nothing then cancelled a follower, for a task that had joined its job later (recheck-jobs-1). Now a job that was sent anything after its first end is not checked again, so its followers behave as before the mend. `aTaskThatJoinedTheJobLaterDoesNotCountAgainstAWaitThatWasMet` shows it. Such a follower can still start beside a task that runs again, so `aFollowerOfAJobThatWasExtendedAfterItsEndWaitsAgainToo` is expected to fail.
+My first version judged the job as it was by then. A model tester showed that a restore which lost nothing then cancelled a follower, for a task that had joined its job later (recheck-jobs-1). Now a job that was sent anything after its first end is not checked again, so its followers behave as before the mend. `aTaskThatJoinedTheJobLaterDoesNotCountAgainstAWaitThatWasMet` shows it.
 
 **Costs.** The waits, holds and cancels need level 6. If a task fails when it runs again, its follower is cancelled, with its running tasks. A shard that has ever gone back starts nothing of a lane at a new era until the lane's other shards answer, or are known to wait for their disks or a backup.
 
+## Three that were mended later
+
+Each had an expected failure in the same class, and each fix needs level 6. I ran them in the simulator only.
+
+| Bug | Fix | Test |
+| --- | --- | --- |
+| A follower that was sent after its job had succeeded was stored with no wait, so it did not wait again. | Its queue lists such waits apart, as met. They send no letter until an era begins. | `aFollowerThatWasSentLateWaitsAgainToo` |
+| Nor did the follower of a job that was extended after its end. | A record notes that the check has undone its success. All its unfinished tasks are then forgotten ones, so followers wait. | `aFollowerOfAJobThatWasExtendedAfterItsEndWaitsAgainToo` |
+| A whole job of several lanes read as `unknown`, as a lane that had expired looked lost. | A lane that expires tells the others, with the sum of their joint requests, so that a late letter cannot speak for a later request. | `aWholeJobIsNotUnknownAfterARecovery` |
+
+For the last I first meant to count the retention from the last joint request. That would let a job succeed whose lost lane had waited that long.
+
+**Costs.** Tasks that follow different finished jobs are in different queues, as those of unfinished jobs always were. A follower of an extended job is cancelled if any forgotten task fails the second time, even one that it never waited for. An expiry sends a letter to each other lane.
+
 ## What stays
 
-These have expected failures in the same class. I built no fix for them.
-
-| Bug | Why | Test |
-| --- | --- | --- |
-| A follower that was sent after the job had succeeded does not wait again. | It is stored with no wait. Storing one would give each such request a queue and a round of letters. | `aFollowerThatWasSentLateWaitsAgainToo` |
-| A whole job of several lanes reads as `unknown`. | A lane that has expired looks like a lost one. Guessing that it expired would let a job with a lost lane succeed. Telling all siblings of each expiry takes letters by the square of the lanes. | `aWholeJobIsNotUnknownAfterARecovery` |
-
-A job whose task fails anew after the recovery reads as failed until it is rerun again, even if its old rerun repeats that very task.
+- A job of over 17 lanes sends no such letters, as their bytes grow by the cube of the lanes. It may still read as `unknown`.
+- A follower of an extended job does not wait again if it was sent late, or if the job had not succeeded when the shard went back. The job's later tasks may wait for that very follower.
+- By reading, two jobs that followed each other in turn can wait for each other, if two shards go back to different moments. A cancel ends that.
+- A job whose task fails anew after the recovery reads as failed until it is rerun again, even if its old rerun repeats that very task.

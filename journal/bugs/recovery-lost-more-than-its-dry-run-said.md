@@ -13,3 +13,5 @@ A model tester of the operator's tools saw this by reading, and left it as a lea
 **Cost.** It needs level 6. If that disk has really died, the operator must forget it first, even if another has an equal copy.
 
 **Tests.** `LastCopyStoriesTest`. The first two versions of its story of a late failure passed on the old code. The holder had a seat, so its silence began a new term, which dropped the force.
+
+**A best disk with no seat.** A later model tester read that the note counted only for disks which the set lists. A folder whose state files were damaged has a new id, and offers its store unasked. If its peer then went down, the force was not refused. Such a disk now counts for as long as the view lists it as a member or as gone. `alsoIfItsDiskHasANewIdThatNoSeatBears` fails without that. It was not run on real peers.

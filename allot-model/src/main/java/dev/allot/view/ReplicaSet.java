@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,11 +147,21 @@ public record ReplicaSet(
     return new ReplicaSet(term, seats, earlier, wholeTerm, forced, waiting, quarantine, disks);
   }
 
-  /** One seat for each of the {@link #bestDisks} that is neither at hand nor known to be lost. */
-  public List<Seat> bestAway(LongPredicate atHand) {
+  /**
+   * One seat for each of the {@link #bestDisks} that is neither at hand nor known to be lost. A
+   * disk that this set does not list counts for as long as the view has it, if only among the gone.
+   */
+  public List<Seat> bestAway(View view, LongPredicate atHand) {
     return requireNonNullElse(bestDisks, List.<Long>of()).stream()
         .filter(disk -> !atHand.test(disk))
-        .flatMap(disk -> everySeat().stream().filter(seat -> seat.disk() == disk).limit(1))
+        .flatMap(
+            disk ->
+                Stream.concat(
+                        everySeat().stream(),
+                        Stream.concat(view.members().stream(), view.gone().stream())
+                            .map(peer -> new Seat(peer, true)))
+                    .filter(seat -> seat.disk() == disk)
+                    .limit(1))
         .filter(seat -> !seat.forgotten() && seat.replacement() == 0)
         .toList();
   }

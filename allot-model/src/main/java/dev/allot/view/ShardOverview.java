@@ -48,6 +48,7 @@ public record ShardOverview(View view) {
         .shards()
         .set(shard)
         .bestAway(
+            view,
             disk ->
                 Stream.ofNullable(view.roster().onDisk(disk))
                     .map(Member::id)

@@ -276,6 +276,7 @@ public final class ShardJobs {
       case Letter.Notify notify -> home.receive(notify);
       case Letter.MayExpire question -> home.receive(from, question);
       case Letter.SiblingExpired answer -> home.receive(answer);
+      case Letter.SiblingLeft news -> home.receive(news);
       case Letter.FindTasks question -> reports.receive(question);
       case Letter.Forget forget -> {
         rows.forget(forget.job());

@@ -101,6 +101,7 @@ public final class RequestJobs {
     final Lane lane;
     @Nullable JobEntry entry;
     List<Wait> waits = List.of();
+    final List<Dependency> met = new ArrayList<>();
     boolean waitsAreOver = true;
     List<JobRef> awaited = List.of();
     @Nullable String problem;
@@ -242,7 +243,7 @@ public final class RequestJobs {
 
   /** What the task's waits add to {@link NewTask#cost(TaskSpec)}. */
   public int costOfWaits(int place) {
-    return NewTask.costOfWaits(members.get(place).waits.size());
+    return NewTask.costOfWaits(members.get(place).waits.size() + members.get(place).met.size());
   }
 
   private void findWaits(Member member, AfterResolver resolver) {
@@ -253,6 +254,7 @@ public final class RequestJobs {
     for (WaitKind kind : WaitKind.ALL) {
       Map<JobRef, Naming> jobs = new TreeMap<>(JobRef.ORDER);
       Set<JobRef> mayGo = new HashSet<>();
+      Set<JobRef> done = new LinkedHashSet<>();
       for (Given name : member.named(member.spec.job().awaited(kind))) {
         List<JobRef> meaning = resolver.meaningOf(name);
         member.meanings.put(name.name().job(), meaning);
@@ -280,7 +282,12 @@ public final class RequestJobs {
             mayGo.addAll(resolver.expiredLanesOf(meaning));
             mayGo.forEach(job -> jobs.putIfAbsent(job, naming));
           }
+        } else if (level >= 6) {
+          done.addAll(meaning);
         }
+      }
+      for (JobRef job : Sets.difference(done, jobs.keySet())) {
+        member.met.add(Dependency.on(resolver.recordOf(job).ref, kind, 0, Naming.BY_ID, true));
       }
       Collection<JobRef> inOrder =
           kind == WaitKind.EACH && !jobs.isEmpty()
@@ -564,7 +571,8 @@ public final class RequestJobs {
             : null,
         level >= 6 && opened != null && opened.job().id() == JobRef.UNNUMBERED
             ? Long.valueOf(opened.id())
-            : null);
+            : null,
+        member.met.isEmpty() ? null : List.copyOf(member.met));
   }
 
   private TaskSpec resolved(Member member) {

@@ -11,15 +11,18 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Puts this peer on probation while it loses many packets. The sentinels end that of a stable peer,
- * and a worker ends its own.
+ * Puts this peer on probation while it loses many packets, or while its disk hangs and another's
+ * stop may count on it. The sentinels end that of a stable peer, and a worker ends its own.
  */
 public final class OwnLoss {
   private static final long ASK_AGAIN_MS = 1000;
+  private static final long SLOW_WRITE_MS = 2000;
 
   private final Self self;
   private final Consumer<Petition> submit;
   private boolean standsAside;
+  private boolean stopIsNear;
+  private long testDiskAtMs = Long.MIN_VALUE;
   private long askAtMs = Long.MIN_VALUE;
 
   public OwnLoss(Self self, Consumer<Petition> submit) {
@@ -33,9 +36,13 @@ public final class OwnLoss {
 
   public void tick() {
     boolean stoodAside = standsAside;
-    standsAside = self.loss() == PacketLoss.Degree.HEAVY && (self.workerOnly() || canBeSpared());
+    boolean lossy = self.loss() == PacketLoss.Degree.HEAVY;
+    standsAside = (lossy || diskFailsAStop()) && (self.workerOnly() || canBeSpared());
     if (standsAside && !stoodAside) {
-      self.log("this peer loses many packets, so it asks to be given no work; check its network");
+      self.log(
+          lossy
+              ? "this peer loses many packets, so it asks to be given no work; check its network"
+              : "this peer's disk hangs, so it asks that no stop count on it; check its disk");
     }
     if (standsAside == self.member().silent()) {
       askAtMs = self.nowMs();
@@ -45,6 +52,23 @@ public final class OwnLoss {
       submit.accept(
           new Petition.Amend(new ProbationChange(List.of(self.id()), stage, self.wallMs())));
     }
+  }
+
+  /** A turn lasts at least 5 s, and a hang would otherwise take 30 s to show, or never. */
+  private boolean diskFailsAStop() {
+    if (self.nowMs() >= testDiskAtMs) {
+      testDiskAtMs = self.nowMs() + ASK_AGAIN_MS;
+      stopIsNear =
+          !self.workerOnly()
+              && self.view().roster().stable().stream()
+                  .filter(peer -> !peer.id().equals(self.id()))
+                  .map(Member::plannedStop)
+                  .anyMatch(stop -> stop.hasTurn() && !stop.granted());
+      if (stopIsNear) {
+        self.disk().touch();
+      }
+    }
+    return stopIsNear && self.disk().busyMs() >= SLOW_WRITE_MS;
   }
 
   private boolean canBeSpared() {

@@ -256,7 +256,11 @@ public final class VoterDisk {
 
   /** True if the disk neither finishes a write nor fails it. */
   public boolean hung() {
-    return context.stateFile().busyMs() >= HUNG_AFTER_MS;
+    return busyMs() >= HUNG_AFTER_MS;
+  }
+
+  public long busyMs() {
+    return context.stateFile().busyMs();
   }
 
   /** True if one write has failed again and again, for as long as one may hang. */

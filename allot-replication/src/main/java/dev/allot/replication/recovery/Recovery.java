@@ -191,7 +191,13 @@ public final class Recovery {
     List<Survey.Report> reports = new ArrayList<>();
     reports.add(new Survey.Report(self, replica.state(), term.site().diskHealth().lapses()));
     answers.values().forEach(answer -> reports.add(answer.report()));
-    return new Survey(term.set(), reports);
+    return new Survey(
+        term.set(),
+        reports,
+        term.set()
+            .bestAway(
+                term.view(),
+                disk -> reports.stream().anyMatch(each -> each.member().disk() == disk)));
   }
 
   private List<PeerId> unheardReplicas() {

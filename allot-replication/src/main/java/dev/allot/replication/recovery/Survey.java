@@ -30,8 +30,10 @@ import java.util.stream.Stream;
  * not write. After restarts any two disks may be old ones, so all must be heard. The exception is a
  * disk that is known to be lost: an operator has said so, or a new disk has joined under its node
  * id and answers in its place.
+ *
+ * @param bestAway the seats whose disks have had the best of what is left, and do not answer now
  */
-record Survey(ReplicaSet set, List<Report> reports) {
+record Survey(ReplicaSet set, List<Report> reports, List<Seat> bestAway) {
   /** One disk's answer. */
   record Report(Member member, ReplicaState copy, Lapses lapses) {
     boolean from(Seat seat) {
@@ -88,11 +90,6 @@ record Survey(ReplicaSet set, List<Report> reports) {
     return furthestFirst()
         .filter(report -> report.copy().whole() && report.copy().exact())
         .findFirst();
-  }
-
-  /** The seats whose disks have had the best of what is left, and do not answer now. */
-  List<Seat> bestAway() {
-    return set.bestAway(disk -> any(report -> report.member().disk() == disk));
   }
 
   /** The disks that a forced recovery would go on from, were all of them to answer. */

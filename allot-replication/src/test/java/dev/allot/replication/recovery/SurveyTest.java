@@ -77,7 +77,7 @@ class SurveyTest {
     }
     ReplicaSet set = ReplicaSet.founding(TERM, seats).succeededBy(TERM + 1, seats, false);
 
-    assertThat(new Survey(set, reports).unsealed().isEmpty()).isEqualTo(sealed);
+    assertThat(new Survey(set, reports, List.of()).unsealed().isEmpty()).isEqualTo(sealed);
   }
 
   @Test
@@ -89,7 +89,8 @@ class SurveyTest {
     ReplicaSet set = ReplicaSet.founding(TERM, seats).succeededBy(TERM + 1, seats, false);
 
     assertThat(
-            Blockage.ofUnheardDisks(new Survey(set, List.of(report(own, 'R'), report(third, 'R')))))
+            Blockage.ofUnheardDisks(
+                new Survey(set, List.of(report(own, 'R'), report(third, 'R')), List.of())))
         .startsWith("waits for the disks at m1:1 with id 0000000000000001,");
   }
 

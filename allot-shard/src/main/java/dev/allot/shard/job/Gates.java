@@ -92,7 +92,7 @@ public final class Gates {
         .filter(queue -> queue.unfinished() > 0)
         .forEach(
             queue -> {
-              if (queue.gate.open() && mustCheckAgain(queue)) {
+              if (waitsWereMet(queue) && mustCheckAgain(queue)) {
                 checkAgain(requireNonNull(parking.load(queue.id)));
               } else {
                 follow(queue.row());
@@ -102,6 +102,12 @@ public final class Gates {
         .filter(queue -> queue.items != null && queue.items.asked && queue.items.anyAwaits())
         .forEach(queue -> items.askAgain(queue.id));
     return page.next();
+  }
+
+  private static boolean waitsWereMet(TaskQueue queue) {
+    return queue.gate.decided()
+        ? queue.gate.open()
+        : (queue.key().met() != null && !queue.awaitsJobs());
   }
 
   /** A shard that went back in time may have forgotten results on which its verdicts rested. */
@@ -137,7 +143,7 @@ public final class Gates {
         || !Objects.equals(queue.gate.metBeforeEra(), asked.metBeforeEra())) {
       return;
     }
-    List<Dependency> all = queue.key().dependencies();
+    List<Dependency> all = queue.key().dependenciesAt(queue.gate);
     boolean spansLanes =
         asked.metBeforeEra() == null && all.stream().filter(asked.on()::isOneWith).count() > 1;
     int place =
@@ -240,7 +246,7 @@ public final class Gates {
 
   /** The dependencies that still hold the queue back. */
   public static List<Dependency> awaitedBy(QueueRow queue) {
-    List<Dependency> all = queue.key().dependencies();
+    List<Dependency> all = queue.key().dependenciesAt(queue.gate());
     return IntStream.range(0, queue.gate().decided() ? 0 : all.size())
         .filter(place -> !queue.gate().passed().contains(place))
         .mapToObj(all::get)

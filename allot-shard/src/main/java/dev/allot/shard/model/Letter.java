@@ -31,6 +31,10 @@ public sealed interface Letter {
   /** The answer, if the sibling has none. */
   record SiblingExpired(JobRef job, JobRef sibling) implements Letter {}
 
+  /** The sibling has expired with those joint requests, so that no recovery takes it for lost. */
+  @Since(6)
+  record SiblingLeft(JobRef job, JobRef expired, long jointSum) implements Letter {}
+
   /**
    * To the home: a queue of this many tasks waits for the job. It asks for a {@link Verdict}.
    *

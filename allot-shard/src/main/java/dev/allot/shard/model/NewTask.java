@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param control its job's, for a shard that the lane has gained since that was set
  * @param inputs the jobs whose files it takes
  * @param importedJobId the id that users know its job by, if {@code jobId} is not that
+ * @param met the waits that were over when it was sent, and count only after a restore
  */
 public record NewTask(
     int lane,
@@ -32,7 +33,8 @@ public record NewTask(
     @Nullable ApiError refusalIfNew,
     @Nullable JobControl control,
     @Since(6) @Nullable List<JobRef> inputs,
-    @Since(6) @Nullable Long importedJobId) {
+    @Since(6) @Nullable Long importedJobId,
+    @Since(6) @Nullable List<Dependency> met) {
   private static final int CHARS_PER_UNIT = 1_024;
   private static final int WAITS_PER_UNIT = 32;
 
@@ -47,7 +49,11 @@ public record NewTask(
 
   public static int cost(List<NewTask> tasks) {
     return tasks.stream()
-        .mapToInt(task -> cost(task.spec()) + costOfWaits(task.after().size()))
+        .mapToInt(
+            task ->
+                cost(task.spec())
+                    + costOfWaits(
+                        task.after().size() + (task.met() == null ? 0 : task.met().size())))
         .sum();
   }
 

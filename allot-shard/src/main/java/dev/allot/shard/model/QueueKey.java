@@ -2,6 +2,7 @@ package dev.allot.shard.model;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterables;
 import dev.allot.api.Since;
 import dev.allot.spec.TaskSpec;
 import dev.allot.task.Reruns;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param beginAtMs 0 if they may start at any time
  * @param inputs the jobs whose files they take
  * @param importedJobId see {@link NewTask#importedJobId}
+ * @param met see {@link NewTask#met}
  */
 public record QueueKey(
     int lane,
@@ -38,7 +40,8 @@ public record QueueKey(
     @Nullable Long heldIn,
     long beginAtMs,
     @Since(6) @Nullable List<JobRef> inputs,
-    @Since(6) @Nullable Long importedJobId) {
+    @Since(6) @Nullable Long importedJobId,
+    @Since(6) @Nullable List<Dependency> met) {
   private static final int BYTES_PER_QUEUE = 800;
   private static final int BYTES_PER_AWAITED_JOB = 100;
   private static final int BYTES_PER_LABEL = 50;
@@ -55,6 +58,13 @@ public record QueueKey(
     return mended.isEmpty()
         ? after
         : Stream.concat(after.stream(), mended.stream()).distinct().toList();
+  }
+
+  /** A gate that is checked again also waits for those that had been met from the start. */
+  public List<Dependency> dependenciesAt(Gate gate) {
+    return met == null || gate.metBeforeEra() == null
+        ? dependencies()
+        : Stream.concat(dependencies().stream(), met.stream()).toList();
   }
 
   /** Data format 4 keeps its jobs' numbers of lanes apart. A rerun stands for one lane alone. */
@@ -85,7 +95,8 @@ public record QueueKey(
         heldIn,
         beginAtMs,
         inputs,
-        importedJobId);
+        importedJobId,
+        met);
   }
 
   /** Not positive if its tasks are shown with none. */
@@ -103,7 +114,7 @@ public record QueueKey(
     for (String label : shape.labels()) {
       bytes += BYTES_PER_LABEL + 2 * label.length();
     }
-    for (Dependency awaited : after) {
+    for (Dependency awaited : Iterables.concat(after, requireNonNullElse(met, List.of()))) {
       bytes += BYTES_PER_AWAITED_JOB + 2 * awaited.job().length();
     }
     return bytes;
@@ -126,6 +137,7 @@ public record QueueKey(
             : null,
         requireNonNullElse(spec.job().beginAtMs(), 0L),
         task.inputs(),
-        task.importedJobId());
+        task.importedJobId(),
+        task.met());
   }
 }

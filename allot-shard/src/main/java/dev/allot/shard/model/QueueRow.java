@@ -139,7 +139,7 @@ public record QueueRow(
   }
 
   public boolean awaitsJobs() {
-    return !key.after().isEmpty() && !gate.decided();
+    return (!key.after().isEmpty() || gate.metBeforeEra() != null) && !gate.decided();
   }
 
   /** How many of a parked queue's tasks wait for other jobs, or for items of one. */

@@ -170,14 +170,14 @@ public final class TaskQueue {
 
   /** How many could, but for their job's limit. */
   public long ready() {
-    boolean mayStart = (key.after().isEmpty() || gate.open()) && !held() && !early();
+    boolean mayStart = (gate.decided() ? gate.open() : !awaitsJobs()) && !held() && !early();
     long due =
         items == null ? waiting() - pausing.size() : (long) items.readyTasks() + returned.size();
     return holds == 0 && mayStart && due > 0 && pausing.size() < MAX_PAUSING ? due : 0;
   }
 
   public boolean awaitsJobs() {
-    return !key.after().isEmpty() && !gate.decided();
+    return (!key.after().isEmpty() || gate.metBeforeEra() != null) && !gate.decided();
   }
 
   public int priority() {

@@ -23,6 +23,9 @@ public final class JobHome {
   private static final int RECORDS_PER_STEP = 250;
   private static final int SWEEPS_PER_RETENTION = 8;
 
+  /** Each letter rewrites a record that lists them all, so the bytes grow by the cube. */
+  private static final int MOST_SIBLINGS_TOLD = 16;
+
   public final RecordStore records;
   public final Registry registry;
   public final WaitGraph waits;
@@ -84,6 +87,14 @@ public final class JobHome {
       if (hasExpired(record) && siblingsInTheWay(record).isEmpty()) {
         expireIfDue(record);
       }
+    }
+  }
+
+  public void receive(Letter.SiblingLeft news) {
+    JobRecord record = records.named(news.job());
+    if (record != null && record.jointSum(news.expired()) == news.jointSum()) {
+      record.endJointRequests(news.expired());
+      records.save(record);
     }
   }
 
@@ -200,8 +211,21 @@ public final class JobHome {
             mail.post(sibling.homeIn(state.lanes), new Letter.MayExpire(record.ref, sibling)));
     if (siblings.isEmpty()) {
       records.delete(record);
+      takeLeaveOfSiblings(record);
     }
     return siblings.isEmpty();
+  }
+
+  private void takeLeaveOfSiblings(JobRecord record) {
+    if (state.level >= 6 && record.siblings.size() <= MOST_SIBLINGS_TOLD) {
+      for (JobRef sibling : record.siblings) {
+        if (sibling.livesIn(state.lanes) && record.jointSum(sibling) != 0) {
+          mail.post(
+              sibling.homeIn(state.lanes),
+              new Letter.SiblingLeft(sibling, record.ref.name(), record.jointSum(sibling)));
+        }
+      }
+    }
   }
 
   /** A job that has not succeeded must hold back whatever comes to follow its siblings. */

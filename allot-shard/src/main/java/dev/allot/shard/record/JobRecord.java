@@ -124,6 +124,9 @@ public final class JobRecord {
   /** Whether it is known to have been sent nothing since it first ended. */
   boolean neverExtended;
 
+  /** Whether a restore has made it unfinished again, and it has been sent nothing since. */
+  boolean successUndone;
+
   /** By name, the digests that its first tasks with those images got. */
   private final Map<String, String> images = new TreeMap<>();
 
@@ -165,6 +168,7 @@ public final class JobRecord {
     followedByItem = row.followedByItem();
     noneSentHeld = Boolean.TRUE.equals(row.noneSentHeld());
     neverExtended = Boolean.TRUE.equals(row.neverExtended());
+    successUndone = Boolean.TRUE.equals(row.successUndone());
     images.putAll(requireNonNullElse(row.images(), Map.of()));
     control = requireNonNullElse(row.control(), JobControl.NONE);
   }
@@ -202,6 +206,7 @@ public final class JobRecord {
         List.copyOf(Maps.filterKeys(jointRequests, siblings::contains).values()),
         noneSentHeld ? true : null,
         neverExtended ? true : null,
+        successUndone ? true : null,
         imagesOrNull());
   }
 
@@ -291,6 +296,15 @@ public final class JobRecord {
   private boolean hasJointRequest(JobRef sibling, long request) {
     RecordRow.JointRequests joint = jointRequests.get(sibling);
     return joint != null && (joint.latest() == request || gaps.containsKey(request));
+  }
+
+  void endJointRequests(JobRef sibling) {
+    jointRequests.put(sibling, new RecordRow.JointRequests(sibling, 0, 0));
+  }
+
+  /** Whether all that it had with the sibling have expired there, or were taken back. */
+  boolean jointRequestsHaveEnded(JobRef sibling) {
+    return jointRequests.containsKey(sibling) && jointSum(sibling) == 0;
   }
 
   long jointSum(JobRef sibling) {
@@ -530,7 +544,8 @@ public final class JobRecord {
 
   /** A wait that was met stands, unless a task runs again or has failed this time. */
   private Letter.@Nullable Verdict secondVerdictOn(Letter.Follow follower) {
-    if (!neverExtended) {
+    // A wait that was met at once was not checked for cycles with the job's later tasks.
+    if (!neverExtended && (!successUndone || follower.on().wasDone())) {
       // Its later tasks, which the follower never waited for, cannot be told from the others.
       return new Letter.Verdict(follower, null, false, endings);
     }

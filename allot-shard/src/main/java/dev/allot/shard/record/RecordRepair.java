@@ -1,5 +1,6 @@
 package dev.allot.shard.record;
 
+import dev.allot.api.Job;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.JobTally;
 import dev.allot.shard.state.ShardState;
@@ -43,6 +44,7 @@ record RecordRepair(
             && siblingsToCompare(record)
                 .anyMatch(name -> disagree(record, name, siblings.get(name)));
     boolean torn = halved || hasGrown(record, found);
+    boolean hadSucceeded = record.state() == Job.State.SUCCEEDED;
     boolean otherFailures = false;
     for (Map.Entry<Integer, JobTrace> entry : found.entrySet()) {
       JobTrace trace = entry.getValue();
@@ -72,6 +74,7 @@ record RecordRepair(
       }
       record.mend = null;
     }
+    record.successUndone |= state.level >= 6 && hadSucceeded && !record.state().ended();
     // Letters may be lost too.
     record.census = null;
     if (record.recounting()) {
@@ -113,7 +116,7 @@ record RecordRepair(
     }
     boolean yetToOpen = !anyRestored && isBeingSent(record) && record.newSiblings().contains(name);
     boolean mayHaveExpired = state.ageMs - record.sentAtAgeMs >= retentionMs;
-    return !yetToOpen && !mayHaveExpired;
+    return !yetToOpen && !mayHaveExpired && !record.jointRequestsHaveEnded(name);
   }
 
   private static boolean isBeingSent(JobRecord record) {

@@ -39,6 +39,7 @@ public record RecordRow(
     List<JointRequests> jointRequests,
     @Since(6) @Nullable Boolean noneSentHeld,
     @Since(6) @Nullable Boolean neverExtended,
+    @Since(6) @Nullable Boolean successUndone,
     @Since(6) @Nullable Map<String, String> images) {
 
   /**

@@ -90,6 +90,7 @@ public final class Registry {
     record.sentAtAgeMs = state.ageMs;
     record.discountIfExpired();
     record.neverExtended = state.level >= 6 && record.endings == 0;
+    record.successUndone = false;
     record.noneSentHeld =
         (known == null || record.noneSentHeld) && Boolean.FALSE.equals(opening.anyHeld());
     if (opening.images() != null) {

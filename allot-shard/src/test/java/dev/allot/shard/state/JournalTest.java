@@ -48,6 +48,7 @@ class JournalTest {
                 null,
                 0,
                 null,
+                null,
                 null)));
     failEveryTask("first");
     journal.write(state);

@@ -52,6 +52,18 @@ class LastCopyStoriesTest {
   }
 
   @Test
+  void alsoIfItsDiskHasANewIdThatNoSeatBears() {
+    holder.machine().crash();
+    stage.world.runForMs(30_000);
+    holder.machine().disk().damageStateFiles();
+    stage.pool.start(holder);
+    stage.world.runForMs(20_000);
+    assertThat(dryRun()).contains("stored after write");
+
+    theRecoveryIsRefusedUntilThatPeerIsBack();
+  }
+
+  @Test
   void oneThatWasConfirmedDoesNotStartTheShardEmpty() {
     // It then has no seat, so its silence begins no new term.
     holder.machine().crash();

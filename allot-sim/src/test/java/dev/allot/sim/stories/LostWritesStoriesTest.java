@@ -460,7 +460,6 @@ class LostWritesStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("N15: a task that is sent after the job has succeeded is stored with no wait")
   void aFollowerThatWasSentLateWaitsAgainToo() {
     String job = jobAt(kept);
     String next = jobAt(kept);
@@ -477,7 +476,6 @@ class LostWritesStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("N15: a job that was sent anything after its first end is not checked again")
   void aFollowerOfAJobThatWasExtendedAfterItsEndWaitsAgainToo() {
     String job = jobAt(kept);
     String next = jobAt(kept);
@@ -613,7 +611,6 @@ class LostWritesStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("N15: a lane that has expired looks lost, if another was sent to since")
   void aWholeJobIsNotUnknownAfterARecovery() {
     String job = jobAt(kept);
     stage.<Lanes>call((api, reply) -> api.setLanes(new Lanes(LANES, "90s"), false, reply));

@@ -28,7 +28,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the pool answers to a stop, a restart or a cancel is what then happens. */
 class StopRequestStoriesTest {
@@ -202,7 +201,6 @@ class StopRequestStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("pool-5: a grant counts on a disk that has hung unnoticed")
   void aStopBesideAHungDiskRefusesNoTask() {
     form(peers(3, 1), peers(1, 0));
     stage.pool.host(3).machine().disk().hangUntilMs(stage.world.nowMs() + HOUR_MS);
