@@ -10,7 +10,10 @@ public sealed interface ClockMessage extends Message {
   /** The time is by the asker's monotonic clock. It may be too new for the other's view. */
   record AskDate(long askedAtMicros, Address replyTo) implements ClockMessage {}
 
-  /** What the machine's own clock says, and what that peer takes for the pool's date. */
+  /**
+   * What the machine's own clock says, and what that peer takes for the pool's date once it is
+   * sure. A worker is told that date in place of the clock.
+   */
   record TellDate(long askedAtMicros, long wallMicros, @Since(6) @Nullable Long poolMicros)
       implements ClockMessage {}
 }

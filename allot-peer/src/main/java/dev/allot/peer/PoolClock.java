@@ -3,6 +3,7 @@ package dev.allot.peer;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.allot.env.Address;
 import dev.allot.env.Context;
 import dev.allot.env.Loop;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The peer's loop, with the pool's date in place of the machine's. That date moves only if most of
  * its own and its neighbours' clocks say so, so neither a minority of wrong clocks nor a tie dates
- * anything.
+ * anything. A worker has too few neighbours to judge, so it takes the date of its watchers.
  */
 final class PoolClock implements Loop {
   private static final long TICK_MS = 1_000;
@@ -38,6 +39,9 @@ final class PoolClock implements Loop {
 
   /** Offsets are from this peer's monotonic clock, which a jump of its date leaves alone. */
   private long poolOffsetMicros;
+
+  /** Until then the date is a guess, which a tie has no reason to keep. */
+  private boolean confirmed;
 
   private record Reading(long offsetMicros, long poolOffsetMicros, long atMicros) {}
 
@@ -61,27 +65,35 @@ final class PoolClock implements Loop {
   void receive(PeerId from, ClockMessage message) {
     switch (message) {
       case ClockMessage.AskDate(long askedAt, Address replyTo) ->
-          context.send(
-              replyTo,
-              from,
-              new ClockMessage.TellDate(
-                  askedAt,
-                  loop.wallMicros(),
-                  requireNonNull(view).level() >= 6 ? Long.valueOf(wallMicros()) : null));
+          context.send(replyTo, from, answer(from, askedAt));
       case ClockMessage.TellDate(long askedAt, long wall, Long pool)
           when nowMicros() - askedAt <= TOLERANCE_MICROS && neighbourIds.contains(from) -> {
         long readAt = (askedAt + nowMicros()) / 2;
         readings.put(
             from, new Reading(wall - readAt, requireNonNullElse(pool, wall) - readAt, nowMicros()));
-        // The clocks have the last word. In a tie, a newcomer takes the date that the others hold.
-        follow(readings.values().stream().mapToLong(Reading::poolOffsetMicros));
-        follow(
-            LongStream.concat(
-                readings.values().stream().mapToLong(Reading::offsetMicros),
-                LongStream.of(loop.wallMicros() - nowMicros())));
+        if (!confirmed) {
+          confirmed = pool != null;
+          poolOffsetMicros = pool != null ? pool - readAt : loop.wallMicros() - nowMicros();
+        }
+        // The clocks have the last word. In a tie, it takes the date that most others hold.
+        follow(readings.values().stream().mapToLong(Reading::poolOffsetMicros), majority());
+        confirmed |= follow(clocks(), majority());
+        if (!confirmed) {
+          follow(clocks(), (readings.size() + 1) / 2 + 1);
+        }
       }
       default -> {}
     }
+  }
+
+  private ClockMessage.TellDate answer(PeerId asker, long askedAtMicros) {
+    View known = requireNonNull(view);
+    Member member = known.member(asker);
+    boolean judges = member != null && !member.workerOnly();
+    return new ClockMessage.TellDate(
+        askedAtMicros,
+        judges ? loop.wallMicros() : wallMicros(),
+        confirmed && known.level() >= 6 ? Long.valueOf(wallMicros()) : null);
   }
 
   /** While it is outvoted it asks at every tick, as the others' dates may have been reset too. */
@@ -104,14 +116,30 @@ final class PoolClock implements Loop {
     }
   }
 
-  /** Moves the date only as far as a majority is ahead of it, or behind. Silence is no vote. */
-  private void follow(LongStream offsetsMicros) {
+  private LongStream clocks() {
+    return LongStream.concat(
+        readings.values().stream().mapToLong(Reading::offsetMicros),
+        LongStream.of(loop.wallMicros() - nowMicros()));
+  }
+
+  /** Silence is no vote. */
+  private int majority() {
+    return (neighbourIds.size() + 1) / 2 + 1;
+  }
+
+  /**
+   * Moves the date only as far as so many are ahead of it, or behind. Answers whether they agree.
+   */
+  @CanIgnoreReturnValue
+  private boolean follow(LongStream offsetsMicros, int votes) {
     long[] offsets = offsetsMicros.sorted().toArray();
-    int majority = (neighbourIds.size() + 1) / 2 + 1;
-    if (offsets.length >= majority) {
-      poolOffsetMicros =
-          Math.clamp(poolOffsetMicros, offsets[offsets.length - majority], offsets[majority - 1]);
+    if (offsets.length < votes) {
+      return false;
     }
+    long earliest = offsets[offsets.length - votes];
+    long latest = offsets[votes - 1];
+    poolOffsetMicros = Math.clamp(poolOffsetMicros, earliest, latest);
+    return latest - earliest <= TOLERANCE_MICROS;
   }
 
   private long correctionMicros(long ownMicros) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.api.Charges;
 import dev.allot.api.Lanes;
 import dev.allot.api.Usage;
+import dev.allot.gateway.PoolApi;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.World;
 import java.time.Duration;
@@ -110,6 +111,38 @@ class DateStoriesTest {
     five.world.runForMs(30_000);
 
     assertThat(five.runs(_ -> true)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void aWrongPeerThatRestartsBehindABrokenLinkTakesThePoolsDate(int peers) {
+    Stage small = new Stage(4, Map.of("a", lane(1)), peers(peers, 4));
+    SimulatedHost wrong = small.pool.host(2);
+    wrong.machine().crash();
+    wrong.machine().moveWallClockMs(Duration.ofHours(2).toMillis());
+    small.world.network().cut(List.of(wrong.machine()), List.of(small.pool.host(1).machine()));
+    small.pool.start(wrong);
+    small.world.runForMs(40_000);
+
+    assertRightDate(small, wrong);
+  }
+
+  @Test
+  void twoWrongClocksOfFiveMisdateNoWorker() {
+    Stage mixed = new Stage(4, Map.of("a", lane(1)), peers(5, 4), peers(40, 1).asWorkerOnly());
+    mixed
+        .pool
+        .hosts()
+        .subList(3, 5)
+        .forEach(host -> host.machine().moveWallClockMs(Duration.ofDays(-60).toMillis()));
+    mixed.world.runForMs(15_000);
+
+    mixed.pool.hosts().forEach(host -> assertRightDate(mixed, host));
+  }
+
+  private static void assertRightDate(Stage stage, SimulatedHost host) {
+    long nowMs = World.START_WALL_MICROS / 1000 + stage.world.nowMs();
+    assertThat(stage.<Long>call(host, PoolApi::date)).isBetween(nowMs - 2_000, nowMs + 2_000);
   }
 
   private long receivedMs(SimulatedHost asked, long sinceMs) {
