@@ -1,5 +1,6 @@
 package dev.allot.shard.usage;
 
+import dev.allot.api.Since;
 import dev.allot.codec.Codec;
 import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.RowKeys;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The runs that samples of usage have counted, and that then ended with no charge. Readers take
@@ -29,10 +31,22 @@ public final class LostRuns {
    *
    * @param usedMs what it had used from its start to its end, taken to be even
    * @param countedUntilMs the time of the last sample that counts it
+   * @param workedMs the part of {@code usedMs} from before its worker was suspected, if that is
+   *     less
    */
-  public record Run(long lane, long startMs, long endMs, long countedUntilMs, long usedMs) {
+  public record Run(
+      long lane,
+      long startMs,
+      long endMs,
+      long countedUntilMs,
+      long usedMs,
+      @Since(6) @Nullable Long workedMs) {
     long countedAt(long wallMs) {
       return wallMs > countedUntilMs ? 0 : usedBy(wallMs);
+    }
+
+    long workedBy(long wallMs) {
+      return Math.min(usedBy(wallMs), workedMs == null ? usedMs : workedMs);
     }
 
     long usedBy(long wallMs) {
@@ -90,8 +104,8 @@ public final class LostRuns {
         long[] lostMs = byLane.computeIfAbsent(run.lane(), _ -> new long[steps]);
         for (int step = 0; step < steps; step++) {
           lostMs[step] +=
-              run.usedBy(Math.clamp(wallMs.get(step + 1), fromMs, fromMs + HOUR_MS))
-                  - run.usedBy(Math.clamp(wallMs.get(step), fromMs, fromMs + HOUR_MS));
+              run.workedBy(Math.clamp(wallMs.get(step + 1), fromMs, fromMs + HOUR_MS))
+                  - run.workedBy(Math.clamp(wallMs.get(step), fromMs, fromMs + HOUR_MS));
         }
       }
     }

@@ -132,11 +132,17 @@ public final class UsageHistory {
         lanePart.meter().writeOff(claim.number(), Math.max(0, wallMs - lastSampleWallMs));
     // A new owner has only guessed what the run had used.
     long usedMs = Math.min(sampledMs, claim.slots() * (changedAtWallMs - claim.grantedAtMs()));
+    long workedMs = claim.slots() * lanePart.meter().doneMs(claim.number());
     if (usedMs > 0) {
       lostRuns.add(
           claim.number(),
           new LostRuns.Run(
-              lanePart.serial, claim.grantedAtMs(), changedAtWallMs, lastSampleWallMs, usedMs));
+              lanePart.serial,
+              claim.grantedAtMs(),
+              changedAtWallMs,
+              lastSampleWallMs,
+              usedMs,
+              state.level >= 6 && workedMs < usedMs ? workedMs : null));
     }
   }
 

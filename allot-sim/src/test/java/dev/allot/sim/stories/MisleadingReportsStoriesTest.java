@@ -57,7 +57,6 @@ class MisleadingReportsStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("recheck-calls-8: an owner counts a run until it suspects the worker")
   void lostWorkEndsWithItsPeer() {
     Stage stage = new Stage(2, Map.of("a", lane(1)), peers(4, 1), peers(1, 1, "doomed"));
     stage.submit(1, Stage.sleep("a", 2_000, 0, 1, "doomed"));
