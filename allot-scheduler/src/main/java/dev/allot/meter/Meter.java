@@ -14,7 +14,9 @@ import dev.allot.task.Shape;
 import dev.allot.task.Standing;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +34,17 @@ public final class Meter {
 
   private static final double ROUNDING = 1e-6;
 
+  /**
+   * A silent run's work counts for this long still. Most suspects are back by then, and their
+   * lanes' lags would leap twice.
+   */
+  private static final long SILENCE_OVERLOOKED_MS = 3_000;
+
   private final Loop loop;
   private final Map<Long, Run> runs = new LinkedHashMap<>();
   private final Multiset<PeerId> slotsByWorker = HashMultiset.create();
   private final Multiset<Shape> activeByShape = LinkedHashMultiset.create();
+  private final Set<Run> latelySilent = new LinkedHashSet<>();
   private final Transit transit = new Transit();
   private final TaskLengths lengths = new TaskLengths();
   private final EvictionMeter evictions = new EvictionMeter();
@@ -78,6 +87,7 @@ public final class Meter {
   public void close(long claim) {
     Run run = requireNonNull(runs.remove(claim));
     evictions.forget(run);
+    latelySilent.remove(run);
     slotsByWorker.remove(run.worker, run.slots);
     onClaimed.accept(run.shape, -run.slots);
     count(run, -1);
@@ -127,6 +137,8 @@ public final class Meter {
       double ranMs = run.presumedMs(loop.nowMs());
       count(run, -1);
       run.silentSlots = run.givenSlots() + run.gainedSlots();
+      run.keptMs = silent ? ranMs : 0;
+      var _ = silent ? latelySilent.add(run) : latelySilent.remove(run);
       run.told = null;
       evictions.forget(run);
       enter(run, silent ? Run.State.SILENT : Run.State.RUNNING, ranMs);
@@ -140,6 +152,7 @@ public final class Meter {
     Run run = run(claim);
     double thenMs = run.presumedMs(Math.max(run.openedAtMs, loop.nowMs() - agoMs));
     silence(claim, true);
+    giveUp(run);
     run.writtenOff = true;
     return Math.round(Math.max(0, thenMs));
   }
@@ -223,7 +236,7 @@ public final class Meter {
     return Math.round(
         runs.values().stream()
             .filter(run -> run.state == Run.State.SILENT)
-            .mapToDouble(run -> run.presumedMs(loop.nowMs()))
+            .mapToDouble(run -> run.presumedMs(loop.nowMs()) - run.keptMs)
             .sum());
   }
 
@@ -309,9 +322,21 @@ public final class Meter {
 
   public void tick(long elapsedMs) {
     advance();
+    if (!latelySilent.isEmpty()) {
+      latelySilent.stream()
+          .filter(run -> meteredAtMs - run.sinceMs > SILENCE_OVERLOOKED_MS)
+          .toList()
+          .forEach(this::giveUp);
+    }
     transit.tick(elapsedMs, runningSlots > 0);
     untoldGainMs =
         untoldGainMs > ROUNDED_MS ? untoldGainMs * Math.max(0, 1 - elapsedMs / GAIN_SPREAD_MS) : 0;
+  }
+
+  private void giveUp(Run silent) {
+    latelySilent.remove(silent);
+    usedMs -= silent.keptMs;
+    silent.keptMs = 0;
   }
 
   private Run run(long claim) {
@@ -331,6 +356,7 @@ public final class Meter {
     allowanceMs += sign * run.allowanceMs;
     neverSlowedSlots += run.shape.neverSlowed() ? slots : 0;
     if (run.state == Run.State.SILENT) {
+      usedMs += sign * run.keptMs;
       return;
     }
     activeByShape.setCount(run.shape, activeByShape.count(run.shape) + slots);

@@ -35,6 +35,9 @@ public final class Run {
   /** The slots that it was charged for when it fell silent. */
   double silentSlots;
 
+  /** What it had used by then, for as long as that still counts. */
+  double keptMs;
+
   boolean writtenOff;
 
   enum State {

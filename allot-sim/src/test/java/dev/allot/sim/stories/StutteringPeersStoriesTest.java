@@ -22,6 +22,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Peers that keep losing their CPU for a moment, so that grants cross the shards' own starts. */
 class StutteringPeersStoriesTest {
@@ -47,12 +49,13 @@ class StutteringPeersStoriesTest {
   }
 
   /** Deciders move twice, and hear their shards one by one, while some runs are silent. */
-  @Test
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 8})
   @Tag("sweep")
-  void aPeerThatIsSuspectedForAMomentMovesNoLanesShare() {
+  void aPeerThatIsSuspectedForAMomentMovesNoLanesShare(long seed) {
     Map<String, Lanes.Node> lanes = new TreeMap<>();
     IntStream.range(0, 10).forEach(team -> lanes.put("t" + team, lane(1)));
-    World world = new World(2);
+    World world = new World(seed);
     Stage stage = new Stage(world, 8, lanes, _ -> {}, peers(8, 30));
     RandomGenerator random = world.forkRandom();
     stage.submit(
@@ -69,6 +72,13 @@ class StutteringPeersStoriesTest {
     assertThat(lanes.keySet())
         .allSatisfy(
             team -> assertThat(stage.slotsUsed(30_000, team)).isCloseTo(24, withinPercentage(5)));
+  }
+
+  @Test
+  @Tag("sweep")
+  @ExpectedToFail("a lane's lag can leap by seconds when its shard gets a new owner")
+  void norDoesItIfThePeerOwnedAQuietShardOfTheLane() {
+    aPeerThatIsSuspectedForAMomentMovesNoLanesShare(7);
   }
 
   @Test
