@@ -15,3 +15,11 @@ A wide lane now also gives up kept room to a narrow task that fits the same scar
 **Test.** Three stories in `PassedTaskStoriesTest`. One of them checks that a high priority wins no more GPUs than the lane's weight.
 
 **Cost.** A lane that needs only GPUs now shares them with a mixed lane that puts its GPU tasks first. At equal priority the wait is bounded, but long: a shorter one would take GPUs from lanes that have nothing else to run.
+
+## At a lower priority
+
+A later model tester saw such a task wait for 643 s. The rule of ten minutes was skipped while tasks of a higher priority filled the lane's due. Beside four or more plain sizes, the task was not even at its lane's front.
+
+An overdue shape now ranks before all priorities for one start, so the front, the turns and the dues all follow from one rule. It does not pass a higher priority that needs the same devices or peers. Nor do two such starts follow each other, or in a lane of hour-long tasks the low priority would get every start. That last guard has no test.
+
+All five cases of `PassedTaskStoriesTest.soIsOneOfALowerPriority` failed before. The ten minutes begin anew when the lane's decider moves, as a decider stores nothing.

@@ -55,8 +55,13 @@ public record Bid(
     }
     return lane != other.lane
         && deadlineMs < other.deadlineMs
-        && (width > other.width
-            || (modest() ? !other.overdue() : deadlineMs < other.deadlineMs - CLEARLY_MS));
+        && (width > other.width || (modest() ? !other.overdue() : clearlyBefore(other)));
+  }
+
+  /** A shortfall of a few seconds must not undo minutes of gathering. */
+  private boolean clearlyBefore(Bid other) {
+    return deadlineMs < other.deadlineMs - CLEARLY_MS
+        && (!other.overdue() || starved > other.starved);
   }
 
   /** Whether it has gathered room for so long that others must stop passing it. */

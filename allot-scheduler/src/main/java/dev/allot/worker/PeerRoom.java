@@ -532,7 +532,7 @@ final class PeerRoom {
     return task.guaranteed() || !task.settled() ? task.limitMb() : Banker.squeezedMb(task);
   }
 
-  private RoomForecast forecast(Tenant awaited) {
+  private RoomForecast forecast(Prospect awaited) {
     return RoomForecast.of(
         tasks,
         awaited,

@@ -28,7 +28,7 @@ record RoomForecast(long clearsInMs, long riskedMs) {
   /** Takes the tasks away in the order in which they should end. Its lane's like are no gain. */
   static RoomForecast of(
       Collection<Tenant> tasks,
-      Tenant awaited,
+      Prospect awaited,
       int slots,
       long memoryMb,
       Map<String, Integer> freeDevices,
@@ -41,7 +41,7 @@ record RoomForecast(long clearsInMs, long riskedMs) {
       lackingMb += countedMb.applyAsLong(task);
       lackingSlots += task.guaranteed() ? task.slots() : 0;
       if (!task.alike(awaited)) {
-        leaving.add(new Leaving(task, leftMs(task)));
+        leaving.add(new Leaving(task, leftMs(task, (long) awaited.bid().gatheringMs())));
       }
     }
     leaving.sort(Comparator.comparingLong(Leaving::leftMs));
@@ -75,11 +75,15 @@ record RoomForecast(long clearsInMs, long riskedMs) {
 
   /**
    * A task that has outlasted its lane's usual length will probably go on for half as long again.
+   * One of unknown length is taken to last as long as those that were waited for so far, or a
+   * reservation would keep moving to whichever tasks are the youngest.
    */
-  private static long leftMs(Tenant task) {
+  private static long leftMs(Tenant task, long waitedMs) {
     long doneMs = task.doneMs();
     long usualMs = task.standing().usualMs();
-    long workMs = Math.max((usualMs == 0 ? UNKNOWN_LENGTH_MS : usualMs) - doneMs, doneMs / 2);
+    long workMs =
+        Math.max(
+            (usualMs == 0 ? Math.max(UNKNOWN_LENGTH_MS, waitedMs) : usualMs) - doneMs, doneMs / 2);
     return Math.round(workMs / Math.max(task.speed(), Standing.FLOOR));
   }
 }

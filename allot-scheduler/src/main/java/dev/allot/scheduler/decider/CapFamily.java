@@ -69,6 +69,18 @@ final class CapFamily {
         .sum();
   }
 
+  /** The greatest lag of the lanes whose waiting tasks are all narrow. */
+  double mostBehindMs() {
+    double mostMs = 0;
+    for (Decider each : contenders) {
+      List<ShapeQueue> waiting = each.order.tally.front;
+      if (!waiting.isEmpty() && waiting.stream().noneMatch(ShapeQueue::wide)) {
+        mostMs = Math.max(mostMs, each.order.account.behindMs());
+      }
+    }
+    return mostMs;
+  }
+
   /** Whether a cap below the highest would stop such a task, whatever that one leaves. */
   boolean stoppedBelow(int lane, int width) {
     return pool.tree().capsOn(lane).stream()
@@ -83,10 +95,10 @@ final class CapFamily {
   long room(FairOrder order, ShapeQueue queue, float deadlineMs) {
     long room = Long.MAX_VALUE;
     for (Lane capped : pool.tree().capsOn(order.lane)) {
-      long left = left(capped) - order.keptInCaps(deadlineMs, queue);
+      long left = left(capped) - order.keptInCaps(deadlineMs, order, queue);
       for (Decider each : contenders) {
         if (left > 0 && each.order != order && under(each.order, capped)) {
-          left -= each.order.keptInCaps(deadlineMs, queue);
+          left -= each.order.keptInCaps(deadlineMs, order, queue);
         }
       }
       room = Math.min(room, left);

@@ -68,9 +68,6 @@ final class FairOrder {
   /** Keeps a deadline within its class. */
   private static final double MOST_FILL = 100;
 
-  /** A shape that has had no start for this long goes before its lane's others, once. */
-  private static final long OVERDUE_MS = 600_000;
-
   final int lane;
   final LaneTally tally = new LaneTally();
   final LaneAccount account = new LaneAccount();
@@ -251,7 +248,7 @@ final class FairOrder {
   }
 
   /** The slots under caps that its owed tasks, of an earlier deadline than this, must be left. */
-  long keptInCaps(float deadlineMs, ShapeQueue asker) {
+  long keptInCaps(float deadlineMs, FairOrder asking, ShapeQueue asker) {
     boolean own = tally.front.contains(asker);
     long kept = 0;
     long room = caps().room(lane);
@@ -265,6 +262,11 @@ final class FairOrder {
         }
         long tasksDue = (long) ((account.due - tally.held) / queue.width());
         boolean lacks = room < queue.width();
+        if (lacks
+            && lets(asking, asker, queue)
+            && room + caps().backfilled(queue) < queue.width()) {
+          continue;
+        }
         kept =
             Math.max(
                 kept,
@@ -274,6 +276,18 @@ final class FairOrder {
       }
     }
     return kept;
+  }
+
+  /**
+   * Whether the asker may use the room under a cap, while this lane's wider task waits for long
+   * ones to end. A lane need not go without for its own task, and one must run to show that they
+   * are brief.
+   */
+  private boolean lets(FairOrder asking, ShapeQueue asker, ShapeQueue wider) {
+    boolean goesWithout = asking.tally.claimed == 0 && asking.fitsInDue(asker);
+    return asking == this
+        ? goesWithout && asker.priority >= wider.priority
+        : asker.brief() || (goesWithout && asker.usualMs == 0);
   }
 
   /** Whether the lane has earned the start of such a task, and so need not borrow. */
@@ -420,7 +434,7 @@ final class FairOrder {
   private boolean awaitsOffers() {
     return pool.slotsMeanwhile() >= MANY_OFFERS
         && loop.nowMs() < patientUntilMs
-        && account.boundedMs() - pool.commonLagMs() < CHANCE_LAG_MS
+        && account.beyondMs(pool.commonLagMs()) < CHANCE_LAG_MS
         && account.due - account.used() <= Math.sqrt(account.due);
   }
 
@@ -429,8 +443,7 @@ final class FairOrder {
     boolean isTheMean = 2 * account.due > pool.ring().slots() && pool.anyFarAhead();
     double fill =
         account.fill(
-            Math.min(1, account.due) / 2,
-            account.boundedMs() - (isTheMean ? 0 : pool.commonLagMs()));
+            Math.min(1, account.due) / 2, account.beyondMs(isTheMean ? 0 : pool.commonLagMs()));
     return fill < (pool.anyFarAhead() ? 1 : 1 - PATIENCE);
   }
 
@@ -445,17 +458,25 @@ final class FairOrder {
       fill += queue.slowable || queue.brief() ? 0 : MOST_FILL / 2;
       fill += overshootMs(queue) / LaneAccount.REPAID_MS;
     }
-    // Claims in transit count against a cap, so all the lanes under it can pass their bounds.
-    if (!owed || sharesCap()) {
+    // Whole tasks leave room unused, so all the lanes that take turns can pass their bounds.
+    if (!owed || comesWhole(queue)) {
       fill += (account.boundedMs() - account.behindMs()) / LaneAccount.REPAID_MS;
     }
     double deadlineMs = Math.clamp(fill - 1, -MOST_FILL, MOST_FILL) * LaneAccount.REPAID_MS;
     return (float) (deadlineMs + (modest(queue) ? -Bid.CLASS_MS : owed ? 0 : Bid.CLASS_MS));
   }
 
-  /** Narrow tasks of any lane under a cap would pass a wide one for ever. */
   private float deadlineInCapsMs(ShapeQueue queue) {
-    return deadlineMs(queue) - (queue.first ? Bid.CLASS_MS / 4 : 0);
+    // Lanes within a task of their dues keep more lag, and must not pass one that lacks more.
+    double roundingMs =
+        account.due - tally.claimed >= queue.width() + NEARLY
+            ? Math.max(
+                0, caps().mostBehindMs() - Math.max(LaneAccount.BOUND_MS, account.behindMs()))
+            : 0;
+    // Narrow tasks of any lane under a cap would pass a wide one for ever.
+    return deadlineMs(queue)
+        - (float) roundingMs
+        - (queue.first && queue.wide() ? Bid.CLASS_MS / 4 : 0);
   }
 
   boolean mayStart(ShapeQueue queue) {
@@ -474,7 +495,10 @@ final class FairOrder {
     boolean wastes = peer != null && pool.ring().wastedOn(queue.shape, peer);
     // A lane that needs the peer waits too, and must then have the first choice.
     long waitsMs = (wastes && !queue.slowable ? 2 : 1) * PoolPicture.NEWS_MS;
+    // A trickle wakes anew whenever it has run dry, and soon gives back what it takes.
+    boolean trickles = queue.brief() && 2 * demand <= queue.fit.slots();
     return loop.nowMs() - wokeAtMs < waitsMs
+        && !trickles
         && tally.claimed > 0
         && demand > account.sure
         && (wastes || (!queue.fluid() && tally.claimed + queue.width() > account.sure));
@@ -545,11 +569,10 @@ final class FairOrder {
       outranks |= other.priority < queue.priority;
       before += other.priority > queue.priority ? other.claimed : 0;
     }
-    if (before >= account.due) {
-      return 0;
+    if (outranks && before < account.due) {
+      return demandOf(queue);
     }
-    boolean overdue = queue.grantable && loop.nowMs() - queue.waitsSinceMs >= OVERDUE_MS;
-    return outranks ? demandOf(queue) : overdue ? queue.width() : 0;
+    return queue.overdue && queue.grantable ? queue.width() : 0;
   }
 
   /**

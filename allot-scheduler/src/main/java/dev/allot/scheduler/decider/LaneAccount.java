@@ -90,6 +90,7 @@ final class LaneAccount {
   private double chargedSurplus;
   private double served;
   private double held;
+  private double heldFast;
   private double lagMs;
   private double undelegatedMs;
   private double unreportedDueMs;
@@ -156,6 +157,7 @@ final class LaneAccount {
     modest = nowModest;
     served = tally.served;
     held = tally.held;
+    heldFast = tally.heldFast;
   }
 
   /** For how long the lane has earned to run at its due; negative if it is ahead. */
@@ -166,6 +168,11 @@ final class LaneAccount {
   /** The part of that which it is repaid at once. */
   double boundedMs() {
     return Math.clamp(behindMs(), -BOUND_MS, BOUND_MS);
+  }
+
+  /** The same without the lag that all lanes have, which may itself be at the bound. */
+  double beyondMs(double commonMs) {
+    return Math.min(BOUND_MS, Math.max(-BOUND_MS, behindMs()) - commonMs);
   }
 
   private double scale() {
@@ -243,7 +250,7 @@ final class LaneAccount {
   }
 
   boolean paysFloor(double more) {
-    return due >= Standing.FLOOR * (held + more) - Shares.ROUNDING;
+    return due - heldFast >= Standing.FLOOR * (held - heldFast + more) - Shares.ROUNDING;
   }
 
   /** What to delegate to a shard, so that it holds an equal part of the lag. */

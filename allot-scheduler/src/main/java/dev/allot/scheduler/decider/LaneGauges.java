@@ -4,6 +4,7 @@ import dev.allot.env.Loop;
 import dev.allot.scheduler.LaneReadings;
 import dev.allot.scheduler.Shares;
 import dev.allot.task.ShapeDemand;
+import dev.allot.task.Standing;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -69,7 +70,8 @@ final class LaneGauges {
         (float) Math.clamp(account.givenFill(), -1e6, 1e6),
         (float) account.behindMs(),
         evensOut,
-        evensOut && account.overserved(),
+        (evensOut || (!account.modest && tally.served > tally.heldFast + Standing.FLOOR))
+            && account.overserved(),
         (float) serving,
         (float) account.surplus(),
         (float) slowed,

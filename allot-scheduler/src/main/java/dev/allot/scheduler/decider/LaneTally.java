@@ -23,6 +23,8 @@ final class LaneTally {
 
   private static final int MOST_IN_FRONT = 16;
 
+  private static final long OVERDUE_MS = 600_000;
+
   final Map<Integer, PartState> parts = new TreeMap<>();
 
   /** In the order of their turns. */
@@ -46,6 +48,12 @@ final class LaneTally {
   long claimed;
 
   long neverSlowedClaimed;
+
+  /** The part of {@link #held} that cannot be slowed. */
+  double heldFast;
+
+  /** Where tasks take hours, overdue shapes would otherwise get every start. */
+  boolean lastStartWasOverdue;
 
   private long runs;
 
@@ -117,6 +125,7 @@ final class LaneTally {
       byShape.values().removeIf(ShapeQueue::unused);
     }
     held = 0;
+    heldFast = 0;
     claimed = 0;
     neverSlowedClaimed = 0;
     for (ShapeQueue queue : queues) {
@@ -129,11 +138,27 @@ final class LaneTally {
         queue.grantable = queue.grantable || (queue.tasks > 0 && part.takesGrants(queue));
       }
       held += queue.held;
+      heldFast += queue.slowable ? 0 : queue.held;
       claimed += queue.claimed;
       neverSlowedClaimed += queue.shape.neverSlowed() ? queue.claimed : 0;
     }
+    findOverdue(nowMs);
     queues.sort(ShapeQueue.TURNS);
     chooseFront();
+  }
+
+  /** A higher priority still goes first if it competes for the same things. */
+  private void findOverdue(long nowMs) {
+    for (ShapeQueue queue : queues) {
+      queue.overdue =
+          queue.tasks > 0
+              && nowMs - queue.waitsSinceMs >= OVERDUE_MS
+              && front.stream()
+                  .noneMatch(
+                      other ->
+                          other.priority > queue.priority
+                              && (lastStartWasOverdue || queue.competesWith(other)));
+    }
   }
 
   private void chooseFront() {
@@ -146,7 +171,7 @@ final class LaneTally {
       }
     }
     for (ShapeQueue queue : front) {
-      queue.first |= queue.claimed == 0 && queue.priority > front.getLast().priority;
+      queue.first |= queue.claimed == 0 && queue.rank() > front.getLast().rank();
     }
   }
 

@@ -28,7 +28,7 @@ class MissedSharesTest {
   @Test
   @ExpectedToFail("K56: a task that grows on a peer with too little memory waits for others to end")
   void aTaskThatGrowsIsPausedForAtMostAMinute() {
-    assertNever(LONG_PAUSE, ShareTrial::report, 40304, 40423, 298, 80083, 80467, 80112);
+    assertNever(LONG_PAUSE, ShareTrial::report, 830067, 40304, 40423, 298, 80083, 80467, 80112);
   }
 
   @Test

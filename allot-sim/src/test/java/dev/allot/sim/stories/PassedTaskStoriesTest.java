@@ -65,6 +65,32 @@ class PassedTaskStoriesTest {
     assertStartsWithin(630_000, GpuTasks.of("own", 1, 1));
   }
 
+  @ParameterizedTest
+  @Tag("sweep")
+  @CsvSource({"1, 1, 1, 2500", "1, 4, 4, 2500", "6, 1, 1, 2500", "1, 1, 1, 0", "1, 16, 8, 0"})
+  void soIsOneOfALowerPriority(int sizes, int slots, int gpus, int rivals) {
+    if (rivals > 0) {
+      tasks.backlog(rivals, GpuTasks.of("other", 1, 1));
+    }
+    for (int size = 0; size < sizes; size++) {
+      tasks.backlog(9_000 / sizes, GpuTasks.of("own", 1, 0).memoryMb(200 + size).priority(5));
+    }
+    stage.world.runForMs(10_000);
+
+    assertStartsWithin(630_000, GpuTasks.of("own", slots, gpus));
+  }
+
+  @Test
+  @Tag("sweep")
+  void butItNeverPassesGpuTasksOfAHigherPriority() {
+    tasks.backlog(2_500, GpuTasks.of("own", 1, 1).priority(5));
+    stage.world.runForMs(10_000);
+    String id = stage.submit(1, GpuTasks.of("own", 1, 2).sleepMs(1_000L).build()).getFirst();
+    stage.world.runForMs(660_000);
+
+    assertThat(stage.task(id).attempts()).isZero();
+  }
+
   private void assertStartsWithin(long ms, TaskRequest.Builder task) {
     String id = stage.submit(1, task.sleepMs(1_000L).build()).getFirst();
     for (long waitedMs = 0; waitedMs < ms && stage.task(id).attempts() == 0; waitedMs += 1_000) {

@@ -1,0 +1,148 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static dev.allot.sim.stories.Stage.sleep;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.allot.api.Lanes;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.sim.shares.ShareTrial;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Plain cases of what left lanes short in the share swarm. */
+class ShortLaneStoriesTest {
+  private static final long HOUR_MS = 3_600_000;
+
+  @Test
+  void aTrickleOfGpuTasksAwaitsNoNewsEachTimeItWakes() {
+    Stage stage =
+        new Stage(1, Map.of("web", lane(1), "idle", lane(15)), peers(3, 8), peers(1, 8, "gpu"));
+    stage.submit(1, sleep("web", 1_000, 0, 1, "gpu"));
+    stage.world.runForMs(10_000);
+    stage.submit(3, sleep("web", 1_000, 0, 1, "gpu"));
+    stage.world.runForMs(500);
+
+    assertThat(stage.slotsUsed(10, "web")).isEqualTo(3);
+  }
+
+  @Test
+  void briefTasksUseACapWhileAWideOneWaitsForALongOneToEnd() {
+    Stage stage = capped(4, Map.of("long", lane(1), "wide", lane(4), "web", lane(2)));
+    stage.submit(1, sleep("g/long", 100_000));
+    stage.world.runForMs(2_000);
+    List<String> wide = stage.submit(1, sleep("g/wide", 1_000, 0, 4));
+    stage.world.runForMs(30_000);
+    stage.submit(500, sleep("g/web", 1_000));
+    stage.world.runForMs(40_000);
+
+    assertThat(stage.slotsUsed(30_000, "g/web")).isGreaterThan(1);
+    stage.world.runForMs(35_000);
+    assertThat(stage.states(wide)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void aLaneDoesNotGoWithoutWhileItsWideTaskWaitsForACap() {
+    Stage stage = capped(9, Map.of("big", lane(7), "small", lane(1)));
+    stage.submit(1, sleep("g/big", 100_000, 0, 7));
+    stage.world.runForMs(2_000);
+    List<String> wide = stage.submit(1, sleep("g/small", 1_000, 0, 3));
+    stage.world.runForMs(2_000);
+    stage.submit(50, sleep("g/small", 20_000));
+    stage.world.runForMs(70_000);
+
+    assertThat(stage.slotsUsed(60_000, "g/small")).isGreaterThan(0.95);
+    stage.world.runForMs(35_000);
+    assertThat(stage.states(wide)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void siblingsThatRoundTheirDuesUpDoNotPassALaneThatHasNothing() {
+    Stage stage = capped(12, Map.of("hog", lane(1), "a", lane(4), "b", lane(4), "late", lane(2)));
+    stage.submit(2, sleep("g/hog", HOUR_MS));
+    stage.world.runForMs(2_000);
+    stage.submit(600, sleep("other", 12_000));
+    stage.submit(300, sleep("g/a", 11_000));
+    stage.submit(300, sleep("g/b", 13_000));
+    stage.world.runForMs(450_000);
+    stage.submit(100, sleep("g/late", 2_000));
+    stage.world.runForMs(45_000);
+
+    assertThat(stage.slotsUsed(30_000, "g/late")).isGreaterThan(0.95);
+  }
+
+  @Test
+  void aShareThatTasksWhichCannotBeSlowedUseUpPaysForNoFloors() {
+    Stage stage = new Stage(1, Map.of("batch", lane(1), "web", lane(7)), peers(4, 4));
+    stage.submit(2, neverSlowed("batch"));
+    stage.world.runForMs(2_000);
+    stage.submit(14, sleep("batch", HOUR_MS));
+    stage.world.runForMs(2_000);
+    stage.submit(200, sleep("web", 20_000));
+    stage.world.runForMs(180_000);
+
+    assertThat(stage.slotsUsed(120_000, "web")).isCloseTo(14, withinPercentage(5));
+  }
+
+  @Test
+  @Tag("sweep")
+  void aLaneStartsBesideAnOverservedOneOfWhichOnlySomeTasksCanBeSlowed() {
+    assertThat(ShareTrial.report(810010).violations()).isEmpty();
+  }
+
+  @Test
+  @Tag("sweep")
+  void tinyLanesOnACrowdedPeerStartElsewhereThoughAllLanesAreBehind() {
+    assertThat(ShareTrial.report(810121).violations()).isEmpty();
+  }
+
+  @Test
+  void gpuTasksThatHaveWaitedForALongOneKeepThePeerForTheirTurn() {
+    Stage stage =
+        new Stage(1, Map.of("long", lane(3), "short", lane(1)), peers(3, 4), peers(1, 4, "gpu"));
+    stage.submit(5, sleep("long", 300_000, 0, 3, "gpu"));
+    stage.world.runForMs(2_000);
+    stage.submit(400, sleep("short", 2_000, 0, 2, "gpu"));
+    stage.world.runForMs(520_000);
+
+    assertThat(stage.slotsUsed(520_000, "short")).isGreaterThan(0.7);
+  }
+
+  @Test
+  void aReservationDoesNotKeepMovingToTheYoungestTasks() {
+    Stage stage =
+        new Stage(
+            1,
+            Map.of("narrow", lane(1), "wide", lane(1)),
+            peers(2, 4),
+            peers(1, 4, "gpu", "a"),
+            peers(1, 4, "gpu", "b"));
+    stage.submit(1, sleep("narrow", 420_000, 0, 1, "gpu", "a"));
+    stage.submit(2, sleep("narrow", 380_000, 0, 1, "gpu", "b"));
+    stage.world.runForMs(2_000);
+    List<String> wide = stage.submit(1, sleep("wide", 1_000, 0, 4, "gpu"));
+    stage.world.runForMs(370_000);
+    stage.submit(1, sleep("narrow", HOUR_MS, 0, 1, "gpu", "b").toBuilder().memoryMb(200).build());
+    stage.world.runForMs(20_000);
+    stage.submit(1, sleep("narrow", HOUR_MS, 0, 1, "gpu", "a"));
+    stage.world.runForMs(40_000);
+
+    assertThat(stage.states(wide)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  private static TaskRequest neverSlowed(String lane) {
+    return sleep(lane, HOUR_MS).toBuilder().suspend(false).build();
+  }
+
+  private static Stage capped(int cap, Map<String, Lanes.Node> children) {
+    return new Stage(
+        1,
+        Map.of("g", new Lanes.Node(1.0, cap, null, null, children), "other", lane(1)),
+        peers(3, 8));
+  }
+}
