@@ -136,11 +136,16 @@ public final class Gates {
       return;
     }
     TaskQueue queue = parking.load(asked.queue());
-    if (queue == null
-        || !queue.awaitsJobs()
-        || queue.row().tail() != asked.tasks()
-        || queue.gate.round() != asked.round()
-        || !Objects.equals(queue.gate.metBeforeEra(), asked.metBeforeEra())) {
+    if (queue == null || !queue.awaitsJobs()) {
+      return;
+    }
+    Letter.Follow latest = question(queue.row(), asked.on());
+    if (asked.supersedes(latest)) {
+      // This shard went back in time, and the home took its new question for a stale one.
+      follow(queue.row());
+      return;
+    }
+    if (latest.supersedes(asked)) {
       return;
     }
     List<Dependency> all = queue.key().dependenciesAt(queue.gate);
@@ -286,16 +291,18 @@ public final class Gates {
 
   private void follow(QueueRow queue) {
     for (Dependency on : followedBy(queue)) {
-      mail.post(
-          homeOf(on),
-          new Letter.Follow(
-              queue.key().withSiblingsOf(on),
-              queue.id(),
-              queue.tail(),
-              queue.key().jobIn(state.lanePart(queue.key().lane()).serial),
-              queue.gate().round(),
-              queue.gate().metBeforeEra()));
+      mail.post(homeOf(on), question(queue, queue.key().withSiblingsOf(on)));
     }
+  }
+
+  private Letter.Follow question(QueueRow queue, Dependency on) {
+    return new Letter.Follow(
+        on,
+        queue.id(),
+        queue.tail(),
+        queue.key().jobIn(state.lanePart(queue.key().lane()).serial),
+        queue.gate().round(),
+        queue.gate().metBeforeEra());
   }
 
   private void unfollow(TaskQueue queue) {

@@ -211,6 +211,25 @@ class LostWritesStoriesTest {
 
   @ParameterizedTest
   @EnumSource(names = {"REFILL", "OLD_COPY"})
+  void aFollowerStartsThoughALaterOneOfItsQueueWasForgotten(Kind kind) {
+    String job = jobAt(kept);
+    insist(on(kept, sleep(job, 10).hold(true).build()));
+    TaskRequest follower = sleep(jobAt(kept), 10).after(List.of(job)).build();
+    String id = insist(on(lost, follower));
+    Runnable goBack = Disasters.prepare(stage, kind, lost);
+    insist(on(lost, follower));
+    stage.world.runForMs(1_000);
+
+    goBack.run();
+    stage.world.runForMs(10_000);
+    hold(job, false);
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REFILL", "OLD_COPY"})
   void aRerunOfAForgottenFailureMendsNoOther(Kind kind) {
     String job = jobAt(kept);
     TaskRequest task = sleep(job, 30_000).build();
