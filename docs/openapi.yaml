@@ -945,6 +945,26 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/BackupPage"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/backup/saved:
+    post:
+      operationId: backupSaved
+      summary: Says that a backup is safe on a disk, so that the pool may give up the files of the one before.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [file_hold]
+              properties:
+                file_hold: {type: string, description: That of the head which the backup keeps.}
+      responses:
+        "200":
+          description: It is noted, unless a later backup has been read since.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/restore:
     post:
       operationId: restore
@@ -1719,6 +1739,7 @@ components:
         taken_at_ms: {type: integer}
         state: {type: string, contentEncoding: base64}
         audit_mark: {type: string, description: It changes whenever audit entries leave the state for shard 0.}
+        file_hold: {type: string, description: Names the files that the pool keeps for the backup that was read last.}
     BackupPage:
       type: object
       required: [rows]

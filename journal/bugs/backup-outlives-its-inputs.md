@@ -14,17 +14,28 @@ That left any backup of over a day ago. The peer that serves a backup's last pag
 
 **Cost.** Inputs count toward the quota for up to a day longer. What only the backup keeps does not count, as a lane could do nothing about it, so the store may hold twice the quotas. Each backup brings a sweep of every lane.
 
-**Still open.** A backup that is neither the newest nor under a day old needs its own copy of the store, and so does a pool that runs beside its original. A pool cannot know which backups still exist, so keeping files for all would mean never deleting any. A backup that fails at the client after its last page counts as the newest. A peer that dies within half a second of that page, or before the store is back, leaves no note.
+**Tests.** `aTasksInputsOutlastItForTheSakeOfBackups` and `aTakersInputsOutlastItToo` in `JobOutputsTest`, and all of `BackupFilesTest`.
 
-**Tests.** In `JobOutputsTest`, `aTasksInputsOutlastItForTheSakeOfBackups`, `aTakersInputsOutlastItToo` and `theNewestBackupFindsItsTasksInputsAtNoCostToTheirLane`. `anOlderBackupFindsItsTasksInputs` is expected to fail.
+## The second design
 
-**A model tester then tried the fix** on real peers.
+A model tester tried that fix on real peers.
 
-| Find | How it showed | Outcome |
+| Find | How it showed | Fix |
 | --- | --- | --- |
-| recheck-store-13 | A store that was full of one backup's files never heard of the next. | Mended, as the note is written even to a store that is too full to serve. `SweepFaultsTest.aStoreThatIsTooFullToServeHearsOfABackup` |
-| recheck-store-11 | A backup that failed on its client's disk freed the last good one's files. | Open, as a case of `anOlderBackupFindsItsTasksInputs`. The client would have to confirm its backup by a new call. |
-| recheck-store-12 | A backup during an outage kept no files if its peer restarted, and none of results that expired meanwhile. | Open. `aBackupInAnOutageKeepsWhatExpiresBeforeItsEnd` shows the second half. |
-| recheck-store-17 | A lane passed its quota by sending again what only a backup kept. | Open, and caused by the fix. `whatOnlyABackupKeptIsChargedWhenItIsSentAgain` |
+| recheck-store-11 | A backup that failed on its client's disk freed the last good one's files. | A client confirms a file once it is synced. The pool keeps the files of the last confirmed backup, and of the newest. |
+| recheck-store-12 | A backup during an outage kept no files if its peer restarted. | The configuration notes the backup before its last page is served. |
+| | It kept none of the results that expired before the outage ended. | Each sweep lists what is in use, and a backup's listing also has what was in use since the one before. |
+| recheck-store-13 | A store that was full of one backup's files never heard of the next. | The store no longer has to. |
+| recheck-store-17 | A lane passed its quota by sending again what only a backup kept. | A sweep publishes hashes of those pieces. A sender is charged for them before its set is written. |
+| A lead | `Sweeper.removeDead` deleted a lane's files while a backup's listing was due. | A dead lane goes through `BackupHold` like any other. |
 
-There was no time to try fixes for the three that are open.
+| Option | Why it was not built |
+| --- | --- |
+| Keep the note on the peer's disk | That peer may be down when the store is back, and the sweep comes at once. |
+| Refuse a backup while the store is away | A backup matters most during faults. |
+| Keep the last few backups, with no confirmation | A client's disk that is full fails every night. |
+| Keep all that exists at a backup | That includes the last backup's files, so nothing would ever go. |
+
+**Cost.** A backup takes two decrees in a pool with a store. After the first backup, each sweep writes about 85 bytes for each object. A lane's first listing also keeps what had expired since its last sweep. Two backups that differ may hold twice a quota. A pool that is still at level 5 keeps only the day of grace, and deleting an object no longer gives up a backup's files.
+
+**Still open.** An older backup needs its own copy of the store, and so does a pool that runs beside its original (`anOlderBackupFindsItsTasksInputs` is expected to fail). No fix is possible: an operator who keeps Monday's file and one who deletes it make the same calls, so serving the first would mean never deleting a file for the second. A backup to a pipe is never confirmed, as its client cannot know where it ends up, so the next one takes its place even if that fails after its last page. The same goes for a backup that another overtakes before it is synced.

@@ -28,7 +28,7 @@ def save(transport: Transport, path: Path) -> None:
     descriptor, partial = tempfile.mkstemp(".partial", f"{path.name}.", path.parent)
     try:
         with os.fdopen(descriptor, "wb") as file:
-            _write(transport, file)
+            head = _write(transport, file)
             file.flush()
             os.fsync(descriptor)
         Path(partial).replace(path)
@@ -39,9 +39,20 @@ def save(transport: Transport, path: Path) -> None:
         os.fsync(folder)
     finally:
         os.close(folder)
+    _confirm(transport, head)
 
 
-def _write(transport: Transport, file: IO[bytes]) -> None:
+def _confirm(transport: Transport, head: Json) -> None:
+    """Only now may the pool give up the files of the backup before."""
+    try:
+        if hold := head.get("file_hold"):
+            transport.call("POST", "/v1/backup/saved", {"file_hold": hold}, harmless_if_late=True)
+    except AllotError as e:
+        message = f"the backup is whole, but the pool has not heard that: {e.message}"
+        raise AllotError(e.code, message) from e
+
+
+def _write(transport: Transport, file: IO[bytes]) -> Json:
     head = _head(transport)
     pool = head["pool"]
 
@@ -56,6 +67,7 @@ def _write(transport: Transport, file: IO[bytes]) -> None:
         head = _head(transport, pool)
         parts.insert(0, _save_shard(transport, pool, 0, archive, nothing_moved))
         archive.writestr(_MANIFEST, json.dumps({"head": head, "shards": parts}))
+    return head
 
 
 def _head(transport: Transport, pool: str | None = None) -> Json:

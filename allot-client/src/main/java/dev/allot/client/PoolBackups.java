@@ -65,9 +65,24 @@ public final class PoolBackups {
       try (FileChannel names = FileChannel.open(folder)) {
         names.force(true);
       }
+      confirm(head);
       return head;
     } finally {
       Files.deleteIfExists(partial);
+    }
+  }
+
+  /** Only now may the pool give up the files of the backup before. */
+  private void confirm(BackupHead head) {
+    try {
+      if (head.fileHold() != null) {
+        failover.send(
+            Call.idempotentPost("/v1/backup/saved", Map.of("file_hold", head.fileHold())));
+      }
+    } catch (ApiException e) {
+      throw new ApiException(
+          e.error().code(),
+          "the backup is whole, but the pool has not heard that: " + e.error().message());
     }
   }
 

@@ -137,7 +137,7 @@ class BackupFileTest {
       zip.write(
           PeerReply.JSON.writeValueAsBytes(
               new BackupFile.Manifest(
-                  new BackupHead("pool", shards, 0, state, null),
+                  new BackupHead("pool", shards, 0, state, null, null),
                   Collections.nCopies(shards, new BackupFile.Part("shard", 1)))));
     }
     return bytes.toByteArray();

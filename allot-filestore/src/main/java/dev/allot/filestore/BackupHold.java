@@ -1,137 +1,139 @@
 package dev.allot.filestore;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNullElse;
+import static dev.allot.filestore.KeyListing.Part.IN_USE;
+import static dev.allot.filestore.KeyListing.Part.LATELY;
 
-import com.google.common.primitives.Longs;
-import dev.allot.files.FileSets;
+import dev.allot.view.HeldBackups;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a lane's objects for the pool's newest backup. The first sweep after a backup lists all
- * that it leaves, and later sweeps spare those until there is another backup.
+ * What one sweep spares for the pool's backups. Once there is a backup, each sweep leaves a {@link
+ * KeyListing}. The first one after a backup is that backup's. It may come long after, so it also
+ * has all that was in use since the listing before.
  */
-final class BackupHold {
-  private static final String NOTES = "backup/";
-  private static final String NEWEST = NOTES + "newest";
-  private static final int KEYS_PER_LIST = 40_000;
-
-  /** The time is by the store's clock. */
-  record Backup(String name, long notedAtMs) {}
-
+final class BackupHold implements AutoCloseable {
   private final ObjectStore store;
-  private final String folder;
-  private final String end;
-  private final String spared;
-  private final List<String> unlisted = new ArrayList<>();
-  private final boolean due;
-  private final long notedAtMs;
-  private boolean whole;
-  private final long sparedBytes;
+  private final ObjectKeys keys;
+  private final HeldBackups backups;
+  private final LaneCensus census;
+  private final List<KeyListing> holds;
+  private final @Nullable KeyListing last;
+  private final KeyListing own;
+  private final KeyListing.Draft draft;
+  private final NeededObjects held;
+  private final NeededObjects lately;
+  private final SparedObjects.Builder spared = new SparedObjects.Builder();
+  private boolean allLately;
+  private boolean listed;
+  private boolean refused;
 
-  BackupHold(ObjectStore store, ObjectKeys keys, @Nullable Backup backup, LaneCensus census)
-      throws IOException {
+  BackupHold(ObjectStore store, HeldBackups backups, LaneCensus census, long storeTimeMs) {
     this.store = store;
-    folder = keys.backups() + (backup == null ? "none" : backup.name()) + "/";
-    end = folder + "end";
-    spared = keys.backups() + "spared";
-    notedAtMs = backup == null ? census.newestAtMs : backup.notedAtMs();
-    boolean listed = backup != null && store.has(end);
-    due = !listed && backup != null && census.oldestAtMs <= backup.notedAtMs();
-    whole = due || listed;
-    byte[] count = backup == null ? null : store.get(spared);
-    sparedBytes =
-        count == null ? 0 : requireNonNullElse(Longs.tryParse(new String(count, UTF_8)), 0L);
+    this.backups = backups;
+    this.census = census;
+    keys = census.keys;
+    holds =
+        Stream.of(backups.newest(), backups.saved())
+            .flatMap(backup -> census.firstListingAfter(backup).stream())
+            .distinct()
+            .toList();
+    last = census.listings.isEmpty() ? null : census.listings.getLast();
+    long atMs = last == null ? storeTimeMs : Math.max(storeTimeMs, last.atMs() + 1);
+    own = new KeyListing(keys, atMs, backups.newest(), backups.saved());
+    draft = new KeyListing.Draft(store, own);
+    held = new NeededObjects(store, keys, census.objects);
+    lately = new NeededObjects(store, keys, census.objects);
   }
 
-  /** A full store must hear of it too, as it frees what the last backup kept. */
-  static void noteBackup(WatchedStore store) throws IOException {
-    store.recognize();
-    Ballast.putEvenIfFull(store.unwatched(), NEWEST, UUID.randomUUID().toString().getBytes(UTF_8));
-  }
-
-  static @Nullable Backup newest(ObjectStore store) throws IOException {
-    for (ObjectStore.Listed note : store.list(NOTES)) {
-      if (note.key().equals(NEWEST)) {
-        byte[] text = store.get(NEWEST);
-        if (text == null) {
-          throw NeededObjects.unreadable(NEWEST);
-        }
-        return new Backup(FileSets.digest(text), note.writtenAtMs());
-      }
-    }
-    return null;
-  }
-
-  /** Whether the lane has yet to be swept after the backup. */
   boolean isDue() {
-    return due;
+    return census.lacksListingFor(backups);
   }
 
-  boolean exists() {
-    return whole && !due;
+  /** Whether the store was swept, but would not take the listing. */
+  boolean wasRefused() {
+    return refused;
   }
 
-  /** What only the backup kept at the last sweep. It is no part of the lane's quota. */
-  long sparedBytes() {
-    return sparedBytes;
+  /** Call it before {@link #spares}. */
+  void read() throws IOException {
+    for (KeyListing hold : holds) {
+      hold.addTo(held, store, IN_USE, LATELY);
+    }
   }
 
-  /**
-   * Whether this is a list of an earlier backup, and not of one that only another sweeper knows.
-   */
-  boolean supersedes(ObjectStore.Listed list) {
-    return !list.key().startsWith(folder)
-        && !list.key().equals(spared)
-        && list.writtenAtMs() <= notedAtMs;
-  }
-
-  void addHeldTo(NeededObjects held) throws IOException {
-    for (ObjectStore.Listed list : whole ? store.list(folder) : List.<ObjectStore.Listed>of()) {
-      if (ObjectKeys.isFinished(list.key())) {
-        new String(CheckedRead.ofListed(store, list.key()), UTF_8).lines().forEach(held::add);
-      }
+  /** Finds what a backup that is due may need, though the pool no longer does. */
+  void lookBack(long graceMs) throws IOException {
+    if (!isDue() || last == null) {
+      allLately = isDue();
+      return;
+    }
+    long youngThenMs = last.atMs() - graceMs;
+    try {
+      last.addTo(lately, store, IN_USE);
+      store.forEach(
+          keys.all(),
+          object -> {
+            if (object.writtenAtMs() >= youngThenMs) {
+              lately.add(object.key());
+              if (object.key().startsWith(keys.sets()) && ObjectKeys.isFinished(object.key())) {
+                lately.addListedSet(ObjectKeys.nameOf(object.key()));
+              }
+            }
+          });
+      lately.readSets();
+    } catch (IOException _) {
+      // Or a damaged object that nothing needs would stop the lane's expiry for good.
+      allLately = true;
     }
   }
 
   /** Hears of each object that the pool itself keeps. */
   void inUse(String key) {
-    if (due && unlisted.add(key) && unlisted.size() == KEYS_PER_LIST) {
-      writeList();
+    if (backups.count() > 0) {
+      draft.add(IN_USE, key);
     }
   }
 
-  void endOfListing() {
-    if (due) {
-      writeList();
-      write(end, new byte[1]);
+  /** Hears of each other object, and says whether it must stay. */
+  boolean spares(ObjectStore.Listed object) {
+    if (allLately || lately.mayHave(object.key())) {
+      draft.add(LATELY, object.key());
+    } else if (!held.mayHave(object.key())) {
+      return false;
     }
+    spared.add(object);
+    return true;
   }
 
-  void endOfSweep(long bytesSpared) {
-    write(spared, Long.toString(bytesSpared).getBytes(UTF_8));
-  }
-
-  private void writeList() {
-    if (!unlisted.isEmpty()) {
-      byte[] list = String.join("\n", unlisted).getBytes(UTF_8);
-      write(folder + FileSets.digest(list), list);
-      unlisted.clear();
-    }
-  }
-
-  private void write(String key, byte[] bytes) {
+  /** Call it after the deletions, which may have made the room for it. */
+  void finish() throws IOException {
+    listed = backups.count() > 0 && draft.finish();
+    refused = backups.count() > 0 && !listed;
     try {
-      if (whole) {
-        store.put(key, bytes);
-      }
+      spared.write(store, census);
     } catch (IOException | RuntimeException _) {
-      // A store that is full must still be swept. The next sweep tries again.
-      whole = false;
+      // The store may be full. The count is then off until the next sweep.
+    }
+    for (KeyListing listing : census.listings) {
+      if (!holds.contains(listing) && !(refused && listing.equals(last))) {
+        listing.delete(store);
+      }
+    }
+    for (KeyListing listing : census.partialListings) {
+      // Another peer may still be writing it.
+      if (listing.atMs() < own.atMs() - LaneSweep.LONGEST_GRACE_MS) {
+        listing.delete(store);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (!listed && draft.wasBegun()) {
+      own.delete(store);
     }
   }
 }

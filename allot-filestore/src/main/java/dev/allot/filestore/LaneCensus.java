@@ -1,31 +1,78 @@
 package dev.allot.filestore;
 
+import dev.allot.view.HeldBackups;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What one listing of a lane's objects adds up to. Times are by the store's clock. */
 final class LaneCensus {
+  final ObjectKeys keys;
   long objects;
   long bytes;
   long oldestAtMs = Long.MAX_VALUE;
   long newestAtMs;
 
+  /** What counts toward the quota. */
+  final long chargedBytes;
+
   /** Null if the lane has no {@link DoomedList}. */
   @Nullable Long doomedAtMs;
 
+  /** The whole ones, oldest first. */
+  final List<KeyListing> listings = new ArrayList<>();
+
+  final Set<KeyListing> partialListings = new HashSet<>();
+  final List<String> takenBack = new ArrayList<>();
+  boolean sparesAny;
+
   LaneCensus(ObjectStore store, ObjectKeys keys) throws IOException {
-    store.forEach(
-        keys.all(),
-        object -> {
-          newestAtMs = Math.max(newestAtMs, object.writtenAtMs());
-          if (object.key().equals(keys.doomed())) {
-            doomedAtMs = object.writtenAtMs();
-          } else if (!object.key().equals(keys.usage())
-              && !object.key().startsWith(keys.backups())) {
-            objects++;
-            bytes += object.bytes();
-            oldestAtMs = Math.min(oldestAtMs, object.writtenAtMs());
-          }
-        });
+    this.keys = keys;
+    store.forEach(keys.all(), this::add);
+    listings.sort(Comparator.comparingLong(KeyListing::atMs));
+    listings.forEach(partialListings::remove);
+    long spared = sparesAny ? new SparedObjects(store, keys).bytesBesides(takenBack) : 0;
+    chargedBytes = bytes - Math.clamp(spared, 0, bytes);
+  }
+
+  private void add(ObjectStore.Listed object) {
+    if (object.key().startsWith(keys.backups())) {
+      addOfBackups(object.key());
+      return;
+    }
+    newestAtMs = Math.max(newestAtMs, object.writtenAtMs());
+    if (object.key().equals(keys.doomed())) {
+      doomedAtMs = object.writtenAtMs();
+    } else if (!object.key().equals(keys.usage())) {
+      objects++;
+      bytes += object.bytes();
+      oldestAtMs = Math.min(oldestAtMs, object.writtenAtMs());
+    }
+  }
+
+  private void addOfBackups(String key) {
+    KeyListing listing = KeyListing.of(keys, key);
+    if (listing != null) {
+      (key.equals(listing.end()) ? listings : partialListings).add(listing);
+    } else if (key.startsWith(keys.takenBack())) {
+      takenBack.add(key);
+    }
+    sparesAny |= key.equals(keys.spared());
+  }
+
+  Optional<KeyListing> firstListingAfter(long backup) {
+    return listings.stream().filter(listing -> listing.knew(backup)).findFirst();
+  }
+
+  /** Whether the lane has yet to be swept after one of them. */
+  boolean lacksListingFor(HeldBackups backups) {
+    return LongStream.of(backups.newest(), backups.saved())
+        .anyMatch(backup -> backup != 0 && firstListingAfter(backup).isEmpty());
   }
 }

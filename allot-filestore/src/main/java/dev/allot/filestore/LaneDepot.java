@@ -106,6 +106,7 @@ public final class LaneDepot implements Depot {
           "a set's times and item need level 6, which this peer has not seen the pool reach");
     }
     Map<String, Integer> pieces = set.pieces();
+    quotas.takeBack(lane, pieces);
     if (collector != null) {
       store.put(collector + ObjectKeys.COLLECTED + digest, new byte[1]);
     }

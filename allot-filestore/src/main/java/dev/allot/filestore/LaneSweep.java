@@ -60,7 +60,6 @@ final class LaneSweep {
   private final Set<Collected> inputs = new LinkedHashSet<>();
 
   private final Set<String> pinsKept = ConcurrentHashMap.newKeySet();
-  private long sparedBytes;
 
   LaneSweep(ObjectStore store, PoolFacts pool, FileLane lane, long storeTimeMs, LaneCensus census) {
     this.store = store;
@@ -115,31 +114,25 @@ final class LaneSweep {
   }
 
   private void deleteOthers(BackupHold backup) throws IOException {
-    var held = new NeededObjects(store, keys, census.objects);
-    backup.addHeldTo(held);
+    backup.read();
     List<String> doomed = new ArrayList<>();
     store.forEach(
         keys.all(),
         object -> {
           if (object.key().startsWith(keys.backups())) {
-
-            if (backup.supersedes(object)) {
-              doomed.add(object.key());
-            }
-          } else if (isYoung(object) || isNeeded(object.key())) {
+            return;
+          }
+          if (isYoung(object) || isNeeded(object.key())) {
             backup.inUse(object.key());
-          } else if (held.mayHave(object.key())) {
-            sparedBytes += object.bytes();
-          } else {
+          } else if (!backup.spares(object)) {
             doomed.add(object.key());
           }
           if (doomed.size() + inDoubt.size() >= DOOMED_AT_ONCE) {
             delete(doomed);
           }
         });
-    backup.endOfListing();
     delete(doomed);
-    backup.endOfSweep(sparedBytes);
+    backup.finish();
   }
 
   private void keepPin(String key) {

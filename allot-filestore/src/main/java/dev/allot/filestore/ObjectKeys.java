@@ -57,6 +57,14 @@ record ObjectKeys(long identity) {
     return all() + "backup/";
   }
 
+  String spared() {
+    return backups() + "spared";
+  }
+
+  String takenBack() {
+    return backups() + "taken/";
+  }
+
   String usage() {
     return all() + "usage";
   }

@@ -115,11 +115,6 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
     return outputs.pinForTaker(lane, job, reachable());
   }
 
-  /** The store then keeps the files that the pool has now, until the next backup. */
-  public void noteBackup() {
-    sweeper.noteBackup();
-  }
-
   @Override
   public boolean reachable() {
     return store.trouble() == null;

@@ -11,6 +11,7 @@ import dev.allot.files.Parallel;
 import dev.allot.lane.FileLane;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
+import dev.allot.view.HeldBackups;
 import dev.allot.view.PoolConfig;
 import dev.allot.view.View;
 import java.io.IOException;
@@ -101,6 +102,9 @@ public interface PoolFacts {
 
   /** As {@link #lane}, by a view that is no older than this call. */
   FileLane latestLane(long identity) throws FileSupply.Away;
+
+  /** By a view that is no older than this call. */
+  HeldBackups latestBackups() throws FileSupply.Away;
 
   /** Throws if a shard is out of reach. A task that finishes meanwhile may come twice. */
   default void forEachTask(TaskQuery query, Parallel.Step<Task> action) throws IOException {

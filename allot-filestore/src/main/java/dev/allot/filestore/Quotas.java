@@ -2,12 +2,17 @@ package dev.allot.filestore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Longs;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.ByteSizes;
+import dev.allot.files.Parallel;
 import dev.allot.lane.FileLane;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,6 +37,13 @@ final class Quotas {
 
   /** Tasks that end together may each write the same piece. */
   private final SafeKeys charged = new SafeKeys();
+
+  /** By lane. Any sweep may replace them. */
+  private final Cache<Long, SparedObjects> spared =
+      CacheBuilder.newBuilder()
+          .softValues()
+          .expireAfterWrite(Duration.ofNanos(FRESH_NANOS))
+          .build();
 
   Quotas(ObjectStore store) {
     this.store = store;
@@ -86,6 +98,31 @@ final class Quotas {
         charged.add(key, lane);
       }
     }
+  }
+
+  /** Charges those of these pieces that only backups keep. Throws unless they all fit. */
+  void takeBack(FileLane lane, Map<String, Integer> bytesByDigest) throws IOException {
+    var keys = new ObjectKeys(lane.identity());
+    SparedObjects free = Loading.get(spared, lane.identity(), () -> new SparedObjects(store, keys));
+    Map<String, Integer> taken = new ConcurrentHashMap<>();
+    Parallel.forEach(
+        bytesByDigest.entrySet().stream()
+            .filter(piece -> free.has(keys.piece(piece.getKey())))
+            .toList(),
+        piece -> {
+          if (!store.has(free.noteOf(piece.getKey(), piece.getValue()))) {
+            taken.put(keys.piece(piece.getKey()), piece.getValue());
+          }
+        });
+    if (!taken.isEmpty()) {
+      requireRoom(lane, taken);
+    }
+    Parallel.forEach(
+        List.copyOf(taken.entrySet()),
+        piece -> {
+          charge(lane, piece.getKey(), piece.getValue());
+          store.put(free.noteOf(piece.getKey(), piece.getValue()), new byte[1]);
+        });
   }
 
   /** For an object that is counted already, and is about to be replaced. */

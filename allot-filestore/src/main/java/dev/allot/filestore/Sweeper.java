@@ -7,17 +7,19 @@ import dev.allot.files.Parallel;
 import dev.allot.lane.FileLane;
 import dev.allot.lane.Lane;
 import dev.allot.log.Log;
+import dev.allot.view.HeldBackups;
 import dev.allot.view.PoolConfig;
 import dev.allot.view.View;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /** One peer's duty: it counts each lane's files for the quotas, and now and then expires them. */
 final class Sweeper {
@@ -37,7 +39,10 @@ final class Sweeper {
   private final Map<Long, Long> sweptAtMs = new HashMap<>();
   private long countedAtMs = nowMs() - LONGEST_COUNT_PERIOD_MS;
   private long restMs;
-  private final AtomicInteger unnotedBackups = new AtomicInteger();
+
+  /** The lanes for whose last listing the store had no room. */
+  private final Set<Long> cramped = new HashSet<>();
+
   private long pinnedAtMs = nowMs();
 
   /** The store's clock is at least this far ahead of {@link #nowMs}. */
@@ -53,19 +58,9 @@ final class Sweeper {
     this.log = log;
   }
 
-  /** Safe on any thread. */
-  void noteBackup() {
-    unnotedBackups.incrementAndGet();
-  }
-
   /** What any peer may owe the store. */
   private void catchUp() {
     try {
-      int backups = unnotedBackups.get();
-      if (backups > 0) {
-        BackupHold.noteBackup(watched);
-        unnotedBackups.addAndGet(-backups);
-      }
       if (watched.trouble() == null) {
         pinner.writeHeld();
       }
@@ -138,7 +133,6 @@ final class Sweeper {
     }
     unlessFull(Ballast::keep);
     long storeTimeMs = storeTimeMs();
-    BackupHold.Backup backup = BackupHold.newest(store);
     PoolConfig poolConfig = view.poolConfig();
     Map<Long, Lane> lanes = new HashMap<>();
     poolConfig.lanes().all().forEach(lane -> lanes.put(lane.identity(), lane));
@@ -151,9 +145,9 @@ final class Sweeper {
               FileLane.of(lane, poolConfig.lanes(), poolConfig.retentionMs()),
               storeTimeMs,
               sweepPeriodMs,
-              backup);
+              poolConfig.heldBackups());
         } else {
-          removeDead(new ObjectKeys(identity), storeTimeMs - poolConfig.retentionMs(), backup);
+          removeDead(new ObjectKeys(identity), storeTimeMs, poolConfig.retentionMs());
         }
       }
     }
@@ -180,23 +174,25 @@ final class Sweeper {
     }
   }
 
-  private void visit(
-      FileLane lane, long storeTimeMs, long sweepPeriodMs, BackupHold.@Nullable Backup backup)
+  private void visit(FileLane lane, long storeTimeMs, long sweepPeriodMs, HeldBackups backups)
       throws IOException {
     var keys = new ObjectKeys(lane.identity());
     var census = new LaneCensus(store, keys);
-    var hold = new BackupHold(store, keys, backup, census);
-    unlessFull(_ -> Quotas.publish(store, keys, Math.max(0, census.bytes - hold.sparedBytes())));
+    unlessFull(_ -> Quotas.publish(store, keys, census.chargedBytes));
     if (census.doomedAtMs != null) {
       DoomedList.revoke(store, keys, storeTimeMs - census.doomedAtMs);
     }
     Long atMs = sweptAtMs.get(lane.identity());
     try {
-      if (atMs != null && nowMs() - atMs < sweepPeriodMs && !hold.isDue()) {
+      if (atMs != null && nowMs() - atMs < sweepPeriodMs && !census.lacksListingFor(backups)) {
         pinner.review(lane, false);
         return;
       }
-      new LaneSweep(store, pool, lane, storeTimeMs, census).run(pinner, hold);
+      sweep(
+          census,
+          storeTimeMs,
+          lane.retentionMs(),
+          hold -> new LaneSweep(store, pool, lane, storeTimeMs, census).run(pinner, hold));
       sweptAtMs.put(lane.identity(), nowMs());
     } catch (IOException | RuntimeException e) {
       log.sayRarely(
@@ -204,17 +200,57 @@ final class Sweeper {
     }
   }
 
-  /** A lane dies only after its last result. One with newer files may be too new for this view. */
-  private void removeDead(ObjectKeys keys, long beforeMs, BackupHold.@Nullable Backup backup)
+  void sweep(LaneCensus census, long storeTimeMs, long retentionMs, Parallel.Step<BackupHold> work)
       throws IOException {
-    var census = new LaneCensus(store, keys);
-    if (census.newestAtMs < beforeMs && !new BackupHold(store, keys, backup, census).exists()) {
-      ObjectStore.Pages pages = store.pages(keys.all());
-      for (List<ObjectStore.Listed> page; (page = pages.next()) != null; ) {
-        Parallel.forEach(
-            page.stream().filter(object -> object.writtenAtMs() < beforeMs).toList(),
-            object -> store.delete(object.key()));
+    long lane = census.keys.identity();
+    // By an older view, it might delete the listing that another peer has made for a backup.
+    try (var hold = new BackupHold(store, pool.latestBackups(), census, storeTimeMs)) {
+      // Or what is kept just in case could keep the store full for good.
+      if (!cramped.remove(lane)) {
+        hold.lookBack(LaneSweep.graceMs(retentionMs));
       }
+      work.take(hold);
+      if (hold.isDue() && hold.wasRefused() && store.has(ObjectStore.MARK)) {
+        cramped.add(lane);
+      }
+    }
+  }
+
+  /** A lane dies only after its last result. One with newer files may be too new for this view. */
+  void removeDead(ObjectKeys keys, long storeTimeMs, long retentionMs) throws IOException {
+    var census = new LaneCensus(store, keys);
+    long beforeMs = storeTimeMs - retentionMs;
+    if (census.newestAtMs >= beforeMs) {
+      return;
+    }
+    if (census.objects == 0) {
+      deleteAll(keys, object -> object.writtenAtMs() < beforeMs);
+      return;
+    }
+    try {
+      sweep(
+          census,
+          storeTimeMs,
+          retentionMs,
+          hold -> {
+            hold.read();
+            deleteAll(
+                keys,
+                object ->
+                    object.writtenAtMs() < beforeMs
+                        && !object.key().startsWith(keys.backups())
+                        && !hold.spares(object));
+            hold.finish();
+          });
+    } catch (IOException | RuntimeException e) {
+      log.sayRarely("sweep", "files of a removed lane cannot expire for now: " + e.getMessage());
+    }
+  }
+
+  private void deleteAll(ObjectKeys keys, Predicate<ObjectStore.Listed> goes) throws IOException {
+    ObjectStore.Pages pages = store.pages(keys.all());
+    for (List<ObjectStore.Listed> page; (page = pages.next()) != null; ) {
+      Parallel.forEach(page.stream().filter(goes).toList(), object -> store.delete(object.key()));
     }
   }
 

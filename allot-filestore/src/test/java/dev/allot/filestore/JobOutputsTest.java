@@ -273,66 +273,6 @@ class JobOutputsTest extends StoreCase {
     assertThatThrownBy(() -> find(JobInput.of("map"))).hasMessageContaining("expired");
   }
 
-  @Test
-  void theNewestBackupFindsItsTasksInputsAtNoCostToTheirLane() throws IOException {
-    String set = finishATaskAfterABackup();
-
-    assertThat(fileOf("later")).doesNotExist();
-    assertThat(hold().sparedBytes()).isEqualTo(new LaneCensus(store, new ObjectKeys(1)).bytes);
-    depot(LANE).requireWhole(set);
-
-    BackupHold.noteBackup(store);
-    age();
-    sweep();
-    assertThat(fileOf("input")).doesNotExist();
-    assertThat(hold().sparedBytes()).isZero();
-  }
-
-  @Test
-  @ExpectedToFail("N4: a pool keeps files only for its newest backup")
-  void anOlderBackupFindsItsTasksInputs() throws IOException {
-    String set = finishATaskAfterABackup();
-    BackupHold.noteBackup(store);
-
-    sweep();
-
-    depot(LANE).requireWhole(set);
-  }
-
-  @Test
-  @ExpectedToFail("recheck-store-17: a piece that is there already is not charged")
-  void whatOnlyABackupKeptIsChargedWhenItIsSentAgain() throws IOException {
-    String set = finishATaskAfterABackup();
-    Quotas.publish(store, new ObjectKeys(1), LANE.quotaBytes());
-
-    assertThatThrownBy(() -> depot(LANE).requireWhole(set)).hasMessageContaining("file_quota");
-  }
-
-  @Test
-  @ExpectedToFail("recheck-store-12: a backup's files are listed only at the next sweep")
-  void aBackupInAnOutageKeepsWhatExpiresBeforeItsEnd() throws IOException {
-    tasks.add(succeeded("1", send("made")));
-    age();
-    BackupHold.noteBackup(store);
-    tasks.clear();
-
-    sweep();
-
-    assertThat(fileOf("made")).exists();
-  }
-
-  private String finishATaskAfterABackup() throws IOException {
-    String set = send("input");
-    tasks.add(task("1", "waiting", "'send': ['" + set + "']"));
-    BackupHold.noteBackup(store);
-    sweep();
-    tasks.clear();
-    send("later");
-    age();
-    sweep();
-    return set;
-  }
-
   private void job(String name, long id, String state, String more) {
     jobs.removeIf(job -> job.id() == id);
     jobs.add(

@@ -18,6 +18,7 @@ import dev.allot.files.Packer;
 import dev.allot.lane.FileLane;
 import dev.allot.log.Log;
 import dev.allot.spec.TaskSpec;
+import dev.allot.view.HeldBackups;
 import dev.allot.view.View;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -46,10 +47,13 @@ abstract class StoreCase {
   final List<Job> jobs = new ArrayList<>();
   Runnable duringListing = () -> {};
   WatchedStore store;
+  private Sweeper sweeper;
   FileLane latestLane = LANE;
   boolean laneHasDied;
   int level = 6;
   long era;
+  long storeTimeMs = 2 * HOUR_MS;
+  HeldBackups backups = HeldBackups.NONE;
   final PoolFacts pool =
       new PoolFacts() {
         @Override
@@ -73,6 +77,11 @@ abstract class StoreCase {
         @Override
         public FileLane latestLane(long identity) {
           return latestLane;
+        }
+
+        @Override
+        public HeldBackups latestBackups() {
+          return backups;
         }
 
         @Override
@@ -182,13 +191,25 @@ abstract class StoreCase {
   }
 
   void sweep(ObjectStore through) throws IOException {
-    new LaneSweep(through, pool, LANE, 2 * HOUR_MS, new LaneCensus(store, new ObjectKeys(1)))
-        .run(pinner(store), hold());
+    LaneCensus census = census();
+    sweeper()
+        .sweep(
+            census,
+            storeTimeMs,
+            HOUR_MS,
+            hold ->
+                new LaneSweep(through, pool, LANE, storeTimeMs, census).run(pinner(store), hold));
   }
 
-  BackupHold hold() throws IOException {
-    var keys = new ObjectKeys(1);
-    return new BackupHold(store, keys, BackupHold.newest(store), new LaneCensus(store, keys));
+  Sweeper sweeper() {
+    if (sweeper == null) {
+      sweeper = new Sweeper(store, pool, local.resolve("held"), log);
+    }
+    return sweeper;
+  }
+
+  LaneCensus census() throws IOException {
+    return new LaneCensus(store, new ObjectKeys(1));
   }
 
   /** Each is that of one peer, just after a restart. */
@@ -218,6 +239,7 @@ abstract class StoreCase {
                 throw e.getCause();
               }
             });
+    sweeper = null;
     store = new WatchedStore(faulty, () -> "pool", log);
   }
 

@@ -146,22 +146,6 @@ class SweepFaultsTest extends StoreCase {
   }
 
   @Test
-  void aStoreThatIsTooFullToServeHearsOfABackup() throws IOException {
-    inject(
-        (_, key, real) -> {
-          if (key.equals("piece")) {
-            throw new IOException("No space left on device");
-          }
-          return real.call();
-        });
-    assertThatThrownBy(() -> store.put("piece", new byte[200])).hasMessageContaining("No space");
-
-    BackupHold.noteBackup(store);
-
-    assertThat(BackupHold.newest(store.unwatched())).isNotNull();
-  }
-
-  @Test
   void filesExpireFromAStoreThatIsFull() throws IOException {
     send("forgotten");
     Ballast.keep(store);

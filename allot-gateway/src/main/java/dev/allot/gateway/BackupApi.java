@@ -14,6 +14,9 @@ public interface BackupApi {
   /** With no cursor, it takes a snapshot. Fails as expired if the shard must be begun again. */
   void page(String pool, int shard, @Nullable String after, Reply<BackupPage> reply);
 
+  /** Says that the backup with this {@link BackupHead#fileHold} is on a disk. */
+  void saved(String hold, Reply<Boolean> reply);
+
   /** Founds a pool whose shards wait for their pages, and answers with the backup's id. */
   void found(byte[] state, Reply<String> reply);
 

@@ -161,7 +161,7 @@ public final class Gateway {
     waits = new WaitsReader(context.loop(), router, rpc, fresh);
     editor = new ConfigEditor(context, membership, fresh, stamps, router.view());
     auditLog = new AuditReader(context.loop(), rpc, fresh);
-    backups = new BackupCalls(context, router, rpc, fresh);
+    backups = new BackupCalls(context, router, rpc, fresh, membership);
     restores = new RestoreCalls(context.loop(), router, rpc, fresh, whole, editor);
     peers = new PeerCalls(context.loop(), whole, membership, editor);
     upgrades = new UpgradeCalls(fresh, whole, editor);

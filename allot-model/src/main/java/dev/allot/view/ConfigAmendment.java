@@ -57,6 +57,14 @@ public sealed interface ConfigAmendment extends Amendment {
   @Since(6)
   record FileStoreTaken() implements ConfigAmendment {}
 
+  /** A backup has been read to its end. It applies only if so many were read before. */
+  @Since(6)
+  record BackupRead(long after, long id) implements ConfigAmendment {}
+
+  /** Its client has it on a disk. It applies only to the newest backup. */
+  @Since(6)
+  record BackupSaved(long id) implements ConfigAmendment {}
+
   /** A round as 0.3.0 stored it. Nothing proposes one; see {@link StoredInputs}. */
   record MintRound(long round, List<Long> needs) implements ConfigAmendment {}
 

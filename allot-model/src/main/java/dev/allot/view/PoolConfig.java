@@ -45,7 +45,8 @@ public record PoolConfig(
     int level,
     List<AuditRecord> audit,
     List<ShardRestore> restores,
-    @Since(6) @Nullable Boolean hasFileStore) {
+    @Since(6) @Nullable Boolean hasFileStore,
+    @Since(6) @Nullable HeldBackups backups) {
   private static final int CHANGES_REMEMBERED = 64;
   private static final int MOST_AUDIT_RECORDS = 1_000;
   private static final long FIRST_SKIP_MS = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
@@ -102,6 +103,7 @@ public record PoolConfig(
         level,
         List.of(),
         List.of(),
+        null,
         null);
   }
 
@@ -120,7 +122,12 @@ public record PoolConfig(
         Math.max(level, lowestLevel),
         audit,
         List.of(),
-        hasFileStore);
+        hasFileStore,
+        backups == null ? null : backups.withNewestSaved());
+  }
+
+  public HeldBackups heldBackups() {
+    return requireNonNullElse(backups, HeldBackups.NONE);
   }
 
   /** The era that the shard's last finished restore began, or 0. */
@@ -237,7 +244,12 @@ public record PoolConfig(
         Set<AuditStamp> archived = Set.copyOf(stamps);
         yield withAudit(audit.stream().filter(entry -> !archived.contains(entry.stamp())).toList());
       }
-      case ConfigAmendment.FileStoreTaken _ when hasFileStore == null -> withFileStore();
+      case ConfigAmendment.FileStoreTaken _ when hasFileStore == null -> withFileStore(backups);
+      case ConfigAmendment.BackupRead(long after, long id) when after == heldBackups().count() ->
+          withFileStore(heldBackups().withNewest(id));
+      case ConfigAmendment.BackupSaved(long id)
+          when id == heldBackups().newest() && id != heldBackups().saved() ->
+          withFileStore(heldBackups().withNewestSaved());
       case ConfigAmendment.Leap(int steps) -> withLanes(lanes.leap(steps), steps);
       case ConfigAmendment.Recovered(long epoch) -> withLanes(lanes.recoveredIn(epoch), 1);
       case ConfigAmendment.MintRound old -> amend(StoredInputs.outcome(old, mint, slots), slots);
@@ -246,7 +258,7 @@ public record PoolConfig(
     };
   }
 
-  private PoolConfig withFileStore() {
+  private PoolConfig withFileStore(@Nullable HeldBackups held) {
     return new PoolConfig(
         lanes,
         mint,
@@ -259,7 +271,8 @@ public record PoolConfig(
         level,
         audit,
         restores,
-        true);
+        true,
+        held);
   }
 
   private PoolConfig withAudit(List<AuditRecord> next) {
@@ -290,7 +303,8 @@ public record PoolConfig(
         level,
         records,
         restores,
-        hasFileStore);
+        hasFileStore,
+        backups);
   }
 
   /** The next revision. The id is that of the change. */
@@ -309,6 +323,7 @@ public record PoolConfig(
         requireNonNullElse(parts.level(), level),
         auditWith(parts.audit()),
         restore == null ? restores : restore.shards(),
-        hasFileStore);
+        hasFileStore,
+        backups);
   }
 }

@@ -12,6 +12,7 @@ import dev.allot.lane.FileLane;
 import dev.allot.node.http.PoolCalls;
 import dev.allot.peer.Peer;
 import dev.allot.view.ConfigAmendment;
+import dev.allot.view.HeldBackups;
 import dev.allot.view.View;
 import java.util.List;
 import java.util.Optional;
@@ -30,12 +31,19 @@ record OwnPoolFacts(PeerSnapshot snapshot, PoolCalls pool, Peer peer, Executor l
 
   @Override
   public FileLane latestLane(long identity) throws FileSupply.Away {
+    return PoolFacts.laneIn(latestView(), identity);
+  }
+
+  @Override
+  public HeldBackups latestBackups() throws FileSupply.Away {
+    return latestView().poolConfig().heldBackups();
+  }
+
+  private View latestView() throws FileSupply.Away {
     // Reading the lanes brings the view up to date.
-    return PoolFacts.laneIn(
-        this.<Optional<View>>await(
-                (api, reply) -> api.lanes(reply.mapping(_ -> Optional.ofNullable(peer.view()))))
-            .orElse(null),
-        identity);
+    return this.<Optional<View>>await(
+            (api, reply) -> api.lanes(reply.mapping(_ -> Optional.ofNullable(peer.view()))))
+        .orElseThrow(() -> new FileSupply.Away("this peer is no member"));
   }
 
   @Override

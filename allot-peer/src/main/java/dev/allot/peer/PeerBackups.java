@@ -26,6 +26,11 @@ record PeerBackups(PeerApi api, Supplier<Incarnation> present, Precondition cond
   }
 
   @Override
+  public void saved(String hold, Reply<Boolean> reply) {
+    api.serve(reply, (gateway, once) -> gateway.backups().saved(hold, once));
+  }
+
+  @Override
   public void found(byte[] state, Reply<String> reply) {
     Incarnation life = present.get();
     api.run(

@@ -8,6 +8,7 @@ import dev.allot.api.Reply;
 import dev.allot.codec.Codec;
 import dev.allot.env.Context;
 import dev.allot.gateway.call.FreshViews;
+import dev.allot.membership.Membership;
 import dev.allot.routing.Router;
 import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
@@ -15,15 +16,20 @@ import dev.allot.rpc.RpcClient;
 import dev.allot.shard.backup.BackupCodec;
 import dev.allot.shard.backup.ShardSnapshots;
 import dev.allot.view.AuditRecord;
+import dev.allot.view.ConfigAmendment;
+import dev.allot.view.HeldBackups;
 import dev.allot.view.View;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what a backup holds. The gateway keeps nothing, so each call may go to another peer. */
 public final class BackupCalls {
+  private static final long AGREEMENT_MS = 8_000;
+  private static final long REPEAT_MS = 100;
   private static final Pattern CURSOR = Pattern.compile("([0-9a-f]{16})-([1-9][0-9]{0,8})");
   private static final ApiError SNAPSHOT_LOST =
       new ApiError(
@@ -34,8 +40,11 @@ public final class BackupCalls {
   private final Router router;
   private final RpcClient rpc;
   private final FreshViews fresh;
+  private final Membership membership;
 
-  public BackupCalls(Context context, Router router, RpcClient rpc, FreshViews fresh) {
+  public BackupCalls(
+      Context context, Router router, RpcClient rpc, FreshViews fresh, Membership membership) {
+    this.membership = membership;
     this.context = context;
     this.router = router;
     this.rpc = rpc;
@@ -58,14 +67,21 @@ public final class BackupCalls {
                   view.shards().count(),
                   context.loop().wallMs(),
                   BackupCodec.encode(saved),
-                  auditMarkOf(view)));
+                  auditMarkOf(view),
+                  holdOf(view)));
         });
   }
 
-  /** Entries leave oldest first. If there are none, any number may come and go in later epochs. */
+  /**
+   * Entries leave oldest first. If there are none, any number may come and go in later epochs, but
+   * for those that backups begin themselves.
+   */
   private static String auditMarkOf(View view) {
     List<AuditRecord> entries = view.poolConfig().audit();
-    Object oldest = entries.isEmpty() ? view.epoch() : entries.getFirst().stamp();
+    Object oldest =
+        entries.isEmpty()
+            ? view.epoch() - view.poolConfig().heldBackups().count()
+            : entries.getFirst().stamp();
     return HexFormat.of().formatHex(Codec.PLAIN.encode(oldest));
   }
 
@@ -88,17 +104,69 @@ public final class BackupCalls {
           if (read == null) {
             reply.fail(SNAPSHOT_LOST);
           } else {
-            reply.ok(
-                new BackupPage(
-                    read.page(),
-                    read.last()
-                        ? null
-                        : HexFormat.of().toHexDigits(read.snapshot())
-                            + "-"
-                            + (request.page() + 1)));
+            String next = HexFormat.of().toHexDigits(read.snapshot()) + "-" + (request.page() + 1);
+            var page = new BackupPage(read.page(), read.last() ? null : next);
+            if (shard == 0 && read.last()) {
+              holdFiles(reply.mapping(_ -> page));
+            } else {
+              reply.ok(page);
+            }
           }
         },
         failure -> reply.fail(failure.toError()));
+  }
+
+  /** Clients save shard 0 last. A backup that another has ended meanwhile does as well. */
+  private void holdFiles(Reply<Boolean> reply) {
+    if (router.view().poolConfig().hasFileStore() == null) {
+      reply.ok(true);
+      return;
+    }
+    fresh.then(
+        reply,
+        view -> {
+          long before = view.poolConfig().heldBackups().count();
+          agree(
+              new ConfigAmendment.BackupRead(before, context.random().nextLong(1, Long.MAX_VALUE)),
+              held -> held.count() > before,
+              AGREEMENT_MS,
+              reply);
+        });
+  }
+
+  /** A backup that a later one has overtaken frees nothing, so a late repeat does no harm. */
+  public void saved(String hold, Reply<Boolean> reply) {
+    fresh.then(
+        reply,
+        view -> {
+          long id = view.poolConfig().heldBackups().newest();
+          long count = view.poolConfig().heldBackups().count();
+          agree(
+              new ConfigAmendment.BackupSaved(id),
+              held -> !hold.equals(holdOf(view)) || held.saved() == id || held.count() > count,
+              AGREEMENT_MS,
+              reply);
+        });
+  }
+
+  private void agree(
+      ConfigAmendment note, Predicate<HeldBackups> settled, long leftMs, Reply<Boolean> reply) {
+    if (settled.test(router.view().poolConfig().heldBackups())) {
+      reply.ok(true);
+    } else if (leftMs <= 0) {
+      reply.fail(
+          new ApiError(
+              ApiError.Code.UNAVAILABLE,
+              "the pool did not agree in time to keep the backup's files"));
+    } else {
+      membership.propose(note);
+      context.loop().afterMs(REPEAT_MS, () -> agree(note, settled, leftMs - REPEAT_MS, reply));
+    }
+  }
+
+  private static @Nullable String holdOf(View view) {
+    HeldBackups held = view.poolConfig().backups();
+    return held == null ? null : HexFormat.of().toHexDigits(held.newest());
   }
 
   static void checkShard(View view, int shard) {

@@ -5,18 +5,20 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.api.ApiException;
 import dev.allot.api.BackupHead;
 import dev.allot.api.BackupPage;
-import dev.allot.api.Reply;
 import dev.allot.node.http.Access;
 import dev.allot.node.http.ApiRequest;
 import dev.allot.node.http.ApiResponse;
 import dev.allot.node.http.Route;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Saving a pool, and restoring it. */
 final class BackupRoutes {
+  private record Saved(String fileHold) {}
+
   private record Found(String state) {}
 
   private record Refill(String state, List<Integer> shards) {}
@@ -29,41 +31,36 @@ final class BackupRoutes {
 
   private BackupRoutes() {}
 
-  /** {@code onSaved} runs once shard 0 has been read, which clients save last. */
-  static List<Route> routes(Runnable onSaved) {
+  static List<Route> routes() {
     return List.of(
         Route.get(
             "/v1/backup",
             Access.ADMIN,
             in -> in.pool().<BackupHead>largeJson((api, reply) -> api.backups().head(reply))),
-        Route.get("/v1/backup/{pool}/shards/{shard}", Access.ADMIN, in -> page(in, onSaved))
+        Route.get("/v1/backup/{pool}/shards/{shard}", Access.ADMIN, BackupRoutes::page)
             .withQuery("after"),
+        Route.post("/v1/backup/saved", Access.ADMIN, BackupRoutes::saved),
         Route.post("/v1/restore", Access.OPERATOR, BackupRoutes::found),
         Route.post("/v1/refill", Access.ADMIN, BackupRoutes::refill),
         Route.post("/v1/restore/{backup}/shards/{shard}", Access.ADMIN, BackupRoutes::load),
         Route.post("/v1/restore/{backup}/finish", Access.ADMIN, BackupRoutes::finish));
   }
 
-  private static CompletableFuture<ApiResponse> page(ApiRequest request, Runnable onSaved) {
+  private static CompletableFuture<ApiResponse> page(ApiRequest request) {
     String pool = request.path("pool");
     int shard = shardIn(request);
     return request
         .pool()
         .<BackupPage>largeJson(
-            (api, reply) ->
-                api.backups()
-                    .page(
-                        pool,
-                        shard,
-                        request.query("after"),
-                        Reply.of(
-                            page -> {
-                              if (shard == 0 && page.next() == null) {
-                                onSaved.run();
-                              }
-                              reply.ok(page);
-                            },
-                            reply::fail)));
+            (api, reply) -> api.backups().page(pool, shard, request.query("after"), reply));
+  }
+
+  private static CompletableFuture<ApiResponse> saved(ApiRequest request) {
+    String hold = ApiRequest.required(request.json(Saved.class).fileHold(), "file_hold");
+    return request
+        .pool()
+        .<Boolean>change((api, reply) -> api.backups().saved(hold, reply))
+        .thenApply(_ -> ApiResponse.json(Map.of()));
   }
 
   private static CompletableFuture<ApiResponse> found(ApiRequest request) {

@@ -118,12 +118,6 @@ public final class FileRoutes {
         .toList();
   }
 
-  void noteBackup() {
-    if (files != null) {
-      files.noteBackup();
-    }
-  }
-
   private static ApiResponse missing(List<String> pieces) {
     return ApiResponse.json(HttpResponseStatus.OK.code(), new Missing(pieces), pieces.size());
   }

@@ -49,7 +49,7 @@ public final class Routes {
     routes.addAll(new PoolRoutes(drain).routes());
     routes.addAll(JobRoutes.routes());
     routes.addAll(TokenRoutes.routes());
-    routes.addAll(BackupRoutes.routes(files::noteBackup));
+    routes.addAll(BackupRoutes.routes());
     routes.add(
         Route.get(
                 "/v1/keys",

@@ -399,7 +399,12 @@ final class CannedPool implements PoolApi {
     return new BackupApi() {
       @Override
       public void head(Reply<BackupHead> reply) {
-        reply.ok(new BackupHead("1", 1, 1, new byte[1], "mark"));
+        reply.ok(new BackupHead("1", 1, 1, new byte[1], "mark", "hold"));
+      }
+
+      @Override
+      public void saved(String hold, Reply<Boolean> reply) {
+        reply.ok(true);
       }
 
       @Override

@@ -31,6 +31,7 @@ class LateRequestsTest {
           Map.entry("/v1/recover", "names a peer and an epoch"),
           Map.entry("/v1/drain", "names a peer"),
           Map.entry("/v1/init", "acts only where there is no pool"),
+          Map.entry("/v1/backup/saved", "names a backup"),
           Map.entry("/v1/restore", "acts only where there is no pool"),
           Map.entry("/v1/refill", "acts only on shards that have no rows"),
           Map.entry("/v1/restore/{backup}/shards/{shard}", "names a backup and a page"),
