@@ -12,4 +12,4 @@
 
 **Test.** `ImageTest.aMountPointMayBeALinkToNothing` failed before.
 
-A later tester found that an image whose `/var` is a link to `tmp` does not run either (recheck-store-16, open). The task's own `/tmp` covers its scratch folder. No fix was tried, and `anImagesVarMayLeadToItsTmp` is expected to fail.
+A later model tester found that an image whose `/var` is a link to `tmp` did not run either (recheck-store-16). The task's own `/tmp` covered the mounts under `/var`. A standard mount that the image's links lead into another is now attached after it, with the task's rights, as a `--mount` is. `anImagesVarMayLeadToItsTmp` failed before.

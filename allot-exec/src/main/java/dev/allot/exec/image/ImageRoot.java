@@ -56,6 +56,8 @@ public final class ImageRoot {
   private static final int MOST_CHARS_GAINED = 100;
 
   private static final String ENTER = "enter its image";
+  private static final Comparator<Clone> SHALLOW_FIRST =
+      Comparator.comparingInt(clone -> namesIn(clone.target()).size());
 
   /** A detached copy of some of the cell's mounts. */
   private record Clone(CallList.Call tree, String target, String purpose) {}
@@ -86,11 +88,7 @@ public final class ImageRoot {
     Mounts.followHost(list);
     list.call(Syscall.UMASK, 0);
     List<Clone> standard = cloneStandard(hasScript);
-    List<Clone> asked =
-        binds.stream()
-            .sorted(Comparator.comparingInt(bind -> namesIn(bind.target()).size()))
-            .map(this::cloneAsked)
-            .toList();
+    List<Clone> asked = binds.stream().map(this::cloneAsked).sorted(SHALLOW_FIRST).toList();
     changeRoot();
     for (Clone clone : Iterables.concat(standard, asked)) {
       String real = throughLinks(clone.target());
@@ -104,11 +102,28 @@ public final class ImageRoot {
     needed.accept(
         list.call(Syscall.MOUNT_SETATTR, AT_FDCWD, list.text("/"), 0, readOnly, 4 * Long.BYTES),
         ENTER);
-    List<CallList.Call> points = standard.stream().map(clone -> open(clone.target())).toList();
-    for (int i = 0; i < standard.size(); i++) {
-      attach(standard.get(i), points.get(i));
+    attachAll(standard, asked);
+  }
+
+  private void attachAll(List<Clone> standard, List<Clone> asked) {
+    List<String> places = standard.stream().map(clone -> throughLinks(clone.target())).toList();
+    List<Clone> early = new ArrayList<>();
+    List<Clone> late = new ArrayList<>();
+    for (Clone clone : standard) {
+      String real = throughLinks(clone.target());
+      // The image's links may lead it into another, which would cover it.
+      if (places.stream().anyMatch(other -> real.startsWith(other + "/"))) {
+        late.add(new Clone(clone.tree(), real, clone.purpose()));
+      } else {
+        early.add(clone);
+      }
     }
-    for (Clone clone : asked) {
+    late.sort(SHALLOW_FIRST);
+    List<CallList.Call> points = early.stream().map(clone -> open(clone.target())).toList();
+    for (int i = 0; i < early.size(); i++) {
+      attach(early.get(i), points.get(i));
+    }
+    for (Clone clone : Iterables.concat(late, asked)) {
       user.lendRights(list);
       // It may lie in another mount, as under /tmp.
       makeMountPoint(clone, clone.target());

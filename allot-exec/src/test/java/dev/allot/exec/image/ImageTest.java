@@ -33,7 +33,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs tasks in a tiny image, which is made of a few of the host's programs. */
 class ImageTest extends RunnerCase {
@@ -299,7 +298,6 @@ class ImageTest extends RunnerCase {
   }
 
   @Test
-  @ExpectedToFail("recheck-store-16: the task's own /tmp covers the mount points under the image's")
   void anImagesVarMayLeadToItsTmp() throws IOException {
     onHost(
         "mkdir tmp; ln -s tmp var; tar cf 1.tar tmp var; umoci raw add-layer --image oci:x 1.tar");
