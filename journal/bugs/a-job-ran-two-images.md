@@ -12,8 +12,10 @@ Refusing the second sender was not built. If the first one's tasks were never st
 
 The expected failure had sent one name to two lanes by two commands. Those are two jobs, and perhaps of two teams, so neither may choose the other's image. The test now names both lanes in its second request.
 
-**Cost.** A record keeps up to 16 names. Beginning a job in several lanes takes one more listing for each.
+That left each lane's record to decide alone. So two senders who began a job in the same lanes could give them different images. A model tester also showed that a joining lane got the new image once the job's tasks with the old one had expired (recheck-store-15). A request for several lanes now first reads all their records. A name that none has is decided by the lowest lane that uses it, and the others then record that answer (`SharedImages`). Choosing among the answers of one round would have been shorter, but a joining lane's record would have kept the wrong digest for its later tasks.
 
-**Still open.** If two senders begin a job in the same several lanes at once, each lane has one image, but two lanes may differ. The same race remains for a job's 17th image. A model tester also showed that a joining lane gets the new image if the job's earlier tasks with the old one have expired (recheck-store-15). The cause is the same, as each lane's record decides alone.
+**Cost.** A record keeps up to 16 names. Beginning a job with a tag in several lanes takes one more listing for each, and usually two more rounds of commits.
 
-**Tests.** `FileStoriesTest.twoSendersWhoSawATagAtDifferentDigestsRunOneImage` and `test_image_tags.py` failed before. `twoSendersWhoBeginAJobInTwoLanesRunOneImage` is expected to fail.
+**Still open.** Two senders can still race for a job's 17th image, or if they begin it at once in different sets of lanes. No record is then common to both decisions.
+
+**Tests.** `test_image_tags.py` failed before, as did `twoSendersWhoSawATagAtDifferentDigestsRunOneImage` and `twoSendersWhoBeginAJobInTwoLanesRunOneImage` in `FileStoriesTest`. `aLaneThatJoinsAJobKeepsItsImageForLaterTasks` covers the tester's case.

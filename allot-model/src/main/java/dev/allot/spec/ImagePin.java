@@ -51,9 +51,9 @@ public record ImagePin(String name, String digest) {
   }
 
   /** Gives the task the digest that its job has for that name, if another sender came first. */
-  public static TaskSpec agreeing(TaskSpec task, @Nullable Map<String, String> digestsOfJob) {
-    ImagePin own = digestsOfJob == null ? null : of(task);
-    String digest = own == null ? null : requireNonNull(digestsOfJob).get(own.name);
+  public static TaskSpec agreeing(TaskSpec task, Map<String, String> digestsOfJob) {
+    ImagePin own = digestsOfJob.isEmpty() ? null : of(task);
+    String digest = own == null ? null : digestsOfJob.get(own.name);
     if (own == null || digest == null || digest.equals(own.digest)) {
       return task;
     }

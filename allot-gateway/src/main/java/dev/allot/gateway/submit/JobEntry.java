@@ -1,5 +1,7 @@
 package dev.allot.gateway.submit;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.OpenPart;
 import dev.allot.api.Submission;
 import dev.allot.shard.model.DeclaredTask;
@@ -28,7 +30,16 @@ final class JobEntry {
   final List<OpenPart> parts = new ArrayList<>();
   final Set<JobRef> awaited = new LinkedHashSet<>();
   final Map<Integer, JobTally> tallies = new TreeMap<>();
+
+  /** By name, the digests that its tasks are to get. */
   final Map<String, String> images = new TreeMap<>();
+
+  /** Those that its record has. */
+  Map<String, String> recordedImages = Map.of();
+
+  /** A job in several lanes proposes its images only in its turn; see {@link SharedImages}. */
+  boolean hasHadItsTurn;
+
   List<JobRef> siblings = List.of();
   long size;
   boolean anyHeld;
@@ -66,7 +77,17 @@ final class JobEntry {
         List.copyOf(awaited),
         rerun,
         level >= 6 ? Boolean.valueOf(anyHeld) : null,
-        level >= 6 && !images.isEmpty() ? images : null);
+        !images.isEmpty() && (siblings.isEmpty() || hasHadItsTurn) ? new TreeMap<>(images) : null);
+  }
+
+  /** Only the first answer tells how the job was before this request. */
+  void answered(Opening.Answer answer) {
+    if (opened == null) {
+      opened = answer;
+    }
+    control = answer.control();
+    recordedImages = requireNonNullElse(answer.images(), Map.of());
+    images.replaceAll(recordedImages::getOrDefault);
   }
 
   private List<DeclaredTask> declared() {

@@ -3,6 +3,7 @@ package dev.allot.gateway.submit;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -165,7 +166,7 @@ public final class RequestJobs {
       entry.size = Math.max(entry.size, requireNonNullElse(jobSize, 0));
       entry.anyHeld |= task.job().sentHeld();
       ImagePin pin = ImagePin.of(task);
-      if (pin != null && rerun == null) {
+      if (pin != null && rerun == null && level >= 6) {
         entry.images.putIfAbsent(pin.name(), pin.digest());
       }
       member.entry = entry;
@@ -414,9 +415,13 @@ public final class RequestJobs {
   }
 
   private void openRecords(Runnable then, Consumer<ApiError> onError) {
+    openRecords(entries.values(), then, onError);
+  }
+
+  private void openRecords(Collection<JobEntry> due, Runnable then, Consumer<ApiError> onError) {
     homes.call(
         lanes,
-        entries.values(),
+        due,
         entry -> entry.name,
         new Homes.Errand<>(
             some ->
@@ -427,13 +432,7 @@ public final class RequestJobs {
                     isLocal()),
             Response.JobsOpened.class,
             (some, answer) ->
-                Streams.forEachPair(
-                    some.stream(),
-                    answer.jobs().stream(),
-                    (entry, one) -> {
-                      entry.opened = one;
-                      entry.control = one.control();
-                    }),
+                Streams.forEachPair(some.stream(), answer.jobs().stream(), JobEntry::answered),
             (some, failure) ->
                 some.forEach(
                     entry -> {
@@ -442,6 +441,14 @@ public final class RequestJobs {
                     })),
         () -> {
           noteRefusals();
+          List<JobEntry> again =
+              SharedImages.nextToPropose(
+                  Collections2.filter(
+                      entries.values(), entry -> !unopened.containsKey(entry.name.job())));
+          if (!again.isEmpty()) {
+            openRecords(again, then, onError);
+            return;
+          }
           entries.forEach(
               (name, entry) -> entry.allSiblingsOpen = !unopened.containsKey(name.job()));
           seekCycles(then, error -> withdraw(() -> onError.accept(error)));
@@ -559,7 +566,7 @@ public final class RequestJobs {
     return new NewTask(
         member.lane.id(),
         origin,
-        opened == null || rerun != null ? spec : ImagePin.agreeing(spec, opened.images()),
+        member.entry == null ? spec : ImagePin.agreeing(spec, member.entry.images),
         opened == null ? JobRef.UNNUMBERED : opened.job().id(),
         opened == null ? 0 : opened.tallies().getOrDefault(shard, JobTally.NONE).tasks(),
         after,

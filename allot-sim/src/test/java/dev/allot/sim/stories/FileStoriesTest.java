@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tasks that have files or images, as their shards and workers see them. */
 class FileStoriesTest {
@@ -104,7 +103,6 @@ class FileStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("N21: each lane's record takes the digest of the sender that reaches it first")
   void twoSendersWhoBeginAJobInTwoLanesRunOneImage() {
     var early = new ImagePin("hub.test/app:v1", "sha256:" + "1".repeat(64));
     var late = new ImagePin(early.name(), "sha256:" + "2".repeat(64));
@@ -118,6 +116,23 @@ class FileStoriesTest {
                 .map(run -> run.request().image())
                 .distinct())
         .hasSize(1);
+  }
+
+  @Test
+  void aLaneThatJoinsAJobKeepsItsImageForLaterTasks() {
+    var early = new ImagePin("hub.test/app:v1", "sha256:" + "1".repeat(64));
+    var late = new ImagePin(early.name(), "sha256:" + "2".repeat(64));
+    TaskRequest inA = command().job("train").image(early.name()).build();
+    TaskRequest inB = inA.toBuilder().lane("b").build();
+    stage.submit(1, early.addTo(inB));
+    stage.submit(List.of(late.addTo(inA), inB.toBuilder().image(null).build()));
+    stage.submit(1, late.addTo(inA));
+    stage.world.runForMs(1_000);
+
+    assertThat(PipelineStage.runsOf(stage, "train"))
+        .hasSize(4)
+        .map(run -> run.request().image())
+        .containsOnly(early.name() + "@" + early.digest(), null);
   }
 
   private static TaskRequest.Builder command() {
