@@ -15,4 +15,6 @@ The story of the eviction first passed without the fix, because the simulated co
 
 **Cost.** A task that waits for the store keeps its memory, and no eviction frees that.
 
-**Still open.** If some of a job's results had expired before the backup, its later pins still count, and its taker may fail, as `norDoesItIfOlderResultsHadExpired` expects. A damaged pin that no waiting task needs stops its lane's expiry for a day, or while a failed taker is kept for a rerun.
+If some of a job's results had expired before the backup, its later pins still counted, and a model tester saw its taker fail (recheck-store-19). A pinned task that has since failed or been cancelled is now struck out, and the next pin records that (`aSuccessThatARestoreHasUndoneIsLeftOutThoughOlderResultsHadExpired`). Taking the earliest pinned tasks until the count fits was not built. After a refill only some shards go back, so it could give a taker the wrong ones.
+
+**Still open.** In such a job, a pinned task that the restored pool never knew still fails the taker, as `norDoesItIfOlderResultsHadExpired` expects. A damaged pin that no waiting task needs stops its lane's expiry for a day, or while a failed taker is kept for a rerun.

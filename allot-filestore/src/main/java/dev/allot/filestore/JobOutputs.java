@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -43,6 +44,10 @@ final class JobOutputs {
   static final long MOST_TASKS = 1_250_000;
 
   private static final long QUICKLY_LISTED = 10_000;
+  private static final Set<Task.State> UNSUCCESSFUL =
+      Set.copyOf(
+          EnumSet.complementOf(
+              EnumSet.of(Task.State.WAITING, Task.State.RUNNING, Task.State.SUCCEEDED)));
 
   /** Some of a job's results are gone. Their pin may yet be on its way, after an outage. */
   static final class Expired extends IOException {
@@ -216,8 +221,22 @@ final class JobOutputs {
           for (Job job : chain.jobs()) {
             tasks.addAll(list(job, null));
           }
-          return Pin.of(chain, tasks).seenIn(era);
+          Pin live = Pin.of(chain, tasks).seenIn(era);
+          return era == 0 || live.listsAll() ? live : live.undoing(unsuccessful(chain));
         });
+  }
+
+  /** They may have succeeded, and been pinned, before the pool went back in time. */
+  private List<String> unsuccessful(JobChain chain) throws IOException {
+    List<String> ids = new ArrayList<>();
+    for (Job job : chain.jobs()) {
+      if (job.unsuccessful() > 0 && job.unsuccessful() <= MOST_TASKS) {
+        pool.forEachTask(
+            TaskQuery.ALL.inLane(job.lane()).ofJob(job.job()).inStates(UNSUCCESSFUL),
+            task -> ids.add(task.id()));
+      }
+    }
+    return ids;
   }
 
   /** See {@link PeerFiles#requireOutputs}. What is not pinned here is left to the sweeper. */
@@ -260,18 +279,25 @@ final class JobOutputs {
         live.tasks().stream()
             .filter(task -> !known.contains(task.task() + " " + task.set()))
             .toList();
+    Set<String> unsuccessful = Set.copyOf(live.undoneOrNone());
+    List<String> undone =
+        before == null
+            ? List.of()
+            : before.tasks().stream().map(Collected::task).filter(unsuccessful::contains).toList();
     if (before == null
+        || !undone.isEmpty()
+        || live.eraOrFirst() > before.eraOrFirst()
         || !news.isEmpty()
         || live.succeeded() > before.succeeded()
         || (live.ended() && !before.ended())) {
-      live.with(news).write(store, folderOf(lane, input), pool.isAt(6));
+      live.with(news).undoing(undone).write(store, folderOf(lane, input), pool.isAt(6));
     }
     if (input.jobId() == null
         && chain.ended()
         && !live.ended()
         && chain.first().state() != Job.State.UNKNOWN) {
       // A task that knows no id does not keep the job's record, which would say this.
-      new Pin(live.id(), live.acceptedAtMs(), live.succeeded(), true, List.of(), live.era())
+      new Pin(live.id(), live.acceptedAtMs(), live.succeeded(), true, List.of(), live.era(), null)
           .write(store, folderOf(lane, input) + ObjectKeys.ENDED, pool.isAt(6));
     }
     return Pin.sum(all).tasks().size() >= live.succeeded();

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param ended whether the job as a whole had succeeded. Under {@link ObjectKeys#ENDED}, it had
  *     ended in some other way.
  * @param era that of the pool when it was made, if the pool has ever gone back in time
+ * @param undone tasks that earlier pins name, and that have ended without success since it did
  */
 record Pin(
     long id,
@@ -37,11 +38,12 @@ record Pin(
     long succeeded,
     boolean ended,
     List<Collected> tasks,
-    @Since(6) @Nullable Long era) {
+    @Since(6) @Nullable Long era,
+    @Since(6) @Nullable List<String> undone) {
   private static final ObjectMapper JSON = Json.builder().build();
 
   Pin(long id, long acceptedAtMs, long succeeded, boolean ended, List<Collected> tasks) {
-    this(id, acceptedAtMs, succeeded, ended, tasks, null);
+    this(id, acceptedAtMs, succeeded, ended, tasks, null, null);
   }
 
   static Pin of(JobChain chain, List<Collected> tasks) {
@@ -55,11 +57,20 @@ record Pin(
   }
 
   Pin with(List<Collected> others) {
-    return new Pin(id, acceptedAtMs, succeeded, ended, others, era);
+    return new Pin(id, acceptedAtMs, succeeded, ended, others, era, undone);
+  }
+
+  Pin undoing(List<String> ids) {
+    return new Pin(id, acceptedAtMs, succeeded, ended, tasks, era, ids.isEmpty() ? null : ids);
+  }
+
+  List<String> undoneOrNone() {
+    return requireNonNullElse(undone, List.of());
   }
 
   Pin seenIn(long present) {
-    return new Pin(id, acceptedAtMs, succeeded, ended, tasks, present == 0 ? null : present);
+    return new Pin(
+        id, acceptedAtMs, succeeded, ended, tasks, present == 0 ? null : present, undone);
   }
 
   long eraOrFirst() {
@@ -81,13 +92,22 @@ record Pin(
   /** What these pins of one job, oldest first, say together. */
   static Pin sum(List<Pin> all) {
     long fromEra = eraOfNewStart(all);
-    List<Pin> pins = all.stream().filter(pin -> pin.eraOrFirst() >= fromEra).toList();
+    List<Pin> pins =
+        all.stream()
+            .filter(pin -> pin.eraOrFirst() >= fromEra)
+            .sorted(Comparator.comparingLong(Pin::eraOrFirst))
+            .toList();
     Map<String, Collected> byTask = new LinkedHashMap<>();
     for (Pin pin : pins) {
       // After a restore, a task may have run again.
       pin.tasks.forEach(task -> byTask.merge(task.task(), task, Collected::orLater));
+      pin.undoneOrNone().forEach(byTask::remove);
     }
-    return Collections.max(pins, Comparator.comparingLong(Pin::succeeded).thenComparing(Pin::ended))
+    return Collections.max(
+            pins,
+            Comparator.comparingLong(Pin::eraOrFirst)
+                .thenComparingLong(Pin::succeeded)
+                .thenComparing(Pin::ended))
         .with(List.copyOf(byTask.values()));
   }
 

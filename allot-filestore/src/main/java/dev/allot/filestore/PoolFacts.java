@@ -36,6 +36,9 @@ public interface PoolFacts {
   /** True of one peer, or for a moment of two. */
   boolean sweeps();
 
+  /** True of the few peers that may take over from that one. */
+  boolean standsBy();
+
   /** Whether the pool has reached that level. */
   default boolean isAt(int level) {
     View view = view();

@@ -73,16 +73,22 @@ final class Sweeper {
   void review() {
     View view = pool.view();
     if (view != null) {
-      catchUp();
+      review(view.poolConfig());
     }
-    if (view == null || !pool.sweeps()) {
+  }
+
+  void review(PoolConfig poolConfig) {
+    catchUp();
+    if (!pool.sweeps() && !pool.standsBy()) {
       return;
     }
-    long periodMs = view.poolConfig().retentionMs() / PERIODS_PER_RETENTION;
+    long periodMs = poolConfig.retentionMs() / PERIODS_PER_RETENTION;
     try {
-      if (watched.trouble() != null
-          && nowMs() - pinnedAtMs > Math.min(periodMs, LONGEST_COUNT_PERIOD_MS)) {
-        pinAll(view.poolConfig());
+      if (nowMs() - pinnedAtMs > Math.min(periodMs, LONGEST_COUNT_PERIOD_MS)) {
+        pinInAnOutage(poolConfig);
+      }
+      if (!pool.sweeps()) {
+        return;
       }
       if (pool.isAt(6) && !pool.hasFileStore()) {
         findStore();
@@ -92,7 +98,7 @@ final class Sweeper {
         return;
       }
       long beganAtMs = nowMs();
-      visitAll(view, Math.min(periodMs, LONGEST_SWEEP_PERIOD_MS));
+      visitAll(poolConfig, Math.min(periodMs, LONGEST_SWEEP_PERIOD_MS));
       countedAtMs = nowMs();
       restMs = REST_PER_WORK * (countedAtMs - beganAtMs);
     } catch (FileSupply.Away _) {
@@ -112,6 +118,16 @@ final class Sweeper {
     }
   }
 
+  /** Those who stand by do it too, as the sweeper may be gone when the store is back. */
+  private void pinInAnOutage(PoolConfig poolConfig) {
+    if (watched.trouble() != null) {
+      pinAll(poolConfig);
+    } else if (!pool.sweeps() && (pool.hasFileStore() || watched.wasConfirmed())) {
+      watched.probeSoon();
+      pinnedAtMs = nowMs();
+    }
+  }
+
   /** While the store is away, it cannot say which lanes have files. */
   private void pinAll(PoolConfig poolConfig) {
     for (Lane lane : poolConfig.lanes().leavesWithin("")) {
@@ -125,7 +141,7 @@ final class Sweeper {
     pinnedAtMs = nowMs();
   }
 
-  private void visitAll(View view, long sweepPeriodMs) throws IOException {
+  private void visitAll(PoolConfig poolConfig, long sweepPeriodMs) throws IOException {
     findStore();
     List<String> folders = store.folders(ObjectKeys.LANES);
     if (folders.isEmpty() && lastClockMs != 0) {
@@ -133,7 +149,6 @@ final class Sweeper {
     }
     unlessFull(Ballast::keep);
     long storeTimeMs = storeTimeMs();
-    PoolConfig poolConfig = view.poolConfig();
     Map<Long, Lane> lanes = new HashMap<>();
     poolConfig.lanes().all().forEach(lane -> lanes.put(lane.identity(), lane));
     for (String folder : folders) {

@@ -12,13 +12,15 @@ import java.nio.file.FileSystemException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Knows whether the store serves this peer. It is away from a failed call until a probe has worked,
- * and while no call gets an answer. Calls then fail at once. A healthy, idle store is never asked.
+ * and while no call gets an answer. Calls then fail at once. A healthy, idle store is not asked
+ * unbidden.
  */
 final class WatchedStore implements ObjectStore {
   private static final String PROBE = "probe";
@@ -37,6 +39,7 @@ final class WatchedStore implements ObjectStore {
   private volatile @Nullable String failure;
   private volatile long probeAtNanos;
   private volatile boolean marked;
+  private final AtomicBoolean probeWanted = new AtomicBoolean();
 
   private interface Call<T extends @Nullable Object> {
     T make() throws IOException;
@@ -62,9 +65,16 @@ final class WatchedStore implements ObjectStore {
     return calls.get() == 0 ? 0 : System.nanoTime() - heardAtNanos;
   }
 
+  /** For a peer that must know of an outage though it has no use for the store. */
+  void probeSoon() {
+    probeWanted.set(true);
+  }
+
   /** Call it often, from one thread. A small probe also tells a slow store from a silent one. */
   void review() {
-    if (failure != null ? System.nanoTime() - probeAtNanos < 0 : quietNanos() < QUIET_NANOS) {
+    boolean due =
+        failure != null ? System.nanoTime() - probeAtNanos >= 0 : quietNanos() >= QUIET_NANOS;
+    if (!probeWanted.getAndSet(false) && !due) {
       return;
     }
     try {

@@ -6,15 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Lists;
 import dev.allot.api.Job;
 import dev.allot.api.JobInput;
+import dev.allot.api.Lanes;
 import dev.allot.api.TaskRequest;
 import dev.allot.exec.config.FileSupply;
 import dev.allot.exec.host.Folders;
 import dev.allot.files.Collected;
+import dev.allot.lane.FileLane;
 import dev.allot.task.Outcome;
+import dev.allot.view.PoolConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -169,14 +174,32 @@ class JobOutputsTest extends StoreCase {
   }
 
   @Test
-  @ExpectedToFail("files-2: pins that cannot be written are held on only one disk")
-  void aSweeperThatLosesItsDiskDuringAnOutageLosesNoPins() throws IOException {
-    String set = expireInAnOutage();
-    Folders.wipe(local.resolve("held"));
+  void aSweeperThatLosesItsDiskDuringAnOutageLosesNoPins() throws Exception {
+    Lanes lanes = parse("{'lanes': {'a': {'weight': 1}}, 'retention': '1s'}", Lanes.class);
+    var config = PoolConfig.founding(lanes, "", 1, 1, level, new SplittableRandom(1));
+    job("map", 7, "succeeded", "'succeeded': 1");
+    String set = item(7, 0, "part");
+    addTaker();
+    sweeps = false;
+    Path away = Files.move(root, local.resolve("away"));
+    standByUntil(config, () -> Files.exists(local.resolve("held")));
+    tasks.clear();
+    Files.move(away, root);
+    standByUntil(config, () -> !Files.exists(local.resolve("held")));
 
-    pinner(store.unwatched()).writeHeld();
+    var lane = FileLane.of(config.lanes().leaf("a"), config.lanes(), HOUR_MS);
+    assertThat(new JobOutputs(store, pool).find(lane, MAP, launchOf(task -> task)))
+        .map(Collected::set)
+        .containsExactly(set);
+  }
 
-    assertThat(find(MAP)).containsExactly(set);
+  private void standByUntil(PoolConfig config, BooleanSupplier done) throws InterruptedException {
+    for (int turn = 0; !done.getAsBoolean(); turn++) {
+      assertThat(turn).isLessThan(500);
+      sweeper().review(config);
+      store.review();
+      Thread.sleep(20);
+    }
   }
 
   private String expireInAnOutage() throws IOException {
@@ -242,7 +265,8 @@ class JobOutputsTest extends StoreCase {
   }
 
   @Test
-  @ExpectedToFail("nothing tells the pins from before a backup from those after it")
+  @ExpectedToFail(
+      "recheck-store-19: a pinned task that the restored pool does not know may have expired")
   void norDoesItIfOlderResultsHadExpired() throws IOException {
     job("map", 7, "unfinished", "'succeeded': 1");
     String saved = item(7, 0, "before the backup");
@@ -254,6 +278,25 @@ class JobOutputsTest extends StoreCase {
     job("map", 7, "failed", "'succeeded': 1, 'failed': 1");
 
     assertThat(find(MAP, task -> task.afterAny(List.of("map")))).containsExactly(saved);
+  }
+
+  @Test
+  void aSuccessThatARestoreHasUndoneIsLeftOutThoughOlderResultsHadExpired() throws IOException {
+    job("map", 7, "unfinished", "'succeeded': 1");
+    String saved = item(7, 0, "before the backup");
+    pinAndExpire();
+    job("map", 7, "succeeded", "'succeeded': 2");
+    item(7, 1, "undone");
+    pinAndExpire();
+    era = 1_000_000;
+    job("map", 7, "failed", "'succeeded': 1, 'failed': 1");
+    tasks.add(task("t2", "failed", "'job_id': 7"));
+
+    assertThat(find(MAP, task -> task.afterAny(List.of("map")))).containsExactly(saved);
+    pinAndExpire();
+    assertThat(find(MAP, task -> task.afterAny(List.of("map")))).containsExactly(saved);
+    jobs.clear();
+    assertThatThrownBy(() -> find(MAP)).hasMessageContaining("expired");
   }
 
   @Test

@@ -52,6 +52,7 @@ abstract class StoreCase {
   boolean laneHasDied;
   int level = 6;
   long era;
+  boolean sweeps = true;
   long storeTimeMs = 2 * HOUR_MS;
   HeldBackups backups = HeldBackups.NONE;
   final PoolFacts pool =
@@ -96,6 +97,11 @@ abstract class StoreCase {
 
         @Override
         public boolean sweeps() {
+          return sweeps;
+        }
+
+        @Override
+        public boolean standsBy() {
           return true;
         }
 

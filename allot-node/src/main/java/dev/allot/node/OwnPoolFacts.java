@@ -57,6 +57,11 @@ record OwnPoolFacts(PeerSnapshot snapshot, PoolCalls pool, Peer peer, Executor l
   }
 
   @Override
+  public boolean standsBy() {
+    return snapshot.keepsFirstShard();
+  }
+
+  @Override
   public void noteFileStore() {
     loop.execute(() -> peer.propose(new ConfigAmendment.FileStoreTaken()));
   }

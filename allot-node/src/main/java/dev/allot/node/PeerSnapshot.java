@@ -91,6 +91,16 @@ final class PeerSnapshot {
         && Objects.equals(view.shards().set(0).owner(), self);
   }
 
+  boolean keepsFirstShard() {
+    View view = latest;
+    PeerId id = self;
+    return ready
+        && view != null
+        && id != null
+        && !view.isExcerpt()
+        && view.shards().set(0).seated(id);
+  }
+
   boolean slow() {
     return slow;
   }
