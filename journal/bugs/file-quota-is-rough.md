@@ -1,9 +1,15 @@
-# A lane can pass its file quota, and cannot make room under it (N42, N55, open)
+# A lane can pass its file quota, and cannot make room under it (N42, and N55, which is open)
 
 **Found by.** Both were known from reading.
 
 **Cause.** Use is counted once a minute, and meanwhile each peer adds only its own writes. No call deletes a file.
 
-**Fix.** None was built. Peers could reserve room through the store, but a reservation and the next count would overlap, and a count that is too high drops a task's collected files. A lane at its quota could lose its unneeded files early, but a sent set is promised a day in which a task may name it, and most of a lane's bytes belong to its results. Giving those up needs a new call, which is a feature.
+**Fix of N42.** A peer that has taken a sixteenth of the room since the last count lists the lane itself. Reservations in the store were not built, as they and the next count would overlap, and a count that is too high drops a task's collected files. For the same reason drafts do not count, and a piece that another peer has just written is not refused.
 
-**Tests.** In `FileStoreTest`, `aLaneKeepsToItsQuotaThroughSeveralPeers` and `aLaneAtItsQuotaCanMakeRoom` are expected to fail.
+**Cost.** Near its quota, a lane's writes wait for a listing, for at most a second. Longer listings are made more seldom.
+
+**Still open.** Pieces that other peers are just writing are not seen. Over 16 peers, or a lane too large to list in a second, can still pass the quota for a minute.
+
+N55 has no fix short of a new call that gives files up. Send 700 kB under a quota of 1 MiB, and then another 700 kB. To take the second, the pool must delete the first. But the sender may next submit a task that names the first, which the manual allows for a day, and nothing before that tells the two senders apart. The refusal now names the ways out. That a full store expired nothing was mended earlier.
+
+**Tests.** In `FileStoreTest`, `aLaneKeepsToItsQuotaThroughSeveralPeers` failed before. `aLaneAtItsQuotaCanMakeRoom` is expected to fail.

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * in that very folder.
  */
 public record FolderStore(Path root) implements ObjectStore {
+  static final String DRAFT = "draft";
   private static final Set<OpenOption> READ = Set.of(StandardOpenOption.READ);
 
   @SuppressWarnings("StreamResourceLeak") // The caller closes it.
@@ -61,7 +62,7 @@ public record FolderStore(Path root) implements ObjectStore {
     try (var top = openFor(key)) {
       Path folder = requireNonNull(root.resolve(key).getParent());
       make(folder);
-      Path draft = Files.createTempFile(folder, "draft", "");
+      Path draft = Files.createTempFile(folder, DRAFT, "");
       try {
         try (FileChannel out = FileChannel.open(draft, StandardOpenOption.WRITE)) {
           Slices.write(out, 0, bytes);

@@ -8,12 +8,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What one listing of a lane's objects adds up to. Times are by the store's clock. */
 final class LaneCensus {
   final ObjectKeys keys;
+  final boolean whole;
   long objects;
   long bytes;
   long oldestAtMs = Long.MAX_VALUE;
@@ -33,12 +35,31 @@ final class LaneCensus {
   boolean sparesAny;
 
   LaneCensus(ObjectStore store, ObjectKeys keys) throws IOException {
+    this(store, keys, _ -> true);
+  }
+
+  /** It stops after the first object for which {@code goOn} is false. */
+  LaneCensus(ObjectStore store, ObjectKeys keys, Predicate<ObjectStore.Listed> goOn)
+      throws IOException {
     this.keys = keys;
-    store.forEach(keys.all(), this::add);
+    whole = addAll(store.pages(keys.all()), goOn);
     listings.sort(Comparator.comparingLong(KeyListing::atMs));
     listings.forEach(partialListings::remove);
     long spared = sparesAny ? new SparedObjects(store, keys).bytesBesides(takenBack) : 0;
     chargedBytes = bytes - Math.clamp(spared, 0, bytes);
+  }
+
+  private boolean addAll(ObjectStore.Pages pages, Predicate<ObjectStore.Listed> goOn)
+      throws IOException {
+    for (List<ObjectStore.Listed> page; (page = pages.next()) != null; ) {
+      for (ObjectStore.Listed object : page) {
+        add(object);
+        if (!goOn.test(object)) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   private void add(ObjectStore.Listed object) {
@@ -51,7 +72,8 @@ final class LaneCensus {
       doomedAtMs = object.writtenAtMs();
     } else if (!object.key().equals(keys.usage())) {
       objects++;
-      bytes += object.bytes();
+      // Several peers may each have a draft of one piece.
+      bytes += ObjectKeys.nameOf(object.key()).startsWith(FolderStore.DRAFT) ? 0 : object.bytes();
       oldestAtMs = Math.min(oldestAtMs, object.writtenAtMs());
     }
   }

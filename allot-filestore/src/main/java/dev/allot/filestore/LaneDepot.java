@@ -129,10 +129,30 @@ public final class LaneDepot implements Depot {
             missing.put(key, piece.getValue());
           }
         });
-    quotas.requireRoom(lane, missing);
+    requireRoomFor(missing);
     return pieces.keySet().stream()
         .filter(piece -> missing.containsKey(keys.piece(piece)))
         .toList();
+  }
+
+  private void requireRoomFor(Map<String, Integer> missing) throws IOException {
+    try {
+      quotas.requireRoom(lane, missing);
+    } catch (ApiException full) {
+      // Those that another peer has written meanwhile were counted twice.
+      Map<String, Integer> absent = new ConcurrentHashMap<>(missing);
+      Parallel.forEach(
+          List.copyOf(missing.keySet()),
+          key -> {
+            if (store.has(key)) {
+              absent.remove(key);
+            }
+          });
+      if (absent.size() == missing.size()) {
+        throw full;
+      }
+      requireRoomFor(absent);
+    }
   }
 
   private boolean hasSound(String digest, int bytes, boolean suspect) throws IOException {
@@ -152,9 +172,10 @@ public final class LaneDepot implements Depot {
   private void protect(String key, byte[] json, Set<String> pieces) throws IOException {
     if (!safe.has(key) && !store.has(key)) {
       store.confirm();
-      quotas.charge(lane, key, json.length);
+      quotas.put(lane, key, json);
+    } else {
+      store.put(key, json);
     }
-    store.put(key, json);
     Set<String> doomed = DoomedList.read(store, keys);
     if (doomed.contains(key) || pieces.stream().map(keys::piece).anyMatch(doomed::contains)) {
       throw new FileSupply.Away("expired copies of these files are just being deleted");
@@ -190,8 +211,7 @@ public final class LaneDepot implements Depot {
           ApiError.Code.TOO_LARGE, "a piece has at most " + ByteSizes.format(FileSet.PIECE_BYTES));
     }
     requireDigest(digest, bytes);
-    quotas.charge(lane, keys.piece(digest), bytes.length);
-    store.put(keys.piece(digest), bytes);
+    quotas.put(lane, keys.piece(digest), bytes);
   }
 
   String contentOf(String digest) throws IOException {

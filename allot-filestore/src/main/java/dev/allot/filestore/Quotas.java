@@ -12,24 +12,39 @@ import dev.allot.files.Parallel;
 import dev.allot.lane.FileLane;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Holds lanes to their quotas. A lane's use is what the {@link Sweeper} last counted, and what this
- * peer has written since.
+ * peer has written since. Others write too, so a peer counts again once it has taken its part of
+ * the room.
  */
 final class Quotas {
   private static final long FRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final int PARTS_OF_ROOM = 16;
+  private static final long LONGEST_COUNT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long FREE_COUNT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int REST_PER_WORK = 30;
+
+  /** All but its volatile fields are guarded by itself. */
   private static final class Use {
     String counted = "";
-    final AtomicLong bytes = new AtomicLong();
+    volatile long bytes;
     volatile long readAtNanos = System.nanoTime() - FRESH_NANOS;
+    long bytesAtCount;
+    long countAfterNanos = System.nanoTime();
+    final Map<String, Integer> beingWritten = new ConcurrentHashMap<>();
+
+    void setCounted(long found) {
+      bytes = found;
+      bytesAtCount = found;
+    }
   }
 
   private final ObjectStore store;
@@ -63,13 +78,13 @@ final class Quotas {
         // The next count replaces one that is damaged.
         Long bytes = Longs.tryParse(counted.split(" ", 2)[0]);
         if (bytes != null && !counted.equals(use.counted)) {
-          use.bytes.set(bytes);
+          use.setCounted(bytes);
           use.counted = counted;
         }
         use.readAtNanos = System.nanoTime();
       }
     }
-    return use.bytes.get();
+    return use.bytes;
   }
 
   /** Throws unless those of these objects fit that were not charged yet. */
@@ -77,24 +92,71 @@ final class Quotas {
     var _ = usedBytes(lane);
     Use use = useOf(lane);
     synchronized (use) {
-      requireRoom(
-          lane,
-          use.bytes.get(),
-          bytesByKey.entrySet().stream()
-              .filter(object -> !charged.has(object.getKey()))
-              .mapToLong(Map.Entry::getValue)
-              .sum());
+      if (use.bytes - use.bytesAtCount + uncharged(bytesByKey)
+          > (lane.quotaBytes() - use.bytesAtCount) / PARTS_OF_ROOM) {
+        recount(lane, use, bytesByKey);
+      }
+      requireRoom(lane, use.bytes, uncharged(bytesByKey));
     }
   }
 
-  /** Call it before the object is written. Throws unless it fits. */
-  void charge(FileLane lane, String key, long bytes) throws IOException {
+  private long uncharged(Map<String, Integer> bytesByKey) {
+    return bytesByKey.entrySet().stream()
+        .filter(object -> !charged.has(object.getKey()))
+        .mapToLong(Map.Entry::getValue)
+        .sum();
+  }
+
+  /** Too high a count would drop collected files, so no object may be in it twice. */
+  private void recount(FileLane lane, Use use, Map<String, Integer> wanted) throws IOException {
+    long beganNanos = System.nanoTime();
+    if (uncharged(wanted) == 0 || beganNanos - use.countAfterNanos < 0) {
+      return;
+    }
+    Map<String, Integer> unlisted = new HashMap<>(use.beingWritten);
+    var census =
+        new LaneCensus(
+            store,
+            new ObjectKeys(lane.identity()),
+            object -> {
+              unlisted.remove(object.key());
+              return System.nanoTime() - beganNanos < LONGEST_COUNT_NANOS;
+            });
+    if (census.whole) {
+      use.setCounted(census.chargedBytes + unlisted.values().stream().mapToLong(n -> n).sum());
+    }
+    long tookNanos = System.nanoTime() - beganNanos;
+    use.countAfterNanos = System.nanoTime() + REST_PER_WORK * (tookNanos - FREE_COUNT_NANOS);
+  }
+
+  /** Writes an object, unless it is new and does not fit. */
+  void put(FileLane lane, String key, byte[] bytes) throws IOException {
+    Use use = useOf(lane);
     var _ = usedBytes(lane);
+    try {
+      synchronized (use) {
+        charge(lane, key, bytes.length);
+        use.beingWritten.put(key, bytes.length);
+      }
+    } catch (ApiException full) {
+      // Another peer may have written the same piece.
+      if (!store.has(key)) {
+        throw full;
+      }
+    }
+    try {
+      store.put(key, bytes);
+    } finally {
+      use.beingWritten.remove(key);
+    }
+  }
+
+  private void charge(FileLane lane, String key, int bytes) throws IOException {
     Use use = useOf(lane);
     synchronized (use) {
       if (!charged.has(key)) {
-        requireRoom(lane, use.bytes.get(), bytes);
-        use.bytes.addAndGet(bytes);
+        requireRoom(lane, Map.of(key, bytes));
+        use.bytes += bytes;
         charged.add(key, lane);
       }
     }
@@ -134,7 +196,7 @@ final class Quotas {
     if (bytes > 0 && used + bytes > lane.quotaBytes()) {
       throw new ApiException(
           ApiError.Code.TOO_LARGE,
-          "lane %s keeps %s of files, and %s more would pass its file_quota of %s"
+          "lane %s keeps %s of files, and %s more would pass its file_quota of %s; raise that in the lane file, or wait for files to expire"
               .formatted(
                   lane.path(),
                   ByteSizes.format(used),

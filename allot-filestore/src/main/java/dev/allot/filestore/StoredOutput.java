@@ -146,8 +146,8 @@ public final class StoredOutput {
         piece = piece.ended() ? null : copy.from().apply(piece.offset() + piece.bytes().length);
       }
       byte[] record = Codec.PLAIN.encode(new Copy(pieces, pool.isAt(6) ? copy.peer() : null));
-      quotas.charge(lane, copy.key(), record.length);
-      store.put(
+      quotas.put(
+          lane,
           copy.key(),
           ByteBuffer.allocate(DIGEST_CHARS + record.length)
               .put(FileSets.digest(record).getBytes(UTF_8))

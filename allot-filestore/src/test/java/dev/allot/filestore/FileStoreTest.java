@@ -43,11 +43,19 @@ class FileStoreTest extends StoreCase {
   }
 
   @Test
-  @ExpectedToFail("N42: between two counts, a peer knows only what it wrote itself")
   void aLaneKeepsToItsQuotaThroughSeveralPeers() {
     send("x".repeat(700_000));
 
     assertThatThrownBy(() -> send("y".repeat(700_000))).hasMessageContaining("file_quota");
+  }
+
+  @Test
+  void aPieceThatTwoPeersWriteIsChargedOnce() throws IOException {
+    byte[] piece = new byte[700_000];
+    depot(LANE).putPiece(FileSets.digest(piece), piece);
+    LaneDepot second = depot(LANE);
+    second.putPiece(FileSets.digest(piece), piece);
+    assertThat(second.usage().usedBytes()).isEqualTo(piece.length);
   }
 
   @Test
