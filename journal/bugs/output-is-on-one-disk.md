@@ -1,4 +1,4 @@
-# Long output is lost with its peer's disk (N5, open)
+# Long output was lost with its peer's disk (N5)
 
 **Found by.** It was known from reading.
 
@@ -6,6 +6,10 @@
 
 **Cause.** Only worker-only peers copy output to the store.
 
-**Fix.** None was built. Letting every peer copy takes one line in `PeerFiles.keepOutput`, but by reading it brings two worse faults. Copies count toward the file quota for a whole retention, so a lane that prints much would begin to lose its collected files. And a local pool's store shares its peers' disk, where output is now bounded at 1 GiB a peer and would then be bounded only by the quotas. A sound mend needs an allowance for output apart from the file quota. A pool with no store would still have one copy.
+**Fix.** Every peer now copies a stream that its result cannot hold. Doing only that would have let a lane that prints much lose its collected files to the quota, and fill a local pool's disk. So copies have room of their own, which is a hundredth of the lane's quota, and a stable peer makes none beyond it. Its stop does not wait for a copy, or an outage of the store would hold up a roll.
 
-**Test.** `test_output_outlasts_its_peer` is expected to fail.
+**Cost.** A task that prints over 4 KiB waits for one write to the store, for at most a second. If over four copies are under way, it does not wait. The store may hold 1 GiB more for each lane, by default.
+
+**Still open.** Output is on one disk in a pool with no store, beyond that room, and until a late copy is made. Copying it between peers would be a new feature.
+
+**Tests.** `test_output_outlasts_its_peer`, on real peers, failed before. `FileStoreTest.aStablePeersOutputIsBoundedAndTakesNoRoomFromFiles` holds the bound.

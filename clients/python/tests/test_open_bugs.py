@@ -1,11 +1,9 @@
 """Open bugs that need real peers. Each test asserts the right behaviour."""
 
-import json
 import subprocess
 import unittest
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import Any
 
 from .local_pool import PoolTestCase
 
@@ -13,25 +11,9 @@ from .local_pool import PoolTestCase
 class OpenBugs(PoolTestCase):
     lanes = "lanes: {a: {weight: 1}, b: {weight: 1}}"
 
-    def read(self, *arguments: str) -> Any:
-        return json.loads(self.allot(*arguments, "--json"))
-
     def assert_no_success(self, *arguments: str) -> None:
         with self.assertRaises(subprocess.CalledProcessError):
             self.fail(f"it succeeded, and printed {self.allot(*arguments)!r}")
-
-    @unittest.expectedFailure
-    def test_output_outlasts_its_peer(self) -> None:
-        """N5: all but the last 4 KiB is on one disk."""
-        words = ("--lane=a", "--key=long", "--", "seq", "5000")
-        task_id = self.allot("submit", *words).strip()
-        self.allot("submit", "--wait", *words)
-        task = self.read("task", task_id)
-        addresses = {peer["id"]: peer["address"] for peer in self.read("peers")["peers"]}
-        plans = json.loads((self.folder / "allot/pool/pool.json").read_text())["peers"]
-        indexes = {plan["address"]: plan["index"] for plan in plans}
-        self.kill_peer(indexes[addresses[task["result"]["peer"]]])
-        self.assertEqual(len(self.allot("logs", task_id).split()), 5000)
 
     @unittest.expectedFailure
     def test_the_braces_of_jq_are_not_taken_for_the_item(self) -> None:

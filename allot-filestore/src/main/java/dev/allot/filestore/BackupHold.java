@@ -104,7 +104,7 @@ final class BackupHold implements AutoCloseable {
     } else if (!held.mayHave(object.key())) {
       return false;
     }
-    spared.add(object);
+    spared.add(object, keys);
     return true;
   }
 

@@ -21,8 +21,11 @@ final class LaneCensus {
   long oldestAtMs = Long.MAX_VALUE;
   long newestAtMs;
 
-  /** What counts toward the quota. */
+  /** All but what only backups keep. */
   final long chargedBytes;
+
+  /** How much of that is copies of output. */
+  long outputBytes;
 
   /** Null if the lane has no {@link DoomedList}. */
   @Nullable Long doomedAtMs;
@@ -45,8 +48,10 @@ final class LaneCensus {
     whole = addAll(store.pages(keys.all()), goOn);
     listings.sort(Comparator.comparingLong(KeyListing::atMs));
     listings.forEach(partialListings::remove);
-    long spared = sparesAny ? new SparedObjects(store, keys).bytesBesides(takenBack) : 0;
-    chargedBytes = bytes - Math.clamp(spared, 0, bytes);
+    SparedObjects spared = sparesAny ? new SparedObjects(store, keys) : null;
+    chargedBytes =
+        bytes - Math.clamp(spared == null ? 0 : spared.bytesBesides(takenBack), 0, bytes);
+    outputBytes = Math.max(0, outputBytes - (spared == null ? 0 : spared.outputBytes));
   }
 
   private boolean addAll(ObjectStore.Pages pages, Predicate<ObjectStore.Listed> goOn)
@@ -72,6 +77,7 @@ final class LaneCensus {
       doomedAtMs = object.writtenAtMs();
     } else if (!object.key().equals(keys.usage())) {
       objects++;
+      outputBytes += object.key().startsWith(keys.outputs()) ? object.bytes() : 0;
       // Several peers may each have a draft of one piece.
       bytes += ObjectKeys.nameOf(object.key()).startsWith(FolderStore.DRAFT) ? 0 : object.bytes();
       oldestAtMs = Math.min(oldestAtMs, object.writtenAtMs());

@@ -59,7 +59,10 @@ public final class NoFileStore implements FileSupply {
 
   @Override
   public void keepOutput(
-      Runner.Launch launch, Output.Stream stream, LongFunction<Runner.@Nullable Output> from) {}
+      Runner.Launch launch,
+      Output.Stream stream,
+      boolean isLong,
+      LongFunction<Runner.@Nullable Output> from) {}
 
   @Override
   public boolean owesOutput() {

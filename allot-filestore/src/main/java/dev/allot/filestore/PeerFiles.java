@@ -85,7 +85,7 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
     quotas = new Quotas(store);
     outputs = new JobOutputs(store, pool);
     this.mayVanish = mayVanish;
-    output = new StoredOutput(store, quotas, pool, threads, log);
+    output = new StoredOutput(store, quotas, pool, threads, mayVanish, log);
     long cacheBytes =
         requireNonNullElse(
             config.cacheBytes(),
@@ -260,15 +260,18 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
 
   @Override
   public void keepOutput(
-      Runner.Launch launch, Output.Stream stream, LongFunction<Runner.@Nullable Output> from) {
-    if (mayVanish) {
+      Runner.Launch launch,
+      Output.Stream stream,
+      boolean isLong,
+      LongFunction<Runner.@Nullable Output> from) {
+    if (mayVanish || (isLong && pool.hasFileStore())) {
       output.keep(launch, stream, from);
     }
   }
 
   @Override
   public boolean owesOutput() {
-    return output.owesAny();
+    return mayVanish && output.owesAny();
   }
 
   @Override

@@ -1,9 +1,12 @@
 package dev.allot.filestore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Splitter;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
@@ -27,6 +30,9 @@ import java.util.concurrent.TimeUnit;
 final class Quotas {
   private static final long FRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Copies of output may take this part of a quota, on top of it. */
+  private static final int OUTPUT_PARTS = 100;
+
   private static final int PARTS_OF_ROOM = 16;
   private static final long LONGEST_COUNT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long FREE_COUNT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -38,6 +44,7 @@ final class Quotas {
     volatile long bytes;
     volatile long readAtNanos = System.nanoTime() - FRESH_NANOS;
     long bytesAtCount;
+    long outputBytes;
     long countAfterNanos = System.nanoTime();
     final Map<String, Integer> beingWritten = new ConcurrentHashMap<>();
 
@@ -65,8 +72,14 @@ final class Quotas {
   }
 
   /** The random word tells a new count from an old one of the same size. */
-  static void publish(ObjectStore store, ObjectKeys keys, long bytes) throws IOException {
-    store.put(keys.usage(), (bytes + " " + UUID.randomUUID()).getBytes(UTF_8));
+  static void publish(ObjectStore store, FileLane lane, LaneCensus census) throws IOException {
+    String count = chargedBytes(lane, census) + " " + UUID.randomUUID() + " " + census.outputBytes;
+    store.put(census.keys.usage(), count.getBytes(UTF_8));
+  }
+
+  private static long chargedBytes(FileLane lane, LaneCensus census) {
+    long free = Math.min(census.outputBytes, lane.quotaBytes() / OUTPUT_PARTS);
+    return Math.max(0, census.chargedBytes - free);
   }
 
   long usedBytes(FileLane lane) throws IOException {
@@ -76,9 +89,11 @@ final class Quotas {
       synchronized (use) {
         String counted = stored == null ? use.counted : new String(stored, UTF_8);
         // The next count replaces one that is damaged.
-        Long bytes = Longs.tryParse(counted.split(" ", 2)[0]);
+        List<String> words = Splitter.on(' ').splitToList(counted);
+        Long bytes = Longs.tryParse(words.getFirst());
         if (bytes != null && !counted.equals(use.counted)) {
           use.setCounted(bytes);
+          use.outputBytes = requireNonNullElse(Longs.tryParse(Iterables.get(words, 2, "")), 0L);
           use.counted = counted;
         }
         use.readAtNanos = System.nanoTime();
@@ -123,7 +138,8 @@ final class Quotas {
               return System.nanoTime() - beganNanos < LONGEST_COUNT_NANOS;
             });
     if (census.whole) {
-      use.setCounted(census.chargedBytes + unlisted.values().stream().mapToLong(n -> n).sum());
+      use.setCounted(
+          chargedBytes(lane, census) + unlisted.values().stream().mapToLong(n -> n).sum());
     }
     long tookNanos = System.nanoTime() - beganNanos;
     use.countAfterNanos = System.nanoTime() + REST_PER_WORK * (tookNanos - FREE_COUNT_NANOS);
@@ -148,6 +164,17 @@ final class Quotas {
       store.put(key, bytes);
     } finally {
       use.beingWritten.remove(key);
+    }
+  }
+
+  /** Takes room for a copy of output that is free of charge, or returns false. */
+  boolean takeOutputRoom(FileLane lane, long bytes) throws IOException {
+    var _ = usedBytes(lane);
+    Use use = useOf(lane);
+    synchronized (use) {
+      boolean fits = use.outputBytes + bytes <= lane.quotaBytes() / OUTPUT_PARTS;
+      use.outputBytes += fits ? bytes : 0;
+      return fits;
     }
   }
 

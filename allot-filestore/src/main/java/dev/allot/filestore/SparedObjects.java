@@ -27,8 +27,9 @@ final class SparedObjects {
 
   /** The id is random, so that it outdates the notes on the one before. */
   @Since(6)
-  record Stored(long id, long bytes, List<Long> hashes) {}
+  record Stored(long id, long bytes, long outputBytes, List<Long> hashes) {}
 
+  final long outputBytes;
   private final String notes;
   private final long bytes;
   private final long[] sortedHashes;
@@ -37,11 +38,12 @@ final class SparedObjects {
     Stored stored = decode(store.get(keys.spared()));
     notes = keys.takenBack() + Long.toHexString(stored.id()) + ".";
     bytes = stored.bytes();
+    outputBytes = stored.outputBytes();
     sortedHashes = Longs.toArray(stored.hashes());
   }
 
   private static Stored decode(byte @Nullable [] object) {
-    var none = new Stored(0, 0, List.of());
+    var none = new Stored(0, 0, 0, List.of());
     try {
       return object == null ? none : Codec.PLAIN.decode(object, Stored.class);
     } catch (RuntimeException _) {
@@ -76,8 +78,10 @@ final class SparedObjects {
     private final Queue<ObjectStore.Listed> largest =
         new PriorityQueue<>(Comparator.comparingLong(ObjectStore.Listed::bytes));
     private long bytes;
+    private long outputBytes;
 
-    void add(ObjectStore.Listed object) {
+    void add(ObjectStore.Listed object, ObjectKeys keys) {
+      outputBytes += object.key().startsWith(keys.outputs()) ? object.bytes() : 0;
       bytes += object.bytes();
       if (largest.add(object) && largest.size() > MOST_NAMED) {
         largest.remove();
@@ -87,7 +91,7 @@ final class SparedObjects {
     void write(ObjectStore store, LaneCensus census) throws IOException {
       if (bytes > 0) {
         List<Long> hashes = largest.stream().map(object -> hashOf(object.key())).sorted().toList();
-        var stored = new Stored(ThreadLocalRandom.current().nextLong(), bytes, hashes);
+        var stored = new Stored(ThreadLocalRandom.current().nextLong(), bytes, outputBytes, hashes);
         store.put(census.keys.spared(), Codec.PLAIN.encode(stored));
       } else if (census.sparesAny) {
         store.delete(census.keys.spared());

@@ -37,11 +37,11 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies of tasks' output, which outlive the worker-only peers that made them. No result waits long
- * for one.
+ * Copies of tasks' output, which outlive the peers that made them. No result waits long for one.
  */
 public final class StoredOutput {
   private static final long WAIT_SECONDS = 5;
+  private static final long STABLE_PEERS_WAIT_SECONDS = 1;
   private static final int MOST_OWED = 10_000;
 
   /** About a minute's retries. A lane that is still unknown by then has died. */
@@ -89,6 +89,7 @@ public final class StoredOutput {
   private final PoolFacts pool;
   private final ExecutorService threads;
   private final Log log;
+  private final boolean mayVanish;
   private final Queue<Owed> owed = new ArrayBlockingQueue<>(MOST_OWED);
   private final Semaphore turns = new Semaphore(AT_ONCE, true);
 
@@ -97,7 +98,13 @@ public final class StoredOutput {
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(8).softValues().build();
 
   StoredOutput(
-      WatchedStore store, Quotas quotas, PoolFacts pool, ExecutorService threads, Log log) {
+      WatchedStore store,
+      Quotas quotas,
+      PoolFacts pool,
+      ExecutorService threads,
+      boolean mayVanish,
+      Log log) {
+    this.mayVanish = mayVanish;
     this.store = store;
     this.quotas = quotas;
     this.pool = pool;
@@ -115,8 +122,15 @@ public final class StoredOutput {
             pool.self(),
             from,
             new AtomicInteger(MOST_LOOKS_FOR_A_LANE));
+    if (!mayVanish && turns.hasQueuedThreads()) {
+      // A slow store must not set the pace of a peer that keeps the output itself.
+      var _ = owed.offer(copy);
+      return;
+    }
     try {
-      threads.submit(() -> write(copy)).get(WAIT_SECONDS, TimeUnit.SECONDS);
+      threads
+          .submit(() -> write(copy))
+          .get(mayVanish ? WAIT_SECONDS : STABLE_PEERS_WAIT_SECONDS, TimeUnit.SECONDS);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     } catch (ExecutionException | TimeoutException | RejectedExecutionException e) {
@@ -146,13 +160,19 @@ public final class StoredOutput {
         piece = piece.ended() ? null : copy.from().apply(piece.offset() + piece.bytes().length);
       }
       byte[] record = Codec.PLAIN.encode(new Copy(pieces, pool.isAt(6) ? copy.peer() : null));
-      quotas.put(
-          lane,
-          copy.key(),
+      byte[] object =
           ByteBuffer.allocate(DIGEST_CHARS + record.length)
               .put(FileSets.digest(record).getBytes(UTF_8))
               .put(record)
-              .array());
+              .array();
+      if (quotas.takeOutputRoom(lane, object.length)) {
+        store.put(copy.key(), object);
+      } else if (mayVanish) {
+        quotas.put(lane, copy.key(), object);
+      } else {
+        throw ApiException.invalid(
+            "lane " + lane.path() + " has used its room for copies of output");
+      }
     } catch (IOException | ApiException e) {
       if (e instanceof ApiException || !owed.offer(copy)) {
         log.sayRarely(

@@ -193,7 +193,7 @@ final class Sweeper {
       throws IOException {
     var keys = new ObjectKeys(lane.identity());
     var census = new LaneCensus(store, keys);
-    unlessFull(_ -> Quotas.publish(store, keys, census.chargedBytes));
+    unlessFull(_ -> Quotas.publish(store, lane, census));
     if (census.doomedAtMs != null) {
       DoomedList.revoke(store, keys, storeTimeMs - census.doomedAtMs);
     }

@@ -56,7 +56,6 @@ class BackupFilesTest extends StoreCase {
   @Test
   void whatOnlyABackupKeptIsChargedWhenItIsSentAgain() throws IOException {
     String set = finishATaskAfterABackup();
-    Quotas.publish(store, KEYS, LANE.quotaBytes());
     store.put(KEYS.piece(digest("filler")), new byte[(int) LANE.quotaBytes()]);
 
     assertThatThrownBy(() -> depot(LANE).requireWhole(set)).hasMessageContaining("file_quota");

@@ -63,8 +63,7 @@ class FileStoreTest extends StoreCase {
   void aLaneAtItsQuotaCanMakeRoom() throws IOException {
     send("x".repeat(700_000));
     sweep();
-    var keys = new ObjectKeys(1);
-    Quotas.publish(store, keys, new LaneCensus(store, keys).bytes);
+    Quotas.publish(store, LANE, census());
 
     send("y".repeat(700_000));
   }
@@ -183,7 +182,7 @@ class FileStoreTest extends StoreCase {
     TaskSpec spec = TaskSpec.of(TaskRequest.command("a", "k", List.of("true")));
     try (var threads = Executors.newCachedThreadPool()) {
       Supplier<StoredOutput> peer =
-          () -> new StoredOutput(store, new Quotas(store), pool, threads, log);
+          () -> new StoredOutput(store, new Quotas(store), pool, threads, true, log);
       peer.get()
           .keep(
               Runner.Launch.of("1", 0, 1, spec, 1, Map.of(), 1, null, 64),
@@ -209,9 +208,25 @@ class FileStoreTest extends StoreCase {
   }
 
   @Test
+  void aStablePeersOutputIsBoundedAndTakesNoRoomFromFiles() throws IOException {
+    try (var threads = Executors.newCachedThreadPool()) {
+      var output = new StoredOutput(store, new Quotas(store), pool, threads, false, log);
+      for (Output.Stream stream : Output.Stream.values()) {
+        output.keep(
+            launchOf(task -> task), stream, _ -> new Runner.Output(0, new byte[9_000], true));
+      }
+    }
+    Quotas.publish(store, LANE, census());
+
+    assertThat(store.list(new ObjectKeys(1).outputs())).hasSize(1);
+    assertThat(depot(LANE).usage().usedBytes()).isZero();
+    assertThat(new Quotas(store).takeOutputRoom(LANE, 9_000)).isFalse();
+  }
+
+  @Test
   void outputIsNotOwedForEverToALaneThatHasDied() {
     try (var threads = Executors.newCachedThreadPool()) {
-      var output = new StoredOutput(store, new Quotas(store), pool, threads, log);
+      var output = new StoredOutput(store, new Quotas(store), pool, threads, true, log);
       laneHasDied = true;
       output.keep(launchOf(task -> task), Output.Stream.STDOUT, _ -> null);
       assertThat(output.owesAny()).isTrue();

@@ -32,15 +32,18 @@ public interface FileSupply {
   Future<Stored> collect(Runner.Launch launch, Path folder, Path seenAs, Runnable onWait);
 
   /**
-   * Copies an ended stream to the store, if this peer may vanish. It blocks for a few seconds at
-   * most, and then goes on in the background.
+   * Copies an ended stream to the store, if it is too long for a result or this peer may vanish. It
+   * blocks for a few seconds at most, and then goes on in the background.
    *
    * @param from reads the stream from an offset, or gives null once it is gone
    */
   void keepOutput(
-      Runner.Launch launch, Output.Stream stream, LongFunction<Runner.@Nullable Output> from);
+      Runner.Launch launch,
+      Output.Stream stream,
+      boolean isLong,
+      LongFunction<Runner.@Nullable Output> from);
 
-  /** Whether some output is yet to be copied. */
+  /** Whether some output is yet to be copied, and would be lost with this peer. */
   boolean owesOutput();
 
   /** Closing it ends the work, removes what is still in its folder, and gives up its disk space. */

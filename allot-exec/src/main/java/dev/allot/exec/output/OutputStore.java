@@ -157,9 +157,9 @@ public final class OutputStore implements AutoCloseable {
       if (tail == null || tail.offset() > 0) {
         String lane = launch.lane();
         String name = fileName(launch, stream);
-        files.keepOutput(launch, stream, offset -> archive.read(lane, name, offset));
+        files.keepOutput(launch, stream, true, offset -> archive.read(lane, name, offset));
       } else if (mayRunAgain) {
-        files.keepOutput(launch, stream, _ -> new Runner.Output(0, tail.bytes(), true));
+        files.keepOutput(launch, stream, false, _ -> new Runner.Output(0, tail.bytes(), true));
       }
     }
   }

@@ -389,7 +389,10 @@ class ImageTest extends RunnerCase {
 
     @Override
     public void keepOutput(
-        Runner.Launch launch, Output.Stream stream, LongFunction<Runner.Output> from) {}
+        Runner.Launch launch,
+        Output.Stream stream,
+        boolean isLong,
+        LongFunction<Runner.Output> from) {}
 
     @Override
     public boolean owesOutput() {
