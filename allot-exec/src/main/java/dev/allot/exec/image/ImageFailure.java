@@ -14,7 +14,11 @@ public final class ImageFailure extends Exception {
               + "|toomanyrequests|[Tt]oo [Mm]any [Rr]equests|[Ss]tatus[^/]{0,25} (5\\d\\d|408|429)\\b"
               + "|transport connection broken|unmarshaling JSON at"
               // A registry at work answers its ping, so any other status is a gateway's.
-              + "|pinging container registry.*[Ss]tatus");
+              + "|pinging container registry.*[Ss]tatus"
+              // A registry's own 404 has a code, such as "manifest unknown".
+              + "|StatusCode: 404|error parsing HTTP 404");
+
+  private static final Pattern NO_BLOB = Pattern.compile("blob.*[Ss]tatus[^/]{0,25} 404\\b");
 
   private final boolean mayPass;
 
@@ -34,6 +38,11 @@ public final class ImageFailure extends Exception {
   /** The same words mean damage when they come from work on local files. */
   static ImageFailure ofRegistry(String cause) {
     return new ImageFailure(cause, OUTAGE.matcher(cause).find());
+  }
+
+  /** Of a blob, skopeo does not say whether the 404 was the registry's or a gateway's. */
+  boolean isInDoubt() {
+    return NO_BLOB.matcher(String.valueOf(getMessage())).find();
   }
 
   /** Whether the registry is down or busy, so that a later try may do better. */

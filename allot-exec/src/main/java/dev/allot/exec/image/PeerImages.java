@@ -28,6 +28,7 @@ public final class PeerImages implements AutoCloseable {
   private static final Duration LONGEST_OUTAGE = Duration.ofMinutes(10);
   private static final long FIRST_PAUSE_MS = 500;
   private static final long LONGEST_PAUSE_MS = 15_000;
+  private static final int TRIES_IN_DOUBT = 5;
 
   /** What an operator says of it. */
   public record Config(Registries registries, @Nullable Long cacheBytes) {
@@ -136,11 +137,13 @@ public final class PeerImages implements AutoCloseable {
   /** The outage is timed from the first failure, as a sound pull may have taken longer already. */
   static <T> T throughOutage(Call<T> call, Stopwatch outage, Log log)
       throws IOException, ImageFailure, InterruptedException {
+    int doubts = 0;
     for (long pauseMs = FIRST_PAUSE_MS; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
       try {
         return call.make();
       } catch (ImageFailure e) {
-        if (!e.mayPass() || outage.elapsed().compareTo(LONGEST_OUTAGE) > 0) {
+        boolean mayPass = e.mayPass() || (e.isInDoubt() && ++doubts < TRIES_IN_DOUBT);
+        if (!mayPass || outage.elapsed().compareTo(LONGEST_OUTAGE) > 0) {
           throw e;
         }
         if (!outage.isRunning()) {

@@ -49,6 +49,9 @@ class RegistryTest {
   /** If it is set, a gateway answers every call with its own page. */
   private volatile @Nullable Integer statusOfPage;
 
+  /** A gateway answers the next call whose path has this with its own 404. */
+  private volatile @Nullable String unrouted;
+
   @BeforeAll
   static void needTools() {
     assumeTrue(ImageTool.missing().isEmpty(), "this host lacks " + ImageTool.missing());
@@ -84,6 +87,18 @@ class RegistryTest {
   void aGatewaysOwnPageIsAnOutage(int status) {
     statusOfPage = status;
     assertAnOutage();
+  }
+
+  @Test
+  void soIsIts404ForAManifest() {
+    unrouted = "/manifests/";
+    assertAnOutage();
+  }
+
+  @Test
+  void aPullOutlastsIts404ForABlob() throws Exception {
+    unrouted = "/blobs/";
+    assertThat(pull().resolve("file")).exists();
   }
 
   @Test
@@ -206,6 +221,11 @@ class RegistryTest {
   private void answer(HttpExchange call) throws IOException {
     String path = call.getRequestURI().getPath();
     Integer status = statusOfPage;
+    String part = unrouted;
+    if (part != null && path.contains(part)) {
+      unrouted = null;
+      status = 404;
+    }
     byte[] body = (status == null ? "{}" : "<html>Back soon</html>").getBytes(UTF_8);
     if (status == null && path.contains("/manifests/")) {
       body = Files.readAllBytes(folder.resolve("served/manifest.json"));
