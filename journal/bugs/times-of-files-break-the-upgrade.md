@@ -27,4 +27,6 @@ None of these was built.
 
 **A model tester then tried the fix.** The command line still made a lone task's key, and an unnamed job's name, from the digest with times, so a touched file ran a task twice (recheck-store-14). It now uses the digest of the content, as `test_a_touched_file_makes_no_new_key_or_name` checks.
 
-**Still open.** If the store has lost a set's list, a resend with touched files is a duplicate that mends nothing, and the task fails with the cause (recheck-store-18). The first times are then gone, and other times could give `make` a wrong result. No fix was built. `FileStoreTest.sendingATouchedFileAgainMendsALostSet` is expected to fail.
+If the store had lost a set's list, a resend with touched files was a duplicate that mended nothing (recheck-store-18). The peer that finds a duplicate now looks up its first sets. For one that is lost, it notes the new set as a stand-in, which workers and sweeps follow. The task then sees the times that its latest sender saw. Taking any set of the same content would have been simpler, but another task's times could give `make` a wrong result. `FileStoreTest.sendingATouchedFileAgainMendsALostSet` and `test_a_resend_of_touched_files_mends_a_lost_list` keep it.
+
+That costs a resend one look-up for each distinct list of sets. So if a job's tasks were first sent with several sets of times, one request mends only those of its last task.

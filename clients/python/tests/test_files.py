@@ -192,6 +192,19 @@ print(links, seen[0])"""
             self.cli("submit --lane batch --send input --json-lines lines")
         self.assertEqual(len(list(self.client.tasks("batch", job="once"))), 1)
 
+    def test_a_resend_of_touched_files_mends_a_lost_list(self) -> None:
+        (file := self.here / "input").write_text("lost and found")
+        submit = "submit --lane batch --job mended --hold --send input -- cat input"
+        sets = "allot/pool/file-store/lanes/*/sets/*/*"
+        before = set(self.folder.glob(sets))
+        self.cli(submit)
+        [own] = set(self.folder.glob(sets)) - before
+        own.unlink()
+        os.utime(file, (0, 1000))
+        self.cli(submit)
+        self.cli("job release mended")
+        self.cli("job wait mended")
+
     def test_an_items_folder_keeps_its_leading_zeros(self) -> None:
         submit = "submit --lane batch --array 009-010 --wait --job"
         self.cli(f"{submit} padded --collect part -- touch part")

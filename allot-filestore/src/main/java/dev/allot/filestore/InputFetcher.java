@@ -4,6 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
+import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.FileRules;
 import dev.allot.api.FileSet;
@@ -61,7 +62,15 @@ final class InputFetcher {
   }
 
   void addSet(String digest) throws IOException {
-    add(List.of(new Source(null, "", digest, Globs.ALL)));
+    try {
+      add(List.of(new Source(null, "", digest, Globs.ALL)));
+    } catch (ApiException e) {
+      String other = e.error().code() == ApiError.Code.NOT_FOUND ? depot.standInFor(digest) : null;
+      if (other == null) {
+        throw e;
+      }
+      add(List.of(new Source(null, "", other, Globs.ALL)));
+    }
   }
 
   void addJob(JobInput input, List<Collected> tasks) throws IOException {

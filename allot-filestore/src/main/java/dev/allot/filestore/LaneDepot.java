@@ -1,8 +1,11 @@
 package dev.allot.filestore;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.ByteSizes;
+import dev.allot.api.FileRules;
 import dev.allot.api.FileSet;
 import dev.allot.api.FileUsage;
 import dev.allot.exec.config.FileSupply;
@@ -212,6 +215,29 @@ public final class LaneDepot implements Depot {
     }
     requireDigest(digest, bytes);
     quotas.put(lane, keys.piece(digest), bytes);
+  }
+
+  /**
+   * A task that is sent again with touched files is a duplicate, and still names its first set. If
+   * that is lost, no sender can make it again, so the new one stands in.
+   */
+  public void mendWith(String first, String resent) throws IOException {
+    try (var _ = heap.take(lane.identity(), sizeOfSet(first))) {
+      var _ = set(first);
+    } catch (ApiException _) {
+      store.put(keys.standIn(first), resent.getBytes(UTF_8));
+    }
+  }
+
+  @Nullable String standInFor(String digest) throws IOException {
+    return standInFor(store, keys, digest);
+  }
+
+  static @Nullable String standInFor(ObjectStore store, ObjectKeys keys, String digest)
+      throws IOException {
+    byte[] stored = store.get(keys.standIn(digest));
+    String other = stored == null ? "" : new String(stored, UTF_8);
+    return FileRules.isDigest(other) ? other : null;
   }
 
   String contentOf(String digest) throws IOException {

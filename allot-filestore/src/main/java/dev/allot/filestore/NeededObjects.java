@@ -11,9 +11,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * The objects that a sweep must keep. They may be more than fit the heap, so it takes a few others
@@ -35,6 +37,7 @@ final class NeededObjects {
   private final List<String> unread = new ArrayList<>();
   private final Set<String> listed = new HashSet<>();
   private final Set<String> known = new HashSet<>();
+  private final Queue<String> standIns = new ConcurrentLinkedQueue<>();
   private final Set<String> absent = ConcurrentHashMap.newKeySet();
 
   NeededObjects(ObjectStore store, ObjectKeys keys, long objects) {
@@ -79,6 +82,12 @@ final class NeededObjects {
     Parallel.forEach(unread, this::read);
     unread.clear();
     listed.clear();
+    for (String digest; (digest = standIns.poll()) != null; ) {
+      addSet(digest);
+    }
+    if (!unread.isEmpty()) {
+      readSets();
+    }
   }
 
   private void read(String digest) throws IOException {
@@ -86,15 +95,24 @@ final class NeededObjects {
     Long size = store.size(key);
     if (size == null && !listed.contains(digest)) {
       absent.add(key);
+      var _ = addStandIn(digest);
       return;
     }
     try (var _ = heap.take(keys.identity(), requireNonNullElse(size, 0L))) {
       byte[] json = store.get(key);
-      if (json == null || !digest.equals(FileSets.digest(json))) {
+      if (json != null && digest.equals(FileSets.digest(json))) {
+        FileSets.read(json).pieces().keySet().forEach(piece -> add(keys.piece(piece)));
+      } else if (!addStandIn(digest)) {
         throw unreadable(key);
       }
-      FileSets.read(json).pieces().keySet().forEach(piece -> add(keys.piece(piece)));
     }
+  }
+
+  /** Returns false if the set has none. */
+  private boolean addStandIn(String digest) throws IOException {
+    String other = LaneDepot.standInFor(store, keys, digest);
+    add(keys.standIn(digest));
+    return other != null && standIns.add(other);
   }
 
   /** Throws if this set, which a listing has, was absent when it was to be read. */

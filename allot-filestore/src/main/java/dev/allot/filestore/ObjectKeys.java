@@ -27,6 +27,11 @@ record ObjectKeys(long identity) {
     return sets() + spread(digest);
   }
 
+  /** Names the set that tasks get in place of this one, which is lost. */
+  String standIn(String digest) {
+    return all() + "stand-ins/" + digest;
+  }
+
   String piece(String digest) {
     return all() + "pieces/" + spread(digest);
   }

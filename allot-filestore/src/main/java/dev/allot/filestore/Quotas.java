@@ -111,7 +111,8 @@ final class Quotas {
           > (lane.quotaBytes() - use.bytesAtCount) / PARTS_OF_ROOM) {
         recount(lane, use, bytesByKey);
       }
-      requireRoom(lane, use.bytes, uncharged(bytesByKey));
+      long used = use.bytes;
+      requireRoom(lane, used, uncharged(bytesByKey));
     }
   }
 

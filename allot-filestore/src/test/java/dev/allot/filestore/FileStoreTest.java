@@ -69,16 +69,22 @@ class FileStoreTest extends StoreCase {
   }
 
   @Test
-  @ExpectedToFail("recheck-store-18: a task needs the list that has its files' first times")
   void sendingATouchedFileAgainMendsALostSet() throws IOException {
     String set = send("text");
+    String touched =
+        new Packer()
+            .add(Files.writeString(local.resolve("file"), "text"))
+            .store(depot(LANE), Packer.Progress.NONE);
+    depot(LANE).mendWith(set, touched);
+    assertThat(depot(LANE).standInFor(set)).isNull();
+
     store.delete(new ObjectKeys(1).set(set));
+    depot(LANE).mendWith(set, touched);
+    tasks.add(task("1", "waiting", "'send': ['" + set + "']"));
+    age();
+    sweep();
 
-    new Packer()
-        .add(Files.writeString(local.resolve("file"), "text"))
-        .store(depot(LANE), Packer.Progress.NONE);
-
-    depot(LANE).requireWhole(set);
+    depot(LANE).requireWhole(depot(LANE).standInFor(set));
   }
 
   @Test

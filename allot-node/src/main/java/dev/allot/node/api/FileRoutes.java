@@ -1,7 +1,9 @@
 package dev.allot.node.api;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Streams;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.FileRules;
@@ -9,6 +11,7 @@ import dev.allot.api.FileSet;
 import dev.allot.api.JobInput;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
+import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskRequest;
@@ -28,6 +31,7 @@ import dev.allot.task.TaskRules;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +39,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
@@ -224,6 +229,67 @@ public final class FileRoutes {
     } catch (ApiException _) {
       // A check for conflicts may name a set that is not stored.
       return set;
+    }
+  }
+
+  /** See {@link LaneDepot#mendWith}. It asks for one duplicate with each list of sets. */
+  CompletableFuture<List<Submission>> mendDuplicates(
+      ApiRequest request, List<TaskRequest> tasks, List<Submission> answers) {
+    Map<String, Map<List<String>, String>> idsByLane = new TreeMap<>();
+    for (int i = 0; i < tasks.size(); i++) {
+      String id = answers.get(i).id();
+      if (id != null
+          && answers.get(i).status() == Submission.Status.DUPLICATE
+          && sends(tasks.get(i))) {
+        idsByLane
+            .computeIfAbsent(tasks.get(i).lane(), _ -> new HashMap<>())
+            .put(setsOf(tasks.get(i)), id);
+      }
+    }
+    return CompletableFuture.allOf(
+            idsByLane.entrySet().stream()
+                .map(
+                    ids ->
+                        inLane(
+                            request,
+                            ids.getKey(),
+                            false,
+                            (store, lane) -> mend(request, store.depot(lane), ids.getValue())))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> answers);
+  }
+
+  private static boolean mend(
+      ApiRequest request, LaneDepot depot, Map<List<String>, String> idsBySets) throws IOException {
+    Map<String, String> resentByFirst = new ConcurrentHashMap<>();
+    Parallel.forEach(
+        List.copyOf(idsBySets.entrySet()),
+        resent -> {
+          requireCaller(request);
+          Streams.forEachPair(
+              setsNeededBy(request, resent.getValue()).stream(),
+              resent.getKey().stream(),
+              resentByFirst::put);
+        });
+    Parallel.forEach(
+        resentByFirst.entrySet().stream()
+            .filter(pair -> !pair.getKey().equals(pair.getValue()))
+            .toList(),
+        pair -> depot.mendWith(pair.getKey(), pair.getValue()));
+    return true;
+  }
+
+  private static List<String> setsNeededBy(ApiRequest request, String id) {
+    try {
+      Task task = request.pool().<Task>call((api, reply) -> api.task(id, 0, reply)).join();
+      return requireNonNullElse(
+          task.request() == null ? task.send() : task.request().send(), List.of());
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof ApiException gone
+          && gone.error().code() == ApiError.Code.NOT_FOUND) {
+        return List.of();
+      }
+      throw e;
     }
   }
 

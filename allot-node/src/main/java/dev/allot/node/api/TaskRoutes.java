@@ -128,6 +128,7 @@ final class TaskRoutes {
                           begun.set(true);
                           api.submit(resolved, Sender.ADMIN, reply);
                         }))
+        .thenCompose(answers -> files.mendDuplicates(request, tasks, answers))
         .thenApply(
             answers -> {
               if (!tasks.isEmpty()) {
