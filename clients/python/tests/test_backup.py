@@ -67,8 +67,10 @@ class DisturbedBackupTest(PoolTestCase):
         """Returns all that the file holds of the head and shard 0."""
         call = Transport.call
 
-        def watched(transport: Transport, method: str, target: str, **options: Any) -> Json:
-            answer = call(transport, method, target, **options)
+        def watched(
+            transport: Transport, method: str, target: str, *body: Any, **options: Any
+        ) -> Json:
+            answer = call(transport, method, target, *body, **options)
             if "/shards/" in target:
                 on_page(target, answer)
             return answer
