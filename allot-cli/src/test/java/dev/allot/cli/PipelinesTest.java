@@ -81,6 +81,22 @@ class PipelinesTest {
   }
 
   @Test
+  void aLineIsFoundByItsPosition() {
+    String submit = "submit --lane a --job placed --hold --json-lines - --sleep 1ms";
+    Shell.Outcome twins =
+        shell
+            .typing("{\"position\": 2}\n{\"position\": 2}\n")
+            .run(submit.replace("placed", "twice"));
+    shell.typing("{\"position\": 2}\n{\"position\": 1}\n").ok(submit);
+
+    shell.ok("cancel placed:1");
+
+    assertThat(shell.ok("job tasks placed --state cancelled --json"))
+        .containsPattern("\"position\" ?: ?1");
+    assertThat(twins.err()).contains("is item 2 too");
+  }
+
+  @Test
   void aJobsIdListsItsOwnTasks() {
     shell.ok("submit --lane a --job twin --array 1-2 --wait --sleep 1ms");
     shell.ok("submit --lane a --job twin --array 3 --hold --sleep 1ms");

@@ -31,6 +31,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,7 @@ public final class JobSender {
   private boolean limited;
   private long total;
   private long withOwnKeys;
+  private boolean anyPositions;
   private long largestBytes = 1;
   private int largestSize = -1;
   private long known;
@@ -111,7 +113,7 @@ public final class JobSender {
     var keys =
         new JobKeys(
             keyHashes.build().toArray(),
-            withOwnKeys == 0 ? numbers.build().toArray() : new long[0]);
+            withOwnKeys == 0 && !anyPositions ? numbers.build().toArray() : new long[0]);
     checkRepeats(keys, requireNonNullElse(name, UNNAMED));
     if (limited && unsentByLane.size() > 1) {
       throw ApiException.invalid("max_running: a job that has a limit must be in one lane");
@@ -222,15 +224,23 @@ public final class JobSender {
 
   /** The pool would take the first of two different tasks with one key, and all the others. */
   private void checkRepeats(JobKeys keys, String job) throws IOException {
-    if (withOwnKeys == 0) {
+    if (withOwnKeys == 0 && !anyPositions) {
       return;
     }
     LongPredicate isRepeated = keys.repeated();
     Map<Long, Long> digests = new HashMap<>();
+    Set<Long> items = new HashSet<>();
     source.forEach(
         item -> {
           long key = JobKeys.hash(item, job);
           if (isRepeated.test(key)) {
+            if (item.task().key() == null && !items.add(key)) {
+              throw ApiException.invalid(
+                  "%s: an earlier line is item %d too; give each its own position, or a key"
+                      .formatted(
+                          item.origin().get(),
+                          requireNonNullElse(item.task().position(), item.number())));
+            }
             long digest = TaskRules.digest(item.task());
             if (digests.computeIfAbsent(key, _ -> digest) != digest) {
               throw ApiException.invalid(
@@ -346,6 +356,7 @@ public final class JobSender {
     numbers.add(item.number());
     unsentByLane.merge(task.lane(), 1L, Long::sum);
     withOwnKeys += task.key() == null ? 0 : 1;
+    anyPositions |= task.position() != null;
     limited |= task.maxRunning() != null;
     total++;
   }

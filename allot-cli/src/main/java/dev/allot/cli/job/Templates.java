@@ -128,7 +128,7 @@ public final class Templates {
   }
 
   static String keyIn(TaskRequest task, String job, long number) {
-    return requireNonNullElse(task.key(), job + ":" + number);
+    return requireNonNullElse(task.key(), job + ":" + requireNonNullElse(task.position(), number));
   }
 
   private static @Nullable Map<String, String> mergeVariables(
