@@ -60,6 +60,13 @@ record PeerReply(
   }
 
   ApiException failure() {
+    // Callers take the pool's own 404 to mean that a task or a job surely does not exist.
+    if (status == ApiError.Code.NOT_FOUND.httpStatus()
+        && !body.path("error").path("code").asText().equals("not_found")) {
+      return new ApiException(
+          ApiError.Code.UNAVAILABLE,
+          peer + " does not lead to a pool now: something else answered HTTP 404");
+    }
     ApiError.Code code =
         ApiError.Code.ofHttpStatus(status)
             .orElse(isTransient() ? ApiError.Code.UNAVAILABLE : ApiError.Code.INVALID);

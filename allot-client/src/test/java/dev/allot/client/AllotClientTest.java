@@ -43,6 +43,29 @@ class AllotClientTest {
   }
 
   @Test
+  void aProxysOwn404IsNoAnswerOfThePool() throws IOException {
+    ScriptedPeer.Step noRoute = _ -> new ScriptedPeer.Answer(404, Map.of("message", "no route"));
+    try (var peer = new ScriptedPeer(noRoute)) {
+      assertThatThrownBy(() -> patient(peer).submit(UNKEYED))
+          .isInstanceOfSatisfying(
+              ApiException.class,
+              e -> assertThat(e.error().code()).isEqualTo(ApiError.Code.UNAVAILABLE));
+    }
+  }
+
+  @Test
+  void theNewKeyOfATaskThatItsJobLacksNamesTheFirst() throws IOException {
+    TaskRequest task = UNKEYED.toBuilder().job("j").build();
+    ScriptedPeer.Step half = ScriptedPeer.each(one -> "k".equals(one.key()) ? ACCEPTED : REFUSED);
+    try (var peer = new ScriptedPeer(half, all(REFUSED), all(ACCEPTED))) {
+      List<Submission> outcomes = patient(peer).submit(List.of(task, task.withKey("k")));
+
+      assertThat(outcomes.getFirst().key())
+          .matches(peer.keys().getFirst().getFirst() + "-again-.{8}");
+    }
+  }
+
+  @Test
   void aTaskThatFollowsAConflictIsNotResent() throws IOException {
     var refusal = new Submission(null, "k", REFUSED, new ApiError(ApiError.Code.CONFLICT, "taken"));
     try (var peer =

@@ -64,7 +64,10 @@ class ChangeTest {
   void aPeerThatHasNoRevisionsStillTakesACancel() throws IOException {
     AllotClient client = clientOfPoolThatAnswers(200);
     server.removeContext("/v1/jobs/revision");
-    server.createContext("/v1/jobs/revision", exchange -> answer(exchange, 404));
+    server.createContext(
+        "/v1/jobs/revision",
+        exchange ->
+            answer(exchange, 404, "{'error': {'code': 'not_found', 'message': 'no such call'}}"));
 
     assertThat(client.cancelJob("a", "j")).isEmpty();
     assertThat(tries).singleElement().isNull();
