@@ -1,5 +1,8 @@
 package dev.allot.node.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Splitter;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
@@ -74,8 +77,10 @@ final class RequestRouter {
     if (hosts > 1 || (hosts == 0 && head.protocolVersion().equals(HttpVersion.HTTP_1_1))) {
       return new Refusal(NO_ROUTE, ApiError.Code.INVALID, "Host: send this header exactly once");
     }
+    // Netty reads a byte as a character, and curl sends UTF-8 unescaped.
+    String uri = new String(head.uri().getBytes(ISO_8859_1), UTF_8);
     try {
-      return find(head, new QueryStringDecoder(ORIGIN.matcher(head.uri()).replaceFirst("")));
+      return find(head, new QueryStringDecoder(ORIGIN.matcher(uri).replaceFirst("")));
     } catch (IllegalArgumentException e) {
       return new Refusal(
           NO_ROUTE, ApiError.Code.INVALID, "the URL is malformed: " + e.getMessage());

@@ -347,6 +347,23 @@ class HttpApiTest {
   }
 
   @Test
+  void aUrlThatIsNotEscapedIsReadAsUtf8() throws IOException {
+    try (Socket socket = server.connect()) {
+      String request =
+          """
+          GET /v1/tasks?données=1 HTTP/1.1\r
+          Host: peer\r
+          Authorization: bearer admin-token\r
+          Connection: close\r
+          \r
+          """;
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains("données");
+    }
+  }
+
+  @Test
   void garbageGetsAnErrorAndIsHungUpOn() throws IOException {
     try (Socket socket = server.connect()) {
       socket.getOutputStream().write("hello there\r\n\r\n".getBytes(UTF_8));
