@@ -204,7 +204,14 @@ class Parts:
 
     def declare(self, tasks: Iterable[TaskRequest]) -> list[Json]:
         """The `parts` of a request that has these tasks."""
-        return [entry for part, sent in self._of(tasks) for entry in part.declare(sent)]
+        tasks = list(tasks)
+        named = dict(self._of(tasks))
+        # A follower must also wait for what later requests of this call add to its job.
+        for job in dict.fromkeys(job for task in tasks for job in task.awaited_jobs):
+            for part in self._by_job.get(job, []):
+                if part.name is None:
+                    named.setdefault(part, {})
+        return [entry for part, sent in named.items() for entry in part.declare(sent)]
 
     def settle(self, answered: Iterable[TaskRequest]) -> None:
         for part, sent in self._of(answered):

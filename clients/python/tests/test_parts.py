@@ -55,6 +55,10 @@ class PartsTest(unittest.TestCase):
         self.assertEqual(self.open_after_each_request(), [["a/j", "b/j"]] * 2 + [[]] * 2)
         self.assertEqual([part["remaining"] for part in self.requests[0]["parts"]], [1, 1])
 
+    def test_a_job_is_opened_with_a_follower_that_comes_before_it(self) -> None:
+        self.client.submit([replace(LARGE, job="next", after=["j"]), LARGE])
+        self.assertEqual(self.open_after_each_request(), [["a/j"], []])
+
     def test_a_generators_jobs_are_open_until_it_ends(self) -> None:
         tasks = [replace(LARGE, job="early"), LARGE, replace(LARGE, lane="b")]
         self.client.submit(iter(tasks))

@@ -82,6 +82,10 @@ final class JobPart {
         });
   }
 
+  boolean isUndeclared() {
+    return name == null && !owed.isEmpty();
+  }
+
   boolean isOpen() {
     return name != null && !owed.isEmpty();
   }

@@ -8,8 +8,10 @@ import dev.allot.api.OpenPart;
 import dev.allot.api.TaskRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -42,7 +44,20 @@ final class JobParts implements AutoCloseable {
   /** The parts to name in a request that has these tasks. */
   List<OpenPart> declare(List<TaskRequest> tasks) {
     List<OpenPart> declared = new ArrayList<>();
-    forEachPart(tasks, (part, its) -> declared.addAll(part.declare(its)));
+    Set<JobPart> named = new HashSet<>();
+    forEachPart(
+        tasks,
+        (part, its) -> {
+          named.add(part);
+          declared.addAll(part.declare(its));
+        });
+    // A follower must also wait for what later requests of this call add to its job.
+    tasks.stream()
+        .flatMap(task -> task.awaitedJobs().stream())
+        .distinct()
+        .flatMap(job -> byJob.getOrDefault(job, List.of()).stream())
+        .filter(part -> part.isUndeclared() && !named.contains(part))
+        .forEach(part -> declared.addAll(part.declare(List.of())));
     return declared;
   }
 

@@ -74,6 +74,18 @@ class JobPartsTest {
   }
 
   @Test
+  void aJobIsOpenedWithAFollowerThatComesBeforeIt() throws IOException {
+    try (var peer = new ScriptedPeer(all(ACCEPTED))) {
+      client(peer)
+          .submit(List.of(LARGE.toBuilder().job("next").after(List.of("j")).build(), LARGE));
+
+      assertThat(peer.parts)
+          .map(parts -> parts.stream().map(p -> p.job() + p.remaining() + p.last()).toList())
+          .containsExactly(List.of("j1false"), List.of("j0true"));
+    }
+  }
+
+  @Test
   void onlyCallsWithTheSameKeysCloseEachOthersParts() throws IOException {
     String name = partOf("a", "b");
     String stem = name.substring(0, name.indexOf('/') + 1);
