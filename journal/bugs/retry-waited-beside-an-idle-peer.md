@@ -8,8 +8,8 @@
 
 **Fix.** After a single failure, a peer gets one more task after 30 s. If it has failed the job for other shards too, it gives that task back. A shorter time for all would feed a broken peer task after task.
 
-**Cost.** A broken peer that has failed just one task of a job may fail a second sooner, and that may use up a task's last retry. After two failures, the wait is as long as before.
+**Cost.** A broken peer that has failed just one task of a job may fail a second sooner, and that may use up a task's last retry.
 
-**What stays.** After two failures, a mended peer gets one task every ten minutes until one succeeds. In a story, the second of two long retries still waited after 16 minutes. Meanwhile `allot why` said that the idle slots were with tasks that cannot be slowed. `norBesideAMendedPeerThatFailedTwoTasks` and `aWaitBesideAnAvoidedPeerIsNotBlamedOnOtherTasks` are expected to fail. Neither case was run on real peers.
+**After two failures** a mended peer got one task every ten minutes, and `allot why` said that its slots were with tasks that cannot be slowed. The wait is now 2 minutes after two failures, 8 after three, and then 10. A try that has not failed within 30 s is followed by another. `why` says that a peer is avoided. The cost is that a broken peer gets two tries sooner, and one that fails tasks only slowly may fill its slots at each trial. The tests are `norBesideAMendedPeerThatFailedTwoTasks` and `aWaitBesideAnAvoidedPeerIsNotBlamedOnOtherTasks`.
 
 **Tests.** `FailingPeerStoriesTest.aRetryDoesNotWaitLongBesideThePeerThatFailedItOnce`. `retriesOutwaitLongTasksIfOnlyABrokenPeerHasRoom` guards the other side.

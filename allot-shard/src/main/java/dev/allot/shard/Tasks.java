@@ -347,6 +347,14 @@ public final class Tasks {
     if (queue.awaitsItem(task.index())) {
       return new Explanation(Explanation.Cause.AFTER_JOB, jobs.items.explain(queue, task.index()));
     }
+    if (scheduled.cause() == Explanation.Cause.NO_ROOM
+        && (queue.limit == null || queue.limit.spare() > 0)
+        && queue.failing != null
+        && queue.failing.avoidsAny(loop.nowMs())) {
+      return new Explanation(
+          Explanation.Cause.NO_ROOM,
+          "It avoids a peer on which tasks like it have just failed, and no other has room. That peer is tried again within ten minutes.");
+    }
     if (queue.limit == null
         || queue.limit.spare() > 0
         || scheduled.cause() == Explanation.Cause.PAUSED

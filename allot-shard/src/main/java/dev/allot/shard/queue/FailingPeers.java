@@ -1,5 +1,7 @@
 package dev.allot.shard.queue;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.env.PeerId;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -33,6 +35,7 @@ public final class FailingPeers {
 
   private final Map<PeerId, Streak> streaks = new LinkedHashMap<>();
   private final Set<PeerId> chronic = new HashSet<>();
+  private final Set<PeerId> avoided = new HashSet<>();
   private long successes;
   private long results;
   private long lastResultAtMs;
@@ -44,14 +47,26 @@ public final class FailingPeers {
    * A peer's failures since its last success, and when the latest was, or the latest try.
    *
    * @param hearsay those of them that it had for other shards, beside successes that are unknown
+   * @param onTrial whether it has been granted a task since the latest
    */
-  private record Streak(int failures, int hearsay, long atResult, long atMs) {
+  private record Streak(int failures, int hearsay, long atResult, long atMs, boolean onTrial) {
+    Streak(int failures, int hearsay, long atResult, long atMs) {
+      this(failures, hearsay, atResult, atMs, false);
+    }
+
+    /** A long task that does not fail is all the evidence that a mended peer can give. */
+    long avoidedForMs() {
+      int further = onTrial ? 0 : failures - 1;
+      return (long)
+          Math.min(Math.scalb((double) SECOND_CHANCE_MS, 2 * further), LONGEST_AVOIDED_MS);
+    }
+
     boolean isDueASecondChance(long nowMs) {
       return failures == 1 && nowMs - atMs >= SECOND_CHANCE_MS;
     }
 
     Streak plus(int more, long result, long nowMs) {
-      return new Streak(failures + more, hearsay, result, nowMs);
+      return new Streak(failures + more, hearsay, result, nowMs, more == 0);
     }
   }
 
@@ -103,6 +118,7 @@ public final class FailingPeers {
 
   public void succeeded(PeerId worker, long nowMs) {
     chronic.remove(worker);
+    avoided.remove(worker);
     Streak before = streaks.remove(worker);
     forgiven += before == null ? 0 : before.failures();
     successes++;
@@ -110,15 +126,31 @@ public final class FailingPeers {
     lastResultAtMs = nowMs;
   }
 
-  /** If most peers fail the tasks, none is to blame. */
   public boolean avoids(PeerId worker, int fittingPeers, long running, long nowMs) {
+    boolean avoids = isSuspect(worker, fittingPeers, running, nowMs);
+    if (avoids) {
+      avoided.add(worker);
+    } else {
+      avoided.remove(worker);
+    }
+    return avoids;
+  }
+
+  /** Whether some peer was avoided when it was last asked about, and may be so still. */
+  public boolean avoidsAny(long nowMs) {
+    return avoided.stream()
+        .map(worker -> requireNonNull(streaks.get(worker)))
+        .anyMatch(streak -> nowMs - streak.atMs() < streak.avoidedForMs());
+  }
+
+  /** If most peers fail the tasks, none is to blame. */
+  private boolean isSuspect(PeerId worker, int fittingPeers, long running, long nowMs) {
     Streak streak = streaks.get(worker);
     return streak != null
         && streaks.size() <= Math.min(fittingPeers / 2, MAX_PEERS - 1)
         && (running > 0 || nowMs - lastResultAtMs < EVIDENCE_MS)
         && results - streak.atResult() < Math.scalb(RESULTS_BEFORE_A_TRY, streak.failures() - 1)
-        && nowMs - streak.atMs() < LONGEST_AVOIDED_MS
-        && !streak.isDueASecondChance(nowMs)
+        && nowMs - streak.atMs() < streak.avoidedForMs()
         && unlikely(streak);
   }
 

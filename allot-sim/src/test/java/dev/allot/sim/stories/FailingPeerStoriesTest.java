@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One machine of five on which commands fail at once, as with a missing mount. */
 class FailingPeerStoriesTest {
@@ -125,7 +124,6 @@ class FailingPeerStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("after two failures, a job avoids a peer for ten minutes though it is mended")
   void norBesideAMendedPeerThatFailedTwoTasks() {
     TaskRequest half = command(1, "sleep", "3600").toBuilder().slots(4).build();
     Stage small = new Stage(1, Map.of("a", lane(1)), peers(3, 8));
@@ -140,7 +138,6 @@ class FailingPeerStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("the slots of an avoided peer are said to be with other tasks")
   void aWaitBesideAnAvoidedPeerIsNotBlamedOnOtherTasks() {
     Stage small = new Stage(1, Map.of("a", lane(1)), peers(3, 8));
     small.pool.host(2).machine().commands().setFailing(true);
