@@ -29,6 +29,10 @@ This mend first left new clients unable to cancel through a peer of the release 
 
 **A call that was given up.** One that had passed that check, stalled, and was never repeated could still cancel later tasks, or lift their hold. From level 6 its message says what the shard had at the read, and until what date it is prompt. A shard that has more by a later date sends the call back to its check. A date alone would let no cancel through a slow pool, and a count alone none past a live sender. If a try is sent back within 2 s by its own peer's clock, the next bears no date, so a wrong clock cannot block a cancel. An abandon goes by its home's age. The tests are `aCancelThatWasGivenUpAtItsLastStepSparesLaterTasks` and `soDoesARelease`. The cost is that a job with a live sender may get 412, or 503 with no revision, while a shard takes over 2 s to reach.
 
+**The revision's own time.** It held the home's age at the last send, not at the read, so a prompt hold of a job that had rested got 412 (a tester's lead). And a shard does not age in an outage, so a cancel that was 29 s late passed (ledger-3, by a model tester of the core). It now holds the age and the pool's date at the read. The date gets 4 s more, as two peers' may differ by that. So two reads no longer give the same text. The tests are `aPromptHoldPassesThoughItsJobHadRestedBeforeTheRead` and `anOutageMakesNoCancelPrompt`.
+
+**A late rerun with followers** also reran those of a later rerun, whose sender had left them out. It now gets 412 (`aLateRerunLeavesTheFollowersOfALaterOneAlone`). It still compares no follower's revision, as its caller has seen none. So behind a proxy it can rerun a follower that had ended, and was cancelled once more since.
+
 **What is left.** A shard whose date is behind widens the window by as much. Nothing can protect a plain HTTP call that names no revision, behind a proxy that keeps waiting.
 
 **Tests.** `LateJobChangeStoriesTest` stalls a peer at each step. `LateRequestsTest` lists every route that changes anything. `ChangeTest` and `test_late_changes.py` cover the clients. In the fault swarm, `LateRepeats` replays every try of a user's calls. With the comparisons taken out, which is the old behaviour, 4 of seeds 1 to 20 failed.

@@ -123,7 +123,7 @@ final class JobServer {
       record.readAtAgeMs = requireNonNullElse(jobs.ageToTellMs(), 0L);
     }
     if (expected != null
-        && !JobRevision.asOfReading(record == null ? List.of() : List.of(record))
+        && !JobRevision.of(record == null ? List.of() : List.of(record))
             .allowsClose(close.abandon(), expected)) {
       return new Response.Overtaken(Map.of());
     }

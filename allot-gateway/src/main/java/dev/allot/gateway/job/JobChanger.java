@@ -72,7 +72,9 @@ public final class JobChanger {
   /** A name that no job has also has a revision. */
   public void revision(String lane, String job, Reply<String> reply) {
     jobs.homes.findLine(
-        jobs.lanes(), jobs.nameOf(lane, job), reply.mapping(line -> JobRevision.of(line).text()));
+        jobs.lanes(),
+        jobs.nameOf(lane, job),
+        reply.mapping(line -> JobRevision.of(line).at(loop.wallMs()).text()));
   }
 
   public void change(JobChange change, Terms terms, Reply<List<Job>> reply) {
@@ -164,7 +166,7 @@ public final class JobChanger {
 
     /** A caller that still waits after the read has done nothing since, so it needs no revision. */
     private void compare(List<JobRecord> line) {
-      if (seen != null && !isSafe(line, JobRevision.asOfReading(line), seen)) {
+      if (seen != null && !isSafe(line, JobRevision.of(line).at(loop.wallMs()), seen)) {
         reply.fail(OVERTAKEN);
       } else if (terms.recheck().passes(reply::fail)) {
         line.forEach(job -> noteVersion(job.ref.id(), job.control().version()));
@@ -366,7 +368,7 @@ public final class JobChanger {
 
     @Override
     void act(List<JobRecord> line, Runnable then) {
-      send(ifShardsCompare(JobRevision.asOfReading(line.stream().limit(1).toList())), then);
+      send(ifShardsCompare(JobRevision.of(line.stream().limit(1).toList())), then);
     }
 
     void send(@Nullable JobRevision expected, Runnable then) {

@@ -14,10 +14,13 @@ import dev.allot.api.RerunProgress;
 import dev.allot.api.Task;
 import dev.allot.env.Loop;
 import dev.allot.gateway.job.JobCalls;
+import dev.allot.gateway.job.JobChanger;
 import dev.allot.gateway.submit.Senders;
 import dev.allot.gateway.task.TaskLister;
 import dev.allot.routing.Router;
 import dev.allot.shard.model.JobRef;
+import dev.allot.shard.record.JobRecord;
+import dev.allot.shard.record.JobRevision;
 import dev.allot.task.Reruns;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -172,7 +175,20 @@ public final class ChainRerunner {
       } else if (left.isEmpty()) {
         plan(tasks);
       } else {
-        rerunner.unlessOvertaken(first, terms.seen(), reply, _ -> awaitEnd(left.removeFirst(), 0));
+        rerunner.unlessOvertaken(first, terms.seen(), reply, this::goOnUnlessRerunAgain);
+      }
+    }
+
+    /** Whoever has rerun the job's rerun since may have meant to leave the followers out. */
+    private void goOnUnlessRerunAgain(List<JobRecord> line) {
+      JobRevision seen = terms.seen();
+      if (seen != null
+          && line.size() > 2
+          && line.getLast().id != seen.lastId()
+          && !done.contains(line.getLast().origin())) {
+        reply.fail(JobChanger.OVERTAKEN);
+      } else {
+        awaitEnd(left.removeFirst(), 0);
       }
     }
 
@@ -221,7 +237,10 @@ public final class ChainRerunner {
         rerunner.rerun(
             new JobRerun(job.lane(), job.job(), Set.of(Task.State.CANCELLED), null, null, cursor),
             new Rerunner.Stranded(
-                due.reasons(), task -> putsOff(follower, task), () -> advanced = true),
+                due.reasons(),
+                due.absentFrom(),
+                task -> putsOff(follower, task),
+                () -> advanced = true),
             terms.forFollower(),
             Reply.of(
                 progress -> {

@@ -2,12 +2,14 @@ package dev.allot.gateway.rerun;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Table;
 import com.google.common.graph.Traverser;
 import dev.allot.api.ApiError;
 import dev.allot.api.Job;
@@ -137,10 +139,7 @@ final class Downstream {
         .flatMap(
             job ->
                 successors.get(job.ref).stream()
-                    .filter(
-                        one ->
-                            one.cancelled()
-                                || (one.kind() == WaitKind.EACH && job.ownRerun() != null))
+                    .filter(one -> one.cancelled() || one.kind() == WaitKind.EACH)
                     .map(one -> new Strand(job, one)));
   }
 
@@ -160,7 +159,8 @@ final class Downstream {
   /** Whether the follower was, or is being, cancelled as a whole or before the job's rerun came. */
   private boolean isSure(Strand strand) {
     return strand.successor().cancelled()
-        || !links.containsEntry(strand.job().ownRerun(), strand.follower());
+        || (strand.job().ownRerun() != null
+            && !links.containsEntry(strand.job().ownRerun(), strand.follower()));
   }
 
   private boolean mayLackRerun(Strand strand) {
@@ -182,15 +182,22 @@ final class Downstream {
 
   /** Which of a follower's cancelled tasks to rerun, by their reasons. */
   private Predicate<String> reasonsOf(Strand strand) {
-    String itemFailed =
-        " of " + strand.job().ref.describeTo(strand.follower().lane(), lanes) + ItemWaits.FAILED;
+    String itemFailed = ofJob(strand) + ItemWaits.FAILED;
     return isSure(strand)
         ? reason -> reason.startsWith(Gates.WAS_TO_FOLLOW)
         : reason -> reason.endsWith(itemFailed);
   }
 
-  /** A follower to rerun, with the reasons of the tasks to take. */
-  record Due(JobRef job, Predicate<String> reasons) {}
+  private String ofJob(Strand strand) {
+    return " of " + strand.job().ref.describeTo(strand.follower().lane(), lanes);
+  }
+
+  /**
+   * A follower to rerun, with the reasons of the tasks to take.
+   *
+   * @param absentFrom by the end of a task's reason, the job that may have gained its item since
+   */
+  record Due(JobRef job, Predicate<String> reasons, Map<String, JobRef> absentFrom) {}
 
   /**
    * Those to rerun now. One that is behind another of them must wait, or it would be cancelled
@@ -198,15 +205,23 @@ final class Downstream {
    */
   List<Due> due(Set<JobRef> done) {
     Map<JobRef, Predicate<String>> reasons = new LinkedHashMap<>();
-    open()
-        .filter(strand -> !done.contains(strand.follower()))
-        .forEach(strand -> reasons.merge(strand.follower(), reasonsOf(strand), Predicate::or));
+    Table<JobRef, String, JobRef> absentFrom = HashBasedTable.create();
+    for (Strand strand : open().filter(one -> !done.contains(one.follower())).toList()) {
+      reasons.merge(strand.follower(), reasonsOf(strand), Predicate::or);
+      // A rerun of this call is not asked again, or another job's task under the key would loop it.
+      if (strand.successor().kind() == WaitKind.EACH
+          && !done.contains(requireNonNull(recordOf(strand.follower())).origin())) {
+        absentFrom.put(strand.follower(), ofJob(strand) + ItemWaits.MISSING, strand.job().ref);
+      }
+    }
     List<JobRef> open = List.copyOf(reasons.keySet());
     Set<JobRef> behind = behind(open);
     List<JobRef> first = open.stream().filter(job -> !behind.contains(job)).toList();
     // Jobs that were extended may each have waited for the other.
     return (first.isEmpty() ? open : first)
-        .stream().map(job -> new Due(job, requireNonNull(reasons.get(job)))).toList();
+        .stream()
+            .map(job -> new Due(job, requireNonNull(reasons.get(job)), absentFrom.row(job)))
+            .toList();
   }
 
   private Set<JobRef> behind(List<JobRef> jobs) {

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
@@ -28,6 +30,7 @@ import dev.allot.gateway.submit.KeyConflicts;
 import dev.allot.gateway.submit.Submitter;
 import dev.allot.gateway.task.TaskLister;
 import dev.allot.lane.Lane;
+import dev.allot.shard.job.Gates;
 import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.record.JobRecord;
@@ -37,14 +40,18 @@ import dev.allot.shard.record.Repeats;
 import dev.allot.task.Reruns;
 import dev.allot.task.TaskRules;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.EnumSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,10 +112,15 @@ public final class Rerunner {
   /**
    * What to take of a follower. Those of its tasks that were held are sent held.
    *
+   * @param absentFrom as in {@link Downstream.Due}
    * @param tooEarly if it holds for one of the tasks, the call ends and sends none
    * @param onNewTasks runs when some are sent that were not known to be stored
    */
-  record Stranded(Predicate<String> reasons, Predicate<Task> tooEarly, Runnable onNewTasks) {}
+  record Stranded(
+      Predicate<String> reasons,
+      Map<String, JobRef> absentFrom,
+      Predicate<Task> tooEarly,
+      Runnable onNewTasks) {}
 
   void rerun(
       JobRerun request, @Nullable Stranded stranded, RerunTerms terms, Reply<RerunProgress> reply) {
@@ -152,6 +164,10 @@ public final class Rerunner {
         .memoryMb(request.memoryMb() != null ? request.memoryMb() : task.memoryMb())
         .slots(request.slots() != null ? request.slots() : task.slots())
         .timeLimitMs(request.timeLimitMs() != null ? request.timeLimitMs() : task.timeLimitMs());
+  }
+
+  private static String reasonOf(Task task) {
+    return requireNonNullElse(requireNonNull(task.result()).reason(), "");
   }
 
   private static long countOf(Task.State state, Job job) {
@@ -249,14 +265,13 @@ public final class Rerunner {
             query,
             at.listing(),
             TaskQuery.MAX_LIMIT,
-            Reply.of(page -> compare(at, page), reply::fail));
+            Reply.of(page -> sift(at, page), reply::fail));
       } catch (ApiException e) {
         reply.fail(e.error());
       }
     }
 
-    /** A task in conflict would count as missing, and so spoil the rerun that was sent before. */
-    private void compare(Cursor at, TaskPage page) {
+    private void sift(Cursor at, TaskPage page) {
       if (page.unreachableShards() != null) {
         reply.fail(
             new ApiError(ApiError.Code.UNAVAILABLE, Outage.ofShards(page.unreachableShards())));
@@ -268,12 +283,16 @@ public final class Rerunner {
           page.tasks().stream()
               .filter(task -> task.lane().equals(sentTo) && !task.wasSkipped())
               .toList();
-      List<Task> taken = tasks.stream().filter(this::isChosen).toList();
+      choose(tasks, taken -> compare(at, page, tasks.size(), taken));
+    }
+
+    /** A task in conflict would count as missing, and so spoil the rerun that was sent before. */
+    private void compare(Cursor at, TaskPage page, int found, List<Task> taken) {
       if (stranded != null && !at.sending() && taken.stream().anyMatch(stranded.tooEarly())) {
         reply.ok(new RerunProgress(name, 0, null));
         return;
       }
-      Runnable take = () -> take(at, page, tasks.size(), taken);
+      Runnable take = () -> take(at, page, found, taken);
       if (at.sending() || sentBefore == null) {
         take.run();
         return;
@@ -294,11 +313,40 @@ public final class Rerunner {
               reply::fail));
     }
 
-    private boolean isChosen(Task task) {
-      return stranded == null
-          || stranded
-              .reasons()
-              .test(requireNonNullElse(requireNonNull(task.result()).reason(), ""));
+    private void choose(List<Task> tasks, Consumer<List<Task>> then) {
+      if (stranded == null) {
+        then.accept(tasks);
+        return;
+      }
+      List<Task> chosen = new ArrayList<>(tasks);
+      chosen.removeIf(task -> !stranded.reasons().test(reasonOf(task)));
+      addThoseWhoseItemsCame(stranded.absentFrom().entrySet().iterator(), tasks, chosen, then);
+    }
+
+    private void addThoseWhoseItemsCame(
+        Iterator<Map.Entry<String, JobRef>> sources,
+        List<Task> tasks,
+        List<Task> chosen,
+        Consumer<List<Task>> then) {
+      if (!sources.hasNext()) {
+        then.accept(chosen.stream().distinct().toList());
+        return;
+      }
+      Map.Entry<String, JobRef> source = sources.next();
+      ListMultimap<String, Task> byItem =
+          Multimaps.index(
+              tasks.stream().filter(task -> reasonOf(task).endsWith(source.getKey())).iterator(),
+              task -> source.getValue().job() + ":" + task.item());
+      Consumer<Set<String>> onStored =
+          keys -> {
+            chosen.addAll(Multimaps.filterKeys(byItem, keys::contains).values());
+            addThoseWhoseItemsCame(sources, tasks, chosen, then);
+          };
+      conflicts.stored(
+          jobs.lanes(),
+          source.getValue().lane(),
+          List.copyOf(byItem.keySet()),
+          Reply.of(onStored, reply::fail));
     }
 
     private void take(Cursor at, TaskPage page, int found, List<Task> taken) {
@@ -453,16 +501,26 @@ public final class Rerunner {
                   null,
                   Lane.isFormer(request.lane()) ? null : FirstSender.PRESENT_LANE));
       // A task that has started is past its wait, for jobs that may have expired since.
-      boolean keepsWaits =
-          task.attempts() == 0
-              && namesOnlyRerunsOf(requireNonNullElse(first.after(), List.<String>of()));
+      boolean waits = task.attempts() == 0;
+      List<String> after = requireNonNullElse(first.after(), List.<String>of());
+      boolean keepsAll =
+          waits
+              && namesOnlyRerunsOf(
+                  Stream.concat(after.stream(), Stream.ofNullable(first.afterEach())).toList());
+      // New jobs take the place of those in its own after, if it has any, and of no other wait.
+      boolean keepsOthers =
+          keepsAll
+              || (waits
+                  && !after.isEmpty()
+                  && !requireNonNull(request.after()).isEmpty()
+                  && !reasonOf(task).startsWith(Gates.WAS_TO_FOLLOW + "item "));
       return withNewLimits(first, request)
           .job(name)
           .key(Reruns.keyOf(name, task.id()))
-          .after(keepsWaits ? first.after() : request.after())
-          .afterAny(keepsWaits ? first.afterAny() : null)
-          .afterFailure(keepsWaits ? first.afterFailure() : null)
-          .afterEach(keepsWaits ? first.afterEach() : null)
+          .after(keepsAll ? first.after() : request.after())
+          .afterAny(keepsOthers ? first.afterAny() : null)
+          .afterFailure(keepsOthers ? first.afterFailure() : null)
+          .afterEach(keepsOthers ? first.afterEach() : null)
           .hold(staysHeld(sender) ? true : null)
           .position(task.item())
           .firstSender(sender)

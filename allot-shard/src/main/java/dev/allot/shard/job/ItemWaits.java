@@ -32,6 +32,9 @@ public final class ItemWaits {
   /** Ends the reason of a task whose item has failed. */
   public static final String FAILED = ", which did not succeed";
 
+  /** Ends that of a task whose item was not there. */
+  public static final String MISSING = ", which does not exist, or has expired";
+
   private static final int TASKS_PER_BATCH = 1_000;
 
   private final ShardState state;
@@ -162,7 +165,7 @@ public final class ItemWaits {
   private static String reasonOf(ItemEnding ending, String item) {
     return switch (ending) {
       case SKIPPED -> Task.SKIPPED + Gates.WAS_TO_FOLLOW + item + ", which was skipped";
-      case MISSING -> Gates.WAS_TO_FOLLOW + item + ", which does not exist, or has expired";
+      case MISSING -> Gates.WAS_TO_FOLLOW + item + MISSING;
       case FAILED, SUCCEEDED -> Gates.WAS_TO_FOLLOW + item + FAILED;
     };
   }

@@ -18,13 +18,17 @@ import java.util.stream.LongStream;
  * @param contents a digest of what was sent of the job itself
  * @param rerunContents the same of its reruns
  * @param lastId that of the last of them, or 0 if there is no such job
- * @param sentAtAgeMs their home's age when any was last sent anything
+ * @param ageMs their home's age when they were read, or at level 5 when any was last sent anything
+ * @param dateMs the pool's date then, as a shard does not age in an outage
  */
 @Since(6)
 public record JobRevision(
-    long controls, long contents, long rerunContents, long lastId, long sentAtAgeMs) {
+    long controls, long contents, long rerunContents, long lastId, long ageMs, long dateMs) {
   /** A job that is being sent moves on between any read and the change that follows it. */
   public static final long SENDING_SLACK_MS = 2_000;
+
+  /** Two peers' dates differ by no more. */
+  private static final long DATE_SLACK_MS = 4_000;
 
   /** {@code line} is the job, its rerun, that one's rerun and so on. It may be empty. */
   public static JobRevision of(List<JobRecord> line) {
@@ -36,15 +40,12 @@ public record JobRevision(
         digest(line.stream().limit(1).mapToLong(JobRecord::contents)),
         digest(line.stream().skip(1).mapToLong(JobRecord::contents)),
         line.isEmpty() ? 0 : line.getLast().id,
-        line.stream().mapToLong(job -> job.sentAtAgeMs).max().orElse(0));
+        line.stream().mapToLong(job -> Math.max(job.sentAtAgeMs, job.readAtAgeMs)).max().orElse(0),
+        0);
   }
 
-  /** To compare with what a caller saw. Senders may have been at work until the line was read. */
-  public static JobRevision asOfReading(List<JobRecord> line) {
-    JobRevision sent = of(line);
-    long ageMs =
-        line.stream().mapToLong(job -> job.readAtAgeMs).reduce(sent.sentAtAgeMs, Math::max);
-    return new JobRevision(sent.controls, sent.contents, sent.rerunContents, sent.lastId, ageMs);
+  public JobRevision at(long date) {
+    return new JobRevision(controls, contents, rerunContents, lastId, ageMs, date);
   }
 
   private static long digest(LongStream numbers) {
@@ -57,7 +58,12 @@ public record JobRevision(
   public boolean standsSince(JobRevision seen) {
     return controls == seen.controls
         && lastId == seen.lastId
-        && (gainedNothingSince(seen) || sentAtAgeMs - seen.sentAtAgeMs < SENDING_SLACK_MS);
+        && (gainedNothingSince(seen) || isSoonAfter(seen));
+  }
+
+  private boolean isSoonAfter(JobRevision seen) {
+    return ageMs - seen.ageMs < SENDING_SLACK_MS
+        && dateMs - seen.dateMs < SENDING_SLACK_MS + DATE_SLACK_MS;
   }
 
   public boolean gainedNothingSince(JobRevision seen) {
@@ -76,18 +82,18 @@ public record JobRevision(
 
   /** As a client sees it. */
   public String text() {
-    return LongStream.of(controls, contents, rerunContents, lastId, sentAtAgeMs)
+    return LongStream.of(controls, contents, rerunContents, lastId, ageMs, dateMs)
         .mapToObj(Long::toHexString)
         .collect(Collectors.joining("-"));
   }
 
   /** Throws an {@link ApiException} if it is no revision's {@link #text}. */
   public static JobRevision parse(String text) {
-    if (!text.matches("\\p{XDigit}{1,16}(-\\p{XDigit}{1,16}){4}")) {
+    if (!text.matches("\\p{XDigit}{1,16}(-\\p{XDigit}{1,16}){5}")) {
       throw ApiException.invalid("revision: must be as GET /v1/jobs/revision gives it");
     }
     long[] parts =
         Splitter.on('-').splitToStream(text).mapToLong(HexFormat::fromHexDigitsToLong).toArray();
-    return new JobRevision(parts[0], parts[1], parts[2], parts[3], parts[4]);
+    return new JobRevision(parts[0], parts[1], parts[2], parts[3], parts[4], parts[5]);
   }
 }

@@ -97,6 +97,42 @@ class FalseSuccessStoriesTest {
     assertThat(stage.runs(run -> run.request().lane().equals("b"))).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theFollowerOfAnAbsentItemIsRerunOnceThatHasCome(boolean rerunBefore) {
+    send((rerunBefore ? tooSlow("fetch") : quick("fetch")).key("fetch:1"));
+    send(quick("parse").key("parse:2").afterEach("fetch"));
+    mend("a", "fetch");
+    pass(8);
+    send(quick("fetch").key("fetch:2"));
+
+    assertThat(mend("a", "fetch").followers()).isNotEmpty();
+    pass(2);
+
+    assertThat(job(stage, "parse").state()).isEqualTo(Job.State.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tools-2", "fetch.rerun-1"})
+  void aRerunAfterAnotherJobStillWaitsForItsItem(String after) {
+    send(tooSlow("tools"), quick("tools-2"), quick("fetch").key("fetch:1").hold(true));
+    send(
+        quick("parse")
+            .key("parse:1")
+            .afterEach("fetch")
+            .after(after.equals("tools-2") ? List.of("tools") : null),
+        tooSlow("fetch").key("fetch:2"));
+    cancel(stage, "fetch");
+    pass(1);
+    stage.rerun(new JobRerun("a", "fetch", null, null, null, null, null, null, 200_000L, null));
+
+    stage.rerun(
+        new JobRerun("a", "parse", Set.of(Task.State.CANCELLED), null, List.of(after), null));
+    pass(10);
+
+    assertThat(job(stage, "parse.rerun-1").cancelled()).isEqualTo(1);
+  }
+
   @Test
   void anItemThatDoesNotExistIsNotRerunForEver() {
     send(tooSlow("fetch").key("fetch:1"));

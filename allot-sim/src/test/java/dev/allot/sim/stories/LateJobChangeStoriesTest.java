@@ -27,6 +27,7 @@ import dev.allot.gateway.lane.Precondition;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Request;
 import dev.allot.shard.audit.AuditFilter;
+import dev.allot.shard.record.JobRevision;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
@@ -82,7 +83,10 @@ class LateJobChangeStoriesTest {
     wake();
 
     assertThat(job(stage, "j.rerun-1").held()).isEqualTo(20);
-    assertThat(revision()).isEqualTo(held);
+    assertThat(JobRevision.parse(revision()))
+        .usingRecursiveComparison()
+        .ignoringFields("ageMs", "dateMs")
+        .isEqualTo(JobRevision.parse(held));
   }
 
   @Test
@@ -197,6 +201,50 @@ class LateJobChangeStoriesTest {
     wake();
 
     assertThat(stage.states(later)).containsOnly(Task.State.WAITING);
+  }
+
+  @Test
+  void aPromptHoldPassesThoughItsJobHadRestedBeforeTheRead() {
+    stage.world.runForMs(3_000);
+    String revision = revision();
+    stage.submit(1, sleep("j", 1).needs(List.of("absent")).build());
+
+    stage.<List<Job>>call((api, reply) -> api.changeJob(HOLD, revision, reply));
+
+    assertThat(job(stage, "j").held()).isEqualTo(21);
+  }
+
+  @Test
+  void anOutageMakesNoCancelPrompt() {
+    String revision = revision();
+    stage.world.machines().forEach(Machine::crash);
+    stage.world.runForMs(20_000);
+    stage.pool.hosts().forEach(stage.pool::start);
+    assertThat(
+            stage.world.runUntil(
+                () -> stage.pool.hosts().stream().allMatch(SimulatedHost::ready), 60_000))
+        .isTrue();
+    stage.submit(1, sleep("j", 1).hold(true).build());
+
+    assertOvertaken((api, reply) -> api.cancelJob("a", "j", revision, reply));
+  }
+
+  @Test
+  void aLateRerunLeavesTheFollowersOfALaterOneAlone() {
+    stage.submit(1, sleep("slow", 5_000).timeLimitMs(100L).build());
+    stage.submit(1, sleep("link", 1).after(List.of("slow")).build());
+    stage.world.runForMs(1_000);
+    String revision = stage.call((api, reply) -> api.jobRevision("a", "slow", reply));
+    JobRerun rerun = new JobRerun("a", "slow", null, null, null, null).withFollowers();
+    BiConsumer<PoolApi, Reply<List<Job>>> call =
+        (api, reply) -> api.rerunJob(rerun, revision, Sender.ADMIN, reply.mapping(_ -> List.of()));
+    stage.call(call);
+    stage.world.runForMs(1_000);
+    stage.rerun(
+        new JobRerun("a", "slow.rerun-1", null, null, null, null, null, null, 9_000L, null));
+
+    assertOvertaken(call);
+    assertThat(stage.jobs("link.rerun-2")).isEmpty();
   }
 
   @Test
