@@ -98,7 +98,12 @@ final class GapChecks {
     }
     record.markOverdue(gap.request());
     records.save(record);
-    Lane lane = state.lanes.get(gap.job().lane());
+    return lookFor(record, tasks);
+  }
+
+  /** Answers for how many tasks it has asked. */
+  int lookFor(JobRecord record, List<DeclaredTask> tasks) {
+    Lane lane = state.lanes.get(record.ref.lane());
     ListMultimap<Integer, DeclaredTask> byShard =
         MultimapBuilder.treeKeys().arrayListValues().build();
     for (DeclaredTask task : tasks) {

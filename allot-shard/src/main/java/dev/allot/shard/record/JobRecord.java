@@ -497,6 +497,7 @@ public final class JobRecord {
   /** A request that began after the cancel may take it back. */
   private boolean cutShort() {
     return cancelled
+        && !recounting()
         && gaps.values().stream().noneMatch(gap -> gap.stage() == RecordRow.Stage.UNDER_WAY);
   }
 

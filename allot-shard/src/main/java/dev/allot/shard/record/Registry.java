@@ -446,9 +446,20 @@ public final class Registry {
     JobRecord record = records.named(name);
     if (record != null) {
       record.cancelled = true;
+      if (record.ref.livesIn(state.lanes) && checks.lookFor(record, maybeStored(record)) > 0) {
+        // They may all be stored. Each shard says so before it answers the recount.
+        records.recount(record);
+      }
       List.copyOf(record.gaps.keySet()).forEach(record::markOverdue);
       records.save(record);
     }
+  }
+
+  private List<DeclaredTask> maybeStored(JobRecord record) {
+    return record.gaps.entrySet().stream()
+        .filter(gap -> gap.getValue().stage() != RecordRow.Stage.AT_REST)
+        .flatMap(gap -> records.tasksOfGap(record, gap.getKey()).stream())
+        .toList();
   }
 
   /** A job of which nothing is stored or declared does not exist. */

@@ -90,7 +90,17 @@ class HandlerStoriesTest {
   }
 
   @Test
-  void aTaskThatTheRecordHasNotHeardOfStillCounts() {
+  void aCancelAfterTheLastResultSparesFollowersThoughTheRequestWasNeverSettled() {
+    sendUnsettled(sleep("main", 10).key("k").build());
+
+    PipelineStage.cancel(stage, "main");
+    List<String> follower = stage.submit(1, sleep("next", 10).after(List.of("main")).build());
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.states(follower)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  private void sendUnsettled(TaskRequest ofMain) {
     stage
         .world
         .network()
@@ -103,9 +113,13 @@ class HandlerStoriesTest {
         .pool
         .host(0)
         .<List<Submission>>call(
-            (api, reply) -> api.submit(List.of(sleep("main", 20_000).build()), reply),
-            Reply.of(_ -> {}, _ -> {}));
+            (api, reply) -> api.submit(List.of(ofMain), reply), Reply.of(_ -> {}, _ -> {}));
     stage.world.runForMs(500);
+  }
+
+  @Test
+  void aTaskThatTheRecordHasNotHeardOfStillCounts() {
+    sendUnsettled(sleep("main", 20_000).build());
     String clean = one(sleep("clean", 10).afterAny(MAIN));
     stage.<List<Job>>call(
         (api, reply) -> api.closeJob(new JobClose("a", "main", null, true), reply));
