@@ -1503,6 +1503,7 @@ components:
         holders: {type: array, items: {$ref: "#/components/schemas/LedgerReport.Holder"}}
         unreachable_shards: {type: array, items: {type: integer}}
         frozen_ms: {type: integer, description: "What the unreachable shards held, by their last reports."}
+        written_off_ms: {type: integer, description: "The part of spent_ms that refilled shards may or may not have spent."}
     LedgerReport.Lane:
       type: object
       required: [spent_ms]

@@ -13,3 +13,5 @@ A release was the hard one, as the home did not know whether tasks had been sent
 **Cost.** A repeated rerun looks up its keys. Two tokens that send the same rerun at the same moment may both be named.
 
 **Test.** `LateJobChangeStoriesTest.aResendWhoseFirstTryWasCarriedOutSucceedsAndIsLoggedOnce`, and the story after it.
+
+**A repeated release.** A later model tester saw one logged twice, and left no script. One way to that is a resend of held tasks between the two, whose opening made the record think that new tasks were held. The record now takes that back when the request settles with nothing stored. `soIsAReleaseThatIsRepeatedAfterItsHeldTasksWereResent` failed before. I cannot say that this was the tester's case, and did not run it on real peers.

@@ -18,4 +18,4 @@ Ids: K40, K42, K43, K47, K50, N30, N32, N33, N35 to N39 and N41. The models that
 | N37 | Landlock hides less. | See K42. |
 | N38 | Tasks share the host's network, and some devices. A cell or fork server keeps state. | Cells and fork servers serve one lane. A network for each task needs addresses, routes and a way out, and fencing other devices needs their names. Both are new features. |
 | N39 | The admin token of `allot up`, certificates, and user numbers of two pools | See K50. Two pools share no memory by which to avoid each other's numbers. |
-| N41 | Backups, drains, signals, requeues and refused calls have no audit entry. | Nothing leaks by it, and the log has every entry that the manual lists. An entry is written with the change that it describes. An entry for a backup would need a write, and so fail just when a backup is most wanted, on full disks or with no majority. Entries for refusals would let any reader push the real ones out. A log of access is a new feature. |
+| N41 | Refused calls have no audit entry. | Entries for refusals would let any reader push the real ones out. [The other gaps](calls-left-no-audit-entry.md) are mended. |

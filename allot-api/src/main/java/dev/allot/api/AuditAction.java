@@ -29,7 +29,11 @@ public enum AuditAction {
   JOB_RELEASE,
   JOB_PRIORITY,
   JOB_CLOSE,
-  JOB_RERUN;
+  JOB_RERUN,
+  TASK_SIGNAL,
+  TASK_REQUEUE,
+  PEER_DRAIN,
+  POOL_BACKUP;
 
   /** Such as {@code job.cancel}. It is stored, so it never changes. */
   public String word() {

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param unreachableShards shards whose spending and holdings are left out, as they did not answer
  * @param frozenMs what those shards held, by their last reports; null if there are none, or if no
  *     owner remembers a report of each
+ * @param writtenOffMs the part of {@code spentMs} that refilled shards may or may not have spent;
+ *     null if there is none
  */
 public record LedgerReport(
     long mintedMs,
@@ -19,7 +21,8 @@ public record LedgerReport(
     Map<String, Lane> lanes,
     List<Holder> holders,
     List<Integer> unreachableShards,
-    @Nullable Long frozenMs) {
+    @Nullable Long frozenMs,
+    @Nullable Long writtenOffMs) {
   public LedgerReport(
       long mintedMs,
       long spentMs,
@@ -27,11 +30,12 @@ public record LedgerReport(
       Map<String, Lane> lanes,
       List<Holder> holders,
       List<Integer> unreachableShards) {
-    this(mintedMs, spentMs, heldMs, lanes, holders, unreachableShards, null);
+    this(mintedMs, spentMs, heldMs, lanes, holders, unreachableShards, null, null);
   }
 
   public LedgerReport withFrozenMs(@Nullable Long ms) {
-    return new LedgerReport(mintedMs, spentMs, heldMs, lanes, holders, unreachableShards, ms);
+    return new LedgerReport(
+        mintedMs, spentMs, heldMs, lanes, holders, unreachableShards, ms, writtenOffMs);
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.allot.env.Message;
 import dev.allot.env.TaskName;
 import dev.allot.shard.result.FeedPosition;
 import dev.allot.shard.result.FeedQuery;
+import dev.allot.view.AuditStamp;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,11 +35,17 @@ public sealed interface CallMessage extends Message {
 
   /** Asks a worker to signal an attempt, unless its ticket or a later one has been used. */
   record SignalRun(
-      long id, String task, int attempt, TaskSignal signal, @Since(6) @Nullable Long ticket)
+      long id,
+      String task,
+      int attempt,
+      TaskSignal signal,
+      @Since(6) @Nullable Long ticket,
+      @Since(6) @Nullable AuditStamp stamp)
       implements CallMessage {}
 
   /** Asks a worker to stop an attempt, so that its task waits again. */
-  record RequeueRun(long id, String task, int attempt) implements CallMessage {}
+  record RequeueRun(long id, String task, int attempt, @Since(6) @Nullable AuditStamp stamp)
+      implements CallMessage {}
 
   /** Asks an owner for the pool's load, as only owners hear the gossip. */
   record ReadLoad(long id) implements CallMessage {}

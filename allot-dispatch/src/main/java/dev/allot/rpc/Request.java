@@ -20,6 +20,7 @@ import dev.allot.shard.result.Bookmark;
 import dev.allot.shard.usage.ChargeHistory;
 import dev.allot.shard.usage.WaitGrain;
 import dev.allot.task.TaskRef;
+import dev.allot.view.AuditRecord;
 import dev.allot.view.AuditStamp;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,12 @@ public sealed interface Request {
 
   /** Answered with {@link Response.Found}. */
   record Cancel(TaskRef task, AuditStamp stamp) implements Request {}
+
+  /**
+   * An entry of the audit log for a call that stores nothing. Answered with {@link Response.Noted}.
+   */
+  @Since(6)
+  record NoteCall(AuditRecord entry) implements Request {}
 
   /** Answered with {@link Response.Explained}. */
   record Why(TaskRef task) implements Request {}

@@ -18,6 +18,7 @@ import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.NewTask;
 import dev.allot.task.TaskRef;
 import dev.allot.view.AgreedView;
+import dev.allot.view.AuditRecord;
 import dev.allot.view.View;
 import java.util.HashMap;
 import java.util.List;
@@ -209,6 +210,8 @@ public final class RpcServer {
       case Request.Cancel cancel ->
           tasks.cancel(
               cancel.task(), cancel.stamp(), task -> reply.accept(new Response.Found(task)));
+      case Request.NoteCall(AuditRecord entry) ->
+          shard.jobs().auditRows.note(entry, () -> reply.accept(new Response.Noted()));
       case Request.ListTasks list ->
           shard
               .listing()

@@ -216,12 +216,12 @@ public final class Gateway {
       @Nullable String revision,
       Precondition condition,
       Reply<Task> reply) {
-    runs.signal(id, signal, revision, recheck(condition), reply);
+    runs.signal(id, signal, revision, recheck(condition), stamps.next(condition), reply);
   }
 
   public void requeue(String id, int attempt, Precondition condition, Reply<Task> reply) {
     condition.check(router.view().poolConfig());
-    runs.requeue(id, attempt, reply);
+    runs.requeue(id, attempt, stamps.next(condition), reply);
   }
 
   public void fileLane(String path, Reply<FileLane> reply) {

@@ -221,6 +221,9 @@ public interface PoolApi {
   /** Declares the disk with this id lost. No member may have it. */
   void forget(String disk, Reply<Boolean> reply);
 
+  /** Enters a drain of this peer in the audit log. */
+  void noteDrain();
+
   void ledger(Reply<LedgerReport> reply);
 
   /** Answers even when the peer is not ready, to say what it waits for. */

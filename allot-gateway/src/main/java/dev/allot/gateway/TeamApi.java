@@ -322,6 +322,11 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
+  public void noteDrain() {
+    throw new IllegalStateException("only the admin drains");
+  }
+
+  @Override
   public void forget(String disk, Reply<Boolean> reply) {
     adminOnly(reply);
   }
@@ -470,7 +475,8 @@ public final class TeamApi implements PoolApi {
         own,
         all.holders(),
         all.unreachableShards(),
-        all.frozenMs());
+        all.frozenMs(),
+        all.writtenOffMs());
   }
 
   private PoolStatus ownStatus(PoolStatus all) {

@@ -17,7 +17,7 @@ public record Account(@JsonValue int code) {
     MINT,
     /** A node of the weight tree. The root's holds the shard's undelegated units. */
     LANE,
-    /** Holds nothing. Counters of data format 1 may pass through it. */
+    /** Holds nothing. Write-offs, and counters of data format 1, pass through it. */
     LOAN,
     /** Out with workers, for a lane's claimed tasks. */
     ESCROW,
@@ -40,6 +40,11 @@ public record Account(@JsonValue int code) {
   /** What lanes that have died had spent on the shard. */
   public static Account spentByDead(int shard) {
     return of(Kind.SPENT, shard, Lane.ROOT);
+  }
+
+  /** What a refill writes off passes through this, on its way to {@link #spentByDead}. */
+  public static Account writtenOff(int shard) {
+    return of(Kind.LOAN, shard, Lane.ROOT);
   }
 
   /** The account that takes this one's place when its lane dies. */

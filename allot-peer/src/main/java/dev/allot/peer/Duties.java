@@ -3,6 +3,7 @@ package dev.allot.peer;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.AuditAction;
 import dev.allot.dispatch.DispatchMessage;
 import dev.allot.dispatch.Dispatcher;
 import dev.allot.env.Context;
@@ -148,7 +149,20 @@ final class Duties {
           answerForRun(
               from,
               call.id(),
-              worker.controls().signal(call.task(), call.attempt(), call.signal(), call.ticket()));
+              worker
+                  .controls()
+                  .signal(
+                      call.task(),
+                      call.attempt(),
+                      call.signal(),
+                      call.ticket(),
+                      lane ->
+                          keeper.notes.ofTask(
+                              call.stamp(),
+                              AuditAction.TASK_SIGNAL,
+                              lane,
+                              call.task(),
+                              call.signal().signal())));
       case CallMessage.CountSignals call ->
           router.send(
               from,
@@ -157,7 +171,17 @@ final class Duties {
                   new Response.SignalsCounted(
                       worker.controls().ticketFor(call.task(), call.attempt()))));
       case CallMessage.RequeueRun call ->
-          answerForRun(from, call.id(), worker.controls().requeue(call.task(), call.attempt()));
+          answerForRun(
+              from,
+              call.id(),
+              worker
+                  .controls()
+                  .requeue(
+                      call.task(),
+                      call.attempt(),
+                      lane ->
+                          keeper.notes.ofTask(
+                              call.stamp(), AuditAction.TASK_REQUEUE, lane, call.task(), "")));
       case CallMessage.FindCall find -> answer(() -> rpcServer.receive(from, find));
       case CallMessage.ReadRevision read -> answer(() -> rpcServer.receive(from, read));
       case CallMessage.ReadView read -> answer(() -> rpcServer.receive(from, read));

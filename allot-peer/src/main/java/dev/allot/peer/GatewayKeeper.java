@@ -38,6 +38,7 @@ final class GatewayKeeper {
   // These outlast a gateway, as calls' ids must keep growing and shards keep their errands.
   private final RpcClient rpc;
   private final JobErrands errands;
+  final CallNotes notes;
 
   private Scope scope;
   private Gateway gateway;
@@ -58,6 +59,7 @@ final class GatewayKeeper {
     Scope lasting = new Scope(context.loop(), this::guarded);
     rpc = new RpcClient(lasting, router, membership::inTouch);
     errands = new JobErrands(router, rpc);
+    notes = new CallNotes(lasting, router, rpc);
     scope = new Scope(context.loop(), this::guarded);
     gateway = new Gateway(context.on(scope), router, rpc, membership, ownShards, stamps);
   }

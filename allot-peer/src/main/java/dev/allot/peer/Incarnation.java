@@ -41,6 +41,8 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
   /** The pool's, or 0 until a view admits it. */
   int level;
 
+  boolean drainNoted;
+
   final AuditStamps stamps;
 
   final PeerConfig config;

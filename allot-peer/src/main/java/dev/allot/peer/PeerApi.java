@@ -3,6 +3,7 @@ package dev.allot.peer;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.AuditAction;
 import dev.allot.api.AuditPage;
 import dev.allot.api.Charges;
 import dev.allot.api.Demand;
@@ -301,6 +302,23 @@ final class PeerApi implements PoolApi {
   @Override
   public void cordon(String peer, boolean on, Reply<List<Peers.Peer>> reply) {
     serve(reply, (gateway, once) -> gateway.cordon(peer, on, condition, once));
+  }
+
+  @Override
+  public void noteDrain() {
+    Incarnation life = present.get();
+    if (!life.drainNoted) {
+      life.drainNoted = true;
+      note(AuditAction.PEER_DRAIN, life.config.host());
+    }
+  }
+
+  void note(AuditAction action, String subject) {
+    Incarnation life = present.get();
+    Duties duties = life.duties();
+    if (duties != null) {
+      duties.keeper.notes.ofPool(life.stamps.next(condition), action, subject);
+    }
   }
 
   @Override

@@ -1,6 +1,9 @@
 package dev.allot.peer;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.api.ApiError;
+import dev.allot.api.AuditAction;
 import dev.allot.api.BackupHead;
 import dev.allot.api.BackupPage;
 import dev.allot.api.Reply;
@@ -22,7 +25,17 @@ record PeerBackups(PeerApi api, Supplier<Incarnation> present, Precondition cond
 
   @Override
   public void page(String pool, int shard, @Nullable String after, Reply<BackupPage> reply) {
-    api.serve(reply, (gateway, once) -> gateway.backups().page(pool, shard, after, once));
+    api.serve(
+        reply,
+        (gateway, once) -> {
+          gateway.backups().page(pool, shard, after, once);
+          // Shard 0 is often read twice.
+          if (after == null
+              && shard
+                  == requireNonNull(present.get().duties()).router.view().shards().count() - 1) {
+            api.note(AuditAction.POOL_BACKUP, "");
+          }
+        });
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.allot.worker;
 import dev.allot.api.ApiError;
 import dev.allot.api.TaskSignal;
 import dev.allot.task.TaskId;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a team asks of its running attempts. Each method answers with its refusal, or null. */
@@ -23,9 +24,12 @@ public final class RunControls {
     return execution == null ? 0 : ++execution.signalTickets;
   }
 
-  /** A ticket is good for one signal, and only until a later ticket has been used. */
+  /**
+   * A ticket is good for one signal, and only until a later ticket has been used. The action is
+   * given the lane of a task that gets the signal.
+   */
   public @Nullable ApiError signal(
-      String task, int attempt, TaskSignal signal, @Nullable Long ticket) {
+      String task, int attempt, TaskSignal signal, @Nullable Long ticket, IntConsumer onSent) {
     Execution execution = find(task, attempt);
     if (execution == null) {
       return NOT_HERE;
@@ -40,10 +44,11 @@ public final class RunControls {
       execution.usedTickets.set(ticket.intValue());
     }
     execution.run().signal(signal);
+    onSent.accept(execution.assignment.team().lane());
     return null;
   }
 
-  public @Nullable ApiError requeue(String task, int attempt) {
+  public @Nullable ApiError requeue(String task, int attempt, IntConsumer onSent) {
     Execution execution = find(task, attempt);
     if (execution == null) {
       return NOT_HERE;
@@ -53,7 +58,9 @@ public final class RunControls {
           ApiError.Code.CONFLICT,
           "id: task %s was not sent as requeueable, or has had too many attempts".formatted(task));
     }
-    execution.run().requeue();
+    if (execution.run().requeue()) {
+      onSent.accept(execution.assignment.team().lane());
+    }
     return null;
   }
 

@@ -241,11 +241,13 @@ final class TaskRun {
   /**
    * It then starts again however it ends, as a handler of its time limit's SIGTERM may ask this.
    */
-  void requeue() {
-    if (!preempted()) {
+  boolean requeue() {
+    boolean first = !preempted() && !requeued;
+    if (first) {
       requeued = true;
       stop(Cause.REQUEUED, "", Long.MAX_VALUE);
     }
+    return first;
   }
 
   /** Whatever it then exits with is no result, as it may have cut its work short. */

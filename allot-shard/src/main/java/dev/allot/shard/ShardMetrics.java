@@ -172,16 +172,21 @@ public final class ShardMetrics {
   private List<Counter> foldedCounters() {
     Ledger ledger = state.ledgers.ledger(Currency.SLOT_TIME);
     List<Counter> folded = new ArrayList<>();
+    Account writtenOff = Account.writtenOff(state.shard);
     for (Counter counter : ledger.counters()) {
-      if (counter.from().equals(Account.MINT) || counter.from().shard() != counter.to().shard()) {
+      if (counter.from().equals(Account.MINT)
+          || counter.from().equals(writtenOff)
+          || counter.to().equals(writtenOff)
+          || counter.from().shard() != counter.to().shard()) {
         folded.add(counter);
       }
     }
     for (Account account : ledger.accounts()) {
       boolean leftOwner =
           account.kind() == Account.Kind.SPENT || account.kind() == Account.Kind.ESCROW;
-      if (leftOwner && ledger.balance(account) > 0) {
-        folded.add(new Counter(Account.root(state.shard), account, ledger.balance(account)));
+      long units = ledger.balance(account) - ledger.counter(writtenOff, account).total();
+      if (leftOwner && units > 0) {
+        folded.add(new Counter(Account.root(state.shard), account, units));
       }
     }
     return folded;

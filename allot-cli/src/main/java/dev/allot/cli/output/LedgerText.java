@@ -23,6 +23,9 @@ public final class LedgerText {
         .forEach(
             (lane, account) ->
                 table.add("  by " + lane, figure(account.spentMs(), account.partial() != null)));
+    if (ledger.writtenOffMs() != null) {
+      table.add("  of which written off", counted.apply(ledger.writtenOffMs()));
+    }
     table.add("held", counted.apply(ledger.heldMs()));
     ledger.holders().stream()
         .collect(

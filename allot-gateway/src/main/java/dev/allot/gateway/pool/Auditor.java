@@ -9,6 +9,7 @@ import dev.allot.gateway.call.Gather;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Account;
+import dev.allot.ledger.Counter;
 import dev.allot.ledger.Ledger;
 import dev.allot.routing.Router;
 import dev.allot.rpc.Request;
@@ -138,13 +139,21 @@ public final class Auditor {
     long heldMs = holders.stream().mapToLong(LedgerReport.Holder::heldMs).sum();
     // From the decrees alone: the shards' copies would vouch for any unit that they had made up.
     long mintedMs = poolConfig.mint().mintedMs().stream().mapToLong(Long::longValue).sum();
+    long writtenOffMs =
+        audits.stream()
+            .map(ShardAudit::shard)
+            .map(shard -> merged.counter(Account.writtenOff(shard), Account.spentByDead(shard)))
+            .mapToLong(Counter::total)
+            .sum();
     return new LedgerReport(
         mintedMs,
         Arrays.stream(spentByLeaf).sum(),
         heldMs,
         byPath(spentByLeaf, poolConfig.lanes(), unreachable),
         holders,
-        unreachable);
+        unreachable,
+        null,
+        writtenOffMs == 0 ? null : writtenOffMs);
   }
 
   /** Every open lane and group, and the closed ones that spent anything. */

@@ -14,6 +14,7 @@ import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.task.TaskRules;
+import dev.allot.view.AuditStamp;
 import java.util.HexFormat;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -81,16 +82,21 @@ public final class RunCalls {
 
   /** With no revision it reads one, as a caller that still waits then has sent no later signal. */
   public void signal(
-      String id, TaskSignal signal, @Nullable String revision, Recheck recheck, Reply<Task> reply) {
+      String id,
+      TaskSignal signal,
+      @Nullable String revision,
+      Recheck recheck,
+      AuditStamp stamp,
+      Reply<Task> reply) {
     TaskRules.check(signal);
     if (revision != null) {
-      send(id, signal, Seen.parse(revision), recheck, reply);
+      send(id, signal, Seen.parse(revision), recheck, stamp, reply);
       return;
     }
     Consumer<ApiError> againIfOvertaken =
         error -> {
           if (error.code() == ApiError.Code.OVERTAKEN) {
-            signal(id, signal, null, recheck, reply);
+            signal(id, signal, null, recheck, stamp, reply);
           } else {
             reply.fail(error);
           }
@@ -98,11 +104,17 @@ public final class RunCalls {
     look(
         id,
         Reply.of(
-            seen -> send(id, signal, seen, recheck, Reply.of(reply::ok, againIfOvertaken)),
+            seen -> send(id, signal, seen, recheck, stamp, Reply.of(reply::ok, againIfOvertaken)),
             reply::fail));
   }
 
-  private void send(String id, TaskSignal signal, Seen seen, Recheck recheck, Reply<Task> reply) {
+  private void send(
+      String id,
+      TaskSignal signal,
+      Seen seen,
+      Recheck recheck,
+      AuditStamp stamp,
+      Reply<Task> reply) {
     Consumer<Task> compare =
         task -> {
           if (!task.id().equals(seen.task()) || task.attempts() != seen.attempt()) {
@@ -112,7 +124,7 @@ public final class RunCalls {
                 task,
                 call ->
                     new CallMessage.SignalRun(
-                        call, task.id(), seen.attempt(), signal, seen.ticket()),
+                        call, task.id(), seen.attempt(), signal, seen.ticket(), ifSpoken(stamp)),
                 reply);
           }
         };
@@ -120,7 +132,7 @@ public final class RunCalls {
   }
 
   /** An attempt that has ended is left as it is, so a repeated call stops no later one. */
-  public void requeue(String id, int attempt, Reply<Task> reply) {
+  public void requeue(String id, int attempt, AuditStamp stamp, Reply<Task> reply) {
     tasks.read(
         id,
         0,
@@ -132,10 +144,17 @@ public final class RunCalls {
               } else if (attempt > task.attempts()) {
                 reply.fail(conflict("attempt: task " + id + " has not begun attempt " + attempt));
               } else {
-                tell(task, call -> new CallMessage.RequeueRun(call, task.id(), attempt), reply);
+                tell(
+                    task,
+                    call -> new CallMessage.RequeueRun(call, task.id(), attempt, ifSpoken(stamp)),
+                    reply);
               }
             },
             reply::fail));
+  }
+
+  private @Nullable AuditStamp ifSpoken(AuditStamp stamp) {
+    return router.view().level() >= 6 ? stamp : null;
   }
 
   private void tell(Task task, LongFunction<CallMessage> message, Reply<Task> reply) {

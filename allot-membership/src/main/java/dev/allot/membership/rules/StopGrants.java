@@ -234,8 +234,8 @@ public final class StopGrants {
   /** Why a pool whose tasks are over cannot stop yet, as a clause for an operator. */
   public static Optional<String> objectionToPoolStop(View view) {
     ShardOverview shards = new ShardOverview(view);
-    for (Member peer : view.roster().stable()) {
-      if (peer.state() == State.SUSPECT || peer.silent()) {
+    for (Member peer : view.members()) {
+      if (peer.state() == State.SUSPECT || (peer.silent() && !peer.workerOnly())) {
         return Optional.of(peer.name() + " does not answer, and is not removed yet");
       }
     }

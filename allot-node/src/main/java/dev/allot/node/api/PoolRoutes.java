@@ -226,7 +226,8 @@ final class PoolRoutes {
             "draining; the peer exits once its tasks have finished. GET /v1/tasks?state=running&host=HOST lists them");
     String peer = request.bodyBytes() == 0 ? null : request.json(Drain.class).peer();
     BiConsumer<PoolApi, Reply<ApiResponse>> begin =
-        (_, reply) -> {
+        (api, reply) -> {
+          api.noteDrain();
           drain.accept(within);
           reply.ok(ApiResponse.json(notice));
         };

@@ -342,7 +342,11 @@ public final class TlsNetwork implements Network, AutoCloseable {
     @Override
     public void received(PeerConnection connection, byte[] frame) {
       Envelope envelope = codec.decode(frame, Envelope.class);
-      Link link = requireNonNull(connections.get(connection));
+      Link link = connections.get(connection);
+      if (link == null) {
+        // The loop had stopped when it was greeted, and the process waits for its disk.
+        return;
+      }
       // A process keeps its connections when it begins another incarnation.
       if (!link.far().id().equals(envelope.from())) {
         if (link.uses(connection)) {

@@ -220,6 +220,9 @@ final class CannedPool implements PoolApi {
   }
 
   @Override
+  public void noteDrain() {}
+
+  @Override
   public void forget(String disk, Reply<Boolean> reply) {
     reply.ok(true);
   }

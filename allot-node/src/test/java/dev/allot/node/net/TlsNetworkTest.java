@@ -29,6 +29,7 @@ import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -342,6 +343,16 @@ class TlsNetworkTest {
     SslContext tls = callerWith(Certificates.newAuthority());
 
     assertThat(sendVersion(a, tls, Wire.VERSION)).as("bytes answered").isZero();
+  }
+
+  @Test
+  void aPeerThatHasStoppedBlamesNoCaller() throws Exception {
+    TestPeer a = start(LinkLimits.DEFAULT);
+    a.test.loop.stopActions();
+
+    start(LinkLimits.DEFAULT).send(a.address, "late");
+
+    assertThat(a.test.logged.poll(1, TimeUnit.SECONDS)).isNull();
   }
 
   @Test

@@ -76,10 +76,20 @@ public final class AuditRows {
   public void add(AuditStamp stamp, AuditAction action, int laneId, String subject, String detail) {
     Lane lane = state.lanes.get(laneId);
     if (state.lanes.has(laneId)) {
-      add(
-          2 * lane.serial() + (action == AuditAction.TASK_CANCEL ? 1 : 0),
-          AuditRecord.of(stamp, action, lane, subject, detail));
+      AuditRecord entry = AuditRecord.of(stamp, action, lane, subject, detail);
+      add(streamOf(entry), entry);
     }
+  }
+
+  public void note(AuditRecord entry, Runnable onCommitted) {
+    add(streamOf(entry), entry);
+    batch.afterCommit(onCommitted);
+  }
+
+  private static long streamOf(AuditRecord entry) {
+    return entry.laneId() == Lane.ROOT
+        ? CONFIGS_STREAM
+        : 2 * entry.laneSerial() + (AuditAction.covers("task", entry.action()) ? 1 : 0);
   }
 
   private void add(long stream, AuditRecord entry) {

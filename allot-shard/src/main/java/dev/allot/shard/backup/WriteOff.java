@@ -38,8 +38,12 @@ record WriteOff(List<Counter> border, long lostMs, long toMintMs) {
     Ledger ledger = inside(shard, journal);
     border.forEach(ledger::merge);
     ledger.merge(mint.counter(shard));
-    Counter lost = ledger.counter(Account.root(shard), Account.spentByDead(shard));
-    ledger.merge(new Counter(lost.from(), lost.to(), lost.total() + lostMs));
+    for (Counter lost :
+        List.of(
+            ledger.counter(Account.root(shard), Account.writtenOff(shard)),
+            ledger.counter(Account.writtenOff(shard), Account.spentByDead(shard)))) {
+      ledger.merge(new Counter(lost.from(), lost.to(), lost.total() + lostMs));
+    }
     List<ShardRecord> records = new ArrayList<>();
     for (ShardRecord entry : journal) {
       records.add(

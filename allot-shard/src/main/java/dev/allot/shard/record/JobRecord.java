@@ -121,6 +121,9 @@ public final class JobRecord {
   /** Whether no task can have been sent held since its last release. */
   boolean noneSentHeld;
 
+  /** The request but for which that would hold. It may turn out to be a resend. */
+  @Nullable Long heldOnlyBy;
+
   /** Whether it is known to have been sent nothing since it first ended. */
   boolean neverExtended;
 
@@ -167,6 +170,7 @@ public final class JobRecord {
     recount = row.recount();
     followedByItem = row.followedByItem();
     noneSentHeld = Boolean.TRUE.equals(row.noneSentHeld());
+    heldOnlyBy = row.heldOnlyBy();
     neverExtended = Boolean.TRUE.equals(row.neverExtended());
     successUndone = Boolean.TRUE.equals(row.successUndone());
     images.putAll(requireNonNullElse(row.images(), Map.of()));
@@ -205,6 +209,7 @@ public final class JobRecord {
         recount,
         List.copyOf(Maps.filterKeys(jointRequests, siblings::contains).values()),
         noneSentHeld ? true : null,
+        heldOnlyBy,
         neverExtended ? true : null,
         successUndone ? true : null,
         imagesOrNull());
@@ -290,6 +295,13 @@ public final class JobRecord {
         .forEach(siblings::remove);
     if (!outcome.accepted().isEmpty()) {
       newSiblings.values().removeIf(namer -> namer == request);
+    }
+  }
+
+  void settleHolds(long request, Settlement outcome) {
+    if (heldOnlyBy != null && heldOnlyBy == request) {
+      noneSentHeld |= outcome.accepted().isEmpty() && !outcome.unsure();
+      heldOnlyBy = null;
     }
   }
 

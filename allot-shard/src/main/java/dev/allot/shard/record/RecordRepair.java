@@ -19,14 +19,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param restored the shards that came from a backup. Any other may have been forced.
  * @param absent the shards that cannot be asked
+ * @param intact whether this home has lost nothing since its last check
  */
 record RecordRepair(
-    ShardState state, JobHome home, List<Integer> restored, Set<Integer> absent, long retentionMs) {
+    ShardState state,
+    JobHome home,
+    List<Integer> restored,
+    Set<Integer> absent,
+    long retentionMs,
+    boolean intact) {
 
   /** Call it for a job of which that shard has tasks or results. */
   void adopt(JobRef job, int shard) {
     JobRecord record = home.records.named(job);
     if (!job.livesIn(state.lanes) || (record != null && record.ref.equals(job))) {
+      return;
+    }
+    if (intact && record != null && record.ref.id() > job.id()) {
+      // It had expired, or its name would not have been free.
       return;
     }
     // Ids rise, and the later job keeps the name.

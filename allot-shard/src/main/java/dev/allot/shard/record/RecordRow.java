@@ -38,6 +38,7 @@ public record RecordRow(
     @Nullable Census recount,
     List<JointRequests> jointRequests,
     @Since(6) @Nullable Boolean noneSentHeld,
+    @Since(6) @Nullable Long heldOnlyBy,
     @Since(6) @Nullable Boolean neverExtended,
     @Since(6) @Nullable Boolean successUndone,
     @Since(6) @Nullable Map<String, String> images) {

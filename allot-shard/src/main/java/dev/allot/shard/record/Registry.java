@@ -91,6 +91,9 @@ public final class Registry {
     record.discountIfExpired();
     record.neverExtended = state.level >= 6 && record.endings == 0;
     record.successUndone = false;
+    if (!Boolean.FALSE.equals(opening.anyHeld())) {
+      record.heldOnlyBy = record.noneSentHeld ? Long.valueOf(request) : null;
+    }
     record.noneSentHeld =
         (known == null || record.noneSentHeld) && Boolean.FALSE.equals(opening.anyHeld());
     if (opening.images() != null) {
@@ -238,6 +241,7 @@ public final class Registry {
     }
     outcome.unusedParts().forEach(record.openParts::remove);
     record.settleSiblings(request, outcome);
+    record.settleHolds(request, outcome);
     Set<String> arrived = keysOf(outcome.accepted());
     arrived.addAll(keysOf(outcome.duplicates()));
     Set<Long> earlier =

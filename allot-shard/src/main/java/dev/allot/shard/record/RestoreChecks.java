@@ -56,9 +56,14 @@ public final class RestoreChecks {
    *
    * @param shards those that were restored since the last check
    * @param firstBlock this shard's first block of results since then
+   * @param checkedEra the last earlier one whose checks were all done
    */
   private record Mark(
-      long era, List<Integer> shards, List<Integer> lanes, @Since(6) @Nullable Long firstBlock) {}
+      long era,
+      List<Integer> shards,
+      List<Integer> lanes,
+      @Since(6) @Nullable Long firstBlock,
+      @Since(6) @Nullable Long checkedEra) {}
 
   public final JobTraces traces;
 
@@ -94,7 +99,7 @@ public final class RestoreChecks {
     mark =
         requireNonNullElse(
             batch.get(RowKeys.restoreChecks(), Mark.class),
-            new Mark(0, List.of(), List.of(), null));
+            new Mark(0, List.of(), List.of(), null, null));
     unchecked = new TreeSet<>(mark.lanes());
     traces = new JobTraces(state, rows, this);
   }
@@ -161,28 +166,34 @@ public final class RestoreChecks {
     long firstBlock =
         unchecked.isEmpty() ? state.nextBlock : Math.min(state.nextBlock, firstBlockOfEra());
 
+    Long checkedEra = unchecked.isEmpty() ? Long.valueOf(mark.era()) : mark.checkedEra();
     state.lanes.leavesWithin("").stream()
         .filter(
             lane -> (mayLackControls() ? lane.shards() : lane.firstShards()).contains(state.shard))
         .map(Lane::id)
         .forEach(unchecked::add);
-    save(state.era(), List.copyOf(restored), view.level() >= 6 ? firstBlock : null);
+    if (view.level() >= 6) {
+      save(state.era(), List.copyOf(restored), firstBlock, checkedEra);
+    } else {
+      save(state.era(), List.copyOf(restored), null, null);
+    }
   }
 
   /** Call it before each batch is appended. */
   public void seal() {
     if (unchecked.size() != mark.lanes().size()) {
-      save(mark.era(), mark.shards(), mark.firstBlock());
+      save(mark.era(), mark.shards(), mark.firstBlock(), mark.checkedEra());
     }
   }
 
-  private void save(long era, List<Integer> restored, @Nullable Long firstBlock) {
-    mark = new Mark(era, restored, List.copyOf(unchecked), firstBlock);
+  private void save(
+      long era, List<Integer> restored, @Nullable Long firstBlock, @Nullable Long checkedEra) {
+    mark = new Mark(era, restored, List.copyOf(unchecked), firstBlock, checkedEra);
     batch.put(RowKeys.restoreChecks(), mark);
   }
 
   private boolean mayLackControls() {
-    return state.level >= 6 && state.hasEverGoneBack();
+    return state.level >= 6 && state.hasGoneBackAfter(0);
   }
 
   private void start() {
@@ -192,8 +203,10 @@ public final class RestoreChecks {
       state.awaitingControls.addAll(unchecked);
     }
     if (source != null) {
+      boolean intact = mark.checkedEra() != null && !state.hasGoneBackAfter(mark.checkedEra());
       var repair =
-          new RecordRepair(state, home, mark.shards(), Sets.union(refilling, waiting), retentionMs);
+          new RecordRepair(
+              state, home, mark.shards(), Sets.union(refilling, waiting), retentionMs, intact);
       for (int lane : List.copyOf(unchecked)) {
         batch.afterCommit(new LaneCheck(lane, source, repair)::begin);
       }

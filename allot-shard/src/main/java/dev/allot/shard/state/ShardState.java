@@ -159,8 +159,8 @@ public final class ShardState {
     return (attemptsSkipped > 0 && mayHaveForgottenRunOf(task)) ? attemptsSkipped : null;
   }
 
-  public boolean hasEverGoneBack() {
-    return restoredInEra > 0;
+  public boolean hasGoneBackAfter(long someEra) {
+    return restoredInEra > someEra;
   }
 
   public long era() {

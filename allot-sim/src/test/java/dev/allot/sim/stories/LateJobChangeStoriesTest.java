@@ -19,6 +19,7 @@ import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
 import dev.allot.api.Sender;
 import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
@@ -300,6 +301,17 @@ class LateJobChangeStoriesTest {
     assertThat(logged())
         .containsExactly(
             "job.hold", "job.priority", "job.release", "job.cancel", "job.close", "job.rerun");
+  }
+
+  @Test
+  void soIsAReleaseThatIsRepeatedAfterItsHeldTasksWereResent() {
+    TaskRequest held = sleep("j", 60_000).key("once").hold(true).build();
+    for (int i = 0; i < 2; i++) {
+      stage.send(List.of(held));
+      change(RELEASE);
+    }
+
+    assertThat(logged()).containsExactly("job.release");
   }
 
   @Test

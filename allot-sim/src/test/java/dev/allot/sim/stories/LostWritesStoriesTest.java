@@ -368,6 +368,24 @@ class LostWritesStoriesTest {
     assertThat(stage.jobs(null)).isEmpty();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"REFILL", "OLD_COPY"})
+  void norDoesItSpoilOneThatHasLostNothing(Kind kind) {
+    String job = jobAt(kept);
+    insist(on(lost, sleep(job, 10).build()));
+    Runnable goBack = Disasters.prepare(stage, kind, lost);
+    stage.<Lanes>call((api, reply) -> api.setLanes(new Lanes(LANES, "30s"), false, reply));
+    stage.world.runForMs(60_000);
+    assertThat(stage.jobs(null)).isEmpty();
+    stage.<Lanes>call((api, reply) -> api.setLanes(new Lanes(LANES, "1h"), false, reply));
+    insist(on(kept, sleep(job, 10).hold(true).build()));
+
+    goBack.run();
+    hold(job, false);
+
+    assertThat(endOfFollower(job)).isEqualTo(Task.State.SUCCEEDED);
+  }
+
   @Test
   void jobsAreTakenButNotJudgedWhileAnotherShardIsYetToBeForced() {
     String job = jobAt(kept);

@@ -3,6 +3,7 @@ package dev.allot.sim.stories;
 import static dev.allot.sim.stories.Stage.inJob;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.ApiError;
@@ -13,6 +14,7 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
 import dev.allot.api.Token;
+import dev.allot.gateway.PoolApi;
 import dev.allot.shard.audit.AuditFilter;
 import java.util.List;
 import java.util.Map;
@@ -24,29 +26,35 @@ class OversightStoriesTest {
   private final Stage stage = new Stage(2, Map.of("a", lane(1), "b", lane(1)), peers(3, 1));
 
   @Test
-  @ExpectedToFail("N41: a call that stores nothing has no entry")
   void aBackupIsEntered() {
     SimulatedBackup.take(stage, _ -> {});
 
-    assertEntered();
+    assertEntered("pool.backup");
   }
 
   @Test
-  @ExpectedToFail("N41: a call that stores nothing has no entry")
+  void aRepeatedDrainIsEnteredOnce() {
+    PoolApi api = requireNonNull(stage.pool.host(0).peer()).api();
+    api.noteDrain();
+    api.noteDrain();
+
+    assertEntered("peer.drain");
+  }
+
+  @Test
   void aSignalIsEntered() {
     String id = runningTask();
     stage.<Task>call((api, reply) -> api.signal(id, new TaskSignal("KILL", null), null, reply));
 
-    assertEntered();
+    assertEntered("task.signal");
   }
 
   @Test
-  @ExpectedToFail("N41: a call that stores nothing has no entry")
   void aRequeueIsEntered() {
     String id = runningTask();
     stage.<Task>call((api, reply) -> api.requeue(id, 1, reply));
 
-    assertEntered();
+    assertEntered("task.requeue");
   }
 
   @Test
@@ -68,10 +76,10 @@ class OversightStoriesTest {
     return id;
   }
 
-  private void assertEntered() {
+  private void assertEntered(String action) {
     stage.world.runForMs(5_000);
     var all = new AuditFilter(AuditQuery.ALL, 0, Long.MAX_VALUE, false);
     AuditPage page = stage.call((api, reply) -> api.audit(all, null, reply));
-    assertThat(page.entries()).isNotEmpty();
+    assertThat(page.entries()).map(AuditPage.Entry::action).containsExactly(action);
   }
 }

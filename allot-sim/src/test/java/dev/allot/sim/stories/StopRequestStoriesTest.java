@@ -84,6 +84,20 @@ class StopRequestStoriesTest {
   }
 
   @Test
+  void aPoolsStopIsNotGrantedToAWorkerThatIsSuspect() {
+    form(peers(3, 1), peers(1, 0).asWorkerOnly());
+    stage.submit(1, sleep("a", 10_000));
+    stage.world.runForMs(1_000);
+    plan(Action.STOP, StopRequest.ALL);
+    stage.world.runForMs(2_000);
+
+    stage.pool.host(3).machine().pause();
+    stage.pool.await(() -> stages().contains("granted"), 30_000);
+
+    assertThat(stages()).containsExactlyInAnyOrder("granted", "granted", "granted", "silent");
+  }
+
+  @Test
   void tasksThatWereAboutToBeEndedRunOnWhenTheStopIsCalledOff() {
     form(peers(4, 1));
     List<String> ids = stage.submit(4, sleep("a", 30_000).toBuilder().graceMs(1_000L).build());
