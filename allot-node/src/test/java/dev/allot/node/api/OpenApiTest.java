@@ -51,6 +51,7 @@ class OpenApiTest {
           Map.entry("signal", "{\"signal\": \"USR1\"}"),
           Map.entry("requeue", "{\"attempt\": 1}"),
           Map.entry("init", LANES),
+          Map.entry("backupSaved", "{\"file_hold\": \"1\"}"),
           Map.entry("restore", "{\"state\": \"AA==\"}"),
           Map.entry("refill", "{\"state\": \"AA==\", \"shards\": [1]}"),
           Map.entry("restorePage", "{\"rows\": \"AA==\"}"),
