@@ -189,6 +189,13 @@ public final class ViewCheck implements Observer {
     original.members().forEach(member -> lastEpochAsMember.put(member.id(), original.epoch()));
   }
 
+  /** The check of a pool that is restored now. It also knows those that were removed earlier. */
+  public ViewCheck successor() {
+    ViewCheck next = new ViewCheck(_ -> {});
+    next.lastEpochAsMember.putAll(lastEpochAsMember);
+    return next;
+  }
+
   /** The states of all the lanes that have had this name. */
   Set<Leaf> leavesNamed(String path) {
     return leaves.get(path);

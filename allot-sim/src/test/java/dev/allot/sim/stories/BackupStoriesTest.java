@@ -53,7 +53,7 @@ class BackupStoriesTest {
   private static final int SHARDS = 4;
   private static final int TASKS_PER_REQUEST = 12;
 
-  private static Stage original(int seed, int peers) {
+  static Stage original(int seed, int peers) {
     return new Stage(
         new World(seed),
         SHARDS,
@@ -62,11 +62,15 @@ class BackupStoriesTest {
         peers(peers, 4));
   }
 
-  /** Every batch that it commits is judged by the ledger's checker. */
   private static Stage empty(Stage original, int seed, int peers) {
-    World world = new World(-seed);
     ViewCheck views = new ViewCheck(_ -> {});
     views.succeed(original.view());
+    return empty(views, seed, peers);
+  }
+
+  /** Every batch that it commits is judged by the ledger's checker. */
+  static Stage empty(ViewCheck views, int seed, int peers) {
+    World world = new World(-seed);
     world.watch(views);
     world.watch(new CommitCheck(views));
     return new Stage(world, peers(peers, 8));
@@ -501,7 +505,7 @@ class BackupStoriesTest {
   }
 
   /** Now and then it kills, pauses or cuts off the shard's owner for a while. */
-  private static void strike(Stage stage, int shard, SplittableRandom random) {
+  static void strike(Stage stage, int shard, SplittableRandom random) {
     if (random.nextInt(4) == 0
         && stage.pool.hosts().stream().allMatch(host -> host.ready() && !host.machine().paused())) {
       SimulatedHost host = stage.replicas(shard).getFirst();
@@ -574,13 +578,13 @@ class BackupStoriesTest {
     assertThat(stage.jobs(null)).allMatch(job -> job.state().ended());
   }
 
-  private static void assertBalanced(Stage stage, List<Task> finished) {
+  static void assertBalanced(Stage stage, List<Task> finished) {
     LedgerReport ledger = stage.call(PoolApi::ledger);
     AuditCheck.checkAtRest(ledger, finished);
     assertThat(ledger.spentMs() + ledger.heldMs()).isEqualTo(ledger.mintedMs());
   }
 
-  private static List<Task> allTasks(Stage stage) {
+  static List<Task> allTasks(Stage stage) {
     var query = new TaskQuery(null, null, EnumSet.allOf(Task.State.class), null, null, null, 0);
     List<TaskPage> pages = new ArrayList<>();
     do {
