@@ -19,4 +19,8 @@ A record has only the number of tasks that its rerun repeats. Comparing counts i
 - A mended job can read as failed if a task of it fails between the start of the era and its check. Another rerun mends it.
 - A whole job of several lanes may read as `unknown` after a forced recovery, as it already could after a restore.
 
-**The swarm** still draws no restores, as `CommitCheck` cannot follow a shard back. `LostWritesStoriesTest.whateverWasForgottenEveryJobEndsAndOnlyWholeOnesSucceed` draws requests, holds and failures around each kind of loss instead. `-DlostWrites.seeds=N` runs more seeds.
+**The fault swarm** draws no restores, as `CommitCheck` cannot follow a shard back. `LostWritesStoriesTest.whateverWasForgottenEveryJobEndsAndOnlyWholeOnesSucceed` draws requests, holds and failures around each kind of loss instead. `-DlostWrites.seeds=N` runs more seeds.
+
+`RestoreSwarmTest` is a swarm of its own for whole restores. It draws jobs with failures, holds, followers, two lanes and at-most-once tasks during a backup, and faults on both sides. It catches the old code's two gaps when they are planted again: a job that gets no record, and a record that is not compared with its shards. Seeds 1 to 250 passed. Its first version raised false alarms, as it closed incomplete jobs by hand and then expected them to be whole. It now sends them again.
+
+We also ran 150 seeds of each seeded story of `BackupStoriesTest`, and 90 of the one above. One failed, and showed [a follower that waited for ever](bugs/restored-follower-waited-for-ever.md).

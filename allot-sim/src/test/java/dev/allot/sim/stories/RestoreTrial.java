@@ -22,7 +22,9 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Draws jobs around a live backup, restores it into a new pool, and judges what that makes of them. */
+/**
+ * Draws jobs around a live backup, restores it into a new pool, and judges what that makes of them.
+ */
 public final class RestoreTrial {
   private static final List<String> LANES = List.of("a", "b");
 
@@ -156,10 +158,15 @@ public final class RestoreTrial {
     for (Plan plan : plans.values()) {
       List<Job> parts = restored.jobs(plan.name());
       if (!parts.isEmpty() && parts.stream().allMatch(job -> job.state() == Job.State.SUCCEEDED)) {
-        assertThat(plan.tasks()).map(TaskRequest::key).as("tasks of %s, which was %s", parts, original.jobs(plan.name())).isSubsetOf(succeeded);
+        assertThat(plan.tasks())
+            .map(TaskRequest::key)
+            .as("tasks of %s, which was %s", parts, original.jobs(plan.name()))
+            .isSubsetOf(succeeded);
       }
       if (plan.after() != null && plan.after().doomed()) {
-        assertThat(PipelineStage.runsOf(restored, plan.name())).as("runs after a failure").isEmpty();
+        assertThat(PipelineStage.runsOf(restored, plan.name()))
+            .as("runs after a failure")
+            .isEmpty();
       }
     }
   }
