@@ -9,7 +9,6 @@ import dev.allot.api.Times;
 import dev.allot.env.Release;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Mint;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -49,7 +48,7 @@ public record PoolConfig(
     @Since(6) @Nullable HeldBackups backups) {
   private static final int CHANGES_REMEMBERED = 64;
   private static final int MOST_AUDIT_RECORDS = 1_000;
-  private static final long FIRST_SKIP_MS = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
+  private static final long START_OF_2026_MS = 1_767_225_600_000L;
   private static final long LEAST_SKIP = 1_000;
   private static final int MOST_SKIPPED = 2_000_000_000;
   private static final long DEFAULT_RETENTION_MS = Lanes.DEFAULT_RETENTION.toMillis();
@@ -160,7 +159,7 @@ public record PoolConfig(
    * No task has been tried that often.
    */
   public ShardRestore finishedRestore(int shard, long backup, long era, long wallMs) {
-    long skipped = Math.max((wallMs - FIRST_SKIP_MS) / 1000, attemptsSkipped(shard) + LEAST_SKIP);
+    long skipped = Math.max((wallMs - START_OF_2026_MS) / 1000, attemptsSkipped(shard) + LEAST_SKIP);
     return new ShardRestore(
         shard,
         backup,
