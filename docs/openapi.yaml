@@ -349,6 +349,19 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Job"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/spare-ids/{id}:
+    get:
+      operationId: jobWithSpareId
+      summary: The job that has this among its spare ids.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer}}
+      responses:
+        "200":
+          description: The job.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Job"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/files:
     get:
       operationId: fileUsage
@@ -1278,6 +1291,7 @@ components:
         hold: {type: boolean, default: false, description: "It waits until its job is released. It is not compared in a resend."}
         begin_at_ms: {type: integer, description: "It waits until this time, by the pool's date. It is not compared in a resend."}
         max_running: {type: integer, description: The most tasks of its job that run at once.}
+        spare_ids: {type: integer, description: "How many more ids its job takes if it is new, up to 1,000,000. The Nth is the job's id less N times the number of shards. sbatch gives them to an array's elements."}
         job_size: {type: integer, description: "How many tasks its job has in this lane. No task starts after a job that has fewer."}
         first_sender: {$ref: "#/components/schemas/FirstSender"}
         position: {type: integer, description: "Its place in its job, for a task whose key is not `JOB:NUMBER`. It is not compared in a resend."}

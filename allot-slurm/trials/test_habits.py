@@ -42,10 +42,26 @@ class Habits(SlurmTestCase):
         warned = self.ok("sbatch --test-only --kill-on-invalid-dep=no --wrap true 2>&1")
         self.assertIn("--kill-on-invalid-dep=no is ignored", warned)
 
-    @unittest.expectedFailure
     def test_an_elements_id_can_be_a_seed(self) -> None:
         printed = self.ok("sbatch -QW -a 1 -o out --wrap 'echo $SLURM_JOB_ID'; cat out")
         self.assertLess(int(printed), 2**31)
+
+    def test_an_elements_id_names_it_alone_also_in_a_rerun(self) -> None:
+        printed = self.ok("""
+            code='echo $SLURM_JOB_ID ${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID; exit 1'
+            job=$(sbatch --parsable -W -a 10,30,70 -o out-%j --wrap "$code" || :)
+            allot job rerun --wait $job >&2 || :
+            allot job rerun --wait --as again $job >&2 || :
+            cat out-*""")
+        ids = dict(line.split() for line in printed.splitlines())
+        self.assertEqual(len(ids), 9)
+        shown = self.ok(f"sacct -XnP -j {','.join(ids)} -o jobidraw,jobid")
+        self.assertEqual(dict(line.split("|") for line in shown.splitlines()), ids)
+        left = self.ok("""
+            job=$(sbatch --parsable -H -a 1-3 --wrap true)
+            scancel $(sacct -XnP -j ${job}_2 -o jobidraw)
+            squeue -rho %K -j $job""")
+        self.assertEqual(left, "1\n3\n")
 
     @unittest.expectedFailure
     def test_sinfo_tells_a_full_machine_from_an_idle_one(self) -> None:

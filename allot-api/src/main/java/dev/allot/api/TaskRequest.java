@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *     not
  * @param maxRunning the most tasks of its job that run at once
  * @param jobSize how many tasks its job has in this lane; no task starts after a job that has fewer
+ * @param spareIds how many more ids its job takes if it is new, for its sender to give out
  * @param firstSender set in the request of a task that may be rerun, so that the rerun keeps its
  *     rights
  * @param position its place in its job, for a task whose key does not give that
@@ -113,7 +114,8 @@ public record TaskRequest(
     @Nullable List<JobInput> inputFrom,
     @Nullable List<String> mayCollect,
     @Nullable String image,
-    @Nullable List<String> mounts) {
+    @Nullable List<String> mounts,
+    @Since(6) @Nullable Integer spareIds) {
   public static final long DEFAULT_GRACE_MS = 10_000;
 
   public TaskRequest {
@@ -160,6 +162,7 @@ public record TaskRequest(
         .after(after)
         .maxRunning(maxRunning)
         .jobSize(jobSize)
+        .spareIds(spareIds)
         .firstSender(firstSender)
         .position(position)
         .killLeftovers(killLeftovers)
@@ -249,6 +252,7 @@ public record TaskRequest(
     private @Nullable List<String> after;
     private @Nullable Integer maxRunning;
     private @Nullable Integer jobSize;
+    private @Nullable Integer spareIds;
     private @Nullable FirstSender firstSender;
     private @Nullable Long position;
     private @Nullable Boolean killLeftovers;
@@ -411,6 +415,11 @@ public record TaskRequest(
 
     public Builder jobSize(@Nullable Integer jobSize) {
       this.jobSize = jobSize;
+      return this;
+    }
+
+    public Builder spareIds(@Nullable Integer spareIds) {
+      this.spareIds = spareIds;
       return this;
     }
 
@@ -580,7 +589,8 @@ public record TaskRequest(
           inputFrom,
           mayCollect,
           image,
-          mounts);
+          mounts,
+          spareIds);
     }
   }
 }

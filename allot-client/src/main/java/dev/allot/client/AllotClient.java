@@ -400,6 +400,10 @@ public final class AllotClient {
     return failover.send(Call.get("/v1/jobs/" + id)).as(Job.class);
   }
 
+  public Job jobWithSpareId(long id) {
+    return failover.send(Call.get("/v1/spare-ids/" + id)).as(Job.class);
+  }
+
   /** Declares a job whole as it is, though its sender meant to send more. */
   public List<Job> closeJob(String lane, String job) {
     Call call = Call.post("/v1/jobs/close", Map.of("lane", lane, "job", job));

@@ -290,8 +290,13 @@ public final class Gateway {
   public void job(long id, Reply<Job> reply) {
     jobs.withId(
         id,
+        false,
         Reply.of(
             job -> forecasts.addTo(List.of(job), all -> reply.ok(all.getFirst())), reply::fail));
+  }
+
+  public void jobWithSpareId(long id, Reply<Job> reply) {
+    jobs.withId(id, true, reply);
   }
 
   public void cancelJob(

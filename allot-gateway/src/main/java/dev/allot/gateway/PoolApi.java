@@ -126,6 +126,8 @@ public interface PoolApi {
 
   void job(long id, Reply<Job> reply);
 
+  void jobWithSpareId(long id, Reply<Job> reply);
+
   /** Answers with the job; with none if there is no such job. */
   void closeJob(JobClose close, @Nullable String revision, Reply<List<Job>> reply);
 

@@ -222,6 +222,15 @@ public final class TeamApi implements PoolApi {
 
   @Override
   public void job(long id, Reply<Job> reply) {
+    pool.job(id, onlyOwnJob(reply));
+  }
+
+  @Override
+  public void jobWithSpareId(long id, Reply<Job> reply) {
+    pool.jobWithSpareId(id, onlyOwnJob(reply));
+  }
+
+  private Reply<Job> onlyOwnJob(Reply<Job> reply) {
     Consumer<Job> ifOwn =
         job -> {
           if (Lane.within(job.lane(), subtree)) {
@@ -231,7 +240,7 @@ public final class TeamApi implements PoolApi {
                 reply, "id: this token is for lane " + subtree + ", and the job is another team's");
           }
         };
-    pool.job(id, Reply.of(ifOwn, reply::fail));
+    return Reply.of(ifOwn, reply::fail);
   }
 
   @Override

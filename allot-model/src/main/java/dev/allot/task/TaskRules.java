@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The limits on a task. */
 public final class TaskRules {
+  private static final int MAX_SPARE_IDS = 1_000_000;
   public static final int MAX_TASKS_PER_CALL = 10_000;
 
   /** Of the parts that can be large. */
@@ -129,6 +130,8 @@ public final class TaskRules {
         rangeProblem("begin_at_ms", task.beginAtMs(), 0, LATEST_BEGIN_MS),
         jobCountProblem("max_running", task.maxRunning(), task),
         jobCountProblem("job_size", task.jobSize(), task),
+        rangeProblem("spare_ids", task.spareIds(), 1, MAX_SPARE_IDS),
+        jobCountProblem("spare_ids", task.spareIds(), task),
         retriesProblem(task));
   }
 

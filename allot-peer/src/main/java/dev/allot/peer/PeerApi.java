@@ -226,6 +226,11 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
+  public void jobWithSpareId(long id, Reply<Job> reply) {
+    serve(reply, (gateway, once) -> gateway.jobWithSpareId(id, once));
+  }
+
+  @Override
   public void jobRevision(String lane, String job, Reply<String> reply) {
     serve(reply, (gateway, once) -> gateway.jobRevision(lane, job, condition, once));
   }

@@ -94,6 +94,7 @@ class StandInPoolTest {
     String job = "{'id': 7, 'lane': 'batch', 'job': 'j', 'state': 'unfinished', 'running': %d}";
     var readsLeft = new AtomicInteger(4);
     answer("/v1/jobs/7", _ -> job.formatted(readsLeft.decrementAndGet()));
+    answer("/v1/spare-ids", _ -> "{'error': {'code': 'not_found', 'message': 'no job'}}");
     answer("/v1/jobs/revision", _ -> "{'revision': '1'}");
     answer("/v1/jobs/cancel", _ -> "{'jobs': [" + job.formatted(1) + "]}");
 
@@ -126,7 +127,7 @@ class StandInPoolTest {
             if (text != null) {
               byte[] bytes = text.replace('\'', '"').getBytes(UTF_8);
               exchange.getResponseHeaders().set("Content-Type", "application/json");
-              exchange.sendResponseHeaders(200, bytes.length);
+              exchange.sendResponseHeaders(text.contains("not_found") ? 404 : 200, bytes.length);
               exchange.getResponseBody().write(bytes);
             }
           }

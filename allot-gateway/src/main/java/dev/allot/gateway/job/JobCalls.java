@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads, closes and cancels jobs. */
@@ -68,23 +69,26 @@ public final class JobCalls {
     fresh.withLatestLeaves(lane, reply, leaves -> count(lane, leaves, null, from, reply));
   }
 
-  public void withId(long id, Reply<Job> reply) {
+  /** With {@code spare}, it is the job that has this among its spare ids. */
+  public void withId(long id, boolean spare, Reply<Job> reply) {
     ApiError absent =
         new ApiError(ApiError.Code.NOT_FOUND, "id: there is no job " + id + ", or it has expired");
-    Reply<List<Job>> counted =
-        Reply.of(
-            jobs ->
-                jobs.stream()
-                    .filter(job -> job.id() == id)
-                    .findAny()
-                    .ifPresentOrElse(reply::ok, () -> reply.fail(absent)),
-            reply::fail);
+    LongFunction<Reply<List<Job>>> counted =
+        own ->
+            Reply.of(
+                jobs ->
+                    jobs.stream()
+                        .filter(job -> job.id() == own)
+                        .findAny()
+                        .ifPresentOrElse(reply::ok, () -> reply.fail(absent)),
+                reply::fail);
     Consumer<Map<JobRef, JobRecord>> onFound =
         found ->
-            found.keySet().stream()
+            found.values().stream()
+                .filter(job -> spare == (job.id != id))
                 .findAny()
                 .ifPresentOrElse(
-                    job -> fresh.then(reply, _ -> countOne(job, counted)),
+                    job -> fresh.then(reply, _ -> countOne(job.ref.name(), counted.apply(job.id))),
                     () -> reply.fail(absent));
     homes.findIds(router.view().shards().count(), List.of(id), Reply.of(onFound, reply::fail));
   }

@@ -202,6 +202,7 @@ public final class Rerunner {
     private @Nullable JobRecord sentBefore;
     private @Nullable JobControl holds;
     private @Nullable Job counts;
+    private @Nullable Integer spareIds;
 
     Call(
         JobRerun request,
@@ -246,6 +247,7 @@ public final class Rerunner {
 
         link = new Opening.Rerun(record.ref, own, 0, jobs.stamps.next(terms.condition()), null);
         counts = job;
+        spareIds = record.spareIdsOrNull();
         // If the job has changed since the last call, the listing must begin again.
         read(
             cursor != null && cursor.wanted() == wanted
@@ -523,6 +525,7 @@ public final class Rerunner {
           .afterEach(keepsOthers ? first.afterEach() : null)
           .hold(staysHeld(sender) ? true : null)
           .position(task.item())
+          .spareIds(spareIds)
           .firstSender(sender)
           .build();
     }

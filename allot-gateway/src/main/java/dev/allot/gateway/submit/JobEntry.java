@@ -42,6 +42,7 @@ final class JobEntry {
 
   List<JobRef> siblings = List.of();
   long size;
+  int spareIds;
   boolean anyHeld;
 
   /** Null until its home has answered. */
@@ -77,7 +78,8 @@ final class JobEntry {
         List.copyOf(awaited),
         rerun,
         level >= 6 ? Boolean.valueOf(anyHeld) : null,
-        !images.isEmpty() && (siblings.isEmpty() || hasHadItsTurn) ? new TreeMap<>(images) : null);
+        !images.isEmpty() && (siblings.isEmpty() || hasHadItsTurn) ? new TreeMap<>(images) : null,
+        spareIds == 0 ? null : spareIds);
   }
 
   /** Only the first answer tells how the job was before this request. */

@@ -19,6 +19,7 @@ import dev.allot.api.JobInput;
 import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
+import dev.allot.api.TaskRequest;
 import dev.allot.env.Countdown;
 import dev.allot.env.Loop;
 import dev.allot.gateway.job.Homes;
@@ -158,12 +159,13 @@ public final class RequestJobs {
   }
 
   /** Call it for each task in turn. It must have a key, and its lane must be a leaf. */
-  public void add(TaskSpec task, @Nullable Integer jobSize, @Nullable FirstSender first) {
-    Member member = new Member(task, requireNonNull(lanes.leaf(task.lane())), first);
+  public void add(TaskSpec task, TaskRequest asked) {
+    Member member = new Member(task, requireNonNull(lanes.leaf(task.lane())), asked.firstSender());
     if (task.job().name() != null) {
       JobEntry entry = entryOf(member.lane, task.job().name());
       entry.tasks.put(members.size(), new DeclaredTask(task.key(), TaskDigest.of(task)));
-      entry.size = Math.max(entry.size, requireNonNullElse(jobSize, 0));
+      entry.size = Math.max(entry.size, requireNonNullElse(asked.jobSize(), 0));
+      entry.spareIds = Math.max(entry.spareIds, requireNonNullElse(asked.spareIds(), 0));
       entry.anyHeld |= task.job().sentHeld();
       ImagePin pin = ImagePin.of(task);
       if (pin != null && rerun == null && level >= 6) {

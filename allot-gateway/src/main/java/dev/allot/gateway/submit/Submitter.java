@@ -204,7 +204,7 @@ public final class Submitter {
             TaskSpec.of(
                 task.key() != null ? task : withMadeUpKey(task, lane, firstOrigin + next),
                 senders.get(next).orElse(null));
-        jobs().add(spec, task.jobSize(), task.firstSender());
+        jobs().add(spec, task);
         items[next] =
             new Item(next, new LaneKey(lane.id(), requireNonNull(spec.key())), NewTask.cost(spec));
         cost += items[next].cost();

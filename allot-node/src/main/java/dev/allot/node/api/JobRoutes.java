@@ -39,7 +39,8 @@ final class JobRoutes {
         Route.get("/v1/jobs/revision", Access.TEAM, JobRoutes::revision).withQuery("lane", "job"),
         Route.post("/v1/jobs/close", Access.TEAM, JobRoutes::close).withQuery(Revisions.PARAMETER),
         Route.post("/v1/jobs/rerun", Access.TEAM, JobRoutes::rerun).withQuery(Revisions.PARAMETER),
-        Route.get("/v1/jobs/{id}", Access.TEAM, JobRoutes::job));
+        Route.get("/v1/jobs/{id}", Access.TEAM, JobRoutes::job),
+        Route.get("/v1/spare-ids/{id}", Access.TEAM, JobRoutes::jobWithSpareId));
   }
 
   private static CompletableFuture<ApiResponse> jobs(ApiRequest request) {
@@ -52,11 +53,21 @@ final class JobRoutes {
   }
 
   private static CompletableFuture<ApiResponse> job(ApiRequest request) {
+    long id = idIn(request);
+    return request.pool().<Job>json((api, reply) -> api.job(id, reply));
+  }
+
+  private static CompletableFuture<ApiResponse> jobWithSpareId(ApiRequest request) {
+    long id = idIn(request);
+    return request.pool().<Job>json((api, reply) -> api.jobWithSpareId(id, reply));
+  }
+
+  private static long idIn(ApiRequest request) {
     Long id = Longs.tryParse(request.path("id"));
     if (id == null) {
       throw ApiException.invalid("id: a job's id is a number; to read one by name, give ?job=");
     }
-    return request.pool().<Job>json((api, reply) -> api.job(id, reply));
+    return id;
   }
 
   private static CompletableFuture<ApiResponse> cancel(ApiRequest request) {

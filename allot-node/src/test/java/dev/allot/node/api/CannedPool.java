@@ -338,6 +338,11 @@ final class CannedPool implements PoolApi {
   }
 
   @Override
+  public void jobWithSpareId(long id, Reply<Job> reply) {
+    job(id, reply);
+  }
+
+  @Override
   public void job(long id, Reply<Job> reply) {
     reply.ok(new Job("a", "j", 1, 2, 3, 4, 5, 6));
   }

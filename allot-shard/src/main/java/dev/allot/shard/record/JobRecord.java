@@ -133,6 +133,9 @@ public final class JobRecord {
   /** By name, the digests that its first tasks with those images got. */
   private final Map<String, String> images = new TreeMap<>();
 
+  /** How many of its home's ids just below its own were kept for it. */
+  int spareIds;
+
   /** As it was read; null if it is new. */
   final @Nullable RecordRow stored;
 
@@ -174,6 +177,7 @@ public final class JobRecord {
     neverExtended = Boolean.TRUE.equals(row.neverExtended());
     successUndone = Boolean.TRUE.equals(row.successUndone());
     images.putAll(requireNonNullElse(row.images(), Map.of()));
+    spareIds = requireNonNullElse(row.spareIds(), 0);
     control = requireNonNullElse(row.control(), JobControl.NONE);
   }
 
@@ -212,7 +216,12 @@ public final class JobRecord {
         heldOnlyBy,
         neverExtended ? true : null,
         successUndone ? true : null,
-        imagesOrNull());
+        imagesOrNull(),
+        spareIdsOrNull());
+  }
+
+  public @Nullable Integer spareIdsOrNull() {
+    return spareIds == 0 ? null : spareIds;
   }
 
   @Nullable Map<String, String> imagesOrNull() {

@@ -30,7 +30,8 @@ public record Opening(
     List<JobRef> awaited,
     @Nullable Rerun rerun,
     @Since(6) @Nullable Boolean anyHeld,
-    @Since(6) @Nullable Map<String, String> images) {
+    @Since(6) @Nullable Map<String, String> images,
+    @Since(6) @Nullable Integer spareIds) {
 
   /**
    * Says that the tasks repeat another job's.

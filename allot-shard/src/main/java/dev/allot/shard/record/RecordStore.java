@@ -1,6 +1,7 @@
 package dev.allot.shard.record;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Longs;
 import dev.allot.api.Job;
@@ -94,9 +95,17 @@ public final class RecordStore {
     return row != null && row.ref().serial() == name.serial() ? row : null;
   }
 
+  /** The record that has this id as its own, or as a spare one. */
   public @Nullable RecordRow rowWithId(long id) {
     JobRef job = batch.get(RowKeys.jobId(id), JobRef.class);
-    return job == null || !job.livesIn(state.lanes) ? null : rowNamed(job);
+    if (job == null) {
+      List<Store.Row> above = scan(RowKeys.jobId(id), RowKeys.jobId(Long.MAX_VALUE), 1);
+      job = above.isEmpty() ? null : Codec.PLAIN.decode(above.getFirst().value(), JobRef.class);
+    }
+    RecordRow row = job == null || !job.livesIn(state.lanes) ? null : rowNamed(job);
+    return row != null && row.id() - id <= (long) requireNonNullElse(row.spareIds(), 0) * shardCount
+        ? row
+        : null;
   }
 
   public @Nullable JobRecord named(JobRef name) {
@@ -108,6 +117,14 @@ public final class RecordStore {
   @Nullable JobRecord find(JobRef job) {
     JobRecord record = named(job);
     return record != null && record.ref.equals(job) ? record : null;
+  }
+
+  /** The caller saves it. Its spare ids come first, so that a scan from one finds the job. */
+  JobRecord createWithSpareIds(JobRef name, int spareIds) {
+    next += spareIds;
+    JobRecord record = create(name, true);
+    record.spareIds = spareIds;
+    return record;
   }
 
   /** The caller saves it. With {@code numbered} false, its tasks' rows bear no id. */

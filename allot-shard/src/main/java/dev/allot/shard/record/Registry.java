@@ -80,7 +80,8 @@ public final class Registry {
           List.of(),
           refusal);
     }
-    JobRecord record = known != null ? known : records.create(opening.name(), true);
+    JobRecord record =
+        known != null ? known : records.createWithSpareIds(opening.name(), spareIdsOf(opening));
     boolean older =
         record.total().tasks() > 0
             || !record.openParts.isEmpty()
@@ -128,6 +129,17 @@ public final class Registry {
       older = true;
     }
     return new Opening.Answer(record, older && newWaits, partsBefore, null);
+  }
+
+  /** A rerun may be announced before it has a task that could ask for them. */
+  private int spareIdsOf(Opening opening) {
+    JobRef name = opening.name();
+    String first = Reruns.firstOf(name.job());
+    JobRecord origin =
+        first.equals(name.job())
+            ? null
+            : records.named(new JobRef(name.lane(), name.serial(), first, JobRef.UNNUMBERED));
+    return requireNonNullElse(opening.spareIds(), origin == null ? 0 : origin.spareIds);
   }
 
   /** A late copy must not close the tries that have begun since. */
@@ -186,6 +198,12 @@ public final class Registry {
           ApiError.Code.CONFLICT,
           "job: '%s' is a rerun, and takes only the tasks that it repeats; send this one under another name"
               .formatted(name));
+    }
+    if (record != null && requireNonNullElse(opening.spareIds(), 0) > record.spareIds) {
+      return new ApiError(
+          ApiError.Code.CONFLICT,
+          "spare_ids: job '%s' began with %d, and cannot get more; use another name"
+              .formatted(name, record.spareIds));
     }
     Set<String> open = new HashSet<>(record == null ? List.of() : record.openParts());
     opening.parts().stream()

@@ -1,5 +1,6 @@
 package dev.allot.sim.stories;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static java.util.Objects.requireNonNull;
@@ -185,6 +186,37 @@ class JobStoriesTest {
     assertThat(restored.<Job>call((api, reply) -> api.job(first, reply)).job()).isEqualTo("one");
     Stage.assertFails(
         () -> restored.<Job>call((api, reply) -> api.job(second, reply)), ApiError.Code.NOT_FOUND);
+  }
+
+  @Test
+  void spareIdsLeadToTheirJobAndNoOtherJobGetsThem() {
+    Stage one = new Stage(1, Map.of("a", lane(1)), peers(3, 4));
+    long before = requireNonNull(one.send(List.of(Stage.inJob("a", "before"))).getFirst().jobId());
+    TaskRequest task = Stage.inJob("a", "array").toBuilder().spareIds(3).build();
+    long id = requireNonNull(one.send(List.of(task)).getFirst().jobId());
+
+    assertThat(id).isEqualTo(before + 4);
+    assertThat(one.<Job>call((api, reply) -> api.jobWithSpareId(id - 3, reply)).id()).isEqualTo(id);
+    Stage.assertFails(
+        () -> one.<Job>call((api, reply) -> api.jobWithSpareId(id, reply)), ApiError.Code.NOT_FOUND);
+    Stage.assertFails(
+        () -> one.<Job>call((api, reply) -> api.job(id - 1, reply)), ApiError.Code.NOT_FOUND);
+    assertThat(one.send(List.of(task.toBuilder().spareIds(4).build())).getFirst().error())
+        .asString()
+        .contains("began with 3");
+  }
+
+  @Test
+  @ExpectedToFail("field-4: ids jump, so that none is given twice")
+  void anIdIsStillASeedAfterAShardMayHaveBeenRestored() {
+    Stage wide = new Stage(256, Map.of("a", lane(1)), peers(3, 4));
+    for (int restart = 0; restart < 3; restart++) {
+      wide.world.machines().forEach(Machine::crash);
+      wide.pool.hosts().forEach(wide.pool::start);
+      wide.world.runForMs(15_000);
+    }
+
+    assertThat(wide.send(List.of(Stage.inJob("a", "late"))).getFirst().jobId()).isLessThan(1L << 31);
   }
 
   @Test

@@ -178,7 +178,9 @@ public record SlurmJob(
   /** Its SLURM_JOB_ID. */
   public String rawId() {
     return indexes.size() == 1
-        ? SlurmJobId.ELEMENT_FORMAT.formatted(job, firstIndex())
+        ? ElementIds.of(this)
+            .map(ids -> Long.toString(ids.idOf(job, firstIndex())))
+            .orElseGet(() -> ElementIds.LONG_FORMAT.formatted(job, firstIndex()))
         : Long.toString(job);
   }
 

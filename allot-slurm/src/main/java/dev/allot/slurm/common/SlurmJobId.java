@@ -14,16 +14,13 @@ import java.util.stream.Stream;
  * @param indexes empty for the whole job
  */
 public record SlurmJobId(long job, Set<Long> indexes) {
-  /**
-   * Scripts name files by SLURM_JOB_ID, so each element needs a number of its own. This one is
-   * larger than any job's, and leads back to the element with no table. It suits bash's printf too.
-   */
-  public static final String ELEMENT_FORMAT = "1%09d%06d";
-
   private static final Pattern ELEMENT = Pattern.compile("1(\\d{9,16})(\\d{6})");
   private static final Pattern PLAIN = Pattern.compile("(\\d{1,15})(?:_(.+))?");
 
-  /** Reads {@code 12}, {@code 12_3}, {@code 12_[3-5]} or an element's own number. */
+  /**
+   * Reads {@code 12}, {@code 12_3}, {@code 12_[3-5]} or an element's long number. {@link
+   * SlurmJobs#resolve} tells the short ones.
+   */
   public static SlurmJobId parse(String typed) {
     // A listing shows an array's limit among its indexes.
     String text = typed.replaceFirst("\\.batch$|%\\d+(?=]$)", "");

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -54,8 +55,34 @@ public final class SlurmJobs {
 
   /** Empty only if the pool is sure that there is no such job. */
   public Optional<Job> record(long id) {
+    return ifFound(id, client::job);
+  }
+
+  /** Puts the element in the place of each number that is an element's own. */
+  public List<SlurmJobId> resolve(List<SlurmJobId> ids) {
+    return ids.stream().gather(Gatherers.mapConcurrent(CALLS_AT_ONCE, this::resolveOne)).toList();
+  }
+
+  public SlurmJobId resolveOne(SlurmJobId id) {
+    return id.indexes().isEmpty()
+        ? ifFound(id.job(), client::jobWithSpareId)
+            .flatMap(job -> element(job, id.job()))
+            .orElse(id)
+        : id;
+  }
+
+  private Optional<SlurmJobId> element(Job job, long spareId) {
+    TaskQuery query = TaskQuery.ALL.inLane(job.lane()).ofJob(job.job());
+    return client.tasks(query, null, 1).tasks().stream()
+        .findAny()
+        .or(() -> client.allTasks(query).findAny())
+        .flatMap(task -> ElementIds.of(shown(task, job.id())))
+        .map(ids -> new SlurmJobId(job.id(), Set.of(ids.indexOf(job.id(), spareId))));
+  }
+
+  private static Optional<Job> ifFound(long id, LongFunction<Job> find) {
     try {
-      return id == 0 ? Optional.empty() : Optional.of(client.job(id));
+      return id == 0 ? Optional.empty() : Optional.of(find.apply(id));
     } catch (ApiException e) {
       if (e.error().code() == ApiError.Code.NOT_FOUND) {
         return Optional.empty();

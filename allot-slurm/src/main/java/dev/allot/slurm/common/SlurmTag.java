@@ -19,6 +19,8 @@ public enum SlurmTag {
   FOLDER,
   STDOUT,
   STDERR,
+  /** An array's {@link ElementIds}. */
+  IDS,
   /** Only an array's elements have it. It holds the {@code %N}, or is empty. */
   ARRAY;
 

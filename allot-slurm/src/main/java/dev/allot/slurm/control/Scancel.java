@@ -85,11 +85,11 @@ public final class Scancel implements SlurmProgram {
   private int cancelOrSignal(SlurmOptions given) {
     SlurmCluster.refuseOthers(given);
     SlurmOptions options = withinOwnJobs(oneValueEach(given));
-    List<SlurmJobId> ids = SlurmJobId.parseAll(options.operands());
+    List<SlurmJobId> typed = SlurmJobId.parseAll(options.operands());
     boolean filtered = FILTERS.stream().anyMatch(given::has);
     // A variable only narrows a choice, so that `scancel $NO_IDS` cancels nothing.
     boolean chosen = FILTERS.stream().anyMatch(given.typed()::has);
-    if (ids.isEmpty() && (!chosen || !options.operands().isEmpty())) {
+    if (typed.isEmpty() && (!chosen || !options.operands().isEmpty())) {
       throw new SlurmError("No job identification provided");
     }
     String signal = TaskSignal.nameOf(options.value("signal").orElse("KILL"));
@@ -97,6 +97,7 @@ public final class Scancel implements SlurmProgram {
       throw new SlurmError("Unknown job signal: " + signal);
     }
     var pool = new SlurmJobs(caller.client(), SlurmCluster.users(options, caller));
+    List<SlurmJobId> ids = pool.resolve(typed);
     if (!signal.equals("KILL")) {
       String to =
           options.has("full")

@@ -66,14 +66,14 @@ public final class Scontrol implements SlurmProgram {
     return 0;
   }
 
-  private static List<SlurmJobId> idsIn(List<String> words) {
+  private List<SlurmJobId> idsIn(List<String> words) {
     List<SlurmJobId> ids =
         SlurmJobId.parseAll(
             words.stream().map(word -> word.replaceFirst("(?i)^job(id)?(=|$)", "")).toList());
     if (ids.isEmpty()) {
       throw new SlurmError("No job identification provided");
     }
-    return ids;
+    return new SlurmJobs(caller.client()).resolve(ids);
   }
 
   private void update(List<String> words) {

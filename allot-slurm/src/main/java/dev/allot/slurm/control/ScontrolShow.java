@@ -36,7 +36,8 @@ final class ScontrolShow {
     String[] parts = String.join(" ", words).split("[ =]", 2);
     String name = parts.length == 2 ? parts[1] : "";
     switch (parts[0].toLowerCase(Locale.ROOT).replaceFirst("s$", "")) {
-      case "job", "jobid" -> jobs(SlurmJobId.parseAll(List.of(name)));
+      case "job", "jobid" ->
+          jobs(new SlurmJobs(caller.client()).resolve(SlurmJobId.parseAll(List.of(name))));
       case "hostname" ->
           HostList.expand(name.isEmpty() ? ownNodes() : name).forEach(caller.out()::println);
       case "hostlist" -> caller.out().println(String.join(",", HostList.expand(name)));

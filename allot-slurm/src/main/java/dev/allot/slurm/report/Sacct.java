@@ -122,7 +122,7 @@ public final class Sacct implements SlurmProgram {
     var pool =
         new SlurmJobs(caller.client(), anyone ? options.list("user") : List.of(caller.user()));
     return byId
-        ? pool.withIds(SlurmJobId.in(options)).stream().filter(wanted).toList()
+        ? pool.withIds(pool.resolve(SlurmJobId.in(options))).stream().filter(wanted).toList()
         : pool.inStates(states, fromMs, wanted);
   }
 

@@ -78,7 +78,7 @@ public final class Squeue implements SlurmProgram {
     if (ids.isEmpty()) {
       return pool.inStates(states, SlurmJobs.latelyMs(), wanted);
     }
-    List<SlurmJob> found = pool.withIds(ids);
+    List<SlurmJob> found = pool.withIds(pool.resolve(ids));
     if (found.isEmpty() && ids.size() == 1) {
       throw SlurmError.noSuchJob();
     }

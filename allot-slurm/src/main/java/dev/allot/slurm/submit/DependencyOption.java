@@ -3,13 +3,13 @@ package dev.allot.slurm.submit;
 import dev.allot.api.TaskRequest;
 import dev.allot.slurm.common.SlurmError;
 import dev.allot.slurm.common.SlurmJobId;
+import dev.allot.slurm.common.SlurmJobs;
 import dev.allot.slurm.common.SlurmOptions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +20,7 @@ final class DependencyOption {
   private @Nullable Long element;
 
   /** {@code namesakes} gives the jobs that {@code singleton} waits for. */
-  DependencyOption(
-      String text, boolean array, Supplier<List<Long>> namesakes, LongPredicate isPlain) {
+  DependencyOption(String text, boolean array, Supplier<List<Long>> namesakes, SlurmJobs pool) {
     this.array = array;
     if (text.contains("?")) {
       throw SlurmError.unsupported("--dependency with '?'", "a job waits for all that it names");
@@ -43,8 +42,8 @@ final class DependencyOption {
         if (word.startsWith("after")) {
           kind = word;
         } else {
-          SlurmJobId id = SlurmJobId.parse(word);
-          add(kind.equals("aftercorr") && isPlain.test(id.job()) ? "afterok" : kind, id);
+          SlurmJobId id = pool.resolveOne(SlurmJobId.parse(word));
+          add(kind.equals("aftercorr") && pool.isPlain(id.job()) ? "afterok" : kind, id);
         }
       }
     }

@@ -9,7 +9,6 @@ import dev.allot.slurm.common.FilePattern;
 import dev.allot.slurm.common.ShellText;
 import dev.allot.slurm.common.SlurmCaller;
 import dev.allot.slurm.common.SlurmError;
-import dev.allot.slurm.common.SlurmJobId;
 import dev.allot.slurm.common.SlurmOptions;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,16 +23,16 @@ import org.jspecify.annotations.Nullable;
 final class JobShell {
   private JobShell() {}
 
-  /** Sets the variables of the job. */
-  static String prologue(SlurmCaller caller, @Nullable String temporaryFolder) throws IOException {
+  /** Sets the variables of the job. {@code elementId} is the code that numbers an element. */
+  static String prologue(SlurmCaller caller, String elementId, @Nullable String temporaryFolder)
+      throws IOException {
     String umask =
         Files.readAllLines(Path.of("/proc/self/status"), ISO_8859_1).stream()
             .filter(line -> line.startsWith("Umask:"))
             .map(line -> line.replace("Umask:", "umask") + "\n")
             .collect(joining());
-    return "#!/bin/bash\nallot_element_format="
-        + SlurmJobId.ELEMENT_FORMAT
-        + "\n"
+    return "#!/bin/bash\n"
+        + elementId
         + umaskOf(caller).orElse(umask)
         + resource("job.sh")
         + (temporaryFolder == null

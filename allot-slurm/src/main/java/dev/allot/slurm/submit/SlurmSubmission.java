@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
 import dev.allot.slurm.common.ArrayIndexes;
+import dev.allot.slurm.common.ElementIds;
 import dev.allot.slurm.common.SlurmCaller;
 import dev.allot.slurm.common.SlurmCluster;
 import dev.allot.slurm.common.SlurmError;
@@ -24,6 +25,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -88,7 +90,11 @@ final class SlurmSubmission {
             .lastOf("requeue", "no-requeue")
             .map(last -> last.name().equals("requeue"))
             .orElse(true);
-    String prologue = JobShell.prologue(caller, variables.remove("TMPDIR"));
+    Optional<Array> array = options.value("array").map(SlurmSubmission::parseArray);
+    Optional<ElementIds> ids = array.flatMap(this::elementIds);
+    String prologue =
+        JobShell.prologue(
+            caller, array.isEmpty() ? "" : ElementIds.inShell(ids), variables.remove("TMPDIR"));
     setVariables(lane, nodes);
     setTags(folder, nodes);
     TaskRequest.Builder task =
@@ -122,12 +128,11 @@ final class SlurmSubmission {
               options.value("dependency").orElse(""),
               options.has("array"),
               this::namesakes,
-              new SlurmJobs(caller.client())::isPlain)
+              new SlurmJobs(caller.client()))
           .applyTo(task);
       String job = poolName();
-      return options
-          .value("array")
-          .map(text -> elements(text, task.job(job)))
+      return array
+          .map(each -> elements(each, ids, task.job(job)))
           .orElseGet(() -> List.of(task.job(job).key(job).jobSize(1).build()));
     };
   }
@@ -273,8 +278,9 @@ final class SlurmSubmission {
             .toList();
   }
 
-  /** They share one map of variables, and each has its index as its first argument. */
-  private List<TaskRequest> elements(String text, TaskRequest.Builder task) {
+  private record Array(List<Long> indexes, String step, int atOnce) {}
+
+  private static Array parseArray(String text) {
     String[] parts = text.replaceFirst("^\\[(.*%.*)]$", "$1").split("%", 2);
     List<Long> indexes = ArrayIndexes.parse(parts[0]);
     if (indexes.isEmpty() || (parts.length == 2 && !parts[1].matches("\\d{1,9}"))) {
@@ -283,14 +289,34 @@ final class SlurmSubmission {
               + text
               + "' is no list such as 1,5-99:2%4, of indexes under 1,000,000");
     }
-    int atOnce = parts.length == 2 ? Integer.parseInt(parts[1]) : 0;
+    return new Array(
+        indexes,
+        parts[0].matches("[^,]*:\\d+") ? parts[0].replaceFirst(".*:", "") : "1",
+        parts.length == 2 ? Integer.parseInt(parts[1]) : 0);
+  }
+
+  /** Empty while the pool's level has no spare ids. */
+  private Optional<ElementIds> elementIds(Array array) {
+    return caller.client().admin().upgrade().level() < 6
+        ? Optional.empty()
+        : Optional.of(ElementIds.of(array.indexes(), caller.client().status().shards().size()));
+  }
+
+  /** They share one map of variables, and each has its index as its first argument. */
+  private List<TaskRequest> elements(
+      Array array, Optional<ElementIds> ids, TaskRequest.Builder task) {
+    List<Long> indexes = array.indexes();
+    int atOnce = array.atOnce();
+    ids.ifPresent(
+        each -> {
+          tag(SlurmTag.IDS, each.tag());
+          task.spareIds(Math.toIntExact(each.countFrom(indexes.getFirst())));
+        });
     tag(SlurmTag.ARRAY, atOnce == 0 ? "" : "%" + atOnce);
     variables.put("SLURM_ARRAY_TASK_COUNT", Integer.toString(indexes.size()));
     variables.put("SLURM_ARRAY_TASK_MIN", indexes.getFirst().toString());
     variables.put("SLURM_ARRAY_TASK_MAX", indexes.getLast().toString());
-    variables.put(
-        "SLURM_ARRAY_TASK_STEP",
-        parts[0].matches("[^,]*:\\d+") ? parts[0].replaceFirst(".*:", "") : "1");
+    variables.put("SLURM_ARRAY_TASK_STEP", array.step());
     TaskRequest common =
         task.maxRunning(atOnce == 0 || atOnce >= indexes.size() ? null : atOnce).build();
     return indexes.stream()

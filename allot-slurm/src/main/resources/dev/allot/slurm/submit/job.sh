@@ -1,11 +1,11 @@
-# shellcheck shell=bash disable=SC2034,SC2059,SC2154
+# shellcheck shell=bash disable=SC2034,SC2154
 # Starts every job: sets the variables that are known only on its peer. JobShell adds the code around
 # it. Its own variables have a prefix, as setting one that the user exports would change it.
 
 export SLURM_JOB_ID=$ALLOT_JOB_ID
 if [[ -n ${SLURM_ARRAY_TASK_COUNT:-} ]]; then
   export SLURM_ARRAY_JOB_ID=$ALLOT_JOB_ID SLURM_ARRAY_TASK_ID=$1
-  printf -v SLURM_JOB_ID "$allot_element_format" "$ALLOT_JOB_ID" "$1"
+  SLURM_JOB_ID=$allot_element
   shift
 fi
 export SLURM_JOBID=$SLURM_JOB_ID SLURM_JOB_UID=$UID SLURM_JOB_GID=${GROUPS[0]} SLURM_JOB_QOS=normal

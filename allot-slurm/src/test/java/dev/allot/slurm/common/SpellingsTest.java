@@ -65,7 +65,7 @@ class SpellingsTest {
 
   @Test
   void jobIds() {
-    String element = SlurmJobId.ELEMENT_FORMAT.formatted(1L << 48, 7);
+    String element = ElementIds.LONG_FORMAT.formatted(1L << 48, 7);
     assertThat(SlurmJobId.parseAll(List.of("1,2_[1,3-7:2],3_0,", "4.batch " + element)))
         .map(SlurmJobId::toString)
         .containsExactly("1", "2_[1,3,5,7]", "3_0", "4", (1L << 48) + "_7");
