@@ -1,7 +1,5 @@
 """Which jobs a command takes, and what a job takes from its caller."""
 
-import unittest
-
 from slurm_pool import SlurmTestCase
 
 
@@ -55,10 +53,34 @@ class Choices(SlurmTestCase):
             done""")
         self.assertEqual(printed.split(), ["token:", "token:yes"])
 
-    @unittest.expectedFailure
     def test_no_secret_is_stored_in_clear(self) -> None:
         self.ok("API_TOKEN=hunter-on-disk sbatch -QH --wrap true")
         self.assertEqual(self.bash(f"grep -rl hunter-on-disk {self.folder}/allot").stdout, "")
+
+    def test_a_stored_secret_outlasts_its_pool_key(self) -> None:
+        send = "allot submit --lane batch --key once --env API_TOKEN=hunter-of-old -- true"
+        first = self.ok(send)
+        job = self.ok("""
+            key=../allot/pool/pool.key
+            export API_TOKEN=hunter-of-old
+            sbatch --parsable -H -o out --open-mode a --wrap 'echo $API_TOKEN; exit 1'
+            cp $key old
+            allot keygen new >&2
+            for keys in "old new" "new old" new; do
+              cat $keys >$key
+              timeout 90 bash -c "until allot keys --key $key; do sleep 1; done" >&2
+            done""").strip()
+        self.kill_peers(0, 1, 2)
+        self.allot("up")
+        self.assertEqual(self.ok(send), first)
+        printed = self.ok(f"""
+            allot backup saved >&2
+            scontrol release {job}
+            allot job wait {job} >&2 || :
+            allot job rerun --wait {job} >&2 || :
+            cat out
+            grep -rl hunter-of-old ../allot saved || :""")
+        self.assertEqual(printed, "hunter-of-old\n" * 2)
 
     def test_a_value_is_not_dropped_for_being_a_scratch_folder(self) -> None:
         self.ok("SLURM_TMPDIR=/x SCRATCH=/x sbatch -QW -o out --wrap 'echo $SCRATCH/results'")

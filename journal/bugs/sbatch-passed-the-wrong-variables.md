@@ -12,4 +12,4 @@
 
 **Cost.** A job with `--export=NONE` cannot call the pool, and is told why. A list such as `--export=STAGE=2` still passes the token, as scripts send their next stage that way.
 
-**Still open.** Variables lie unencrypted on peers and in backups, which `test_no_secret_is_stored_in_clear` shows as an expected failure. Sealing them with the pool key was weighed and not built. That key lies on the same machines, and replacing or losing it would make waiting tasks and old backups unusable. It needs a key for data with a life of its own.
+That variables lay unencrypted on peers and in backups has [a file of its own](secrets-were-stored-in-clear.md).

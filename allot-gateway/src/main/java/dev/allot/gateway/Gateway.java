@@ -153,7 +153,7 @@ public final class Gateway {
             router,
             jobs,
             lister,
-            new Rerunner(context.loop(), jobs, lister, submitter, conflicts));
+            new Rerunner(context, jobs, lister, submitter, conflicts));
     changer = new JobChanger(context.loop(), router, rpc, jobs);
     auditor = new Auditor(context.loop(), router, rpc, fresh);
     usage = new UsageReader(context.loop(), router, rpc);

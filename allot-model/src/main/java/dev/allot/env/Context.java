@@ -12,7 +12,8 @@ public record Context(
     StateFile stateFile,
     RandomGenerator random,
     Trace trace,
-    LongSupplier pool) {
+    LongSupplier pool,
+    Sealer sealer) {
   /** For a part that runs outside any pool. */
   public Context(
       PeerId self,
@@ -22,11 +23,11 @@ public record Context(
       StateFile stateFile,
       RandomGenerator random,
       Trace trace) {
-    this(self, loop, network, store, stateFile, random, trace, () -> 0);
+    this(self, loop, network, store, stateFile, random, trace, () -> 0, Sealer.NONE);
   }
 
   public Context on(Loop other) {
-    return new Context(self, other, network, store, stateFile, random, trace, pool);
+    return new Context(self, other, network, store, stateFile, random, trace, pool, sealer);
   }
 
   /** Sends over a direct link. */

@@ -10,4 +10,17 @@ public record Environment(
     StateFile stateFile,
     Runner runner,
     RandomGenerator random,
-    Trace trace) {}
+    Trace trace,
+    Sealer sealer) {
+  /** For a world that has no keys. */
+  public Environment(
+      Loop loop,
+      Network network,
+      Store store,
+      StateFile stateFile,
+      Runner runner,
+      RandomGenerator random,
+      Trace trace) {
+    this(loop, network, store, stateFile, runner, random, trace, Sealer.NONE);
+  }
+}

@@ -130,19 +130,26 @@ public record ProcessSpec(
   ProcessSpec withInputs(List<JobInput> inputs) {
     return files == null || inputs.isEmpty()
         ? this
-        : with(new FileSpec(files.send(), files.collect(), inputs, files.mayCollect()), image);
+        : with(env, new FileSpec(files.send(), files.collect(), inputs, files.mayCollect()), image);
   }
 
   ProcessSpec inImage(String name) {
-    return with(files, new ImageSpec(name, requireNonNull(image).mounts()));
+    return with(env, files, new ImageSpec(name, requireNonNull(image).mounts()));
   }
 
-  private ProcessSpec with(@Nullable FileSpec otherFiles, @Nullable ImageSpec otherImage) {
+  ProcessSpec withVariables(Map<String, String> variables) {
+    return with(variables, files, image);
+  }
+
+  private ProcessSpec with(
+      @Nullable Map<String, String> variables,
+      @Nullable FileSpec otherFiles,
+      @Nullable ImageSpec otherImage) {
     return new ProcessSpec(
         command,
         script,
         sleepMs,
-        env,
+        variables,
         cwd,
         stdin,
         stdinBase64,

@@ -8,6 +8,7 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,15 @@ public record TaskSpec(
         policy,
         job.withJobIds(jobIds),
         tags);
+  }
+
+  /** It is this very task if the change leaves its variables as they are. */
+  public TaskSpec withVariables(UnaryOperator<Map<String, String>> change) {
+    Map<String, String> changed = process.env() == null ? null : change.apply(process.env());
+    return changed == null || changed.equals(process.env())
+        ? this
+        : new TaskSpec(
+            lane, key, sender, process.withVariables(changed), resources, policy, job, tags);
   }
 
   TaskSpec with(ProcessSpec otherProcess, Map<String, String> otherTags) {

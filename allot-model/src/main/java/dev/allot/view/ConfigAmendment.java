@@ -65,6 +65,10 @@ public sealed interface ConfigAmendment extends Amendment {
   @Since(6)
   record BackupSaved(long id) implements ConfigAmendment {}
 
+  /** Replaces {@link PoolConfig#wrappedKeys}, if they are still those that its proposer saw. */
+  @Since(6)
+  record KeysWrapped(List<String> before, List<String> after) implements ConfigAmendment {}
+
   /** A round as 0.3.0 stored it. Nothing proposes one; see {@link StoredInputs}. */
   record MintRound(long round, List<Long> needs) implements ConfigAmendment {}
 

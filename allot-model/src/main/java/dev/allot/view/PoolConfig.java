@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param audit the latest records of the audit log, which a shard may not have yet
  * @param restores of each shard, the last from a backup and the last from old disks
  * @param hasFileStore true once a peer has found or made the pool's mark in a file store
+ * @param wrappedKeys the keys that have sealed stored secrets, encrypted by the present pool keys
  */
 public record PoolConfig(
     LaneTree lanes,
@@ -45,7 +46,8 @@ public record PoolConfig(
     List<AuditRecord> audit,
     List<ShardRestore> restores,
     @Since(6) @Nullable Boolean hasFileStore,
-    @Since(6) @Nullable HeldBackups backups) {
+    @Since(6) @Nullable HeldBackups backups,
+    @Since(6) @Nullable List<String> wrappedKeys) {
   private static final int CHANGES_REMEMBERED = 64;
   private static final int MOST_AUDIT_RECORDS = 1_000;
   private static final long START_OF_2026_MS = 1_767_225_600_000L;
@@ -103,6 +105,7 @@ public record PoolConfig(
         List.of(),
         List.of(),
         null,
+        null,
         null);
   }
 
@@ -122,7 +125,8 @@ public record PoolConfig(
         audit,
         List.of(),
         hasFileStore,
-        backups == null ? null : backups.withNewestSaved());
+        backups == null ? null : backups.withNewestSaved(),
+        wrappedKeys);
   }
 
   public HeldBackups heldBackups() {
@@ -249,6 +253,9 @@ public record PoolConfig(
       case ConfigAmendment.BackupSaved(long id)
           when id == heldBackups().newest() && id != heldBackups().saved() ->
           withFileStore(heldBackups().withNewestSaved());
+      case ConfigAmendment.KeysWrapped(List<String> before, List<String> after)
+          when before.equals(wrappedKeysOrNone()) ->
+          withMarks(hasFileStore, backups, after);
       case ConfigAmendment.Leap(int steps) -> withLanes(lanes.leap(steps), steps);
       case ConfigAmendment.Recovered(long epoch) -> withLanes(lanes.recoveredIn(epoch), 1);
       case ConfigAmendment.MintRound old -> amend(StoredInputs.outcome(old, mint, slots), slots);
@@ -258,6 +265,15 @@ public record PoolConfig(
   }
 
   private PoolConfig withFileStore(@Nullable HeldBackups held) {
+    return withMarks(true, held, wrappedKeys);
+  }
+
+  public List<String> wrappedKeysOrNone() {
+    return requireNonNullElse(wrappedKeys, List.of());
+  }
+
+  private PoolConfig withMarks(
+      @Nullable Boolean fileStore, @Nullable HeldBackups held, @Nullable List<String> keys) {
     return new PoolConfig(
         lanes,
         mint,
@@ -270,8 +286,9 @@ public record PoolConfig(
         level,
         audit,
         restores,
-        true,
-        held);
+        fileStore,
+        held,
+        keys);
   }
 
   private PoolConfig withAudit(List<AuditRecord> next) {
@@ -303,7 +320,8 @@ public record PoolConfig(
         records,
         restores,
         hasFileStore,
-        backups);
+        backups,
+        wrappedKeys);
   }
 
   /** The next revision. The id is that of the change. */
@@ -323,6 +341,7 @@ public record PoolConfig(
         auditWith(parts.audit()),
         restore == null ? restores : restore.shards(),
         hasFileStore,
-        backups);
+        backups,
+        wrappedKeys);
   }
 }

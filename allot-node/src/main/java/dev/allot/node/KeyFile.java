@@ -5,6 +5,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +20,7 @@ final class KeyFile implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("key", true));
   private volatile PoolKey key;
   private volatile List<String> operatorTokens;
+  private volatile SequencedMap<String, String> sealingKeys;
   private PoolKey lastRead;
 
   KeyFile(Path file, Log log) throws MisconfiguredException {
@@ -31,6 +33,7 @@ final class KeyFile implements AutoCloseable {
     }
     lastRead = key;
     operatorTokens = key.acceptedOperatorTokens();
+    sealingKeys = key.sealingKeys();
   }
 
   /** Any thread may ask. */
@@ -43,6 +46,11 @@ final class KeyFile implements AutoCloseable {
     return operatorTokens;
   }
 
+  /** Any thread may ask. */
+  SequencedMap<String, String> sealingKeys() {
+    return sealingKeys;
+  }
+
   void follow() {
     var _ = reader.scheduleWithFixedDelay(this::read, PERIOD_MS, PERIOD_MS, TimeUnit.MILLISECONDS);
   }
@@ -53,6 +61,7 @@ final class KeyFile implements AutoCloseable {
       PoolKey read = PoolKey.load(file);
       if (read.equals(lastRead) && !read.equals(key)) {
         operatorTokens = read.acceptedOperatorTokens();
+        sealingKeys = read.sealingKeys();
         key = read;
         log.say(
             "the pool key changed: using %s, and accepting %s"

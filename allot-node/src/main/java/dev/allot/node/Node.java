@@ -11,6 +11,7 @@ import dev.allot.node.api.FileRoutes;
 import dev.allot.node.api.ImageTags;
 import dev.allot.node.api.Metrics;
 import dev.allot.node.api.Routes;
+import dev.allot.node.api.StoredSecrets;
 import dev.allot.node.disk.DataFolder;
 import dev.allot.node.disk.FolderWatch;
 import dev.allot.node.disk.RocksStore;
@@ -145,7 +146,8 @@ public final class Node implements AutoCloseable {
     store.prepare();
 
     var random = new SplittableRandom(new SecureRandom().nextLong());
-    var world = new Environment(loop, network, store, state, runner, random, trace);
+    var secrets = new StoredSecrets(keys::sealingKeys);
+    var world = new Environment(loop, network, store, state, runner, random, trace, secrets);
     network.listen();
     Peer peer =
         CompletableFuture.supplyAsync(
@@ -153,12 +155,15 @@ public final class Node implements AutoCloseable {
             .join();
     var snapshot = new PeerSnapshot(peer, state, log);
     var taskUserCheck = new TaskUserCheck(config.taskUsers().subtrees(), log);
+    var wrapper = new KeyWrapper(secrets, peer, snapshot);
     Runnable endOfTurn =
         () -> {
           snapshot.refresh();
+          wrapper.readView();
           taskUserCheck.viewIs(peer.view());
         };
     loop.execute(() -> loop.closeEveryTurnWith(endOfTurn));
+    loop.execute(() -> loop.everyMs(KeyWrapper.PERIOD_MS, wrapper::tick));
     loop.execute(() -> HeapTrimmer.start(loop));
     var leaving = new Departure(peer, loop, config.grace(), log);
 
@@ -183,8 +188,9 @@ public final class Node implements AutoCloseable {
                 snapshot::ready,
                 snapshot::ownerHint,
                 limit -> leaving.drain(limit, config.grace()),
-                () -> keys.key().ids(),
+                () -> wrapper.onceWrapped(keys.key().ids()),
                 keys::operatorTokens,
+                secrets,
                 new FileRoutes(files),
                 new ImageTags(config.images().registries())));
     routes.addAll(Page.routes());

@@ -16,7 +16,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
 
 /**
@@ -71,9 +73,20 @@ public record PoolKey(List<Identity> identities) {
   }
 
   private static String operatorTokenOf(Identity identity) {
-    return Hashing.hmacSha256(identity.key().getEncoded())
-        .hashString("allot operator token", UTF_8)
-        .toString();
+    return derived(identity, "allot operator token");
+  }
+
+  /** The keys that seal stored secrets, in hex, by {@link #ids}. */
+  SequencedMap<String, String> sealingKeys() {
+    SequencedMap<String, String> keys = new LinkedHashMap<>();
+    for (int i = 0; i < identities.size(); i++) {
+      keys.put(ids().get(i), derived(identities.get(i), "allot stored secrets"));
+    }
+    return keys;
+  }
+
+  private static String derived(Identity identity, String purpose) {
+    return Hashing.hmacSha256(identity.key().getEncoded()).hashString(purpose, UTF_8).toString();
   }
 
   /** The authorities that may sign a peer's HTTPS certificate. They are not secret. */

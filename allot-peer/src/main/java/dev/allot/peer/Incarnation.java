@@ -66,7 +66,15 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
     PeerId id = PeerId.draw(world.random(), runner.placeOfOutput(config.listen()));
     context =
         new Context(
-            id, scope, world.network(), disk, disk, world.random(), world.trace(), this::pool);
+            id,
+            scope,
+            world.network(),
+            disk,
+            disk,
+            world.random(),
+            world.trace(),
+            this::pool,
+            world.sealer());
     clock = new PoolClock(context);
     stamps = new AuditStamps(id, clock);
     membership = new ViewKeeper(context.on(clock), config, runner.memoryMb(), this);

@@ -260,7 +260,7 @@ final class Execution implements Tenant {
   }
 
   Runner.Launch launch(Map<String, List<String>> devices) {
-    return TaskRun.launchOf(shard, assignment, devices, limitMb);
+    return TaskRun.launchOf(shard, assignment, devices, limitMb, context.sealer());
   }
 
   void start(Map<String, List<String>> devices, Runner.@Nullable Prepared prepared) {

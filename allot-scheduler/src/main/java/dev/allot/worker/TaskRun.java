@@ -7,6 +7,7 @@ import dev.allot.api.Times;
 import dev.allot.env.Context;
 import dev.allot.env.Loop;
 import dev.allot.env.Runner;
+import dev.allot.env.Sealer;
 import dev.allot.task.Assignment;
 import dev.allot.task.Outcome;
 import dev.allot.task.Outcome.Cause;
@@ -103,12 +104,16 @@ final class TaskRun {
   }
 
   static Runner.Launch launchOf(
-      int shard, Assignment assignment, Map<String, List<String>> devices, long limitMb) {
+      int shard,
+      Assignment assignment,
+      Map<String, List<String>> devices,
+      long limitMb,
+      Sealer sealer) {
     return Runner.Launch.of(
             new TaskId(shard, assignment.task()).toString(),
             assignment.acceptedAtMs(),
             assignment.attempt(),
-            assignment.spec(),
+            assignment.spec().withVariables(sealer::open),
             assignment.slots(),
             devices,
             (int) assignment.team().identity(),

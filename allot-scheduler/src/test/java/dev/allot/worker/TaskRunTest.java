@@ -10,6 +10,7 @@ import dev.allot.env.Context;
 import dev.allot.env.Network;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
+import dev.allot.env.Sealer;
 import dev.allot.env.StateFile;
 import dev.allot.env.Store;
 import dev.allot.env.Trace;
@@ -287,7 +288,7 @@ class TaskRunTest {
             context,
             runner(),
             assignment,
-            TaskRun.launchOf(0, assignment, Map.of(), 100),
+            TaskRun.launchOf(0, assignment, Map.of(), 100, Sealer.NONE),
             outcomes::add);
     run.start(null, 100, speed, LENDER);
     return run;

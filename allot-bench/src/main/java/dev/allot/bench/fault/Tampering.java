@@ -62,7 +62,8 @@ final class Tampering {
         disk.slowing(real.stateFile()),
         real.runner(),
         real.random(),
-        real.trace());
+        real.trace(),
+        real.sealer());
   }
 
   private void read() {

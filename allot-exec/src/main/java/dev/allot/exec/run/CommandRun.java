@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.allot.api.ApiException;
 import dev.allot.api.TaskSignal;
 import dev.allot.env.Runner;
+import dev.allot.env.Sealer;
 import dev.allot.exec.account.AccountRefused;
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.cell.CellPool;
@@ -209,6 +210,10 @@ public final class CommandRun implements Runner.Run {
     try {
       if (!desired.awaitStart() || !fetchImage(launcher)) {
         return neverBegun();
+      }
+      String sealed = Sealer.problem(launch.process().env());
+      if (sealed != null) {
+        throw new CannotRun(sealed);
       }
       var tenant =
           new CellPool.Tenant(

@@ -23,7 +23,9 @@ import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.codec.Codec;
+import dev.allot.env.Context;
 import dev.allot.env.Loop;
+import dev.allot.env.Sealer;
 import dev.allot.gateway.job.JobCalls;
 import dev.allot.gateway.job.JobChanger;
 import dev.allot.gateway.submit.KeyConflicts;
@@ -64,6 +66,7 @@ public final class Rerunner {
       Set.of(Task.State.FAILED, Task.State.CANCELLED, Task.State.LOST);
 
   private final Loop loop;
+  private final Sealer sealer;
 
   private final JobCalls jobs;
   private final TaskLister lister;
@@ -81,10 +84,15 @@ public final class Rerunner {
   record Cursor(boolean sending, @Nullable String listing, long seen, long wanted, long chosen) {}
 
   public Rerunner(
-      Loop loop, JobCalls jobs, TaskLister lister, Submitter submitter, KeyConflicts conflicts) {
+      Context context,
+      JobCalls jobs,
+      TaskLister lister,
+      Submitter submitter,
+      KeyConflicts conflicts) {
 
     this.conflicts = conflicts;
-    this.loop = loop;
+    loop = context.loop();
+    sealer = context.sealer();
     this.jobs = jobs;
     this.lister = lister;
     this.submitter = submitter;
@@ -285,11 +293,21 @@ public final class Rerunner {
           page.tasks().stream()
               .filter(task -> task.lane().equals(sentTo) && !task.wasSkipped())
               .toList();
-      choose(tasks, taken -> compare(at, page, tasks.size(), taken));
+      choose(
+          tasks,
+          taken ->
+              compare(at, page, tasks.size(), taken.stream().map(sealer::openRequest).toList()));
     }
 
     /** A task in conflict would count as missing, and so spoil the rerun that was sent before. */
     private void compare(Cursor at, TaskPage page, int found, List<Task> taken) {
+      for (Task task : taken) {
+        String problem = Sealer.problem(requireNonNull(task.request()).env());
+        if (problem != null) {
+          conflict(problem);
+          return;
+        }
+      }
       if (stranded != null && !at.sending() && taken.stream().anyMatch(stranded.tooEarly())) {
         reply.ok(new RerunProgress(name, 0, null));
         return;

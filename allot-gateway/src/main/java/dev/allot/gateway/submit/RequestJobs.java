@@ -581,7 +581,8 @@ public final class RequestJobs {
         level >= 6 && opened != null && opened.job().id() == JobRef.UNNUMBERED
             ? Long.valueOf(opened.id())
             : null,
-        member.met.isEmpty() ? null : List.copyOf(member.met));
+        member.met.isEmpty() ? null : List.copyOf(member.met),
+        null);
   }
 
   private TaskSpec resolved(Member member) {

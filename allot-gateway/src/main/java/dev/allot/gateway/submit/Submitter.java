@@ -340,7 +340,8 @@ public final class Submitter {
           problem == null
               ? null
               : new ApiError(ApiError.Code.INVALID, "tasks[" + place + "]." + problem);
-      return jobs().taskFor(place, shard, firstOrigin + place, invalid);
+      NewTask task = jobs().taskFor(place, shard, firstOrigin + place, invalid);
+      return router.view().level() >= 6 ? task.sealedBy(context.sealer()) : task;
     }
 
     private void add(Map<Integer, Piece> unsent, int shard, Item item) {

@@ -3,6 +3,7 @@ package dev.allot.node.api;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Demand;
+import dev.allot.env.Sealer;
 import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.pool.PeerReadings;
 import dev.allot.node.http.Access;
@@ -39,9 +40,10 @@ public final class Routes {
       Consumer<@Nullable Duration> drain,
       Supplier<List<String>> keyIds,
       Supplier<List<String>> poolSecrets,
+      Sealer sealer,
       FileRoutes files,
       ImageTags images) {
-    Secrets secrets = new Secrets(poolSecrets);
+    Secrets secrets = new Secrets(poolSecrets, sealer);
     List<Route> routes =
         new ArrayList<>(new TaskRoutes(secrets, ownerHint, files, images).routes());
     routes.addAll(files.routes());
@@ -54,7 +56,10 @@ public final class Routes {
         Route.get(
                 "/v1/keys",
                 Access.TEAM,
-                in -> in.pool().<Keys>json((_, reply) -> reply.ok(new Keys(keyIds.get()))))
+                in -> {
+                  Keys keys = new Keys(keyIds.get());
+                  return in.pool().<Keys>json((_, reply) -> reply.ok(keys));
+                })
             .evenIfCutOff());
     routes.add(Route.get("/healthz", Access.ANYONE, _ -> health()));
     routes.add(Route.get("/readyz", Access.ANYONE, _ -> readiness(ready)));

@@ -13,6 +13,7 @@ import dev.allot.api.FirstSender;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.codec.Codec;
+import dev.allot.env.Sealer;
 import dev.allot.spec.FileSpec;
 import dev.allot.spec.ImageSpec;
 import java.io.UncheckedIOException;
@@ -57,14 +58,17 @@ final class Secrets {
   private static final int TAG_BITS = 128;
 
   private final Supplier<List<String>> poolSecrets;
+  private final Sealer ofStored;
 
   /** The first secret seals, and any of them opens. */
-  Secrets(Supplier<List<String>> poolSecrets) {
+  Secrets(Supplier<List<String>> poolSecrets, Sealer ofStored) {
+    this.ofStored = ofStored;
     this.poolSecrets = poolSecrets;
   }
 
   /** Every peer gives the same text for a task, so its result reads the same each time. */
-  Task seal(Task task) {
+  Task seal(Task stored) {
+    Task task = ofStored.openRequest(stored);
     TaskRequest request = task.request();
     if (request == null || request.env() == null) {
       return task;
@@ -132,7 +136,7 @@ final class Secrets {
     return env;
   }
 
-  private static boolean isSecret(String name, String value) {
+  static boolean isSecret(String name, String value) {
     // Make copies the variables of its command line into this one.
     String names = name.equals("MAKEFLAGS") ? value : name;
     return !NEVER_SECRET.contains(name)
@@ -170,7 +174,7 @@ final class Secrets {
   }
 
   /** The nonce comes from the plain text, as an id may be used again in a pool founded anew. */
-  private static String encrypt(byte[] key, String name, String value) {
+  static String encrypt(byte[] key, String name, String value) {
     byte[] digest = Hashing.hmacSha256(key).hashString(name + "=" + value, UTF_8).asBytes();
     byte[] nonce = Arrays.copyOf(digest, NONCE_BYTES);
     try {
@@ -181,8 +185,7 @@ final class Secrets {
     }
   }
 
-  private static String decrypt(byte[] key, String name, String text)
-      throws GeneralSecurityException {
+  static String decrypt(byte[] key, String name, String text) throws GeneralSecurityException {
     byte[] bytes = Base64.getUrlDecoder().decode(text);
     checkArgument(bytes.length >= NONCE_BYTES + TAG_BITS / Byte.SIZE);
     Cipher cipher = cipher(Cipher.DECRYPT_MODE, key, Arrays.copyOf(bytes, NONCE_BYTES), name);

@@ -7,6 +7,7 @@ import dev.allot.api.ApiException;
 import dev.allot.api.FirstSender;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.Sealer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +20,7 @@ class SecretsTest {
   private static final Map<String, String> ENV =
       Map.of("DB_PASSWORD", "hunter2", "DB", "pg://me:hunter3@db/x", "SEED", "7", "PWD", "/a");
 
-  private final Secrets secrets = new Secrets(() -> List.of("old"));
+  private final Secrets secrets = new Secrets(() -> List.of("old"), Sealer.NONE);
   private final TaskRequest shown = shown("1-0-0");
 
   @Test
@@ -33,7 +34,8 @@ class SecretsTest {
   void theSameWorkGetsThemBackAlsoWithOtherLimitsAndANewPoolKey() {
     TaskRequest again = shown.toBuilder().key("again").job("rerun").memoryMb(9).build();
 
-    assertThat(new Secrets(() -> List.of("new", "old")).open(again, 0).env()).isEqualTo(ENV);
+    assertThat(new Secrets(() -> List.of("new", "old"), Sealer.NONE).open(again, 0).env())
+        .isEqualTo(ENV);
   }
 
   @Test
@@ -71,7 +73,7 @@ class SecretsTest {
 
   @Test
   void aValueThatARetiredKeySealedGetsThatCause() {
-    assertThatThrownBy(() -> new Secrets(() -> List.of("newer")).open(shown, 0))
+    assertThatThrownBy(() -> new Secrets(() -> List.of("newer"), Sealer.NONE).open(shown, 0))
         .hasMessageContaining("the pool key that sealed it has been retired");
   }
 

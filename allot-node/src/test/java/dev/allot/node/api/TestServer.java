@@ -1,6 +1,7 @@
 package dev.allot.node.api;
 
 import dev.allot.env.Address;
+import dev.allot.env.Sealer;
 import dev.allot.exec.image.Registries;
 import dev.allot.filestore.PeerFiles;
 import dev.allot.node.TestLoop;
@@ -64,6 +65,7 @@ final class TestServer implements AutoCloseable {
             _ -> draining.set(true),
             () -> List.of("k1"),
             () -> List.of("secret"),
+            Sealer.NONE,
             new FileRoutes(files),
             new ImageTags(Registries.ANONYMOUS));
     var served = Stream.concat(routes.stream(), Page.routes().stream()).toList();

@@ -2,6 +2,7 @@ package dev.allot.node.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.env.Sealer;
 import dev.allot.exec.image.Registries;
 import dev.allot.log.Log;
 import dev.allot.node.api.FileRoutes;
@@ -25,6 +26,7 @@ class DryRunTest {
             _ -> {},
             List::of,
             List::of,
+            Sealer.NONE,
             new FileRoutes(null),
             new ImageTags(Registries.ANONYMOUS));
 

@@ -2,10 +2,13 @@ package dev.allot.shard.model;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.Since;
+import dev.allot.env.Sealer;
 import dev.allot.lane.LaneTree;
+import dev.allot.spec.TaskDigest;
 import dev.allot.spec.TaskSpec;
 import dev.allot.task.TaskRules;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputs the jobs whose files it takes
  * @param importedJobId the id that users know its job by, if {@code jobId} is not that
  * @param met the waits that were over when it was sent, and count only after a restore
+ * @param openDigest its digest before its secrets were sealed, which no new key changes
  */
 public record NewTask(
     int lane,
@@ -34,7 +38,8 @@ public record NewTask(
     @Nullable JobControl control,
     @Since(6) @Nullable List<JobRef> inputs,
     @Since(6) @Nullable Long importedJobId,
-    @Since(6) @Nullable List<Dependency> met) {
+    @Since(6) @Nullable List<Dependency> met,
+    @Since(6) @Nullable Long openDigest) {
   private static final int CHARS_PER_UNIT = 1_024;
   private static final int WAITS_PER_UNIT = 32;
 
@@ -55,6 +60,30 @@ public record NewTask(
                     + costOfWaits(
                         task.after().size() + (task.met() == null ? 0 : task.met().size())))
         .sum();
+  }
+
+  public long digest() {
+    return openDigest != null ? openDigest : TaskDigest.of(spec);
+  }
+
+  public NewTask sealedBy(Sealer sealer) {
+    TaskSpec sealed = spec.withVariables(sealer::seal);
+    return Objects.equals(sealed.process().env(), spec.process().env())
+        ? this
+        : new NewTask(
+            lane,
+            origin,
+            sealed,
+            jobId,
+            tasksKnown,
+            after,
+            waitsAreOver,
+            refusalIfNew,
+            control,
+            inputs,
+            importedJobId,
+            met,
+            digest());
   }
 
   /** Null unless it is of a job that has a record. */

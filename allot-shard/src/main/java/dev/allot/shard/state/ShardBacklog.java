@@ -17,7 +17,6 @@ import dev.allot.shard.queue.OpenTask;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
-import dev.allot.spec.TaskDigest;
 import dev.allot.spec.TaskSpec;
 import dev.allot.task.Shape;
 import dev.allot.task.TaskRef;
@@ -51,7 +50,7 @@ public final class ShardBacklog {
   public Admitted admit(NewTask task, long nowMs) {
     TaskSpec spec = task.spec();
     byte[] keyRow = RowKeys.key(task.lane(), requireNonNull(spec.key()));
-    long digest = TaskDigest.of(spec);
+    long digest = task.digest();
     KeyRow known = batch.get(keyRow, KeyRow.class);
     if (known != null) {
       Submission.Status status = statusOfRepeat(known, digest, task);

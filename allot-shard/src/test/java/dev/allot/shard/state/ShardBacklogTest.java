@@ -233,7 +233,19 @@ class ShardBacklogTest {
 
   private NewTask newTask(TaskRequest.Builder task) {
     return new NewTask(
-        lane, keys, TaskSpec.of(task.build()), 1, 0, List.of(), true, null, null, null, null, null);
+        lane,
+        keys,
+        TaskSpec.of(task.build()),
+        1,
+        0,
+        List.of(),
+        true,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null);
   }
 
   private TaskRef accept(TaskRequest.Builder task) {

@@ -1,6 +1,5 @@
 package dev.allot.sim.stories;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static java.util.Objects.requireNonNull;
@@ -23,6 +22,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobStoriesTest {
   private final Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 64));
@@ -198,7 +198,8 @@ class JobStoriesTest {
     assertThat(id).isEqualTo(before + 4);
     assertThat(one.<Job>call((api, reply) -> api.jobWithSpareId(id - 3, reply)).id()).isEqualTo(id);
     Stage.assertFails(
-        () -> one.<Job>call((api, reply) -> api.jobWithSpareId(id, reply)), ApiError.Code.NOT_FOUND);
+        () -> one.<Job>call((api, reply) -> api.jobWithSpareId(id, reply)),
+        ApiError.Code.NOT_FOUND);
     Stage.assertFails(
         () -> one.<Job>call((api, reply) -> api.job(id - 1, reply)), ApiError.Code.NOT_FOUND);
     assertThat(one.send(List.of(task.toBuilder().spareIds(4).build())).getFirst().error())
@@ -216,7 +217,8 @@ class JobStoriesTest {
       wide.world.runForMs(15_000);
     }
 
-    assertThat(wide.send(List.of(Stage.inJob("a", "late"))).getFirst().jobId()).isLessThan(1L << 31);
+    assertThat(wide.send(List.of(Stage.inJob("a", "late"))).getFirst().jobId())
+        .isLessThan(1L << 31);
   }
 
   @Test
