@@ -1,16 +1,17 @@
 """Submitting: keys, requests of bounded size, and resending until each status is final."""
 
+import copy
 import json
 import logging
 import re
 import secrets
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from itertools import chain
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from allot import _unsent
-from allot._parts import MADE_UP, Part, Parts
+from allot._parts import MADE_UP, Part, Parts, Unclosed
 from allot._peer import Request
 from allot._transport import Attempts, Transport
 from allot.model import TRANSIENT, AllotError, Job, Json, Status, Submission, TaskRequest
@@ -33,7 +34,7 @@ _log = logging.getLogger("allot")
 def submit(
     transport: Transport,
     tasks: Iterable[TaskRequest],
-    unclosed: dict[str, list[Part]],
+    unclosed: Unclosed,
     taken_keys: dict[tuple[str, str | None], str],
     jobs: Callable[[str, str | None], list[Job]],
 ) -> list[Submission]:
@@ -47,7 +48,7 @@ def submit(
                 call.parts.expect(tasks)
             requests = chain([first], requests)
         else:
-            requests = _split(call.parts.stream(tasks))
+            requests = _split(call.parts.stream(map(_as_it_is, tasks)))
         for bodies in requests:
             call.close_ended()
             call.send(bodies)
@@ -64,6 +65,19 @@ def submit(
         else:
             taken_keys[job] = key
     return [call.outcomes[place] for place in range(len(call.outcomes))]
+
+
+def _as_it_is(task: TaskRequest) -> TaskRequest:
+    """A generator may fill the same dict or list anew for each task."""
+    copies: dict[str, Any] = {
+        name: dict(value) if isinstance(value, Mapping) else list(value)
+        for name, value in vars(task).items()
+        if value is not None and not isinstance(value, (str, bytes, int, tuple))
+        if isinstance(value, Iterable)
+    }
+    same = copy.copy(task) if copies else task
+    vars(same).update(copies)
+    return same
 
 
 class _Call:
@@ -147,7 +161,7 @@ class _Call:
 
 def conflicts(transport: Transport, tasks: Iterable[TaskRequest]) -> list[int]:
     places: list[int] = []
-    for bodies in _split(enumerate(tasks)):
+    for bodies in _split(enumerate(map(_as_it_is, tasks))):
         request = {"tasks": [body.given.to_json() for body in bodies]}
         reply = transport.call("POST", "/v1/conflicts", request, harmless_if_late=True)
         places += (bodies[index].place for index in reply["conflicts"])

@@ -2,17 +2,22 @@
 
 import hashlib
 import json
+import os
 import re
 import secrets
+import threading
 from array import array
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
+from contextlib import ExitStack
 
 from allot import _senders
 from allot.model import Json, TaskRequest
 
 # The pool knows a task that has such a key by its content, so the key may be drawn again.
 MADE_UP = "auto-"
+# As either client or a peer makes it. A user's own key may begin alike.
+_MADE_UP_KEY = re.compile(MADE_UP + r"([0-9a-f-]{32,36}|.+-[0-9a-f]{16}(-\d+)?)")
 # A generator is taken to be done with a job that had none of this many tasks.
 _WINDOW = 100_000
 # The digest of its keys so far, and the mark of a generator that may give more.
@@ -128,11 +133,26 @@ class Part:
         return all(owed <= self.owed.get(lane, Counter()) for lane, owed in other.owed.items())
 
 
-class Parts:
-    """Those of one call. `unclosed` has the parts that the client's earlier calls left open."""
+class Unclosed(dict[str, list[Part]]):
+    """By job, the parts that a client has left open. Calls that go on with one take turns."""
 
-    def __init__(self, unclosed: dict[str, list[Part]]) -> None:
+    def __init__(self) -> None:
+        super().__init__()
+        self._turns: dict[int, threading.RLock] = {}
+
+    @property
+    def turn(self) -> "threading.RLock":
+        """Each process has its own, as a fork can inherit a lock that is held."""
+        return self._turns.setdefault(os.getpid(), threading.RLock())
+
+
+class Parts:
+    """Those of one call."""
+
+    def __init__(self, unclosed: Unclosed) -> None:
         self._unclosed = unclosed
+        self._turn = ExitStack()
+        self._taken_up: set[str] = set()
         self._mark = ""
         self._by_job: dict[str, list[Part]] = {}
         self._growing: dict[str, Part] = {}
@@ -148,9 +168,18 @@ class Parts:
                     own[task.job] = Part(task.job)
                 own[task.job].add(place, task)
         for job, part in own.items():
-            parts = self._by_job[job] = self._unclosed.pop(job, [])
+            parts = self._by_job[job] = self._take_up(job)
             if not any(earlier.holds(part) for earlier in parts):
                 parts.append(part)
+
+    def _take_up(self, job: str) -> list[Part]:
+        if job not in self._unclosed:
+            return []
+        self._turn.enter_context(self._unclosed.turn)
+        self._taken_up.add(job)
+        # Its name stays, so that other threads know to wait.
+        parts, self._unclosed[job] = self._unclosed.get(job, []), []
+        return parts
 
     def stream(self, tasks: Iterable[TaskRequest]) -> Iterator[_Placed]:
         """A generator's tasks in the order to send them, each with its place among those given."""
@@ -183,7 +212,7 @@ class Parts:
                     f" no task among {_WINDOW:,} of other jobs; pass a list, or give job_size"
                 )
             self._growing[job] = self._generated[job] = Part(job, generator=self._mark)
-            self._by_job[job] = [*self._unclosed.pop(job, []), self._growing[job]]
+            self._by_job[job] = [*self._take_up(job), self._growing[job]]
         return self._growing[job]
 
     def _follows_growing_job(self, task: TaskRequest) -> bool:
@@ -235,6 +264,10 @@ class Parts:
             for part in parts:
                 if part.name and not part.growing and any(part.owed.values()):
                     self._unclosed.setdefault(job, []).append(part)
+        for job in self._taken_up:
+            if not self._unclosed.get(job):
+                self._unclosed.pop(job, None)
+        self._turn.close()
 
     def _of(self, tasks: Iterable[TaskRequest]) -> Iterator[tuple[Part, _Owed]]:
         by_job: dict[str, _Owed] = defaultdict(lambda: defaultdict(Counter))
@@ -253,6 +286,6 @@ def _stem(name: str) -> str:
 
 
 def _identity(task: TaskRequest) -> str | int:
-    if task.key is not None and not task.key.startswith(MADE_UP):
+    if task.key is not None and not _MADE_UP_KEY.fullmatch(task.key):
         return task.key
     return hash(json.dumps(task.to_json() | {"key": None}, sort_keys=True))

@@ -15,7 +15,7 @@ from typing import IO, Literal
 from urllib.parse import quote, urlencode
 
 from allot import _backup, _batch, _follow
-from allot._parts import Part
+from allot._parts import Unclosed
 from allot._transport import Transport
 from allot.files import LaneFiles
 from allot.model import (
@@ -70,7 +70,7 @@ class Client:
             token = os.environ.get("ALLOT_TOKEN", "")
         ca_file = ca_file or os.environ.get("ALLOT_CA") or None
         self._transport = Transport(urls, token.strip(), ca_file, patience_s)
-        self._unclosed: dict[str, list[Part]] = {}
+        self._unclosed = Unclosed()
         self._taken_keys: dict[tuple[str, str | None], str] = {}
 
     def submit(self, tasks: Iterable[TaskRequest]) -> list[Submission]:

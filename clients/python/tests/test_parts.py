@@ -3,11 +3,12 @@
 import json
 import unittest
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from typing import Any
 
 from allot import Client, TaskRequest
-from allot._parts import Parts
+from allot._parts import Parts, Unclosed
 from tests.fake_peer import FakePeer
 
 STEP = TaskRequest("a", sleep_ms=1, job="j")
@@ -76,6 +77,19 @@ class PartsTest(unittest.TestCase):
             self.client.submit([tasks[1]])
             self.assertEqual(self.open_after_each_request(), [["a/j"]] * 4 + [[]])
 
+    def test_several_threads_may_send_the_rest(self) -> None:
+        tasks = [replace(LARGE, key=key) for key in "abcde"]
+        self.served = 1
+        self.client.submit(tasks)
+        self.served = 1_000
+        with ThreadPoolExecutor(4) as threads:
+            list(threads.map(self.client.submit, ([task] for task in tasks[1:])))
+        self.assertEqual(self.open_after_each_request()[-1], [])
+
+    def test_a_users_key_that_begins_as_a_made_up_one_still_names_its_part(self) -> None:
+        self.client.submit([replace(LARGE, key=f"auto-tune:{item}") for item in range(2)])
+        self.assertIn("/", self.requests[0]["parts"][0]["part"])
+
     def test_a_close_that_fails_shows_in_a_status_and_a_resend_makes_it(self) -> None:
         self.served = 1
         first, _ = self.client.submit(iter([LARGE, replace(LARGE, job=None)]))
@@ -115,5 +129,5 @@ class PartsTest(unittest.TestCase):
             yield TaskRequest("a", job="j0")
 
         with self.assertRaisesRegex(ValueError, "'j0' was sent as whole"):
-            for place, _ in Parts({}).stream(jobs()):
+            for place, _ in Parts(Unclosed()).stream(jobs()):
                 sent.append(place)

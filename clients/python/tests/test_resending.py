@@ -1,8 +1,10 @@
 """The failures that a real pool cannot be made to give on cue, from a scripted server."""
 
 import itertools
+import json
 import time
 import unittest
+from collections.abc import Iterator
 
 from allot import AllotError, Client, TaskRequest
 from tests.fake_peer import FakePeer
@@ -39,6 +41,24 @@ class ResendingTest(unittest.TestCase):
         [outcome] = client.submit([TaskRequest("batch", sleep_ms=1)])
         self.assertEqual(outcome.status, "duplicate")
         self.assertEqual(self.keys, [[outcome.key]] * 3)
+
+    def test_a_resend_has_what_a_generator_gave_though_it_uses_its_dict_again(self) -> None:
+        seeds: list[list[str]] = []
+
+        class Peer(FakePeer):
+            def do_POST(self) -> None:
+                tasks = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["tasks"]
+                status = "accepted" if seeds else "refused"
+                seeds.append([task["env"]["SEED"] for task in tasks])
+                self.reply({"tasks": [{"key": t["key"], "status": status} for t in tasks]}, 503)
+
+        def sweep() -> Iterator[TaskRequest]:
+            env = {}
+            for env["SEED"] in "12":
+                yield TaskRequest("batch", ["true"], env=env)
+
+        Client(f"http://{Peer.serve(self)}", "token").submit(sweep())
+        self.assertEqual(seeds, [["1", "2"]] * 2)
 
     def test_a_refusal_after_a_lost_reply_stays_unknown(self) -> None:
         client = Client(self.serve(HANG_UP, "refused"), "token", patience_s=1)

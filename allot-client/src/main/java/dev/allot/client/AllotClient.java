@@ -38,8 +38,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -70,7 +68,7 @@ public final class AllotClient {
 
   private final ClientConfig config;
   private final Failover failover;
-  private final ConcurrentMap<String, List<JobPart>> unclosed = new ConcurrentHashMap<>();
+  private final JobParts.Unclosed unclosed = new JobParts.Unclosed();
 
   public AllotClient(ClientConfig config) {
     this(config, null);
@@ -125,6 +123,17 @@ public final class AllotClient {
       }
     }
     return outcomes;
+  }
+
+  /** Whether {@link #submit(List)} would store some of these before it has sent the others. */
+  public static boolean takeSeveralRequests(List<TaskRequest> tasks) {
+    // To encode a long list takes seconds, and its start is enough to tell.
+    for (int some = 16; some < tasks.size(); some *= 4) {
+      if (SubmissionBatch.split(tasks.subList(0, some)).size() > 1) {
+        return true;
+      }
+    }
+    return tasks.size() > 1 && SubmissionBatch.split(tasks).size() > 1;
   }
 
   /**

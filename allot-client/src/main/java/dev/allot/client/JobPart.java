@@ -7,15 +7,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** What one call has yet to send of the jobs of one name. The pool keeps them open until then. */
 final class JobPart {
+  /** As either client or a peer makes it. A user's own key may begin alike. */
+  private static final Pattern MADE_UP =
+      Pattern.compile(SubmissionBatch.MADE_UP + "([0-9a-f-]{32,36}|.+-[0-9a-f]{16}(-\\d+)?)");
+
   /** A task is known by its lane and key, or by all of it if its sender gave it no key. */
   private record Identity(String lane, Object keyOrTask) {
     static Identity of(TaskRequest task) {
       String key = task.key();
-      return key == null || key.startsWith(SubmissionBatch.MADE_UP)
+      return key == null || MADE_UP.matcher(key).matches()
           ? new Identity(task.lane(), task.toBuilder().key(null).build())
           : new Identity(task.lane(), key);
     }

@@ -12,17 +12,29 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /** The parts of one call, by their jobs' names. */
 final class JobParts implements AutoCloseable {
-  private final ConcurrentMap<String, List<JobPart>> unclosed;
+  /** By job, the parts that a client has left open. Calls that go on with one take turns. */
+  static final class Unclosed {
+    private final ConcurrentMap<String, List<JobPart>> byJob = new ConcurrentHashMap<>();
+    private final Semaphore turn = new Semaphore(1);
+
+    boolean isEmpty() {
+      return byJob.isEmpty();
+    }
+  }
+
+  private final Unclosed unclosed;
+  private final List<String> takenUp = new ArrayList<>();
   private final Map<String, List<JobPart>> byJob = new HashMap<>();
 
-  /** {@code unclosed} has the parts that the client's earlier calls left open. */
-  JobParts(ConcurrentMap<String, List<JobPart>> unclosed) {
+  JobParts(Unclosed unclosed) {
     this.unclosed = unclosed;
   }
 
@@ -33,12 +45,24 @@ final class JobParts implements AutoCloseable {
         .forEach(
             (job, its) -> {
               var own = new JobPart(job, its);
-              var parts = new ArrayList<>(requireNonNullElse(unclosed.remove(job), List.of()));
+              var parts = new ArrayList<>(takeUp(job));
               if (parts.stream().noneMatch(earlier -> earlier.holds(own))) {
                 parts.add(own);
               }
               byJob.put(job, parts);
             });
+  }
+
+  private List<JobPart> takeUp(String job) {
+    if (!unclosed.byJob.containsKey(job)) {
+      return List.of();
+    }
+    if (takenUp.isEmpty()) {
+      unclosed.turn.acquireUninterruptibly();
+    }
+    takenUp.add(job);
+    // Its name stays, so that other threads know to wait.
+    return requireNonNullElse(unclosed.byJob.put(job, List.of()), List.of());
   }
 
   /** The parts to name in a request that has these tasks. */
@@ -72,9 +96,14 @@ final class JobParts implements AutoCloseable {
         (job, parts) -> {
           List<JobPart> open = parts.stream().filter(JobPart::isOpen).toList();
           if (!open.isEmpty()) {
-            unclosed.merge(job, open, (a, b) -> Stream.concat(a.stream(), b.stream()).toList());
+            unclosed.byJob.merge(
+                job, open, (a, b) -> Stream.concat(a.stream(), b.stream()).toList());
           }
         });
+    takenUp.forEach(job -> unclosed.byJob.remove(job, List.of()));
+    if (!takenUp.isEmpty()) {
+      unclosed.turn.release();
+    }
   }
 
   private void forEachPart(List<TaskRequest> tasks, BiConsumer<JobPart, List<TaskRequest>> action) {

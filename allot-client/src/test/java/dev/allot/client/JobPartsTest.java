@@ -12,6 +12,7 @@ import dev.allot.api.TaskRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,24 @@ class JobPartsTest {
       client.submit(tasks.get(1));
       String name = peer.parts.getFirst().getFirst().part();
       assertThat(peer.parts.getLast()).containsExactly(new OpenPart("a", "j", name, 0L, true));
+    }
+  }
+
+  @Test
+  void severalThreadsMaySendTheRestWhateverTheirKeysBeginWith() throws IOException {
+    List<TaskRequest> tasks =
+        Stream.of(0, 1, 2, 3, 4).map(item -> LARGE.withKey("auto-tune:" + item)).toList();
+    var room = new AtomicInteger(1);
+    try (var peer = new ScriptedPeer(each(_ -> room.getAndDecrement() > 0 ? ACCEPTED : REFUSED))) {
+      AllotClient client = client(peer);
+      client.submit(tasks);
+      room.set(100);
+      try (var threads = Executors.newCachedThreadPool()) {
+        tasks.stream().skip(1).forEach(task -> threads.execute(() -> client.submit(task)));
+      }
+
+      assertThat(peer.parts.getFirst().getFirst().part()).contains("/");
+      assertThat(peer.parts.getLast()).anyMatch(OpenPart::last);
     }
   }
 
