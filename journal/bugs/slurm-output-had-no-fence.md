@@ -12,6 +12,6 @@
 
 **An attempt that was over ten behind.** Under `allot submit --stdout`, an attempt marked only the ten before it as overtaken, to keep its list of system calls short. That list has room for thousands, so it now marks them all. Our first try left two descriptors open for each mark, which failed the 2,000th attempt under a limit of 1,024. `StaleAttemptTest.itLeavesTheFileOfAMuchLaterAttempt` was an expected failure.
 
-**Still open.** A file that elements share is not moved, as the others would lose their later lines, and neither is one that is appended to or that cannot be moved. The like cases of `allot submit --stdout`, and a link there, are unchanged.
+**An attempt that appends.** Under `allot submit --append`, one that began after a later attempt still ran, and wrote. An attempt now leaves an empty hidden mark for each earlier one, which stops that at its start. `StaleAttemptTest.itAppendsNothing` was an expected failure. The cost is one empty file for each retry.
 
-No machine can close another's descriptor, so moving the file is the only fence against an attempt that already runs. A file that is shared or appended to must keep its place. So those cases have no whole fix, and `StaleAttemptTest.itAppendsNothing` stays an expected failure.
+**Still open.** No machine can close another's descriptor, so moving the file is the only fence against an attempt that already runs. A file that is shared or appended to must keep its place, or its other writers would lose their later lines. `StaleAttemptTest.oneThatRunsAlreadyAppendsNoMore` is expected to fail. Such files of Slurm jobs have no mark either, as the marks' names would repeat for each step.

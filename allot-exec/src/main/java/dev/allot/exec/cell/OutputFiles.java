@@ -54,13 +54,11 @@ final class OutputFiles {
     String stderr = process.stderr();
     boolean oneName =
         stdout != null && stderr != null && partsOf(folder, stdout).equals(partsOf(folder, stderr));
-    if (!process.appends()) {
-      if (stdout != null) {
-        takeOver(folder, stdout, Output.Stream.STDOUT);
-      }
-      if (stderr != null && !oneName) {
-        takeOver(folder, stderr, Output.Stream.STDERR);
-      }
+    if (stdout != null) {
+      takeOver(folder, stdout, Output.Stream.STDOUT);
+    }
+    if (stderr != null && !oneName) {
+      takeOver(folder, stderr, Output.Stream.STDERR);
     }
     if (stdout != null) {
       redirect(1, folder, stdout, Output.Stream.STDOUT);
@@ -125,6 +123,11 @@ final class OutputFiles {
         .comparedWith(status + TYPE_WORD_OFFSET)
         .ifLess(done)
         .ifEqual(done);
+    if (process.appends()) {
+      close(list.open(kept, WRITING | Linux.O_CREAT | O_EXCL));
+      list.mark(done);
+      return;
+    }
     // What the task could not write is not its own to move.
     CallList.Call earlier = list.open(path, WRITING).ifLess(done);
     list.call(Syscall.READLINKAT, Linux.AT_FDCWD, path, list.words(0), 1).ifGreater(copy);
@@ -162,8 +165,10 @@ final class OutputFiles {
     list.mark(done);
   }
 
+  /** A file that is appended to stays in its place, so a mere mark stands for the kept one. */
   private String keptFile(String file, int attempt, Output.Stream stream) {
-    return KeptOutput.pathOf(file, launch.taskId(), launch.acceptedAtMs(), attempt, stream);
+    return KeptOutput.pathOf(file, launch.taskId(), launch.acceptedAtMs(), attempt, stream)
+        + (process.appends() ? ".over" : "");
   }
 
   private void ifExists(int path, CallList.Label next) {

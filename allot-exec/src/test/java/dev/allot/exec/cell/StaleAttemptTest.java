@@ -9,8 +9,12 @@ import dev.allot.exec.TestRunner;
 import dev.allot.exec.host.Folders;
 import dev.allot.spec.TaskSpec;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -29,11 +33,26 @@ class StaleAttemptTest extends RunnerCase {
   }
 
   @Test
-  @ExpectedToFail("N6: attempts that append leave no mark")
   void itAppendsNothing() {
     task.append(true);
     run(2);
     run(1);
+
+    assertThat(out).hasContent("2");
+  }
+
+  @Test
+  @ExpectedToFail("N6: no machine can close another's descriptor")
+  void oneThatRunsAlreadyAppendsNoMore() {
+    String script =
+        "if [ $ALLOT_ATTEMPT = 1 ]; then touch began; until [ -s out ]; do sleep 0.01; done; fi; echo $ALLOT_ATTEMPT";
+    task.append(true).command(List.of("timeout", "20", "sh", "-c", script));
+    CompletableFuture<Void> first = CompletableFuture.runAsync(() -> run(1));
+    while (!first.isDone() && !Files.exists(out.resolveSibling("began"))) {
+      LockSupport.parkNanos(1_000_000);
+    }
+    run(2);
+    first.join();
 
     assertThat(out).hasContent("2");
   }
