@@ -241,6 +241,11 @@ final class Execution implements Tenant {
   }
 
   boolean atMostOnce() {
+    return assignment.spec().policy().runsAtMostOnce();
+  }
+
+  /** As any does that runs at most once, or that was granted from an empty purse. */
+  boolean cameWithoutAllowance() {
     return assignment.allowanceMs() == 0;
   }
 

@@ -67,7 +67,7 @@ final class Reservations {
   private boolean mayAsk(Execution execution) {
     int others =
         links.executions().stream()
-            .filter(each -> each.started() && !each.atMostOnce())
+            .filter(each -> each.started() && !each.cameWithoutAllowance())
             .mapToInt(Execution::slots)
             .sum();
     return atRisk.stream().mapToInt(Execution::slots).sum() + execution.slots() <= slots - others

@@ -463,7 +463,7 @@ public final class Worker {
       return;
     }
     // A task that runs at most once holds up the next such task until its outcome is recorded.
-    links.finishRun(link, outcome, execution.atMostOnce() ? 0 : held.slots());
+    links.finishRun(link, outcome, execution.cameWithoutAllowance() ? 0 : held.slots());
     if (outcome.kind() == Outcome.Kind.PREEMPTED) {
       // Its own lane must not have the first call on its room.
       offers.settleSoon();

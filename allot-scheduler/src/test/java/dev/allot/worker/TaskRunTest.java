@@ -256,42 +256,55 @@ class TaskRunTest {
     return requireNonNull(outcome().slowing());
   }
 
+  @Test
+  void aTaskFromAnEmptyPurseMayStillRunAgain() {
+    var execution =
+        new Execution(context(), idle(Runner.class), 0, assignment(COMMAND, 0), 1, (_, _) -> {});
+
+    assertThat(execution.atMostOnce()).isFalse();
+  }
+
   private TaskRun start(TaskRequest request, double speed) {
-    var assignment =
-        new Assignment(
-            new TaskRef(0, 0),
-            1,
-            1,
-            TaskSpec.of(request),
-            0,
-            new Assignment.Team(1, 1, 1, null, null, true),
-            1,
-            60_000,
-            new Standing(1, false, false),
-            Urgency.BORROWS,
-            0,
-            false,
-            0,
-            false,
-            null);
-    var context =
-        new Context(
-            new PeerId(1),
-            loop,
-            idle(Network.class),
-            idle(Store.class),
-            idle(StateFile.class),
-            new Random(1),
-            idle(Trace.class));
+    Assignment assignment = assignment(request, 60_000);
     var run =
         new TaskRun(
-            context,
+            context(),
             runner(),
             assignment,
             TaskRun.launchOf(0, assignment, Map.of(), 100, Sealer.NONE),
             outcomes::add);
     run.start(null, 100, speed, LENDER);
     return run;
+  }
+
+  private static Assignment assignment(TaskRequest request, long allowanceMs) {
+    return new Assignment(
+        new TaskRef(0, 0),
+        1,
+        1,
+        TaskSpec.of(request),
+        0,
+        new Assignment.Team(1, 1, 1, null, null, true),
+        1,
+        allowanceMs,
+        new Standing(1, false, false),
+        Urgency.BORROWS,
+        0,
+        false,
+        0,
+        false,
+        null);
+  }
+
+  private Context context() {
+    return new Context(
+        new PeerId(1),
+        loop,
+        idle(Network.class),
+        idle(Store.class),
+        idle(StateFile.class),
+        new Random(1),
+        idle(Trace.class));
   }
 
   @SuppressWarnings("unchecked") // The second argument of Runner.start.
