@@ -304,6 +304,10 @@ public final class Registry {
       }
     }
     waits.settle(record, request, outcome.awaited(), outcome.keepsGap() || !arrived.isEmpty());
+    if (gap != null && record.control.held() && record.tallies.isEmpty()) {
+      // The hold was confirmed, so the record must stay for the tasks' resend.
+      record.size = Math.max(record.size, 1);
+    }
     saveUnlessEmpty(record);
     return routine;
   }

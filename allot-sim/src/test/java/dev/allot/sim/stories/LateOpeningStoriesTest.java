@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Job;
+import dev.allot.api.JobChange;
 import dev.allot.api.Lanes;
 import dev.allot.api.OpenPart;
 import dev.allot.api.Submission;
@@ -159,6 +160,30 @@ class LateOpeningStoriesTest {
     assertThat(job(stage, "j"))
         .extracting(Job::state, Job::succeeded, Job::missing)
         .containsExactly(Job.State.SUCCEEDED, 2L, 0L);
+  }
+
+  @Test
+  void aHoldOutlastsTheRefusalOfItsJobsOnlyRequest() {
+    stage.submit(List.of(sleep("other", 1).key("k").build()));
+    TaskRequest task = sleep("j", 1).build();
+    stage
+        .world
+        .network()
+        .lose(
+            envelope ->
+                envelope.body() instanceof CallMessage.Call call
+                    && call.request() instanceof Request.SettleJobs);
+    stage.<List<Submission>>call(
+        awayFromTheHome(), (api, reply) -> api.submit(List.of(task.withKey("k")), reply));
+    stage.<List<Job>>call(
+        (api, reply) -> api.changeJob(new JobChange("a", "j", true, null), null, reply));
+    stage.world.network().heal();
+    stage.world.runForMs(4_000);
+
+    stage.submit(1, task);
+    stage.world.runForMs(1_000);
+
+    assertThat(job(stage, "j").held()).isEqualTo(1);
   }
 
   private SimulatedHost awayFromTheHome() {
