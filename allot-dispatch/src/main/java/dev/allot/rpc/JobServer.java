@@ -33,6 +33,7 @@ final class JobServer {
         switch (call.request()) {
           case Request.OpenJobs open ->
               hasLanesOf(jobs, Lists.transform(open.jobs(), Opening::name));
+          case Request.Submit submit -> jobs.learnIdsOf(submit.tasks());
           case Request.CloseJob close -> jobs.hasRecordOf(close.name().lane(), null);
           case Request.CancelJob cancel -> jobs.hasRecordOf(cancel.lane(), cancel.job());
           case Request.FindJobs find ->

@@ -22,6 +22,7 @@ import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.JobTally;
 import dev.allot.shard.model.Letter;
+import dev.allot.shard.model.NewTask;
 import dev.allot.shard.model.QueueRow;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.record.ChangeScope;
@@ -32,6 +33,7 @@ import dev.allot.shard.record.JobTraces;
 import dev.allot.shard.record.RecordRow;
 import dev.allot.shard.record.RestoreChecks;
 import dev.allot.shard.result.Results;
+import dev.allot.shard.state.ImportedIds;
 import dev.allot.shard.state.JobRows;
 import dev.allot.shard.state.Parking;
 import dev.allot.shard.state.ShardState;
@@ -65,6 +67,7 @@ public final class ShardJobs {
   private record Mark(long era, List<Integer> toImport) {}
 
   public final JobMail mail;
+  public final ImportedIds importedIds;
   public final JobHome home;
   public final JobCounts counts;
   public final OldRows oldRows;
@@ -105,6 +108,7 @@ public final class ShardJobs {
     this.batch = batch;
     this.rows = rows;
     this.cancellations = cancellations;
+    importedIds = state.importedIds;
     random = context.random();
     loop = context.loop();
     ownStore = context.store();
@@ -238,6 +242,19 @@ public final class ShardJobs {
       versions.merge(record.ref.id(), record.control().version(), Math::max);
     }
     return versions;
+  }
+
+  /** Whether it knows the ids of these tasks' jobs. It asks for those that it lacks. */
+  public boolean learnIdsOf(List<NewTask> tasks) {
+    boolean known = true;
+    for (NewTask task : tasks) {
+      JobRef job =
+          task.jobId() == JobRef.UNNUMBERED && task.importedJobId() == null
+              ? task.jobIn(state.lanes)
+              : null;
+      known &= job == null || !job.livesIn(state.lanes) || importedIds.learn(job);
+    }
+    return known;
   }
 
   /** Whether a change has come late, and would touch what was sent since. */

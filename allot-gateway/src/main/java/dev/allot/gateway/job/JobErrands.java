@@ -69,10 +69,32 @@ public final class JobErrands {
                     Response.Reminded.class,
                     _ -> {},
                     _ -> shard.scope().afterMicros(0, () -> shard.issuer().passOver(other))));
+    shard.jobs().importedIds.askBy((job, onAnswer) -> findId(shard, job, onAnswer));
     shard.jobs().restoreChecks.askBy(sourceOfChecks(shard));
     for (int lane : shard.jobs().lanesToImport()) {
       shard.scope().afterMicros(0, () -> shard.guarded(() -> startImport(shard, lane)));
     }
+  }
+
+  private void findId(Shard from, JobRef job, Consumer<@Nullable Long> onAnswer) {
+    if (!job.livesIn(lanes())) {
+      onAnswer.accept(null);
+      return;
+    }
+    call(
+        from,
+        job.homeIn(lanes()),
+        new Request.FindJobs(lanes().version(), List.of(job), List.of()),
+        Response.Records.class,
+        found ->
+            onAnswer.accept(
+                found == null
+                    ? null
+                    : found.rows().stream()
+                        .filter(row -> row.ref().equals(job))
+                        .map(RecordRow::id)
+                        .findFirst()
+                        .orElse(0L)));
   }
 
   private LaneTree lanes() {

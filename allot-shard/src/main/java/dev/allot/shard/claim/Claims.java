@@ -138,7 +138,7 @@ public final class Claims {
             urgency,
             offer,
             queue.failing != null && queue.failing.tries(worker, loop.nowMs()),
-            queue.key().shownJobId(),
+            state.shownJobIdOf(queue),
             Retries.preemptible(
                 claim, task.spec().policy(), state.lanes.preemptible(queue.lanePart.lane())),
             state.attemptsSkippedBy(task.ref())));

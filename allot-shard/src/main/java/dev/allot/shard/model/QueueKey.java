@@ -99,11 +99,6 @@ public record QueueKey(
         met);
   }
 
-  /** Not positive if its tasks are shown with none. */
-  public long shownJobId() {
-    return requireNonNullElse(importedJobId, jobId);
-  }
-
   public JobRef jobIn(long laneSerial) {
     return new JobRef(lane, laneSerial, job, jobId);
   }

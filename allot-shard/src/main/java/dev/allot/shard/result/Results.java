@@ -87,7 +87,7 @@ public final class Results {
     boolean mayBeRerun = result != null && taskState != Task.State.SUCCEEDED;
     boolean running = taskState == Task.State.RUNNING;
     FileSpec files = result == null ? spec.process().files() : null;
-    long jobId = state.queueOf(task.ref()).key().shownJobId();
+    long jobId = state.shownJobIdOf(state.queueOf(task.ref()));
     return new Task(
         new TaskId(state.shard, task.ref()).toString(),
         spec.key(),

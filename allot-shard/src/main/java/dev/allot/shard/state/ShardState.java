@@ -13,6 +13,7 @@ import dev.allot.meter.Meter;
 import dev.allot.shard.model.Claim;
 import dev.allot.shard.model.Gate;
 import dev.allot.shard.model.JobControl;
+import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.QueueKey;
 import dev.allot.shard.model.QueueRow;
 import dev.allot.shard.model.ResultBlock;
@@ -47,6 +48,7 @@ public final class ShardState {
   private static final long FORMAT_1_DEPOSIT_MS = 5_000;
 
   public final int shard;
+  public final ImportedIds importedIds = new ImportedIds();
   public final TaskCache cache;
 
   public final ShardLedgers ledgers;
@@ -502,5 +504,13 @@ public final class ShardState {
     QueueKey key = queueOf(claim.task()).key();
     long eachMs = FORMAT_1_DEPOSIT_MS + meters.getOrDefault(key.lane(), 0L) - claim.allowanceMs();
     return claim.holding(key.shape().slots() * eachMs, key.shape().slots());
+  }
+
+  /** Not positive if its tasks are shown with none. */
+  public long shownJobIdOf(TaskQueue queue) {
+    long stored = requireNonNullElse(queue.key().importedJobId(), queue.key().jobId());
+    return stored != JobRef.UNNUMBERED || queue.key().job().isEmpty()
+        ? stored
+        : importedIds.of(queue.job());
   }
 }

@@ -75,9 +75,18 @@ class OldJobStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("levels-4: at level 5, no message can bring the id to the task's shard")
   void aNewTaskOfAnOldJobHasItsId() {
     assertThatANewTaskHasItsJobsId();
+  }
+
+  @Test
+  @ExpectedToFail("levels-4: at level 5, no row has a place for the id")
+  void andKeepsItThroughARestart() {
+    String id = stage.submit(List.of(inJob("paused", "train").withKey("later"))).getFirst();
+
+    stage.age(Duration.ofSeconds(1));
+
+    assertThat(stage.task(id).jobId()).isEqualTo(stage.jobs("train").getFirst().id());
   }
 
   private void assertThatANewTaskHasItsJobsId() {
