@@ -43,6 +43,10 @@ class LastCopyStoriesTest {
 
   @Test
   void theRecoveryIsRefusedUntilThatPeerIsBack() {
+    assertRefusedUntilTheHolderIsBack();
+  }
+
+  private void assertRefusedUntilTheHolderIsBack() {
     holder.machine().crash();
     stage.world.runForMs(30_000);
 
@@ -60,7 +64,7 @@ class LastCopyStoriesTest {
     stage.world.runForMs(20_000);
     assertThat(dryRun()).contains("stored after write");
 
-    theRecoveryIsRefusedUntilThatPeerIsBack();
+    assertRefusedUntilTheHolderIsBack();
   }
 
   @Test
