@@ -6,9 +6,11 @@
 
 **Fix of N42.** A peer that has taken a sixteenth of the room since the last count lists the lane itself. Reservations in the store were not built, as they and the next count would overlap, and a count that is too high drops a task's collected files. For the same reason drafts do not count, and a piece that another peer has just written is not refused.
 
+The first version also refused pieces by those counts. A model tester ended three tasks together, each with 60% of the quota. All were refused half way, and their pieces filled the lane (recheck-keep-5). A task's room is now reserved on its peer with its set, and its pieces are never refused. `anUploadThatFittedIsNotRefusedHalfWayForAnotherPeers` keeps that.
+
 **Cost.** Near its quota, a lane's writes wait for a listing, for at most a second. Longer listings are made more seldom.
 
-**Still open.** Pieces that other peers are just writing are not seen. Over 16 peers, or a lane too large to list in a second, can still pass the quota for a minute.
+**Still open.** Sets that begin on several peers at once may together pass the quota, as refusing them later loses more. Over 16 peers, or a lane too large to list in a second, can still pass the quota for a minute.
 
 N55 has no fix short of a new call that gives files up. Send 700 kB under a quota of 1 MiB, and then another 700 kB. To take the second, the pool must delete the first. But the sender may next submit a task that names the first, which the manual allows for a day, and nothing before that tells the two senders apart. The refusal now names the ways out. That a full store expired nothing was mended earlier.
 

@@ -15,6 +15,19 @@ import org.jspecify.annotations.Nullable;
  * has all that was in use since the listing before.
  */
 final class BackupHold implements AutoCloseable {
+  /**
+   * Stands in for the listings that a full store has refused. Without it, no later backup could
+   * free what an earlier one keeps.
+   */
+  static final class Memory {
+    private @Nullable Unstored latest;
+    private @Nullable Unstored beforeBackups;
+  }
+
+  private record Unstored(KeyListing listing, NeededObjects inUse) {}
+
+  private final Memory memory;
+  private final NeededObjects inUse;
   private final ObjectStore store;
   private final ObjectKeys keys;
   private final HeldBackups backups;
@@ -28,9 +41,10 @@ final class BackupHold implements AutoCloseable {
   private final SparedObjects.Builder spared = new SparedObjects.Builder();
   private boolean allLately;
   private boolean listed;
-  private boolean refused;
 
-  BackupHold(ObjectStore store, HeldBackups backups, LaneCensus census, long storeTimeMs) {
+  BackupHold(
+      ObjectStore store, HeldBackups backups, LaneCensus census, long storeTimeMs, Memory memory) {
+    this.memory = memory;
     this.store = store;
     this.backups = backups;
     this.census = census;
@@ -44,17 +58,13 @@ final class BackupHold implements AutoCloseable {
     long atMs = last == null ? storeTimeMs : Math.max(storeTimeMs, last.atMs() + 1);
     own = new KeyListing(keys, atMs, backups.newest(), backups.saved());
     draft = new KeyListing.Draft(store, own);
+    inUse = new NeededObjects(store, keys, census.objects);
     held = new NeededObjects(store, keys, census.objects);
     lately = new NeededObjects(store, keys, census.objects);
   }
 
   boolean isDue() {
     return census.lacksListingFor(backups);
-  }
-
-  /** Whether the store was swept, but would not take the listing. */
-  boolean wasRefused() {
-    return refused;
   }
 
   /** Call it before {@link #spares}. */
@@ -66,13 +76,20 @@ final class BackupHold implements AutoCloseable {
 
   /** Finds what a backup that is due may need, though the pool no longer does. */
   void lookBack(long graceMs) throws IOException {
-    if (!isDue() || last == null) {
+    Unstored latest = memory.latest;
+    if (latest != null && census.unlisted(backups).noneMatch(latest.listing()::knew)) {
+      memory.beforeBackups = latest;
+    }
+    KeyListing before = memory.beforeBackups == null ? last : memory.beforeBackups.listing();
+    if (!isDue() || before == null) {
       allLately = isDue();
       return;
     }
-    long youngThenMs = last.atMs() - graceMs;
+    long youngThenMs = before.atMs() - graceMs;
     try {
-      last.addTo(lately, store, IN_USE);
+      if (memory.beforeBackups == null) {
+        before.addTo(lately, store, IN_USE);
+      }
       store.forEach(
           keys.all(),
           object -> {
@@ -94,24 +111,32 @@ final class BackupHold implements AutoCloseable {
   void inUse(String key) {
     if (backups.count() > 0) {
       draft.add(IN_USE, key);
+      inUse.add(key);
     }
   }
 
   /** Hears of each other object, and says whether it must stay. */
   boolean spares(ObjectStore.Listed object) {
-    if (allLately || lately.mayHave(object.key())) {
+    Unstored before = memory.beforeBackups;
+    if (allLately
+        || lately.mayHave(object.key())
+        || (before != null && before.inUse().mayHave(object.key()))) {
       draft.add(LATELY, object.key());
     } else if (!held.mayHave(object.key())) {
       return false;
     }
-    spared.add(object, keys);
+    spared.add(object);
     return true;
   }
 
   /** Call it after the deletions, which may have made the room for it. */
   void finish() throws IOException {
     listed = backups.count() > 0 && draft.finish();
-    refused = backups.count() > 0 && !listed;
+    boolean refused = backups.count() > 0 && !listed;
+    memory.latest = refused && isDue() ? new Unstored(own, inUse) : null;
+    if (memory.latest == null) {
+      memory.beforeBackups = null;
+    }
     try {
       spared.write(store, census);
     } catch (IOException | RuntimeException _) {

@@ -21,10 +21,10 @@ final class LaneCensus {
   long oldestAtMs = Long.MAX_VALUE;
   long newestAtMs;
 
-  /** All but what only backups keep. */
+  /** What counts toward the quota. */
   final long chargedBytes;
 
-  /** How much of that is copies of output. */
+  /** Stable peers' copies of output, but for those that only backups keep. */
   long outputBytes;
 
   /** Null if the lane has no {@link DoomedList}. */
@@ -49,9 +49,9 @@ final class LaneCensus {
     listings.sort(Comparator.comparingLong(KeyListing::atMs));
     listings.forEach(partialListings::remove);
     SparedObjects spared = sparesAny ? new SparedObjects(store, keys) : null;
-    chargedBytes =
-        bytes - Math.clamp(spared == null ? 0 : spared.bytesBesides(takenBack), 0, bytes);
+    long held = Math.clamp(spared == null ? 0 : spared.bytesBesides(takenBack), 0, bytes);
     outputBytes = Math.max(0, outputBytes - (spared == null ? 0 : spared.outputBytes));
+    chargedBytes = Math.max(0, bytes - held - outputBytes);
   }
 
   private boolean addAll(ObjectStore.Pages pages, Predicate<ObjectStore.Listed> goOn)
@@ -77,7 +77,7 @@ final class LaneCensus {
       doomedAtMs = object.writtenAtMs();
     } else if (!object.key().equals(keys.usage())) {
       objects++;
-      outputBytes += object.key().startsWith(keys.outputs()) ? object.bytes() : 0;
+      outputBytes += object.key().endsWith(ObjectKeys.EXTRA) ? object.bytes() : 0;
       // Several peers may each have a draft of one piece.
       bytes += ObjectKeys.nameOf(object.key()).startsWith(FolderStore.DRAFT) ? 0 : object.bytes();
       oldestAtMs = Math.min(oldestAtMs, object.writtenAtMs());
@@ -100,7 +100,11 @@ final class LaneCensus {
 
   /** Whether the lane has yet to be swept after one of them. */
   boolean lacksListingFor(HeldBackups backups) {
+    return unlisted(backups).findAny().isPresent();
+  }
+
+  LongStream unlisted(HeldBackups backups) {
     return LongStream.of(backups.newest(), backups.saved())
-        .anyMatch(backup -> backup != 0 && firstListingAfter(backup).isEmpty());
+        .filter(backup -> backup != 0 && firstListingAfter(backup).isEmpty());
   }
 }

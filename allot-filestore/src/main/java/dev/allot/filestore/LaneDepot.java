@@ -33,6 +33,7 @@ public final class LaneDepot implements Depot {
   private final FileLane lane;
   private final ObjectKeys keys;
   private final boolean keepsTimes;
+  private final boolean collects;
 
   /** The start of the keys of the task that keeps the sets which are put here. */
   private final @Nullable String collector;
@@ -44,7 +45,7 @@ public final class LaneDepot implements Depot {
       HeapBudget heap,
       FileLane lane,
       boolean keepsTimes) {
-    this(store, quotas, safe, heap, lane, keepsTimes, null);
+    this(store, quotas, safe, heap, lane, keepsTimes, false, null);
   }
 
   private LaneDepot(
@@ -54,7 +55,9 @@ public final class LaneDepot implements Depot {
       HeapBudget heap,
       FileLane lane,
       boolean keepsTimes,
+      boolean collects,
       @Nullable String collector) {
+    this.collects = collects;
     this.keepsTimes = keepsTimes;
     this.collector = collector;
     this.store = store;
@@ -70,10 +73,11 @@ public final class LaneDepot implements Depot {
    * long upload or an outage, so the store is then told whose set it is.
    */
   LaneDepot collectingFor(String taskId, long acceptedAtMs) {
-    return lane.retentionMs() >= LaneSweep.LONGEST_GRACE_MS
-        ? this
-        : new LaneDepot(
-            store, quotas, safe, heap, lane, keepsTimes, keys.outputs(taskId, acceptedAtMs));
+    String keeper =
+        lane.retentionMs() >= LaneSweep.LONGEST_GRACE_MS
+            ? null
+            : keys.outputs(taskId, acceptedAtMs);
+    return new LaneDepot(store, quotas, safe, heap, lane, keepsTimes, true, keeper);
   }
 
   public FileUsage usage() throws IOException {
@@ -140,7 +144,7 @@ public final class LaneDepot implements Depot {
 
   private void requireRoomFor(Map<String, Integer> missing) throws IOException {
     try {
-      quotas.requireRoom(lane, missing);
+      quotas.admit(lane, missing, collects);
     } catch (ApiException full) {
       // Those that another peer has written meanwhile were counted twice.
       Map<String, Integer> absent = new ConcurrentHashMap<>(missing);
@@ -214,7 +218,11 @@ public final class LaneDepot implements Depot {
           ApiError.Code.TOO_LARGE, "a piece has at most " + ByteSizes.format(FileSet.PIECE_BYTES));
     }
     requireDigest(digest, bytes);
-    quotas.put(lane, keys.piece(digest), bytes);
+    if (collects) {
+      quotas.putReserved(lane, keys.piece(digest), bytes);
+    } else {
+      quotas.put(lane, keys.piece(digest), bytes);
+    }
   }
 
   /**

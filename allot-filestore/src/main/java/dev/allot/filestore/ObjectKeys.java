@@ -12,6 +12,9 @@ record ObjectKeys(long identity) {
   /** Comes between a task's {@link #outputs} and the digest of a set that it has collected. */
   static final String COLLECTED = "set.";
 
+  /** Ends the key of a stable peer's copy of output, which is no part of the quota. */
+  static final String EXTRA = ".extra";
+
   /** Follows a job's {@link #pins}, for those which say that it ended without success. */
   static final String ENDED = "ended/";
 

@@ -30,12 +30,13 @@ import java.util.concurrent.TimeUnit;
 final class Quotas {
   private static final long FRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Copies of output may take this part of a quota, on top of it. */
+  /** Stable peers' copies of output may take this part of a quota, on top of it. */
   private static final int OUTPUT_PARTS = 100;
 
   private static final int PARTS_OF_ROOM = 16;
   private static final long LONGEST_COUNT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long FREE_COUNT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final Duration LONGEST_RESERVATION = Duration.ofMinutes(1);
   private static final int REST_PER_WORK = 30;
 
   /** All but its volatile fields are guarded by itself. */
@@ -46,7 +47,11 @@ final class Quotas {
     long bytesAtCount;
     long outputBytes;
     long countAfterNanos = System.nanoTime();
-    final Map<String, Integer> beingWritten = new ConcurrentHashMap<>();
+    final Map<String, Integer> beingWritten =
+        CacheBuilder.newBuilder()
+            .expireAfterWrite(LONGEST_RESERVATION)
+            .<String, Integer>build()
+            .asMap();
 
     void setCounted(long found) {
       bytes = found;
@@ -59,6 +64,12 @@ final class Quotas {
 
   /** Tasks that end together may each write the same piece. */
   private final SafeKeys charged = new SafeKeys();
+
+  /**
+   * The pieces of sets that fitted. Uploads that are refused half way could all lose, and fill the
+   * lane with pieces that nobody can read.
+   */
+  private final SafeKeys admitted = new SafeKeys();
 
   /** By lane. Any sweep may replace them. */
   private final Cache<Long, SparedObjects> spared =
@@ -73,13 +84,8 @@ final class Quotas {
 
   /** The random word tells a new count from an old one of the same size. */
   static void publish(ObjectStore store, FileLane lane, LaneCensus census) throws IOException {
-    String count = chargedBytes(lane, census) + " " + UUID.randomUUID() + " " + census.outputBytes;
+    String count = census.chargedBytes + " " + UUID.randomUUID() + " " + census.outputBytes;
     store.put(census.keys.usage(), count.getBytes(UTF_8));
-  }
-
-  private static long chargedBytes(FileLane lane, LaneCensus census) {
-    long free = Math.min(census.outputBytes, lane.quotaBytes() / OUTPUT_PARTS);
-    return Math.max(0, census.chargedBytes - free);
   }
 
   long usedBytes(FileLane lane) throws IOException {
@@ -116,6 +122,20 @@ final class Quotas {
     }
   }
 
+  /** As {@link #requireRoom}, for the missing pieces of a set. Only a peer is sure to send them. */
+  void admit(FileLane lane, Map<String, Integer> bytesByKey, boolean reserve) throws IOException {
+    Use use = useOf(lane);
+    var _ = usedBytes(lane);
+    synchronized (use) {
+      requireRoom(lane, bytesByKey);
+      if (reserve) {
+        use.bytes += uncharged(bytesByKey);
+        use.beingWritten.putAll(bytesByKey);
+      }
+      bytesByKey.keySet().forEach(key -> (reserve ? charged : admitted).add(key, lane));
+    }
+  }
+
   private long uncharged(Map<String, Integer> bytesByKey) {
     return bytesByKey.entrySet().stream()
         .filter(object -> !charged.has(object.getKey()))
@@ -139,8 +159,7 @@ final class Quotas {
               return System.nanoTime() - beganNanos < LONGEST_COUNT_NANOS;
             });
     if (census.whole) {
-      use.setCounted(
-          chargedBytes(lane, census) + unlisted.values().stream().mapToLong(n -> n).sum());
+      use.setCounted(census.chargedBytes + unlisted.values().stream().mapToLong(n -> n).sum());
     }
     long tookNanos = System.nanoTime() - beganNanos;
     use.countAfterNanos = System.nanoTime() + REST_PER_WORK * (tookNanos - FREE_COUNT_NANOS);
@@ -161,10 +180,14 @@ final class Quotas {
         throw full;
       }
     }
+    putReserved(lane, key, bytes);
+  }
+
+  void putReserved(FileLane lane, String key, byte[] bytes) throws IOException {
     try {
       store.put(key, bytes);
     } finally {
-      use.beingWritten.remove(key);
+      useOf(lane).beingWritten.remove(key);
     }
   }
 
@@ -183,7 +206,12 @@ final class Quotas {
     Use use = useOf(lane);
     synchronized (use) {
       if (!charged.has(key)) {
-        requireRoom(lane, Map.of(key, bytes));
+        long used = use.bytes;
+        if (admitted.has(key)) {
+          requireRoom(lane, used, bytes);
+        } else {
+          requireRoom(lane, Map.of(key, bytes));
+        }
         use.bytes += bytes;
         charged.add(key, lane);
       }

@@ -80,8 +80,8 @@ final class SparedObjects {
     private long bytes;
     private long outputBytes;
 
-    void add(ObjectStore.Listed object, ObjectKeys keys) {
-      outputBytes += object.key().startsWith(keys.outputs()) ? object.bytes() : 0;
+    void add(ObjectStore.Listed object) {
+      outputBytes += object.key().endsWith(ObjectKeys.EXTRA) ? object.bytes() : 0;
       bytes += object.bytes();
       if (largest.add(object) && largest.size() > MOST_NAMED) {
         largest.remove();

@@ -165,13 +165,10 @@ public final class StoredOutput {
               .put(FileSets.digest(record).getBytes(UTF_8))
               .put(record)
               .array();
-      if (quotas.takeOutputRoom(lane, object.length)) {
-        store.put(copy.key(), object);
-      } else if (mayVanish) {
+      if (mayVanish) {
         quotas.put(lane, copy.key(), object);
       } else {
-        throw ApiException.invalid(
-            "lane " + lane.path() + " has used its room for copies of output");
+        putExtra(lane, copy.key() + ObjectKeys.EXTRA, object);
       }
     } catch (IOException | ApiException e) {
       if (e instanceof ApiException || !owed.offer(copy)) {
@@ -180,6 +177,18 @@ public final class StoredOutput {
       }
     } finally {
       turns.release();
+    }
+  }
+
+  /** A store that has no room for it may still serve files, so it does not count as away. */
+  private void putExtra(FileLane lane, String key, byte[] object) throws IOException {
+    if (!quotas.takeOutputRoom(lane, object.length)) {
+      throw ApiException.invalid("lane " + lane.path() + " has used its room for copies of output");
+    }
+    try {
+      store.unwatched().put(key, object);
+    } catch (IOException | RuntimeException e) {
+      throw new ApiException(ApiError.Code.UNAVAILABLE, e.toString());
     }
   }
 
@@ -213,9 +222,16 @@ public final class StoredOutput {
       throws IOException {
     String file = query.stream() == Output.Stream.STDOUT ? task.stdoutFile() : task.stderrFile();
     String key = keyOf(lane, task.id(), task.acceptedAtMs(), attempt, query.stream());
-    Copy copy = copyAt(key);
-    if (copy == null || !copy.isOf(task, attempt, query.stream())) {
-      lately.invalidate(key);
+    Copy copy = null;
+    for (String each : List.of(key, key + ObjectKeys.EXTRA)) {
+      Copy found = copy == null ? copyAt(each) : null;
+      if (found != null && found.isOf(task, attempt, query.stream())) {
+        copy = found;
+      } else {
+        lately.invalidate(each);
+      }
+    }
+    if (copy == null) {
       return null;
     }
     for (Runner.Output piece : copy.pieces()) {

@@ -1,5 +1,7 @@
 package dev.allot.filestore;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Longs;
 import dev.allot.api.ApiException;
 import dev.allot.exec.config.FileSupply;
@@ -14,10 +16,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
@@ -40,9 +40,8 @@ final class Sweeper {
   private long countedAtMs = nowMs() - LONGEST_COUNT_PERIOD_MS;
   private long restMs;
 
-  /** The lanes for whose last listing the store had no room. */
-  private final Set<Long> cramped = new HashSet<>();
-
+  private final Cache<Long, BackupHold.Memory> memories =
+      CacheBuilder.newBuilder().softValues().build();
   private long pinnedAtMs = nowMs();
 
   /** The store's clock is at least this far ahead of {@link #nowMs}. */
@@ -217,17 +216,12 @@ final class Sweeper {
 
   void sweep(LaneCensus census, long storeTimeMs, long retentionMs, Parallel.Step<BackupHold> work)
       throws IOException {
-    long lane = census.keys.identity();
+    BackupHold.Memory memory =
+        Loading.get(memories, census.keys.identity(), BackupHold.Memory::new);
     // By an older view, it might delete the listing that another peer has made for a backup.
-    try (var hold = new BackupHold(store, pool.latestBackups(), census, storeTimeMs)) {
-      // Or what is kept just in case could keep the store full for good.
-      if (!cramped.remove(lane)) {
-        hold.lookBack(LaneSweep.graceMs(retentionMs));
-      }
+    try (var hold = new BackupHold(store, pool.latestBackups(), census, storeTimeMs, memory)) {
+      hold.lookBack(LaneSweep.graceMs(retentionMs));
       work.take(hold);
-      if (hold.isDue() && hold.wasRefused() && store.has(ObjectStore.MARK)) {
-        cramped.add(lane);
-      }
     }
   }
 

@@ -81,6 +81,10 @@ final class WatchedStore implements ObjectStore {
       watched(
           () -> {
             findMark();
+            if (!due) {
+              // A write would shut a full store, which can still be read.
+              return true;
+            }
             if (refusedBytes.get() > 1) {
               store.put(PROBE, Ballast.noise(refusedBytes.get()));
               refusedBytes.set(0);
@@ -88,10 +92,10 @@ final class WatchedStore implements ObjectStore {
             store.put(PROBE, new byte[1]);
             return true;
           });
-      if (failure != null) {
+      if (due && failure != null) {
         log.sayRarely("file store back", "the file store serves again");
+        failure = null;
       }
-      failure = null;
     } catch (IOException _) {
       // It is noted, and the next probe is due.
     }

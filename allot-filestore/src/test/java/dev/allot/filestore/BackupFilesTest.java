@@ -57,6 +57,7 @@ class BackupFilesTest extends StoreCase {
   void whatOnlyABackupKeptIsChargedWhenItIsSentAgain() throws IOException {
     String set = finishATaskAfterABackup();
     store.put(KEYS.piece(digest("filler")), new byte[(int) LANE.quotaBytes()]);
+    Quotas.publish(store, LANE, census());
 
     assertThatThrownBy(() -> depot(LANE).requireWhole(set)).hasMessageContaining("file_quota");
     sweep();
@@ -130,7 +131,8 @@ class BackupFilesTest extends StoreCase {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aBackupKeepsNoStoreFull(boolean ofAnEarlierBackupsFiles) throws IOException {
+  void aFullStoreKeepsABackupsFilesUntilTheNextBackup(boolean ofAnEarlierBackupsFiles)
+      throws IOException {
     var _ = ofAnEarlierBackupsFiles ? finishATaskAfterABackup() : send("input");
     age();
     inject(
@@ -141,8 +143,14 @@ class BackupFilesTest extends StoreCase {
           return real.call();
         });
 
+    if (!ofAnEarlierBackupsFiles) {
+      saveBackup();
+      for (int turn = 0; turn < 3; turn++) {
+        sweep();
+      }
+      assertThat(fileOf("input")).exists();
+    }
     saveBackup();
-    sweep();
     sweep();
 
     assertThat(fileOf("input")).doesNotExist();

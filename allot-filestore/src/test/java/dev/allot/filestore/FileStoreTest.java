@@ -30,6 +30,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FileStoreTest extends StoreCase {
@@ -47,6 +49,21 @@ class FileStoreTest extends StoreCase {
     send("x".repeat(700_000));
 
     assertThatThrownBy(() -> send("y".repeat(700_000))).hasMessageContaining("file_quota");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUploadThatFittedIsNotRefusedHalfWayForAnotherPeers(boolean collects) throws IOException {
+    String text = "x".repeat(700_000);
+    String set = send(text);
+    Files.delete(fileOf(text));
+    LaneDepot peer = collects ? depot(LANE).collectingFor("1", 0) : depot(LANE);
+    peer.putSet(set, peer.set(set));
+    send("y".repeat(700_000));
+
+    peer.putPiece(digest(text), text.getBytes(UTF_8));
+
+    assertThat(fileOf(text)).exists();
   }
 
   @Test

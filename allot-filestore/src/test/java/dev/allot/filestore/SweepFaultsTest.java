@@ -3,6 +3,7 @@ package dev.allot.filestore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.allot.api.Output;
 import dev.allot.exec.host.Folders;
 import dev.allot.lane.FileLane;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,6 +145,26 @@ class SweepFaultsTest extends StoreCase {
       }
       assertThat(store.trouble() == null).isEqualTo(bytes == 200);
     }
+  }
+
+  @Test
+  void neitherALookNorAStablePeersOutputShutsAFullStore() {
+    inject(
+        (method, _, real) -> {
+          if (method.equals("put")) {
+            throw new IOException("No space left on device");
+          }
+          return real.call();
+        });
+    store.probeSoon();
+    store.review();
+    assertThat(store.trouble()).isNull();
+
+    try (var threads = Executors.newCachedThreadPool()) {
+      new StoredOutput(store, new Quotas(store), pool, threads, false, log)
+          .keep(launchOf(task -> task), Output.Stream.STDOUT, _ -> null);
+    }
+    assertThat(store.trouble()).isNull();
   }
 
   @Test
