@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The owner of the only shard, which decides for every lane. Its workers answer nothing. */
 final class SchedulerRig implements DeciderMail {
@@ -56,6 +57,7 @@ final class SchedulerRig implements DeciderMail {
   private final BudgetedParts parts;
   private final List<Team> teams = new ArrayList<>();
   private final Deque<Runnable> mail = new ArrayDeque<>();
+  private @Nullable PartReport lastReport;
   private long claims;
 
   private static final class PlantedError extends RuntimeException {}
@@ -119,8 +121,22 @@ final class SchedulerRig implements DeciderMail {
     round();
   }
 
+  /** Another peer decides for a while, and this one does not tick. One report still reaches it. */
+  void standAsideForMs(long ms) {
+    follow(new PeerId(2));
+    deciders.hear(SELF, requireNonNull(lastReport));
+    loop.runForMs(ms);
+    follow(SELF);
+  }
+
+  private void follow(PeerId decider) {
+    pool.follow(tree, pool.ring(), List.of(decider), Release.OWN.highestLevel());
+    deciders.viewChanged((_, _) -> true);
+  }
+
   @Override
   public void report(PeerId decider, PartReport report) {
+    lastReport = report;
     mail.add(() -> deciders.hear(SELF, report));
   }
 

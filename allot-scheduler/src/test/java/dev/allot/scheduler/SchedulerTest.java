@@ -48,6 +48,26 @@ class SchedulerTest {
   }
 
   @Test
+  void aLaneEarnsNothingHereWhileAnotherPeerDecidesForIt() {
+    SchedulerRig rig =
+        new SchedulerRig(Map.of("a", Lanes.Node.of(1)), SchedulerRig.peers(1, SLOTS));
+    SchedulerRig.Team team = rig.new Team("a");
+    team.add(10 * SLOTS, "task");
+    rig.tick();
+    rig.loop.runForMs(STEP_MS);
+    rig.tick();
+
+    rig.standAsideForMs(30_000);
+    team.purse.delegate(-team.purse.balanceMs() - team.meter.unspentMs());
+    for (int i = 0; i < 3; i++) {
+      rig.tick();
+      rig.loop.runForMs(STEP_MS);
+    }
+
+    assertThat(team.purse.balanceMs() + team.meter.unspentMs()).isLessThan(1_000L * SLOTS);
+  }
+
+  @Test
   void aWorkerHearsThatALaneOfTheLeastWeightNoLongerPaysForItsFloor() {
     SchedulerRig rig = new SchedulerRig(Map.of("a", Lanes.Node.of(1)), SchedulerRig.peers(1, 1));
     SchedulerRig.Team team = rig.new Team("a");

@@ -75,13 +75,22 @@ public final class Deciders {
 
   /** Call it when the picture has a new view. */
   public void viewChanged(BiPredicate<PeerId, Integer> serves) {
-    keepOnly(decider -> self.equals(pool.deciders().of(decider.lane)));
+    keepOnly(decider -> decidesFor(decider.lane) && !outdated(decider));
     unbid.keySet().removeIf(worker -> pool.peer(worker) == null);
     for (Decider decider : lanes.values()) {
       for (PartState part : decider.order.tally.parts.values()) {
         part.doubted |= !serves.test(part.owner, part.shard);
       }
     }
+  }
+
+  private boolean decidesFor(int lane) {
+    return self.equals(pool.deciders().of(lane));
+  }
+
+  /** Another peer may have decided meanwhile, and the lane would earn for that time twice. */
+  private boolean outdated(Decider decider) {
+    return decider.order.tally.allSilent(loop.nowMs());
   }
 
   /** Deciders store nothing, so they can begin anew from their shards' next reports. */
@@ -105,6 +114,9 @@ public final class Deciders {
   public void hear(PeerId owner, PartReport report) {
     if (pool.deciders().of(report.lane()) == null) {
       return;
+    }
+    if (!decidesFor(report.lane())) {
+      keepOnly(other -> other.lane != report.lane() || !outdated(other));
     }
     Decider decider = lanes.get(report.lane());
     if (decider == null) {

@@ -86,9 +86,17 @@ final class LaneTally {
     part.sent(order, nowMs);
   }
 
+  boolean allSilent(long nowMs) {
+    return parts.values().stream().allMatch(part -> silent(part, nowMs));
+  }
+
+  private static boolean silent(PartState part, long nowMs) {
+    return nowMs - part.heardAtMs > FRESH_MS;
+  }
+
   void forgetSilent(long nowMs) {
     countedOn = null;
-    parts.values().removeIf(part -> nowMs - part.heardAtMs > FRESH_MS);
+    parts.values().removeIf(part -> silent(part, nowMs));
     parts.values().forEach(part -> part.lapse(nowMs));
   }
 
