@@ -1,6 +1,6 @@
 # A restored follower waited for ever (restore-1)
 
-**Found by.** Seed 20 of `BackupStoriesTest`, when we ran 150 seeds in place of its usual two. It was not shown on real peers.
+**Found by.** Seed 20 of `BackupStoriesTest`, when we ran 150 seeds in place of its usual two. A model tester of the mends then showed it on real peers, and saw it hold with the fix.
 
 **How it showed.** After a restore, four tasks still waited for a job that had succeeded. The other tasks of their request had run.
 

@@ -163,7 +163,8 @@ public record PoolConfig(
    * No task has been tried that often.
    */
   public ShardRestore finishedRestore(int shard, long backup, long era, long wallMs) {
-    long skipped = Math.max((wallMs - START_OF_2026_MS) / 1000, attemptsSkipped(shard) + LEAST_SKIP);
+    long skipped =
+        Math.max((wallMs - START_OF_2026_MS) / 1000, attemptsSkipped(shard) + LEAST_SKIP);
     return new ShardRestore(
         shard,
         backup,

@@ -3,6 +3,7 @@ package dev.allot.peer;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.allot.env.Address;
 import dev.allot.env.Context;
@@ -13,7 +14,9 @@ import dev.allot.view.View;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.DoubleConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,13 +32,16 @@ final class PoolClock implements Loop {
   /** A slower answer says too little. A date that is off by less needs no correction. */
   private static final long TOLERANCE_MICROS = 2_000_000;
 
+  /** A former neighbour's clock counts for this long, so that its absence breaks no tie. */
+  private static final long REMEMBERED_MICROS = 600_000_000;
+
   private final Context context;
   private final Loop loop;
-  private final Map<PeerId, Reading> readings = new HashMap<>();
+  private final Map<Address, Reading> readings = new HashMap<>();
   private @Nullable View view;
   private @Nullable Address address;
 
-  private List<PeerId> neighbourIds = List.of();
+  private Map<PeerId, Address> addresses = Map.of();
 
   /** Offsets are from this peer's monotonic clock, which a jump of its date leaves alone. */
   private long poolOffsetMicros;
@@ -67,10 +73,11 @@ final class PoolClock implements Loop {
       case ClockMessage.AskDate(long askedAt, Address replyTo) ->
           context.send(replyTo, from, answer(from, askedAt));
       case ClockMessage.TellDate(long askedAt, long wall, Long pool)
-          when nowMicros() - askedAt <= TOLERANCE_MICROS && neighbourIds.contains(from) -> {
+          when nowMicros() - askedAt <= TOLERANCE_MICROS && addresses.containsKey(from) -> {
         long readAt = (askedAt + nowMicros()) / 2;
         readings.put(
-            from, new Reading(wall - readAt, requireNonNullElse(pool, wall) - readAt, nowMicros()));
+            addresses.get(from),
+            new Reading(wall - readAt, requireNonNullElse(pool, wall) - readAt, nowMicros()));
         if (!confirmed) {
           confirmed = pool != null;
           poolOffsetMicros = pool != null ? pool - readAt : loop.wallMicros() - nowMicros();
@@ -100,12 +107,17 @@ final class PoolClock implements Loop {
   private void ask() {
     View known = requireNonNull(view);
     List<Member> neighbours = known.neighboursOf(requireNonNull(known.member(context.self())));
-    neighbourIds = neighbours.stream().map(Member::id).toList();
-    readings.keySet().retainAll(neighbourIds);
+    addresses = neighbours.stream().collect(Collectors.toMap(Member::id, Member::address));
+    readings
+        .entrySet()
+        .removeIf(
+            each ->
+                !addresses.containsValue(each.getKey())
+                    && nowMicros() - each.getValue().atMicros() > REMEMBERED_MICROS);
 
     boolean outvoted = correctionMicros(loop.wallMicros()) != 0;
     for (Member neighbour : neighbours) {
-      Reading last = readings.get(neighbour.id());
+      Reading last = readings.get(neighbour.address());
       boolean due = outvoted || last == null || nowMicros() - last.atMicros() >= ASK_EVERY_MICROS;
       if (due && known.trusts(neighbour.id())) {
         context.send(
@@ -124,7 +136,7 @@ final class PoolClock implements Loop {
 
   /** Silence is no vote. */
   private int majority() {
-    return (neighbourIds.size() + 1) / 2 + 1;
+    return (Sets.union(readings.keySet(), Set.copyOf(addresses.values())).size() + 1) / 2 + 1;
   }
 
   /**

@@ -127,6 +127,25 @@ class DateStoriesTest {
     assertRightDate(small, wrong);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void rightClocksThatStallUntilTheirRemovalDoNotLeaveTheDateToTwoWrongOnes(int peers) {
+    Stage small = new Stage(4, Map.of("a", lane(1)), peers(peers, 4));
+    List<SimulatedHost> hosts = small.pool.hosts();
+    hosts
+        .subList(1, 3)
+        .forEach(host -> host.machine().moveWallClockMs(Duration.ofHours(2).toMillis()));
+    small.world.runForMs(15_000);
+
+    hosts.subList(3, peers).forEach(host -> host.machine().pause());
+    small.world.runForMs(40_000);
+    hosts.subList(0, 3).forEach(host -> assertRightDate(small, host));
+
+    hosts.subList(3, peers).forEach(host -> host.machine().resume());
+    small.world.runForMs(30_000);
+    hosts.forEach(host -> assertRightDate(small, host));
+  }
+
   @Test
   void twoWrongClocksOfFiveMisdateNoWorker() {
     Stage mixed = new Stage(4, Map.of("a", lane(1)), peers(5, 4), peers(40, 1).asWorkerOnly());
