@@ -209,7 +209,7 @@ public final class ViewDraft {
 
   /** Admits the applicant in place of its predecessors, unless the request could be stale. */
   public void admit(Application application) {
-    Member newcomer = application.member();
+    Member newcomer = inPlaceOfLaterDisk(application.member());
     List<Member> lives = base.roster().livesOf(newcomer);
     // An earlier applicant may have replaced some of them.
     List<Member> replaced =
@@ -231,6 +231,21 @@ public final class ViewDraft {
       replaced.forEach(this::drop);
       add(warmingUp(newcomer).planning(stopOf(application, replaced)));
     }
+  }
+
+  /**
+   * A disk that the view no longer knows has displaced its node's last, just as an empty one would.
+   * One that it knows may only have been moved there.
+   */
+  private Member inPlaceOfLaterDisk(Member applicant) {
+    if (applicant.workerOnly() || applicant.newDisk() || base.roster().onDisk(applicant.disk()) != null) {
+      return applicant;
+    }
+    List<Member> known = Stream.concat(base.roster().stable().stream(), base.gone().stream()).toList();
+    return (known.stream().noneMatch(peer -> peer.disk() == applicant.disk())
+            && known.stream().anyMatch(applicant::samePeerAs))
+        ? applicant.asNewDisk()
+        : applicant;
   }
 
   /** A service manager may start a crashing peer again before anybody suspects it. */

@@ -380,7 +380,6 @@ class ReplacedDiskStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("swarm-52232: only an empty folder stands for a lost one")
   void aShardOpensThoughOnePeerIsRestoredFromBeforeItsFolderWasEmptied() {
     Stage stage = new Stage(1, Map.of("a", lane(1)), peers(5, 1));
     SimulatedHost restored = stage.replicas(0).getLast();
