@@ -293,6 +293,7 @@ public final class ShardJobs {
       case Letter.Notify notify -> home.receive(notify);
       case Letter.MayExpire question -> home.receive(from, question);
       case Letter.SiblingExpired answer -> home.receive(answer);
+      case Letter.TaskCancelled news -> auditRows.addCopy(news.entry());
       case Letter.SiblingLeft news -> home.receive(news);
       case Letter.FindTasks question -> reports.receive(question);
       case Letter.Forget forget -> {

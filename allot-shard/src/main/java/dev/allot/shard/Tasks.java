@@ -1,5 +1,8 @@
 package dev.allot.shard;
 
+import dev.allot.shard.model.Letter;
+import dev.allot.lane.Lane;
+import dev.allot.view.AuditRecord;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -179,6 +182,19 @@ public final class Tasks {
     batch.whenThereIsRoom(reply, () -> cancelNow(ref, stamp, reply));
   }
 
+  private void noteCancel(Task task, int laneId, AuditStamp stamp) {
+    String detail = task.job() == null ? "" : "of job " + task.job();
+    jobs.auditRows.add(stamp, AuditAction.TASK_CANCEL, laneId, task.id(), detail);
+    if (state.level >= 6 && state.lanes.has(laneId)) {
+      Lane lane = state.lanes.get(laneId);
+      List<Integer> shards = lane.shards();
+      int next = shards.get((shards.indexOf(state.shard) + 1) % shards.size());
+      if (next != state.shard) {
+        jobs.mail.post(next, new Letter.TaskCancelled(AuditRecord.of(stamp, AuditAction.TASK_CANCEL, lane, task.id(), detail)));
+      }
+    }
+  }
+
   private void cancelNow(TaskRef ref, AuditStamp stamp, Consumer<@Nullable Task> reply) {
     Task task = find(ref);
     if (task != null && task.result() == null) {
@@ -187,12 +203,7 @@ public final class Tasks {
       Claim claim = state.claims.get(ref);
       boolean claimed = claim != null && claim.state() != Claim.State.WAITING;
       if (!(claimed ? requireNonNull(claim).stopAsked() : state.queueOf(ref).cancelling)) {
-        jobs.auditRows.add(
-            stamp,
-            AuditAction.TASK_CANCEL,
-            state.queueOf(ref).key().lane(),
-            task.id(),
-            task.job() == null ? "" : "of job " + task.job());
+        noteCancel(task, state.queueOf(ref).key().lane(), stamp);
       }
       cancellations.cancel(backlog.load(ref));
     } else {

@@ -1,5 +1,11 @@
 package dev.allot.gateway.job;
 
+import dev.allot.task.TaskId;
+import dev.allot.view.AuditRecord;
+import dev.allot.view.AuditStamp;
+import dev.allot.shard.audit.AuditFilter;
+import dev.allot.api.AuditQuery;
+import dev.allot.api.AuditAction;
 import dev.allot.env.Countdown;
 import dev.allot.gateway.call.Gather;
 import dev.allot.lane.Lane;
@@ -132,6 +138,12 @@ public final class JobErrands {
       }
 
       @Override
+      public void repeatCancels(int shard, int lane, Runnable then) {
+        AuditQuery query = new AuditQuery(lanes().get(lane).path(), null, AuditAction.TASK_CANCEL.word(), null);
+        repeatCancelsFrom(home, shard, new AuditFilter(query, 0, Long.MAX_VALUE, true), new AuditStamp("", 0, 0), then);
+      }
+
+      @Override
       public void traces(int shard, List<JobRef> jobs, Consumer<List<JobTrace>> then) {
         if (router.view().level() >= 6) {
           insist(
@@ -164,6 +176,24 @@ public final class JobErrands {
             answer -> then.accept(answer.rows()));
       }
     };
+  }
+
+  private void repeatCancelsFrom(Shard home, int shard, AuditFilter filter, AuditStamp from, Runnable then) {
+    insist(home, shard, new Request.ReadAudit(lanes().version(), filter, from), Response.AuditRead.class,
+        answer -> {
+          for (AuditRecord entry : answer.part().records()) {
+            TaskId id = TaskId.parse(entry.subject());
+            if (id != null && id.shard() == home.id()) {
+              home.tasks().cancel(id.ref(), entry.stamp(), _ -> {});
+            }
+          }
+          AuditStamp horizon = answer.part().horizon();
+          if (horizon == null) {
+            home.jobs().afterCommit(then);
+          } else {
+            repeatCancelsFrom(home, shard, filter, horizon.plus(1), then);
+          }
+        });
   }
 
   private void startImport(Shard shard, int id) {

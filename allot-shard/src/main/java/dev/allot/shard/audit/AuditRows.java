@@ -34,6 +34,7 @@ public final class AuditRows {
   static final int MOST_OF_A_LANE = 10_000;
   private static final int MOST_OF_THE_CONFIG = 100_000;
   private static final long CONFIGS_STREAM = 0;
+  private static final long FIRST_STREAM_OF_COPIES = 1L << 62;
   private static final int TRIMMED_AT_ONCE = 250;
 
   /** Fewer are left in the configuration, as taking them out costs a view. */
@@ -84,6 +85,10 @@ public final class AuditRows {
   public void note(AuditRecord entry, Runnable onCommitted) {
     add(streamOf(entry), entry);
     batch.afterCommit(onCommitted);
+  }
+
+  public void addCopy(AuditRecord entry) {
+    add(FIRST_STREAM_OF_COPIES + entry.laneSerial(), entry);
   }
 
   private static long streamOf(AuditRecord entry) {

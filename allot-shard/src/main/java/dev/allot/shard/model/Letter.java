@@ -1,5 +1,6 @@
 package dev.allot.shard.model;
 
+import dev.allot.view.AuditRecord;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -30,6 +31,10 @@ public sealed interface Letter {
 
   /** The answer, if the sibling has none. */
   record SiblingExpired(JobRef job, JobRef sibling) implements Letter {}
+
+  /** For another of the lane's shards to keep, in case the task's own goes back in time. */
+  @Since(6)
+  record TaskCancelled(AuditRecord entry) implements Letter {}
 
   /** The sibling has expired with those joint requests, so that no recovery takes it for lost. */
   @Since(6)

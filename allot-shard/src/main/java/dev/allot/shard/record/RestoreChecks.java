@@ -46,6 +46,9 @@ public final class RestoreChecks {
   public interface Source {
     void jobs(int shard, int lane, String from, Consumer<JobTraces.Page> then);
 
+    /** Repeats the cancels of this shard's tasks that the other has heard of. */
+    void repeatCancels(int shard, int lane, Runnable then);
+
     void traces(int shard, List<JobRef> jobs, Consumer<List<JobTrace>> then);
 
     void records(int shard, List<JobRef> names, Consumer<List<RecordRow>> then);
@@ -234,7 +237,10 @@ public final class RestoreChecks {
     }
 
     void begin() {
-      readControls(state.awaitingControls.contains(lane) ? "" : null);
+      boolean awaits = state.awaitingControls.contains(lane);
+      List<Integer> shards = (awaits && !repair.intact()) ? shardsToAsk() : List.of();
+      Countdown answers = new Countdown(shards.size(), () -> readControls(awaits ? "" : null));
+      shards.forEach(shard -> others.repeatCancels(shard, lane, answers::done));
     }
 
     /** Every shard of the lane has a job's control, so any that is in reach may know of a hold. */

@@ -685,7 +685,6 @@ class LostWritesStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("N8: only the task's own shard hears of its cancel")
   void aTasksCancelStands() {
     String id = insist(on(lost, sleep(jobAt(kept), 10).hold(true).build()));
     Runnable goBack = Disasters.prepare(stage, Kind.REFILL, lost);
@@ -694,6 +693,23 @@ class LostWritesStoriesTest {
     stage.world.runForMs(10_000);
 
     assertThat(stage.task(id).state()).isEqualTo(Task.State.CANCELLED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REFILL", "OLD_COPY"})
+  void andItsTaskDoesNotStartMeanwhile(Kind kind) {
+    String id = insist(on(lost, Stage.sleep("a", 3_600_000)));
+    Runnable goBack = Disasters.prepare(stage, kind, lost);
+    stage.world.runForMs(20_000);
+    cancel(id);
+ stage.world.runForMs(1_000);
+    int before = stage.runs(_ -> true).size();
+
+    goBack.run();
+    stage.world.runForMs(30_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.CANCELLED);
+    assertThat(stage.runs(_ -> true)).hasSize(before);
   }
 
   static IntStream seeds() {
