@@ -13,6 +13,8 @@ My first version replaced the shard's last entry. Reading `ShardLoader` showed t
 
 **Tests.** Five stories in `ForgottenChangesStoriesTest`, of which two were expected to fail. On three real peers, copies were refounded twice, at level 6 and from a pool of 0.7.0. The task ended as `lost` each time, and a new one ran. I did not force a shard at level 5 on real peers.
 
+A model tester then showed that the new era wiped out the random step by which a restart keeps ids apart, so two refounds of the same copies gave one id twice (recheck-back-4). The step is now kept, and `twoRefoundsOfTheSameCopiesGiveNoIdTwice` shows it.
+
 **Cost.** A refound ends all waiting at-most-once tasks as `lost`, and has the jobs checked as after a recovery.
 
 **What stays.** At level 5 a copy cannot tell another peer that it was refounded. So if copies are missing, and `allot recover` is run against an empty folder in place of a copy, no shard is told. The manual says which peer to ask.

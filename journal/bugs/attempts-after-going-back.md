@@ -20,10 +20,10 @@ The stories are in `LostWritesStoriesTest`. I first meant to report an overtaken
 
 `ALLOT_ATTEMPT` is offered as a fencing token, but a restored task counted on from its backup. By reading, the fence in the Slurm commands' shell then took a forgotten attempt's file for a later one's, and failed the job.
 
-**Fix.** The token and the count are now two numbers. Results, logs and limits keep the count, which a task reads as `ALLOT_ATTEMPT_COUNT`. From level 6, the token of a task that may have been forgotten leaps by the seconds since 2026 began, or by 1,000 over the shard's last leap if that is more. A count of restores would not do, as two restores of one backup know nothing of each other. Slurm's fence passes over the skipped numbers, and `SLURM_RESTART_COUNT` goes by the count.
+**Fix.** The token and the count are now two numbers. Results, logs and limits keep the count, which is `ALLOT_ATTEMPT`. The token is `ALLOT_FENCE`. From level 6, that of a task that may have been forgotten leaps by the seconds since 2026 began, or by 1,000 over the shard's last leap if that is more. A count of restores would not do, as two restores of one backup know nothing of each other. Slurm's fence passes over the skipped numbers.
 
 **Test.** `anAttemptsNumberIsNotGivenAgain` was expected to fail. It now compares the tokens that the launches got, where it asked for a higher count. On real peers, one task got 1, 32283820 and 32283829 from two refounds of the same copies.
 
-**Cost.** A script that takes `ALLOT_ATTEMPT` for a count sees millions after a restore, even if it never ran. So does `SLURM_RESTART_COUNT` in a job that the `sbatch` of 0.7.0 sent. Two restores of one backup are told apart only if the date is right.
+My first version made `ALLOT_ATTEMPT` itself leap. A model tester showed that the Python client, also that of 0.7.0, names an outcome's file by it and reads that by the result's count, so every large outcome was lost after a restore (recheck-back-3). Stored jobs of 0.7.0's `sbatch` take it for a count too. So a program that fences by `ALLOT_ATTEMPT` must change to the new name.
 
-**What stays.** At level 5 the numbers repeat. A backup cannot know of a later cancel.
+**What stays.** At level 5 the numbers repeat. Two restores of one backup are told apart only by a clock, and after a refound by the first proposer's own, as the pool has no date yet. One that was a day ahead made the next refound's token fall (recheck-back-7). A backup cannot know of a later cancel.

@@ -15,3 +15,5 @@ My first version went by the room that the view shows, and its story still impor
 **Test.** `JobImportStoriesTest.onFullDisksOnlyTheJobsThatAreAskedForAreImportedBeyondAPage`.
 
 The find's script failed again in its set-up, where 0.6.0 refuses the cancel of `before`. A copy leaves out that one call. In it, the job was cancelled 1 s after the upgraded peers were ready. Without the mend it took 61 s, which is within the script's 90 s, so that run did not show the bug in full. With this release from the start, the first cancel took 0.2 s, and the one after a restart 3 s. Each ran once, with 60,000 jobs.
+
+The copy now runs 115,000 jobs. On 0.7.0 it then showed the bug in full: no cancel in 90 s, and 503 for a read.

@@ -29,7 +29,9 @@ Each had an expected failure in the same class, and each fix needs level 6. I ra
 | Nor did the follower of a job that was extended after its end. | A record notes that the check has undone its success. All its unfinished tasks are then forgotten ones, so followers wait. | `aFollowerOfAJobThatWasExtendedAfterItsEndWaitsAgainToo` |
 | A whole job of several lanes read as `unknown`, as a lane that had expired looked lost. | A lane that expires tells the others, with the sum of their joint requests, so that a late letter cannot speak for a later request. | `aWholeJobIsNotUnknownAfterARecovery` |
 
-For the last I first meant to count the retention from the last joint request. That would let a job succeed whose lost lane had waited that long.
+A model tester then saw a follower start early on real peers, behind 4,000 parked jobs (recheck-back-5). Gates were shut 100 a tick. Now those in memory shut at once, and the others as they are loaded (`soDoesOneBehindThousandsOfParkedJobs`).
+
+For the last row I first meant to count the retention from the last joint request. That would let a job succeed whose lost lane had waited that long.
 
 **Costs.** Tasks that follow different finished jobs are in different queues, as those of unfinished jobs always were. A follower of an extended job is cancelled if any forgotten task fails the second time, even one that it never waited for. An expiry sends a letter to each other lane.
 

@@ -16,6 +16,8 @@
 
 **What stays.** A request that the record and all its tasks' shards have forgotten leaves no trace. Nor does a revocation or the finish of an upgrade that no surviving voter has. A lane that was lost over a retention after the job's last request looks like one that has expired.
 
-A single task's cancel is stored only on its own shard, and a restored pool has only its backup. So no fix is possible for those, or for a revocation after the backup. `LostWritesStoriesTest.aTasksCancelStands` and `ForgottenChangesStoriesTest.aRevokedTokenStaysRevokedAfterARestore` are expected to fail.
+A restored pool has only its backup. Take two pools that were alike until the backup, of which one then revoked a token. Their files are the same, so no restore can be right for both. `ForgottenChangesStoriesTest.aRevokedTokenStaysRevokedAfterARestore` is expected to fail. To end all tokens at a restore would pass it, and lock out every team.
+
+**A single task's cancel (N8).** This entry used to say that no fix is possible, as only the task's shard heard of it. From level 6, that shard mails the cancel's audit entry to the lane's next shard. A shard that has gone back reads those entries, and repeats the cancels before it starts anything of the lane. `aTasksCancelStands` was expected to fail, and `andItsTaskDoesNotStartMeanwhile` follows it. Each cancel costs a letter and a second row. It is still forgotten if the lane has one shard, if the other shard has lost it too or is waiting for its disks, or after 10,000 later ones.
 
 **The scripts.** Those of backup-4, 6, 10 and 12 take the lowest shard for the first that is saved, but shard 0 now comes last. To adapt them, sort the lane's shards by `(shard == 0, shard)` wherever they use `min`, `max` or `sorted`. In backup-2, have the proxy make the tokens at the `GET /v1/backup` that follows shard 0. Assert in each that `steps` is empty after the backup. So adapted, all five held once, as did their controls.

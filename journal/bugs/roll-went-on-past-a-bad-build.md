@@ -11,6 +11,7 @@ It was a known issue of 0.7.0, and a story in the simulator showed it.
 **What stays.**
 
 - A build whose commands start and then fail looks just like tasks that fail, so no rule can tell. Nor does a roll notice a build that gets no command in its first minute, or dies later. Any trial has an end.
-- A worker that vanishes just after its restart looks just like a build that kills its machine. To excuse the first such peer would let every bad build take down one more, so the roll waits for `allot stops cancel HOST`. `aRollGoesOnThoughOneWorkerVanishes` is expected to fail.
 
 **Tests.** In `BadBuildStoriesTest`, `aBuildThatStartsNoCommandDoesNotReachEveryPeer`, which was expected to fail, and `theRollGoesOnOnceCommandsStartAgain`.
+
+**A worker that vanishes.** One that went just after its restart halted the roll, as it looks like a build that kills its machine. The budget now leaves out the first such worker once it is removed. The cost is that such a build takes down one more. Stable peers, and workers that keep crashing or never came back, count as before. `aRollGoesOnThoughOneWorkerVanishes` was expected to fail, and `butNotIfEachDoes` guards the other side. I ran neither on real peers.

@@ -1,10 +1,12 @@
 # Waits and risks of membership that stay
 
-A model that mended the bugs of stops and votes went through these again. What follows is reasoned from the code unless it tells of a run, and no fix was built.
+A model that mended the bugs of stops and votes went through these again. What follows is reasoned from the code unless it tells of a run.
 
 ## No safe fix
 
 **Old copies put back without a refound (N2).** Take a pool that has lost power, and one whose folders were all put back. A folder that joined after the copies were made sees the same in both: voters' disks with an earlier view. In the first case they only lag, and must adopt its view or lose confirmed changes. No rule can be right in both. A counter kept outside the folder would tell them apart, but a restored machine image brings that back too, and a stale one would keep a sound peer out. Only the operator knows, and `allot folder refound` is how to say it. Two stories in `ReplacedDiskStoriesTest` are expected to fail.
+
+A later model tried a fix. For 5 s, a peer that was no member declined any view that had seen a later restart, so that restored voters could make their own first. The story of the single folder then passed. But four restored folders beside twelve that were left out became two pools, of 4 and 12, both ready. That is worse than being overruled, so it was undone. The other story's nine folders hear nothing from the three that are down, just as if those had only died, so they must go on.
 
 **A copy of a folder that has no node id (N7).** Such a folder and its copy are the same bytes, and `allot folder moved` exists to let the next machine take it. If the original is not running, nothing can say which is which.
 
@@ -22,11 +24,9 @@ A model that mended the bugs of stops and votes went through these again. What f
 
 **Tasks missing after a restore with `allot forget` (N10).** That path was run once more on four real peers, with three copies refounded and the fourth forgotten. All 40 tasks from before the copies were there.
 
-**A folder that is restored from before it was emptied (N50).** Its shards wait for the disk that came in between, until `allot forget`. The old folder could stand for that disk, as an empty one does. But the view does not remember where a replaced disk was. So this looks just like a folder that was moved to that machine, whose own disk is only late, and may have the last writes. A fix needs a list of each node's earlier disks in the view. Its story is expected to fail.
-
 **Busy peers taken for silent on starved cores (N52).** It was not reproduced or traced.
 
-**Seeds 1389, 1977 and 2054 (N47).** They fail only on old commits, and were not replayed. The last two have the message of seed 1521, whose cause, [an owed restart](called-off-stop-left-a-peer-cordoned.md), is gone.
+**Seeds 1389, 1977 and 2054 (N47)** have been [traced](three-old-seeds.md).
 
 **A grant that is taken back, and then cancelled.** If its peer is cut off from both and removed, it takes the removal for its leave, and exits.
 

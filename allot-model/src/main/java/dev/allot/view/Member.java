@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param devices how many it has of each kind
  * @param refusedAccounts those of the pool's Unix accounts that it cannot run tasks as, in order
  * @param stopping whether it drains only to stop, and is expected back with its data folder
- * @param newDisk whether its data folder had never been in the pool before this incarnation, or is an old one that has taken the place of a later
+ * @param newDisk whether its data folder had never been in the pool before this incarnation, or is
+ *     an old one that has taken the place of a later
  * @param location unused; it keeps a place that data format 4 filled
  * @param node null if data formats before 5 stored the member
  * @param workerOnly whether it holds no shard, no vote and no duty. Any other peer is stable.
@@ -222,7 +223,30 @@ public record Member(
   }
 
   public Member asNewDisk() {
-    return new Member(id, address, disk, slots, labels, zone, state, memoryMb, host, url, cordoned, sinceMs, devices, refusedAccounts, stopping, true, location, node, workerOnly, probation, release, plannedStop, ownUrl);
+    return new Member(
+        id,
+        address,
+        disk,
+        slots,
+        labels,
+        zone,
+        state,
+        memoryMb,
+        host,
+        url,
+        cordoned,
+        sinceMs,
+        devices,
+        refusedAccounts,
+        stopping,
+        true,
+        location,
+        node,
+        workerOnly,
+        probation,
+        release,
+        plannedStop,
+        ownUrl);
   }
 
   public Member asStopping() {

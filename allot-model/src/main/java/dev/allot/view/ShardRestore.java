@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param backup its id, or the pool's own for such disks
  * @param era the one that began when it was filled, or 0 while it waits for its rows
- * @param attemptsSkipped added to {@code ALLOT_ATTEMPT} for tasks of earlier eras, as the shard may
+ * @param attemptsSkipped added to {@code ALLOT_FENCE} for tasks of earlier eras, as the shard may
  *     have forgotten their attempts
  */
 public record ShardRestore(

@@ -133,6 +133,7 @@ public final class ShardJobs {
           watches.finished(queue, task);
         });
     state.onStopped(reports::stopped);
+    parking.onLoaded(gates::checkAgainIfDue);
     state.onForgottenCancel(cancellations::repeat);
     Mark stored = batch.get(RowKeys.jobsMark(), Mark.class);
     mark = stored != null ? stored : firstMark();
@@ -326,6 +327,7 @@ public final class ShardJobs {
       recovery = new Recovery();
       if (state.era() > 0) {
         home.records.skipIds(random);
+        List.copyOf(state.queues.values()).forEach(gates::checkAgainIfDue);
         recover();
       }
     }

@@ -1,8 +1,5 @@
 package dev.allot.shard;
 
-import dev.allot.shard.model.Letter;
-import dev.allot.lane.Lane;
-import dev.allot.view.AuditRecord;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -13,6 +10,7 @@ import dev.allot.api.Task;
 import dev.allot.api.Times;
 import dev.allot.codec.Codec;
 import dev.allot.env.Loop;
+import dev.allot.lane.Lane;
 import dev.allot.shard.claim.Cancellations;
 import dev.allot.shard.cleanup.Retirement;
 import dev.allot.shard.job.Gates;
@@ -22,6 +20,7 @@ import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.JobTally;
 import dev.allot.shard.model.KeyRow;
 import dev.allot.shard.model.LaneKey;
+import dev.allot.shard.model.Letter;
 import dev.allot.shard.model.NewTask;
 import dev.allot.shard.model.TaskRow;
 import dev.allot.shard.queue.Admitted;
@@ -39,6 +38,7 @@ import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.task.TaskRef;
 import dev.allot.view.Amendment;
+import dev.allot.view.AuditRecord;
 import dev.allot.view.AuditStamp;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -190,7 +190,10 @@ public final class Tasks {
       List<Integer> shards = lane.shards();
       int next = shards.get((shards.indexOf(state.shard) + 1) % shards.size());
       if (next != state.shard) {
-        jobs.mail.post(next, new Letter.TaskCancelled(AuditRecord.of(stamp, AuditAction.TASK_CANCEL, lane, task.id(), detail)));
+        jobs.mail.post(
+            next,
+            new Letter.TaskCancelled(
+                AuditRecord.of(stamp, AuditAction.TASK_CANCEL, lane, task.id(), detail)));
       }
     }
   }

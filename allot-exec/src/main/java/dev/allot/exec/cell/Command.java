@@ -98,8 +98,8 @@ public final class Command {
       environment.put("ALLOT_IMAGE", requireNonNull(process.image().name()));
     }
     environment.put("ALLOT_LANE", launch.lane());
-    environment.put("ALLOT_ATTEMPT", Integer.toString(launch.fencingToken()));
-    environment.put("ALLOT_ATTEMPT_COUNT", Integer.toString(launch.attempt()));
+    environment.put("ALLOT_ATTEMPT", Integer.toString(launch.attempt()));
+    environment.put("ALLOT_FENCE", Integer.toString(launch.fencingToken()));
     environment.put("ALLOT_SLOTS", Integer.toString(launch.slots()));
     check();
   }

@@ -202,7 +202,7 @@ public class CommandTest extends RunnerCase {
             "odd.name=é",
             "ALLOT_LANE=a",
             "ALLOT_ATTEMPT=2",
-            "ALLOT_ATTEMPT_COUNT=2",
+            "ALLOT_FENCE=2",
             "ALLOT_TASK_KEY=key",
             "ALLOT_TASK_ID=" + task.id());
     assertThat(lines)

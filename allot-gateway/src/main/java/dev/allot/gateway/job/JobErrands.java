@@ -1,11 +1,7 @@
 package dev.allot.gateway.job;
 
-import dev.allot.task.TaskId;
-import dev.allot.view.AuditRecord;
-import dev.allot.view.AuditStamp;
-import dev.allot.shard.audit.AuditFilter;
-import dev.allot.api.AuditQuery;
 import dev.allot.api.AuditAction;
+import dev.allot.api.AuditQuery;
 import dev.allot.env.Countdown;
 import dev.allot.gateway.call.Gather;
 import dev.allot.lane.Lane;
@@ -15,6 +11,7 @@ import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.Shard;
+import dev.allot.shard.audit.AuditFilter;
 import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.record.JobTrace;
@@ -23,6 +20,9 @@ import dev.allot.shard.record.RecordRow;
 import dev.allot.shard.record.RestoreChecks;
 import dev.allot.shard.upgrade.LaneImport;
 import dev.allot.shard.upgrade.OldRows;
+import dev.allot.task.TaskId;
+import dev.allot.view.AuditRecord;
+import dev.allot.view.AuditStamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -139,8 +139,14 @@ public final class JobErrands {
 
       @Override
       public void repeatCancels(int shard, int lane, Runnable then) {
-        AuditQuery query = new AuditQuery(lanes().get(lane).path(), null, AuditAction.TASK_CANCEL.word(), null);
-        repeatCancelsFrom(home, shard, new AuditFilter(query, 0, Long.MAX_VALUE, true), new AuditStamp("", 0, 0), then);
+        AuditQuery query =
+            new AuditQuery(lanes().get(lane).path(), null, AuditAction.TASK_CANCEL.word(), null);
+        repeatCancelsFrom(
+            home,
+            shard,
+            new AuditFilter(query, 0, Long.MAX_VALUE, true),
+            new AuditStamp("", 0, 0),
+            then);
       }
 
       @Override
@@ -178,8 +184,13 @@ public final class JobErrands {
     };
   }
 
-  private void repeatCancelsFrom(Shard home, int shard, AuditFilter filter, AuditStamp from, Runnable then) {
-    insist(home, shard, new Request.ReadAudit(lanes().version(), filter, from), Response.AuditRead.class,
+  private void repeatCancelsFrom(
+      Shard home, int shard, AuditFilter filter, AuditStamp from, Runnable then) {
+    insist(
+        home,
+        shard,
+        new Request.ReadAudit(lanes().version(), filter, from),
+        Response.AuditRead.class,
         answer -> {
           for (AuditRecord entry : answer.part().records()) {
             TaskId id = TaskId.parse(entry.subject());

@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import dev.allot.view.Member;
 import dev.allot.view.PlannedStop;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,7 +29,13 @@ final class StopBudget {
   }
 
   StopBudget(List<Member> members, List<Member> away) {
-    for (Member peer : Iterables.concat(members, away)) {
+    // Workers vanish for reasons of their own, so only a second one speaks against the change.
+    List<Member> awaited = new ArrayList<>(away);
+    away.reversed().stream()
+        .filter(peer -> peer.workerOnly() && peer.plannedStop().failing())
+        .findFirst()
+        .ifPresent(awaited::remove);
+    for (Member peer : Iterables.concat(members, awaited)) {
       all.addAll(capacityOf(peer));
       if (peer.plannedStop().hasTurn() || peer.plannedStop().failing()) {
         spend(peer);

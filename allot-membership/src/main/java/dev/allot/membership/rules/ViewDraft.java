@@ -238,10 +238,13 @@ public final class ViewDraft {
    * One that it knows may only have been moved there.
    */
   private Member inPlaceOfLaterDisk(Member applicant) {
-    if (applicant.workerOnly() || applicant.newDisk() || base.roster().onDisk(applicant.disk()) != null) {
+    if (applicant.workerOnly()
+        || applicant.newDisk()
+        || base.roster().onDisk(applicant.disk()) != null) {
       return applicant;
     }
-    List<Member> known = Stream.concat(base.roster().stable().stream(), base.gone().stream()).toList();
+    List<Member> known =
+        Stream.concat(base.roster().stable().stream(), base.gone().stream()).toList();
     return (known.stream().noneMatch(peer -> peer.disk() == applicant.disk())
             && known.stream().anyMatch(applicant::samePeerAs))
         ? applicant.asNewDisk()

@@ -93,7 +93,7 @@ public final class Gates {
         .forEach(
             queue -> {
               if (waitsWereMet(queue) && mustCheckAgain(queue)) {
-                checkAgain(requireNonNull(parking.load(queue.id)));
+                checkAgainIfDue(requireNonNull(parking.load(queue.id)));
               } else {
                 follow(queue.row());
               }
@@ -102,6 +102,13 @@ public final class Gates {
         .filter(queue -> queue.items != null && queue.items.asked && queue.items.anyAwaits())
         .forEach(queue -> items.askAgain(queue.id));
     return page.next();
+  }
+
+  /** Call it before a queue in memory can start a task, as its page may come too late. */
+  public void checkAgainIfDue(TaskQueue queue) {
+    if (queue.unfinished() > 0 && waitsWereMet(queue) && mustCheckAgain(queue)) {
+      checkAgain(queue);
+    }
   }
 
   private static boolean waitsWereMet(TaskQueue queue) {

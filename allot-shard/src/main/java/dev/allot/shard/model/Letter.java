@@ -1,10 +1,10 @@
 package dev.allot.shard.model;
 
-import dev.allot.view.AuditRecord;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.allot.api.Since;
+import dev.allot.view.AuditRecord;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +85,7 @@ public final class Parking {
   private final Map<Long, Place> fronts = new HashMap<>();
 
   private final Set<LanePart> unsaved = new LinkedHashSet<>();
+  private Consumer<TaskQueue> onLoaded = _ -> {};
 
   public Parking(ShardState state, ShardBatch batch, JobRows jobs) {
     this.state = state;
@@ -114,7 +116,12 @@ public final class Parking {
     jobs.takeOffShelf(row);
     TaskQueue queue = state.addQueue(row);
     state.control(queue, JobRows.control(batch, queue.job()));
+    onLoaded.accept(queue);
     return queue;
+  }
+
+  public void onLoaded(Consumer<TaskQueue> action) {
+    onLoaded = action;
   }
 
   /** Loads a page of a job's queues from this one on. Gives the next, or null. */

@@ -141,7 +141,8 @@ public final class ShardState {
     long latest = LaneTree.eraOf(lanes.version());
     if (latest > era) {
       era = latest;
-      closeQueues(Math.max(nextQueue, era));
+      // Two refounds of the same copies begin the same era, so a restart's random step is kept.
+      closeQueues(Math.max(nextQueue, era + (restarted ? nextQueue % Integer.MAX_VALUE : 0)));
       limits.reportAll();
     }
   }

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cases in which a roll could mistake a bad build for a good one, or a good one for bad. */
 @Tag("sweep")
@@ -50,7 +49,6 @@ class BadBuildStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("a worker that vanishes just after its restart looks like a bad build")
   void aRollGoesOnThoughOneWorkerVanishes() {
     roll(
         host -> {
@@ -60,6 +58,13 @@ class BadBuildStoriesTest {
         });
 
     assertThat(reached).hasSameElementsAs(workers);
+  }
+
+  @Test
+  void butNotIfEachDoes() {
+    roll(host -> stage.world.afterMs(2_000, host.machine()::crash));
+
+    assertThat(reached).hasSizeLessThanOrEqualTo(3);
   }
 
   private void roll(Consumer<SimulatedHost> afterRestart) {

@@ -14,6 +14,7 @@ import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Disk;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -95,6 +96,29 @@ class ForgottenChangesStoriesTest {
     start(stage, stage.pool.hosts());
 
     assertThat(runsOnANewWorker(stage)).hasSize(1);
+  }
+
+  @Test
+  void twoRefoundsOfTheSameCopiesGiveNoIdTwice() {
+    Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 1));
+    stage.attemptsRepeat = true;
+    stage.submit(20, ONCE);
+    List<SimulatedHost> hosts = List.copyOf(stage.pool.hosts());
+    List<Disk.Snapshot> copies =
+        hosts.stream().map(host -> host.machine().disk().snapshot()).toList();
+    List<String> ids = new ArrayList<>();
+
+    for (String name : List.of("first", "second")) {
+      stage.world.machines().forEach(Machine::crash);
+      for (int i = 0; i < hosts.size(); i++) {
+        hosts.get(i).machine().disk().restore(copies.get(i));
+        hosts.get(i).editFolder(state -> state.refounded(name));
+      }
+      start(stage, hosts);
+      ids.addAll(stage.submit(20, ONCE));
+    }
+
+    assertThat(ids).doesNotHaveDuplicates();
   }
 
   @Test

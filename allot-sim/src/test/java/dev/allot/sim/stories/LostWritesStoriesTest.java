@@ -47,7 +47,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One shard goes back in time, and workers and other shards remember what it has forgotten. */
 @Tag("sweep")
@@ -513,6 +512,28 @@ class LostWritesStoriesTest {
   }
 
   @Test
+  void soDoesOneBehindThousandsOfParkedJobs() {
+    TaskRequest.Builder stranded = Stage.sleep("a", 1).toBuilder().needs(List.of("rare"));
+    for (int part = 0; part < 12; part++) {
+      stage.submit(
+          Stream.generate(() -> on(kept, stranded.job(jobAt(kept)).build())).limit(500).toList());
+    }
+    String job = jobAt(kept);
+    insist(on(lost, sleep(job, 60_000).build()));
+    String id =
+        insist(
+            on(kept, stranded.job(jobAt(kept)).needs(List.of("big")).after(List.of(job)).build()));
+    Runnable goBack = Disasters.prepare(stage, Kind.REFILL, lost);
+    stage.world.runForMs(65_000);
+    goBack.run();
+
+    stage.pool.start(stage.pool.add(peers(1, 1, "big").asWorkerOnly()));
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
+  }
+
+  @Test
   void aFollowerOfAJobThatWasExtendedAfterItsEndWaitsAgainToo() {
     String job = jobAt(kept);
     String next = jobAt(kept);
@@ -702,7 +723,7 @@ class LostWritesStoriesTest {
     Runnable goBack = Disasters.prepare(stage, kind, lost);
     stage.world.runForMs(20_000);
     cancel(id);
- stage.world.runForMs(1_000);
+    stage.world.runForMs(1_000);
     int before = stage.runs(_ -> true).size();
 
     goBack.run();

@@ -398,6 +398,34 @@ class ReplacedDiskStoriesTest {
     assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
   }
 
+  @Test
+  void aPoolThatWasStoppedPeerByPeerSparesTwoDisks() {
+    stopInTurnAndLoseTwoDisks(0);
+  }
+
+  @Test
+  @ExpectedToFail("N47: a peer that dies keeps no seat, so the eight seats fall to four")
+  void evenIfOnePeerDiedAsThatBegan() {
+    stopInTurnAndLoseTwoDisks(1);
+  }
+
+  private static void stopInTurnAndLoseTwoDisks(int dead) {
+    Stage stage = new Stage(1, Map.of("a", lane(1)), peers(14, 1));
+    List<SimulatedHost> hosts = List.copyOf(stage.pool.hosts());
+    hosts.subList(0, dead).forEach(host -> host.machine().powerOff());
+    for (SimulatedHost host : hosts.subList(dead, 14)) {
+      host.shutDown(3_000);
+      stage.world.runForMs(2_000);
+    }
+    stage.world.runForMs(3_000);
+    hosts.subList(12, 14).forEach(host -> host.machine().disk().wipe());
+
+    start(stage, hosts);
+    stage.world.runForMs(40_000);
+
+    assertThat(hosts).allMatch(SimulatedHost::ready);
+  }
+
   /** What keeps a peer from copying, or hides that it has to. */
   enum Hitch {
     ANOTHER_PEER_STALLS,

@@ -14,8 +14,7 @@ export SLURM_NNODES=1 SLURM_JOB_NUM_NODES=1 SLURM_NODEID=0 SLURM_PROCID=0 SLURM_
 export SLURM_CPUS_ON_NODE=${SLURM_CPUS_ON_NODE:-$ALLOT_SLOTS} SLURM_TASK_PID=$$ SLURM_TMPDIR=$TMPDIR/tmp
 export SLURM_JOB_CPUS_PER_NODE=$SLURM_CPUS_ON_NODE ALLOT_SLURM_STEPS=$TMPDIR/.slurm
 [[ -z ${ALLOT_DEVICES_GPU:-} ]] || export SLURM_JOB_GPUS=$ALLOT_DEVICES_GPU
-allot_restarts=$((${ALLOT_ATTEMPT_COUNT:-$ALLOT_ATTEMPT} - 1))
-((allot_restarts == 0)) || export SLURM_RESTART_COUNT=$allot_restarts
+((ALLOT_ATTEMPT == 1)) || export SLURM_RESTART_COUNT=$((ALLOT_ATTEMPT - 1))
 # Scripts empty their temporary folder, so it lies beside the steps' own.
 command -p mkdir "$ALLOT_SLURM_STEPS" "$SLURM_TMPDIR" || exit
 TMPDIR=$SLURM_TMPDIR

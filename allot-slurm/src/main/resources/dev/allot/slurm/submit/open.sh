@@ -2,7 +2,7 @@
 # allot_open FILE append|empty|fence opens an output file as the descriptor $allot_opened. Even an
 # emptied file is appended to, as several streams and ranks may share it.
 allot_open() {
-  local allot_file=$1 allot_how=$2 allot_kept allot_earlier
+  local allot_file=$1 allot_how=$2 allot_own=${ALLOT_FENCE:-$ALLOT_ATTEMPT} allot_kept allot_earlier
   # Streams that are open already have output that is not this caller's to remove.
   [[ $1 != /dev/std* && $1 != /dev/fd/* && $1 != /proc/*/fd/* ]] || allot_how=append
   [[ -z ${allot_emptied:-} && ! $1 -ef /dev/stdout ]] || allot_how=append
@@ -16,14 +16,14 @@ allot_open() {
     [[ $allot_file == */* ]] || allot_file=./$allot_file
     allot_kept=${allot_file%/*}/.allot-$ALLOT_TASK_KEY.$((allot_fenced = ${allot_fenced:-0} + 1)).attempt-
     # A restore skips numbers. The last of those stands for all the attempts that it forgot.
-    local allot_skipped=$((ALLOT_ATTEMPT - ${ALLOT_ATTEMPT_COUNT:-$ALLOT_ATTEMPT}))
+    local allot_skipped=$((allot_own - ALLOT_ATTEMPT))
     [[ $allot_skipped == 0 || ! -s $allot_file ]] || allot_skipped=$((allot_skipped - 1))
-    for ((allot_earlier = ALLOT_ATTEMPT - 1; allot_earlier > allot_skipped; allot_earlier--)); do
+    for ((allot_earlier = allot_own - 1; allot_earlier > allot_skipped; allot_earlier--)); do
       command -p touch -a -- "$allot_file" && command -p mv -n -- "$allot_file" "$allot_kept$allot_earlier" || :
     done 2>/dev/null
   fi
   exec {allot_opened}>>"$1" || exit
-  if [[ $allot_how == fence && -e $allot_kept$ALLOT_ATTEMPT ]]; then
+  if [[ $allot_how == fence && -e $allot_kept$allot_own ]]; then
     echo "a later attempt of job $SLURM_JOB_ID has taken over $1" >&2
     exit 1
   fi
