@@ -48,7 +48,7 @@ class TaskEndTest {
           Reflection.newProxy(
               FileSupply.class,
               (_, _, arguments) -> {
-                var piece = (Runner.Output) ((LongFunction<?>) arguments[2]).apply(0);
+                var piece = (Runner.Output) ((LongFunction<?>) arguments[3]).apply(0);
                 return kept.add(new String(piece.bytes(), UTF_8));
               }));
       for (String script : List.of("printf failed; false", "printf succeeded")) {
