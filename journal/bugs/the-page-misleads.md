@@ -18,6 +18,6 @@ A job that is being rerun no longer shows a time of finishing, and the chart of 
 
 **Tests.** `MisleadingReportsStoriesTest` has screens-3 and screens-4. The others were expected failures in Chromium, and are now in `operating.test.js` and `outage.test.js`, which saves starting two pools. The browser's test of screens-4 is gone, as it fed the page a status that peers no longer send. That of screens-3 passed if the history stayed or the loss was named, and now demands the second. A test of scrolling now uses a narrower phone, as the table no longer scrolls on the usual one.
 
-**Lost work was counted beyond its peer's death (recheck-calls-8).** A later model tester got 25 lost slot-seconds for four short tasks that had used at most 7. We first blamed the time until the worker is suspected. But samples of usage presume that a suspect's runs go on until their allowance is spent, and all of that was reported as lost. From level 6 on, a lost run also records what it had used when its worker became a suspect, and only that is reported. It can still be about 2 s too much for a peer that fell silent, and up to 10 s too little for one that was only cut off. `MisleadingReportsStoriesTest.lostWorkEndsWithItsPeer` failed before. We did not rerun it on real peers.
+**Lost work was counted beyond its peer's death (recheck-calls-8).** A later model tester got 25 lost slot-seconds for four short tasks that had used at most 7. We first blamed the time until the worker is suspected. But samples of usage presume that a suspect's runs go on until their allowance is spent, and all of that was reported as lost. From level 6 on, a lost run also records what it had used when its worker became a suspect, and only that is reported. It can still be about 2 s too much for a peer that fell silent, and up to 10 s too little for one that was only cut off. `MisleadingReportsStoriesTest.lostWorkEndsWithItsPeer` failed before. On real peers that first fix still gave 20 s for about 6, where it had been 25. A new owner guesses a run's use from its age, so the time at which the view suspected its worker now bounds it too. An owner that begins with the worker's removal takes that to be 13 s earlier. The next story shows that, and three real runs then gave 7.5, 8.3 and 9.2 s.
 
 **Cost.** A question about usage scans the lost runs of each hour that it spans.

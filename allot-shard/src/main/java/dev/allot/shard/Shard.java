@@ -268,7 +268,7 @@ public final class Shard {
           deadLanes.find();
           state.placeBy(view);
           jobs.viewChanged(view);
-          state.suspectAllBut(router::answers);
+          state.noteSuspects(view, view.epoch() <= openedInEpoch);
           if (router.lostARelay() && view.epoch() > openedInEpoch) {
             long lostAtMs = loop.nowMs();
             loop.afterMs(

@@ -24,6 +24,7 @@ import dev.allot.shard.queue.TaskCache;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.task.TaskRef;
+import dev.allot.view.Member;
 import dev.allot.view.PoolConfig;
 import dev.allot.view.View;
 import java.util.ArrayList;
@@ -36,12 +37,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** What a shard keeps in memory, and which of it the next journal record must carry. */
 public final class ShardState {
+  /** The view that removes a worker may also move a shard, whose new owner must assume this. */
+  private static final long USUALLY_SUSPECT_MS = 13_000;
+
   /** Claim numbers restart above this many bits of the term, so no two terms share one. */
   private static final int CLAIM_BITS_IN_TERM = 32;
 
@@ -49,6 +52,10 @@ public final class ShardState {
 
   public final int shard;
   public final ImportedIds importedIds = new ImportedIds();
+
+  /** The wall times at which the silent workers of its claims became suspects. */
+  public final Map<PeerId, Long> suspectedAtMs = new HashMap<>();
+
   public final TaskCache cache;
 
   public final ShardLedgers ledgers;
@@ -199,13 +206,25 @@ public final class ShardState {
   }
 
   /** Notes which of the claims' workers do not answer. */
-  public void suspectAllBut(Predicate<PeerId> answers) {
+  public void noteSuspects(View view, boolean firstView) {
+    Set<PeerId> silent = new HashSet<>();
     for (Claim claim : claims.values()) {
       if (claim.awaitsOutcome()) {
-        queueOf(claim.task())
-            .lanePart
-            .meter()
-            .silence(claim.number(), !answers.test(claim.worker()));
+        PeerId worker = requireNonNull(claim.worker());
+        boolean suspect = !view.trusts(worker);
+        queueOf(claim.task()).lanePart.meter().silence(claim.number(), suspect);
+        if (suspect) {
+          silent.add(worker);
+        }
+      }
+    }
+    suspectedAtMs.keySet().retainAll(silent);
+    for (PeerId worker : silent) {
+      Member member = view.member(worker);
+      if (member != null) {
+        suspectedAtMs.put(worker, member.sinceMs());
+      } else if (firstView) {
+        suspectedAtMs.putIfAbsent(worker, loop.wallMs() - USUALLY_SUSPECT_MS);
       }
     }
   }

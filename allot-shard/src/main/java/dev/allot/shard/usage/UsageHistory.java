@@ -132,7 +132,9 @@ public final class UsageHistory {
         lanePart.meter().writeOff(claim.number(), Math.max(0, wallMs - lastSampleWallMs));
     // A new owner has only guessed what the run had used.
     long usedMs = Math.min(sampledMs, claim.slots() * (changedAtWallMs - claim.grantedAtMs()));
-    long workedMs = claim.slots() * lanePart.meter().doneMs(claim.number());
+    long trustedMs =
+        Math.max(0, state.suspectedAtMs.getOrDefault(claim.worker(), wallMs) - claim.grantedAtMs());
+    long workedMs = claim.slots() * Math.min(trustedMs, lanePart.meter().doneMs(claim.number()));
     if (usedMs > 0) {
       lostRuns.add(
           claim.number(),

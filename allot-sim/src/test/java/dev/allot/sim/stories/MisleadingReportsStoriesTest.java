@@ -70,6 +70,20 @@ class MisleadingReportsStoriesTest {
   }
 
   @Test
+  void soItDoesIfTheShardsOfItsTasksGetNewOwners() {
+    Stage stage = new Stage(8, Map.of("a", lane(1)), peers(4, 1), peers(1, 4, "doomed"));
+    stage.world.runForMs(1_500);
+    stage.submit(4, Stage.sleep("a", 3_000, 0, 1, "doomed"));
+    stage.world.runForMs(1_500);
+    stage.pool.host(4).machine().crash();
+    stage.world.runForMs(40_000);
+
+    Usage usage = stage.call((api, reply) -> api.usage(600_000, 1, reply));
+
+    assertThat(usage.lanes().getFirst().lostMs().getFirst()).isBetween(5_000L, 7_000L);
+  }
+
+  @Test
   void shardsThatAreOutOfReachAreNotSaidToServe() {
     Stage stage = new Stage(8, Map.of("a", lane(1)), peers(5, 4));
     for (SimulatedHost host : stage.pool.hosts().subList(2, 5)) {
