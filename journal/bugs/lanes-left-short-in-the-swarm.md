@@ -19,3 +19,29 @@ Each cause has a test in `ShortLaneStoriesTest` that failed before, but for the 
 **What failed.** The rule for 810185 at first applied to every lane that lacked a whole task. That levelled the lags by which a cap's losses are shared, and `FullCapStoriesTest` found a lane of short tasks 13% off.
 
 In 810062, a lane stopped the tasks of one that had gone without nearly as much, as `Prices` drops that figure for the other lane. Keeping it ended the stops, but the lane was as short as before, and `CrowdedPeersTest` failed with its first form. We undid it.
+
+In 920158, a lane of whole-peer tasks waited 400 s, and soon lost the peer again for being 10 s ahead. We let such a lane count as owed until it was 24 s ahead. It lost the peer two minutes later and still failed, so we undid that.
+
+The black box's `slowed-split` once left four borrowers at speed 0. A lender's reruns filled their peer just before it fell within its sure share. We wrote a rule that a lane with little backlog fills no peer, but 40 simulated runs did not show the fault without it, so it is left out. It is of N68's kind, and has no test of its own.
+
+## Results
+
+**Fresh seeds gained nothing.** Each mend holds in its story, but causes are many and each is rare.
+
+| By the mended judge | Fail | Have a backlog under half its due | Slots busy |
+| --- | --- | --- | --- |
+| 810001 to 810200, which were traced | 15, then 11 | 3, then 3 | 92.2%, then 92.2% |
+| 920001 to 920200, which chose no rule | 12, then 13 | 4, then 5 | 91.6%, then 91.7% |
+
+On real peers with crowded cores, `tenmin.py` ran once for each of three mixes. With `gpus` and `limits`, every lane was within 3.5% of its due. With `caps`, a lane of 0.4 s tasks that may not be slowed had 6.76 slots, of a share of 7.2 that allows it 7 tasks. The others were within 3%.
+
+## What is left
+
+- **A whole-peer task waits for a long task on every peer** (830051, 920089, 920158, 920161). Narrow tasks that came in the same moment are spread over all peers, and last up to ten minutes. This is most of the lanes under half their due. Only eviction, or knowing lengths, would mend it.
+- **One task holds the only scarce peer, or most of a cap, for most of ten minutes** (810144, 810151, 810185, 920148).
+- **A lane gathers on one peer, while lanes that are ahead keep refilling the other** (810044). This seed passed before the mends.
+- **A narrow lane's lead fades as drift** while a wide lane is blocked (810183).
+- **Few long tasks finish in a window** (810015, 810152, 810167), which is K58.
+- **Slots idle** for a debtor or for a wide task, where the judge sees no reason (810034, 810180).
+
+A tester once saw the status give equal lanes dues of 3 and 17 after an outage. Eight simulated outages gave 10 and 10 throughout.

@@ -15,6 +15,8 @@ The time kept from a CPU had a fault of its own, which would now have raised cha
 
 **What is left.** Nothing but a kill holds back a sleep that has begun. In the simulator, the lane that came first has 28.3% of the first ten minutes, 25.9% of the ten that begin a minute later, and 25.2% after that. That is with lengths from 50 ms to ten minutes; with sleeps of 590 s it has half. Where a lane is due less than one task, the several that its shards start as it wakes count in the same way: with tasks of 8 slots and 60 s it had 10.9% for 10% over 40 minutes. Each of these has an expected failure in `WaitingCommandsStoriesTest`.
 
+**What failed.** The other lane could have three times as much if dues grew further beyond the pool's slots. We raised that limit from 1.9 to 8 times, and both stories gave the same 27.8 and 49.6%. By reading, a peer takes no more of one lane's narrow tasks than it has slots.
+
 **Cost.** Borrowers that wait, or that find idle CPU, are charged more than before.
 
 **Tests.** `WaitingCommandsStoriesTest`, in which `aLaneThatCameFirstGetsOnlyItsShareOfTheFirstTenMinutes` is the expected failure; `TaskRunTest.aSlowedCommandPaysForItsProgressAndAtLeastForItsSpeed`; `CpuShareTest.aSpellOfSlowingBetweenTwoLooksCountsAsKept`. The swarm and the black box now refuse a charge below a command's sleep. Their upper bounds, and the judge's, allow the progress that the command can have made.
