@@ -28,7 +28,7 @@ A model tester tried that fix on real peers.
 | recheck-store-13 | A store that was full of one backup's files never heard of the next. | The store no longer has to. |
 | recheck-store-17 | A lane passed its quota by sending again what only a backup kept. | A sweep publishes hashes of those pieces. A sender is charged for them before its set is written. |
 | keeper-2, keeper-3 | Another model tester lost a backup's files by shortening the retention just after it, and through a peer that noted an earlier backup late. | The same changes mend both. |
-| recheck-keep-3 | A third found that this design lost the files of a backup that was saved while the store was full. To keep a store from staying full, it had stopped looking back once a listing was refused. | It always looks back, and remembers refused listings, so the next backup frees the room. Using the ballast was not built, as a listing could then take the room that deleting needs. |
+| recheck-keep-3, recheck-keep-6 | A third found that this design lost the files of a backup that was saved while the store was full, or refused one write. To keep a store from staying full, it had stopped looking back once a listing was refused. | It always looks back, and remembers refused listings, so the next backup frees the room. Using the ballast was not built, as a listing could then take the room that deleting needs. |
 | A lead | `Sweeper.removeDead` deleted a lane's files while a backup's listing was due. | A dead lane goes through `BackupHold` like any other. |
 
 | Option | Why it was not built |
