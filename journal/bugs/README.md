@@ -10,48 +10,43 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 
 | Id | What | Test |
 | --- | --- | --- |
-| N4, recheck-store-11, recheck-store-12, recheck-store-17 | [A backup's files can be deleted, or escape the quota.](backup-outlives-its-inputs.md) | `JobOutputsTest` |
-| files-2 in part, recheck-store-19 | A follower loses its files [in a long outage](waiting-taker-loses-its-files.md), or [after a restore](leads-on-files.md). | `JobOutputsTest` |
-| N2, N50 | [Old folders that are put back are overruled, or wait.](waits-of-membership-that-stay.md) | `ReplacedDiskStoriesTest` |
-| N5, K2 | [Long output is on one disk.](output-is-on-one-disk.md) | `test_open_bugs.py` |
-| N6 | [A stale attempt appends to a later one's file.](slurm-output-had-no-fence.md) | `StaleAttemptTest` |
+| N4, in part | [An older backup's files are deleted.](backup-outlives-its-inputs.md) | `BackupFilesTest` |
+| Parts of files-2 and recheck-store-19 | A follower loses its files [in a long outage](waiting-taker-loses-its-files.md), or [after a restore](leads-on-files.md). | `JobOutputsTest` |
+| N2 | [Old folders that are put back are overruled, or make a second pool.](waits-of-membership-that-stay.md) | `ReplacedDiskStoriesTest` |
+| N5 in part, K2, recheck-keep-7 | [Long output is on one disk until the store has it.](output-is-on-one-disk.md) | `test_stored_output.py` |
+| N6, in part | [A stale attempt that already runs appends to a later one's file.](slurm-output-had-no-fence.md) | `StaleAttemptTest` |
 | N19, K7 | [A suspension cuts a call short.](suspension-cuts-calls-short.md) | `KernelLimitsTest` |
 | N20 | [A task takes a step after a limit.](next-step-after-memory-kill.md) | `KernelLimitsTest` |
 | N26 | [Charges are too high on crowded cores.](charges-on-crowded-cores.md) | `KernelLimitsTest` |
-| N13 | [An identical task fills another's gap.](identical-task-fills-anothers-gap.md) | `LateOpeningStoriesTest` |
-| N15 | [After a restore, late followers do not wait again, attempts' numbers repeat, and jobs read as unknown.](met-wait-outlived-its-result.md) | `LostWritesStoriesTest` |
-| N8, N40 | [A restore forgets](record-kept-what-shards-forgot.md) cancels, revocations and requests. | `LostWritesStoriesTest` and `ForgottenChangesStoriesTest`, for the first two |
-| admin-7 | [At-most-once tasks run again on old copies.](at-most-once-tasks-run-again-unmarked.md) | `ForgottenChangesStoriesTest` |
+| N13, in part | [An identical task fills another's gap.](identical-task-fills-anothers-gap.md) | `LateOpeningStoriesTest` |
+| N15, in part | [After a restore, a late follower of an extended job does not wait again.](met-wait-outlived-its-result.md) | `LostWritesStoriesTest` |
+| recheck-back-7 | [One wrong clock lowers a fencing token.](attempts-after-going-back.md) | `ForgottenChangesStoriesTest` |
+| N8, N40 | [A restore forgets](record-kept-what-shards-forgot.md) cancels, revocations and requests. | `ForgottenChangesStoriesTest`, for a revocation |
 | N22 | [A follower misses another program's unsent calls.](link-to-a-rerun-vanished.md) | `test_executor_faults.py` |
 | N23, in part | [A clean-up starts beside a stalled peer.](clean-up-started-beside-a-silent-peer.md) | `FollowerTimingStoriesTest` |
-| | [A cancel that was given up touches later tasks.](late-cancel-ended-a-rerun.md) | `LateJobChangeStoriesTest` |
 | core-12 in part, N57 | [A job stays open.](late-opening-kept-a-job-open.md) | `LateOpeningStoriesTest`, `test_repeated_generators.py` |
 | jobs-4, in part | [Followers with no job are named, and not rerun.](followers-were-left-out-in-silence.md) | `FalseSuccessStoriesTest` |
-| | [A job avoids a mended peer after two failures.](retry-waited-beside-an-idle-peer.md) | `FailingPeerStoriesTest` |
-| N21 in part, recheck-store-15 | [Each lane of a job fixes a tag for itself.](a-job-ran-two-images.md) | `FileStoriesTest` |
+| N21, in part | [Two senders in different sets of lanes fix a tag differently.](a-job-ran-two-images.md) | `FileStoriesTest` |
 | N25 | [`jq {}`, a stored script with no index and a failed leftover all pass.](checks-see-only-what-is-sent.md) | `test_open_bugs.py` |
 | N17 | [A call lacks some changes to modules](calls-lost-the-context-and-arguments.md), and [a NaN's identity](globals-changed-on-the-way.md). | `test_travelling_globals.py` |
 | recheck-calls-5, and parts of recheck-calls-2 and recheck-calls-3 | [A call misses settings, and its copies part from a module's objects.](calls-parted-from-their-imports.md) | `test_like_a_local_pool.py` |
-| field-4 | [An element's id is no use as a seed.](element-ids-are-too-large.md) | `test_habits.py` |
+| field-4, in part | [After a restore, a job's id is no use as a seed.](element-ids-are-too-large.md) | `JobStoriesTest` |
 | N24 | [`--exclusive` and `sinfo` differ from Slurm.](a-steps-children-ran-on.md) | `ExclusiveTaskStoriesTest`, `test_habits.py` |
-| N32 | [Variables are stored unencrypted.](sbatch-passed-the-wrong-variables.md) | `test_choices.py` |
-| N41 | [The audit log has gaps](limits-of-isolation.md), and [a job's id can be probed](job-id-could-be-probed.md). | `OversightStoriesTest` |
-| N42, N55 | [A lane can pass its file quota, and cannot make room.](file-quota-is-rough.md) | `FileStoreTest` |
+| N41, in part | [A job's id can be probed.](job-id-could-be-probed.md) | `OversightStoriesTest` |
+| N42 in part, N55 | [A lane can pass its file quota, and cannot make room.](file-quota-is-rough.md) | `FileStoreTest` |
 | N63, N64, N66, N68, N70, N71, N74 to N76 | [Shares are missed on some mixes.](shares-missed-on-some-mixes.md) | `MissedSharesTest`, `LostSharesStoriesTest` |
 | fair-5 in part, K58 | [The first of many teams may finish no task.](small-lanes-kept-their-first-grab.md) | `MissedSharesTest` |
 | N65, shares-4 | [Sleeping commands are not held back.](sleeping-commands-pay-less.md) | `WaitingCommandsStoriesTest` |
 | N67, in part | [GPU tasks and small ones keep each other out.](stranded-behind-gpu-tasks.md) | `UnfairStoriesTest` |
 | N72 | [Busy owners delay other lanes](shares-missed-on-some-mixes.md), and pacing wastes starts. | `BusyOwnersTest`, `SharedStartsTest` |
 | N73 | [Linux leaves a lane short of CPU.](borrower-takes-a-neighbours-cpu.md) | `SpeedTest` |
-| levels-4, at level 5 | [A job of 0.6.0 gives tasks no id.](old-jobs-tasks-have-no-job-id.md) | `OldJobStoriesTest` |
+| | [A lane loses 3 s of its due when its shard moves.](main-job-shares-swing.md) | `StutteringPeersStoriesTest` |
+| levels-4, at level 5 | [A task of a job of 0.6.0 loses its job's id when its shard moves.](old-jobs-tasks-have-no-job-id.md) | `OldJobStoriesTest` |
 | N46 | [Tasks wait for their own lane for ever.](tasks-wait-for-their-own-lane.md) | `NestedTasksStoriesTest` |
-| N48 | [A roll halts for a vanished worker](roll-went-on-past-a-bad-build.md), and misses some bad builds. | `BadBuildStoriesTest`, for the first |
-| pool-5 | [A stop beside a hung disk makes a pool of four refuse tasks.](stop-beside-a-hung-disk.md) | `StopRequestStoriesTest` |
+| recheck-back-8 | [A pool's stop misses a worker that was just cut off.](pool-stop-passed-a-suspect-worker.md) | `StopRequestStoriesTest` |
+| N47, in part | [A death during a stop leaves too few seats.](three-old-seeds.md) | `ReplacedDiskStoriesTest` |
 | N56 | [One absent shard holds up jobs, and `--no-suspend` tasks.](absent-shard-holds-up-jobs.md) | `JobHomeAwayStoriesTest`, `CapsInASplitStoriesTest` |
-| recheck-store-16 | [An image whose `/var` leads to `tmp` fails.](two-valid-images-do-not-run.md) | `ImageTest` |
-| recheck-store-18 | [A resend of touched files mends no lost list.](times-of-files-break-the-upgrade.md) | `FileStoreTest` |
-| recheck-calls-8 | [Lost work is counted beyond its peer's death.](the-page-misleads.md) | `MisleadingReportsStoriesTest` |
-| N27 | [`missing` is stale](leads-on-jobs.md), and [a refill inflates `spent`](refill-books-its-loss-as-spent.md). | `MisleadingReportsStoriesTest` |
+| N27 | [`missing` is stale.](leads-on-jobs.md) | `MisleadingReportsStoriesTest` |
 | N27 | [Demand counts parked jobs several times.](demand-counts-parked-jobs-twice.md) | `DemandStoriesTest` |
 | K37 | [Each waiting lane costs CPU.](many-lanes-cost-each-start.md) | `WaitingLanesStoriesTest` |
 | | [Placing a task takes too many messages.](fan-out-test-passed-by-luck.md) | `FanOutTest` |
@@ -63,11 +58,13 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N62 | [Layers with `urls` are refused](two-valid-images-do-not-run.md), and [loose data files do not travel](calls-lost-the-context-and-arguments.md). | Both are on purpose, as either fix would open a hole. |
 | levels-3, in part | [A keyless job that 0.7.0 has imported stays incomplete.](old-keyless-job-stays-incomplete.md) | That import dropped what a fix would need. |
 | N40 | [A peer that is cut off takes old tokens for nine calls.](revocation-confirmed-beside-a-silent-peer.md) | No fix can lift it, and a revocation names such peers. |
-| N29 | A single task of 0.5.0 is added again if it is resent. Slurm's [fence](attempts-after-going-back.md) may fail a restored attempt. | Neither was reproduced. |
-| | [The swarm hardly ever catches one planted bug.](swarm-misses-a-planted-bug.md) | Its search takes over 15 minutes. A story catches that bug. |
-| N42 | Idle interpreters are free. | There was no time. |
+| N29 | A single task of 0.5.0 is added again if it is resent. | It was not reproduced. |
+| | [A late cancel with no revision touches later tasks.](late-cancel-ended-a-rerun.md) | Nothing in such a call tells that it is late. |
+| N32, in part | [Only variables that look like secrets are encrypted.](secrets-were-stored-in-clear.md) | The manual states it. That entry says why whole stores are not. |
+| admin-7, at level 5 | [At-most-once tasks run again if an empty folder recovers refounded copies.](at-most-once-tasks-run-again-unmarked.md) | Level 5 has no message for it, and the manual says which peer to ask. |
+| N48, in part | [A roll misses a build whose commands start and then fail.](roll-went-on-past-a-bad-build.md) | The pool cannot tell those from tasks that fail by themselves. |
 | N69, N52, N53, N86, N87 | On starved cores, shares and waits are off, peers are taken for silent, and checks of real peers fail. [`main-job` swings.](main-job-shares-swing.md) | They depend on the load of real cores. |
-| N7, N47, N49, N51, N59 | [Waits and risks of membership](waits-of-membership-that-stay.md) | Most have no safe fix. The seeds of N47 were not replayed. |
+| N7, N49, N51, N59 | [Waits and risks of membership](waits-of-membership-that-stay.md) | Most have no safe fix. |
 | N30, N33, N35 to N39 | Workers hold the pool key, and isolation has [limits](limits-of-isolation.md). | The manual states them, and lifting them takes new features. |
 | N9, N83, N103 | [Limits of copies and of returning allowance](waits-of-membership-that-stay.md) | That entry has the reasons. |
 
