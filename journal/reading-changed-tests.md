@@ -89,3 +89,45 @@ Another model, which wrote none of these changes, went on from 4a2b6185. It ran 
 | The adapted levels-6 | Its check is the same, but it passes without the mend too, in 61 s of the 90 allowed. Its pass proves nothing, so the evidence is its time of 1 s, and the story. |
 | fair-5 with teams that come one by one | A further case, with the same 5% over ten minutes. It judges by the workers' records and ignores `--control`, so it cannot stand for the original. |
 | `SiblingStoriesTest`, `OversightStoriesTest` (8fc02d43) | Justified, as [the mend was undone](bugs/job-id-could-be-probed.md). The read must still be refused, and the check for 404 stays as an expected failure. This replaces the verdict on siblings above. |
+
+## A third reading, from 91a3c143
+
+A third model, which wrote none of these changes, read every removed or changed line of the tests, checkers, swarms and CI scripts, and every change to the manual. Its verdicts are by reading.
+
+| Change | Verdict |
+| --- | --- |
+| The expected failure of a refill's spending (N27) | **Weaker, but justified.** It asked that nothing be spent, and now asks that all that is spent be named as written off. The old demand [contradicts the black box](bugs/refill-books-its-loss-as-spent.md). So `spent_ms` is explained, and is as high as before. |
+| `anAttemptsNumberIsNotGivenAgain` | **Narrower.** It checks the new `ALLOT_FENCE`, for two kinds of loss. The number that it used to check still repeats, as the manual said and says. |
+| `sendingATouchedFileAgainMendsALostSet` | **Narrower, but justified.** The lost times cannot come back. It calls the mend itself, so only `test_files.py` shows that a resend does. |
+| `aSweeperThatLosesItsDiskDuringAnOutageLosesNoPins` | Justified, as its one disk left nothing to pass with. It now shows that a second peer holds the pins, and wipes no disk. |
+| The expected failures of N15, N21, N42 and files-2 | They pass, but each bug stays in part. |
+| `Pipelines`, `Teams`, `PlantedBugTest` | Stricter. The swarm must again catch every planted bug. Up to a fifth of the followers now come after their job's end, so slightly fewer race with it. |
+| `ViewCheck`, `BackupStoriesTest` | Only additions for the swarm of restores |
+| `aTaskThatGrowsIsPausedForAtMostAMinute` | As strict. Its six seeds came to pass with no mend, and it gained one that fails. |
+| `aPeerThatIsSuspectedForAMomentMovesNoLanesShare` | Stricter. It keeps seed 2 and gains six. Seed 7 is a new expected failure. |
+| `aRefusedRefillLeavesNoShardThatServesWaitingForIt` | As strict. It allows exactly the two entries of forced shards, and neither may be pending. |
+| `aReleaseThatNamesItsRevisionUndoesNoLaterHold` | As strict. It ignores only the times of the read. |
+| The four tests that moved to `BackupFilesTest` | As strict. The outage has four cases, and the quota is filled by a real object. |
+| `aStoreThatIsTooFullToServeHearsOfABackup` | It went with its mechanism. `aFullStoreKeepsABackupsFilesUntilTheNextBackup` checks the outcome itself. |
+| `OversightStoriesTest` | Stricter. Each asks for exactly one named entry. |
+| `TaskSpecTest` | **It excuses one more field**, `spareIds`, from being kept with its task. That omission is the cause of recheck-fronts-1. |
+| `ChangeTest`, `StandInPoolTest`, `test_resending.py`, `test_backup.py` | As strict. Their stand-ins answer more like a pool. |
+| `test_output_outlasts_its_peer` | It moved to `test_stored_output.py`. |
+| The other changed tests | Only arguments changed, or a mark of expected failure went. |
+| The adapted levels-6 | Stricter. With 115,000 jobs in place of 60,000, it fails on 0.7.0 again, by its author's run. |
+
+These sentences of the manual promise less than they did at 91a3c143:
+
+| Page | What it now says | Verdict |
+| --- | --- | --- |
+| Scheduling | A borrower keeps its tenth only if its lane's share pays for that after the tasks that cannot be slowed. | **Less than 0.7.0 promised.** The share used to pay twice, at other lanes' cost. The changelog has it. |
+| Scheduling | Another lane may take the room that a wide task has reserved, and brief tasks may use its room under a cap. | Less on paper. The first was already so, and is now rarer. |
+| Files | The store keeps a backup's files only from level 6. | **Less.** A pool whose upgrade is unfinished keeps them for a day, as 0.7.0 did. |
+| Files | A full store does not expire what a backup keeps, and only a new backup gives those files up. | Less room, and safer |
+| Files | A lane can pass its quota by files that arrive through several peers at once. | No less. It could before, by a minute's writes. |
+| Operations, Recovery | Secrets in backups and stored tasks open only with the pool key of their time. | **Less than 0.7.0 promised**, as the price of encrypting them. It has an upgrade step. |
+| Jobs | Two JSON lines with no key cannot be the same item. | A new refusal, with an upgrade step |
+| Recovery | Followers of a job that was extended after its end may not wait again. | Less on this page. It was a known issue, and stays one. |
+| Recovery | A refound ends waiting at-most-once tasks as `lost`. | Stricter about running at most once |
+| Operations | A roll passes over one worker that stays away. | **Less.** A build that kills machines takes one more. |
+| Operations | The entries of backups, drains, signals and requeues can be lost. | No less, as they had none |

@@ -68,7 +68,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N30, N33, N35 to N39 | Workers hold the pool key, and isolation has [limits](limits-of-isolation.md). | The manual states them, and lifting them takes new features. |
 | N9, N83, N103 | [Limits of copies and of returning allowance](waits-of-membership-that-stay.md) | That entry has the reasons. |
 
-The leads of [the first testers](../testing-after-0.7.md) and of [the next](../testing-after-0.7-again.md) are not among these.
+The leads of [the first testers](../testing-after-0.7.md), of [the next](../testing-after-0.7-again.md) and of [the third](../testing-after-0.7-a-third-time.md) are not among these.
 
 ## Known from before 0.7.0, with no test
 

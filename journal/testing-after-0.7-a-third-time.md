@@ -1,0 +1,66 @@
+# What the third testers saw
+
+After [the second mends](testing-after-0.7-again.md), three new model testers looked for bugs in 91a3c143, on real, unchanged peers. Their finds are in [bugs](bugs/README.md). This entry keeps what held, and their leads. A trial ran once unless it says otherwise. Later mends may have closed some leads.
+
+| Part | Ids | Finds |
+| --- | --- | --- |
+| The core | `ledger-*` | 3, of which 2 were new since 0.7.0 |
+| The operator's tools | `keeper-*` | 4, of which 3 were new since 0.7.0, by reading |
+| Clients and connectors | `callers-*` | 21, whose scripts all fail on 0.7.0 too |
+
+## The older scripts
+
+On 91a3c143, we ran the scripts of history, disks, operator, clients, ops, user, design, reports, tasks, leads, first-look, promises and public, and those of tenants. Each ran once, two at a time, on four cores that builds shared. Of 152, 143 held.
+
+| Scripts | Outcome |
+| --- | --- |
+| disks-4, first-look-2 | They showed their known bugs. |
+| disks-3, history-5, leads-13, promises-4, tasks-10, tasks-14 | They cannot run as written, as on 0.7.0. |
+| tenants-1 | It timed out in its set-up. |
+
+## The core and the operator's tools
+
+The write-ups of these two testers list only their finds.
+
+**Leads.**
+
+- A repeated revocation gets 404 at once, without waiting for peers that are cut off.
+- After a refill, the grace period of forgotten runs may be cut short.
+- A rerun after a restore empties the first run's `--stdout` file.
+
+## Clients and connectors
+
+- A storm of 20 faults on five peers used HTTPS and named accounts. It had 236 Java jobs and their followers, 6,224 results that were each fed once, 168 whole listings, 93 Java and 44 Python calls of `run`, and 1,575 calls of an `Executor`. All were right.
+- A storm of 12 faults had an outage of all peers for 30 s. None of 125 calls of `sbatch` made two jobs, and five that failed left none. Also right were 41 singletons, 36 calls of `srun`, 54 queries, 21 of `submit --wait` and 19 of `job logs`. Two of `srun` and two of `job logs` failed, and said so.
+- Neither storm's checker was tried against a planted bug.
+- Feeds and 159 listings of 890 tasks were right through nine changes of lanes.
+- Common tools, steps and Python calls worked under Landlock and in namespaces, each under a lane's identity and a named account. Fork servers worked under a named account.
+
+**Leads**, all by reading.
+
+- Java's `TaskRequest` copies `command`, but not `env`.
+- A proxy's 4xx after a try of unknown outcome makes `sbatch` forget a job that is stored.
+- Java's `await` gives no output, and no error, for a task with a `stdout` file. Python raises `output_lost`.
+- `FeedEnd` never renews its patience between two outages.
+- `--script` removes carriage returns that are meant, as in a here-document. Over HTTP they stay.
+
+`make`, Snakemake, submitit, Dask, Parsl and peers without root were not tried. Arrays of 200,000 and 300,000 outlasted the tester's limit of 80 s, on crowded cores. Nothing was compared with real Slurm.
+
+## Attempts to break the new mends
+
+More model testers each took some of the mends.
+
+| Mends of | Ids | Finds | What held |
+| --- | --- | --- | --- |
+| Files and backups | `recheck-keep-*` | 7, all in the mends' own code | After the next mend, the scripts of the first six, and of keeper-2 and keeper-3 |
+| Restores, stops and clocks | `recheck-back-3` to `recheck-back-8` | 6, of which the mends caused 3 | Late followers of three kinds after a restore, 24 followers where nothing was lost, Slurm jobs of both releases through restores, the new audit entries, and the scripts of keeper-1 and keeper-4 |
+
+**Leads on files.**
+
+- In four runs of five on 0ffa0db4, with a retention of 20 s, a copy of output or a collected file of 72 MiB was never written. One had no fault. The tester did not rule out its own harness.
+- Once, before that mend, 8 s of 503s dropped such a file under an empty quota of 100 MiB.
+- By reading, a stable peer drops a copy of output for good after one failed write, and a collect that is retried may count twice.
+
+**Leads on restores and stops.**
+
+- recheck-back-1 and recheck-back-2 were leads that held. In the second, a restored task is declined once for each forgotten attempt's `--stdout` file, which only inflates its count.
