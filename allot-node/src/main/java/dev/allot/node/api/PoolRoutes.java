@@ -84,7 +84,9 @@ final class PoolRoutes {
         Route.get(
                 "/v1/status", Access.TEAM, in -> in.pool().json(PoolApi::status, PoolStatus::lanes))
             .evenIfCutOff(),
-        Route.get("/v1/usage", Access.TEAM, PoolRoutes::usage).withQuery("since", "steps"),
+        Route.get("/v1/usage", Access.TEAM, PoolRoutes::usage)
+            .evenIfCutOff()
+            .withQuery("since", "steps"),
         Route.get("/v1/demand", Access.TEAM, in -> in.pool().json(PoolApi::demand, Demand::shapes)),
         Route.get("/v1/waits", Access.TEAM, PoolRoutes::waits).withQuery("since", "lane"),
         Route.get("/v1/upgrade", Access.TEAM, in -> in.pool().<Upgrade>largeJson(PoolApi::upgrade)),

@@ -256,6 +256,7 @@ class HttpApiTest {
       assertThat(refused.statusCode()).isEqualTo(503);
       assertThat(refused.body()).contains("cut off");
       assertThat(server.send("GET", "/v1/status", token, "").statusCode()).isEqualTo(200);
+      assertThat(server.send("GET", "/v1/usage", token, "").body()).doesNotContain("cut off");
     }
   }
 
