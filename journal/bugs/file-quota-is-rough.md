@@ -6,7 +6,7 @@
 
 **Fix of N42.** A peer that has taken a sixteenth of the room since the last count lists the lane itself. Reservations in the store were not built, as they and the next count would overlap, and a count that is too high drops a task's collected files. For the same reason drafts do not count, and a piece that another peer has just written is not refused.
 
-The first version also refused pieces by those counts. A model tester ended three tasks together, each with 60% of the quota. All were refused half way, and their pieces filled the lane (recheck-keep-5). A task's room is now reserved on its peer with its set, and its pieces are never refused. `anUploadThatFittedIsNotRefusedHalfWayForAnotherPeers` keeps that.
+The first version also refused pieces by those counts. A model tester ended three tasks together, each with 60% of the quota. All were refused half way, and their pieces filled the lane (recheck-keep-5). A task's room is now reserved on its peer with its set, and its pieces are never refused. `anUploadThatFittedIsNotRefusedHalfWayForAnotherPeers` keeps that. The tester also suspected that a collector which tries again is counted twice. With a short retention it was, as `aCollectorThatTriesAgainIsChargedOnce` showed, so reserved pieces now count as charged.
 
 **Cost.** Near its quota, a lane's writes wait for a listing, for at most a second. Longer listings are made more seldom.
 

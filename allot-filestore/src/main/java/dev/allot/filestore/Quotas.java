@@ -113,12 +113,12 @@ final class Quotas {
     var _ = usedBytes(lane);
     Use use = useOf(lane);
     synchronized (use) {
-      if (use.bytes - use.bytesAtCount + uncharged(bytesByKey)
+      if (use.bytes - use.bytesAtCount + uncharged(use, bytesByKey)
           > (lane.quotaBytes() - use.bytesAtCount) / PARTS_OF_ROOM) {
         recount(lane, use, bytesByKey);
       }
       long used = use.bytes;
-      requireRoom(lane, used, uncharged(bytesByKey));
+      requireRoom(lane, used, uncharged(use, bytesByKey));
     }
   }
 
@@ -129,16 +129,17 @@ final class Quotas {
     synchronized (use) {
       requireRoom(lane, bytesByKey);
       if (reserve) {
-        use.bytes += uncharged(bytesByKey);
+        use.bytes += uncharged(use, bytesByKey);
         use.beingWritten.putAll(bytesByKey);
       }
       bytesByKey.keySet().forEach(key -> (reserve ? charged : admitted).add(key, lane));
     }
   }
 
-  private long uncharged(Map<String, Integer> bytesByKey) {
+  private long uncharged(Use use, Map<String, Integer> bytesByKey) {
     return bytesByKey.entrySet().stream()
         .filter(object -> !charged.has(object.getKey()))
+        .filter(object -> !use.beingWritten.containsKey(object.getKey()))
         .mapToLong(Map.Entry::getValue)
         .sum();
   }
@@ -146,7 +147,7 @@ final class Quotas {
   /** Too high a count would drop collected files, so no object may be in it twice. */
   private void recount(FileLane lane, Use use, Map<String, Integer> wanted) throws IOException {
     long beganNanos = System.nanoTime();
-    if (uncharged(wanted) == 0 || beganNanos - use.countAfterNanos < 0) {
+    if (uncharged(use, wanted) == 0 || beganNanos - use.countAfterNanos < 0) {
       return;
     }
     Map<String, Integer> unlisted = new HashMap<>(use.beingWritten);

@@ -67,6 +67,28 @@ class FileStoreTest extends StoreCase {
   }
 
   @Test
+  void aCollectorThatTriesAgainIsChargedOnce() throws IOException {
+    String text = "x".repeat(700_000);
+    String set = send(text);
+    Files.delete(fileOf(text));
+    LaneDepot peer = depot(new FileLane("a", 1, LANE.quotaBytes(), 1)).collectingFor("1", 0);
+    for (int tries = 0; tries < 2; tries++) {
+      assertThat(peer.putSet(set, peer.set(set))).containsExactly(digest(text));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("N42: a peer does not know what another has admitted, and has yet to write")
+  void twoSetsThatBeginAtOnceKeepToTheQuota() throws IOException {
+    String text = "x".repeat(700_000);
+    String set = send(text);
+    Files.delete(fileOf(text));
+    depot(LANE).collectingFor("1", 0).putSet(set, depot(LANE).set(set));
+
+    assertThatThrownBy(() -> send("y".repeat(700_000))).hasMessageContaining("file_quota");
+  }
+
+  @Test
   void aPieceThatTwoPeersWriteIsChargedOnce() throws IOException {
     byte[] piece = new byte[700_000];
     depot(LANE).putPiece(FileSets.digest(piece), piece);
