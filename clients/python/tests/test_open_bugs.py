@@ -15,14 +15,10 @@ class OpenBugs(PoolTestCase):
         with self.assertRaises(subprocess.CalledProcessError):
             self.fail(f"it succeeded, and printed {self.allot(*arguments)!r}")
 
-    @unittest.expectedFailure
     def test_the_braces_of_jq_are_not_taken_for_the_item(self) -> None:
-        """N25: bare braces always stand for the item."""
         self.assert_no_success("submit", "--lane=a", "--array=1-2", "--hold", "--", "jq", "{}")
 
-    @unittest.expectedFailure
     def test_a_stored_script_does_not_succeed_without_its_index(self) -> None:
-        """N25: only the text that is sent is checked."""
         shared = TemporaryDirectory()
         self.addCleanup(shared.cleanup)
         script = Path(shared.name, "element.sh")

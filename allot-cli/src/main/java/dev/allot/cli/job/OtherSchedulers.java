@@ -1,9 +1,15 @@
 package dev.allot.cli.job;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNullElseGet;
 
 import dev.allot.api.ApiException;
 import dev.allot.api.TaskRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,6 +65,9 @@ public final class OtherSchedulers {
   private static final Set<String> IDS =
       Set.of("SLURM_JOB_ID", "SLURM_JOBID", "PBS_JOBID", "LSB_JOBID");
 
+  private static final Pattern SHELL = Pattern.compile("(?:.*/)?(?:ba|da|k|z)?sh");
+  private static final Pattern SHELL_LINE = Pattern.compile("#!.*[/ ](?:ba|da|k|z)?sh\\b");
+  private static final int LONGEST_SCRIPT = 256 << 10;
   private static final String USE_SBATCH =
       " (or run it unchanged with the sbatch of `allot slurm install DIR`)";
 
@@ -67,7 +76,10 @@ public final class OtherSchedulers {
   /** Throws {@link ApiException} if the task would surely do other work than was meant. */
   public static void check(TaskRequest task, Consumer<String> warn) {
     String words = String.join("\n", requireNonNullElse(task.command(), List.<String>of()));
-    String text = requireNonNullElse(task.script(), "").replace('\r', '\n') + "\n" + words;
+    String text =
+        requireNonNullElseGet(task.script(), () -> storedScript(task)).replace('\r', '\n')
+            + "\n"
+            + words;
     nameDirectives(text, warn);
     String code = COMMENT.matcher(text).replaceAll("");
     Set<String> given = requireNonNullElse(task.env(), Map.<String, String>of()).keySet();
@@ -78,6 +90,31 @@ public final class OtherSchedulers {
         .distinct()
         .filter(name -> !given.contains(name) && !isAssigned(name, code))
         .forEach(name -> nameVariable(name, code, warn));
+  }
+
+  /** The text of the shell script that it runs from shared storage, if that is in reach here. */
+  private static String storedScript(TaskRequest task) {
+    List<String> command = requireNonNullElse(task.command(), List.of());
+    boolean byShell = !command.isEmpty() && SHELL.matcher(command.getFirst()).matches();
+    String name =
+        command.stream()
+            .skip(byShell ? 1 : 0)
+            .filter(word -> !word.matches("-[abd-z]+"))
+            .findFirst()
+            .orElse("");
+    if (task.image() != null || !(byShell || name.contains("/"))) {
+      return "";
+    }
+    try {
+      Path file = Path.of(requireNonNullElse(task.cwd(), "")).resolve(name);
+      if (!file.isAbsolute() || !Files.isRegularFile(file) || Files.size(file) > LONGEST_SCRIPT) {
+        return "";
+      }
+      String text = Files.readString(file, ISO_8859_1);
+      return byShell || SHELL_LINE.matcher(text).lookingAt() ? text : "";
+    } catch (IOException | InvalidPathException _) {
+      return "";
+    }
   }
 
   static void nameDirectives(String text, Consumer<String> warn) {

@@ -57,6 +57,9 @@ public final class PlaceholderCheck {
               "\\bxargs(?:\\s(?:[^|;]*\\s)?(?:-\\w*I\\s*['\"]?|--replace=)\\{}"
                   + "|(?:\\s+(?:-[adELnPs]\\s+\\S+|-\\S+)){0,8}\\s+(?:-i|--replace)\\s)"),
           new Owner("parallel or fd", RUNS_PARALLEL + ".*\\{}"),
+          new Owner(
+              "jq's filter",
+              "(?:\\A|[\\n/])(?:jq|gojq|yq)\\n(?:(?:--(?:arg|argjson|slurpfile|rawfile)\\s+\\S+\\s+\\S+|-(?!f\\s)\\S+)\\s+){0,16}+(?!-f\\n)[^\\n]*?\\{}"),
           new Owner("a format string", "\\{}[^'\"]*['\"]+\\s*\\.format\\("),
           new Owner("JSON", "\"\\s*:\\s*\\[?\\s*\\{}"));
 
