@@ -1,7 +1,5 @@
 """What Slurm's users count on without asking for it."""
 
-import unittest
-
 from slurm_pool import SlurmTestCase
 
 
@@ -63,7 +61,62 @@ class Habits(SlurmTestCase):
             squeue -rho %K -j $job""")
         self.assertEqual(left, "1\n3\n")
 
-    @unittest.expectedFailure
     def test_sinfo_tells_a_full_machine_from_an_idle_one(self) -> None:
         self.ok("sbatch -QW -c4 -o out --wrap 'sleep 3; sinfo -Nh -p all -o %C'")
         self.assertEqual(self.ok("sort out").split(), ["0/4/0/4", "0/4/0/4", "4/0/0/4"])
+
+    def test_ranks_can_open_their_input_after_its_end(self) -> None:
+        self.ok("""sbatch -QW -n2 -t1 -o out \
+            --wrap 'seq 3 | srun -n2 sh -c "sleep 1; wc -l </dev/stdin"'""")
+        self.assertEqual(self.ok("cat out"), "3\n3\n")
+
+    def test_a_rank_gets_a_signal_once_whoever_else_does(self) -> None:
+        (self.work / "rank").write_text("""
+            trap 'echo $SLURM_PROCID >>got' USR1
+            touch ready
+            until [[ -e over ]]; do sleep 0.01 & wait; done""")
+        (self.work / "s").write_text("""#!/bin/bash
+            trap : USR1
+            srun bash rank &
+            until [[ -e again ]]; do sleep 0.1; done
+            kill -USR1 $!
+            wait""")
+        printed = self.ok("""
+            await() { timeout 60 bash -c "until $1; do sleep 0.1; done"; }
+            job=$(sbatch --parsable s)
+            await '[[ -e ready ]]'
+            scancel -f -s USR1 $job
+            await '[[ -e got ]]'; sleep 2; wc -l <got
+            rm got; touch again
+            await '[[ -e got ]]'; sleep 1; wc -l <got
+            touch over""")
+        self.assertEqual(printed, "1\n1\n")
+
+    def test_a_labelled_last_line_stays_apart_and_a_broken_pipe_shows_no_code(self) -> None:
+        self.ok("""sbatch -QW -n4 -o out \
+            --wrap 'srun -n2 -l printf x | sort; srun -n4 yes 2>errors | head -1'""")
+        self.assertEqual(self.ok("cat out; grep -v ^srun: errors || :"), "0: x\n1: x\ny\n")
+
+    def test_a_job_has_its_callers_shell_options_and_index(self) -> None:
+        (self.work / "s").write_text("#!/bin/bash\necho $SHELLOPTS $SLURM_ARRAY_TASK_ID")
+        local = self.ok("set +e; export SHELLOPTS SLURM_ARRAY_TASK_ID=2; sbatch -QW -o out s; bash s")
+        self.assertEqual(self.ok("cat out"), local)
+
+    def test_a_steps_folder_is_not_sought_in_cdpath(self) -> None:
+        self.ok("mkdir -p a b/a; CDPATH=$PWD/b sbatch -QW -o out --wrap 'srun -D a pwd'")
+        self.assertEqual(self.ok("cat out"), f"{self.work}/a\n")
+
+    def test_a_directive_that_is_not_utf_8_is_refused(self) -> None:
+        (self.work / "s").write_bytes(b"#!/bin/sh\n#SBATCH --export=CITY=Z\xfcrich\ntrue")
+        self.assertIn("not UTF-8", self.fails("sbatch s"))
+
+    def test_nothing_is_left_of_an_array_that_is_ended_while_it_is_sent(self) -> None:
+        (self.work / "s").write_text("#!/bin/sh\n" + "# a line\n" * 2000 + "sleep 300")
+        for name, end in ("killed", "kill $!"), ("cancelled", "scancel -n cancelled"):
+            left = self.ok(f"""
+                sbatch -Q -J {name} -a 1-2000 -o /dev/null s >&2 &
+                timeout 90 bash -c 'until allot job list | grep -q " {name}[.]"; do :; done'
+                {end} || :
+                wait
+                squeue -h -t PENDING -n {name}""")
+            self.assertEqual(left, "", name)

@@ -25,4 +25,8 @@ That watcher at first began after the ranks, so an early SIGKILL left them runni
 
 A step of several ranks now gets the second and the last, unless it has `--mpi=none`. The cost is that ranks which are meant to use MPI alone need that option. So do ranks that call Open MPI's `mpirun` themselves, as a tester of the mend found (recheck-runs-3), so the error now names it. `test_tools.py` has the test, with the real MPICH. It replaces an expected failure whose stand-in for mpi4py was an empty module, which no fix could have told from any other.
 
-**Still open of N24.** `--exclusive` runs beside slowed tasks, which is how the pool gives back a share at once. `sinfo` spreads the pool's use evenly over its machines, which `test_habits.py` shows as an expected failure.
+Ranks that set `OMPI_MCA_pml` themselves still ran alone. With that set to `ob1`, a false `OMPI_MCA_op` also stopped Open MPI at its start, and scripts have little reason to set that one. So ranks get both. No test has Open MPI.
+
+**`sinfo` (N24)** spread the pool's use evenly over its machines. It now places the running tasks that its token sees, and spreads only the rest. That costs a listing. Other teams' tasks, and the further slots of tasks that `sbatch` did not send, are still spread, as no call shows them. `test_sinfo_tells_a_full_machine_from_an_idle_one` was an expected failure.
+
+**Still open of N24.** `--exclusive` runs beside slowed tasks, which is how the pool gives back a share at once.

@@ -29,6 +29,7 @@ import java.util.stream.Gatherers;
 
 /** Cancels or signals jobs. */
 public final class Scancel implements SlurmProgram {
+  private static final int PAUSES_FOR_A_SENDER = 15;
   private static final List<String> FILTERS =
       List.of("account", "me", "name", "nodelist", "partition", "state", "user");
 
@@ -153,10 +154,27 @@ public final class Scancel implements SlurmProgram {
         : typed;
   }
 
+  /** A cancel misses what is stored after it, so it is repeated while the job's sender goes on. */
   private void cancelJob(String lane, String job) {
-    caller.client().cancelJob(lane, job).stream()
-        .filter(part -> part.running() > 0)
-        .forEach(stillRunning::add);
+    long stored = -1;
+    for (int idlePauses = 0; ; idlePauses++) {
+      List<Job> parts = caller.client().cancelJob(lane, job);
+      long now = parts.stream().mapToLong(Job::total).sum();
+      boolean whole = parts.stream().allMatch(part -> part.openParts().isEmpty());
+      idlePauses = now == stored ? idlePauses : 0;
+      if (!whole && idlePauses == PAUSES_FOR_A_SENDER) {
+        caller.say("scancel: warning: " + job + " was never sent whole, and its sender may go on");
+      }
+      if (idlePauses == PAUSES_FOR_A_SENDER
+          || (whole
+              && (stored == now
+                  || (stored < 0 && parts.stream().allMatch(part -> part.waiting() == 0))))) {
+        parts.stream().filter(part -> part.running() > 0).forEach(stillRunning::add);
+        return;
+      }
+      stored = now;
+      LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+    }
   }
 
   private List<SlurmJob> find(SlurmOptions options, List<SlurmJobId> ids, SlurmJobs pool) {

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
@@ -133,14 +134,8 @@ public final class Sinfo implements SlurmProgram {
             "N nodelist",
             "NODELIST",
             nodes -> nodes.stream().map(SlurmNode::host).distinct().collect(joining(",")))
-        .add(
-            "F nodeaiot",
-            "NODES(A/I/O/T)",
-            nodes -> use(nodes, _ -> 1, Math.ceil(nodes.getFirst().load())))
-        .add(
-            "C cpusstate",
-            "CPUS(A/I/O/T)",
-            nodes -> use(nodes, Peers.Peer::slots, nodes.getFirst().load()))
+        .add("F nodeaiot", "NODES(A/I/O/T)", nodes -> use(nodes, _ -> 1, Math::ceil))
+        .add("C cpusstate", "CPUS(A/I/O/T)", nodes -> use(nodes, Peers.Peer::slots, load -> load))
         .add("a available", "AVAIL", _ -> "up")
         .add("l time", "TIMELIMIT", _ -> "infinite")
         .add("L defaulttime", "DEFAULTTIME", _ -> "n/a")
@@ -160,11 +155,17 @@ public final class Sinfo implements SlurmProgram {
   }
 
   /** Allocated, idle, other and total. */
-  private static String use(List<SlurmNode> nodes, ToIntFunction<Peers.Peer> size, double load) {
+  private static String use(
+      List<SlurmNode> nodes, ToIntFunction<Peers.Peer> size, DoubleUnaryOperator part) {
     int total = nodes.stream().map(SlurmNode::peer).mapToInt(size).sum();
     int open =
         nodes.stream().map(SlurmNode::peer).filter(Peers.Peer::takesTasks).mapToInt(size).sum();
-    long used = Math.round(open * load);
+    long used =
+        Math.round(
+            nodes.stream()
+                .filter(node -> node.peer().takesTasks())
+                .mapToDouble(node -> size.applyAsInt(node.peer()) * part.applyAsDouble(node.load()))
+                .sum());
     return "%d/%d/%d/%d".formatted(used, open - used, total - open, total);
   }
 }

@@ -1,31 +1,35 @@
 package dev.allot.slurm.report;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
+import dev.allot.api.Task;
+import dev.allot.api.TaskQuery;
 import dev.allot.client.AllotClient;
 import dev.allot.slurm.common.SlurmCluster;
+import dev.allot.slurm.common.SlurmJob;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A machine in a partition. A team sees how full the pool is but not each peer, so every machine is
- * shown as full as the pool.
+ * A machine in a partition.
  *
- * @param load the part of the pool's slots that are in use
+ * @param load the part of its slots that are in use
  */
 public record SlurmNode(String partition, Peers.Peer peer, double load) {
   /** Those of the default partition come first. A host that is back is not also listed as down. */
   public static List<SlurmNode> all(AllotClient client) {
     Peers pool = client.peers();
-    PoolStatus status = client.status();
-    double load =
-        status.slotsInUse() == null
-            ? 0.5
-            : Math.min(1, (double) status.slotsInUse() / Math.max(1, status.slots()));
+    ToDoubleFunction<Peers.Peer> load = loads(client);
     Set<String> hosts =
         pool.peers().stream().map(Peers.Peer::host).collect(Collectors.toCollection(HashSet::new));
     List<Peers.Peer> peers =
@@ -41,8 +45,34 @@ public record SlurmNode(String partition, Peers.Peer peer, double load) {
             name ->
                 peers.stream()
                     .filter(peer -> SlurmCluster.isIn(peer, name))
-                    .map(peer -> new SlurmNode(name, peer, load)))
+                    .map(peer -> new SlurmNode(name, peer, load.applyAsDouble(peer))))
         .toList();
+  }
+
+  /** A token does not show where other teams' tasks run, so those are spread over what is free. */
+  private static ToDoubleFunction<Peers.Peer> loads(AllotClient client) {
+    PoolStatus status = client.status();
+    Long inUse = status.slotsInUse();
+    if (inUse == null) {
+      return _ -> 0.5;
+    }
+    Map<String, Double> seen = new HashMap<>();
+    client
+        .allTasks(TaskQuery.ALL.inStates(Set.of(Task.State.RUNNING)))
+        .filter(task -> task.job() != null && task.peers() != null && task.result() == null)
+        .forEach(
+            task ->
+                seen.merge(
+                    requireNonNull(task.peers()).getLast(),
+                    SlurmJob.of(task, 0, requireNonNullElse(task.tags(), Map.of())).cpus()
+                        * requireNonNullElse(task.speed(), 1.0),
+                    Double::sum));
+    double placed = seen.values().stream().mapToDouble(slots -> slots).sum();
+    double ofFree = Math.clamp((inUse - placed) / Math.max(1, status.slots() - placed), 0, 1);
+    return peer -> {
+      double own = Math.min(1, seen.getOrDefault(peer.id(), 0.0) / Math.max(1, peer.slots()));
+      return own + (1 - own) * ofFree;
+    };
   }
 
   public boolean inDefaultPartition() {

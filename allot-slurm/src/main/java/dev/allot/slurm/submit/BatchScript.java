@@ -127,7 +127,13 @@ final class BatchScript {
 
   /** Each line stands alone, or an option that lacks its value would swallow the next one. */
   private static List<SlurmOptions.Setting> optionsOf(String line, SlurmSyntax syntax) {
-    SlurmOptions options = syntax.parse(wordsOf(line));
+    List<String> words = wordsOf(line);
+    if (words.stream().anyMatch(word -> word.contains("\uFFFD"))) {
+      throw new SlurmError(
+          "This line is not UTF-8, so convert the script, as with iconv: " + line,
+          SlurmError.BAD_OPTION);
+    }
+    SlurmOptions options = syntax.parse(words);
     if (!options.operands().isEmpty()) {
       throw new SlurmError(
           "Invalid directive found in batch script: " + options.operands().getFirst(),

@@ -18,8 +18,12 @@ final class ExportOption {
   /** These describe the caller's own process, or the job in which it runs. */
   private static final Pattern NOT_PASSED =
       Pattern.compile(
-          "_|SHLVL|PWD|OLDPWD|HOSTNAME|ALLOT_(TASK_.*|JOB_ID|ITEM|LANE|ATTEMPT|SLOTS|DEVICES_.*|SLURM_.*)"
-              + "|SLURM_((JOB|ARRAY|STEP|MEM_PER|CPUS|GPUS|NTASKS).*|NPROCS|RESTART_COUNT|OPEN_MODE)");
+          "_|SHLVL|PWD|OLDPWD|HOSTNAME|ALLOT_(TASK_.*|JOB_ID|ITEM|LANE|ATTEMPT|SLOTS|DEVICES_.*|SLURM_.*)");
+
+  /** These go only if they are named. An index always does, as it hands a stage its item. */
+  private static final Pattern OF_OUTER_JOB =
+      Pattern.compile(
+          "SLURM_((JOB|ARRAY(?!_TASK_ID$)|STEP|MEM_PER|CPUS|GPUS|NTASKS).*|NPROCS|RESTART_COUNT|OPEN_MODE)");
 
   /** Without HOME, {@code ~} would be a scratch folder. */
   private static final Set<String> ALWAYS_PASSED = Set.of("HOME", "USER", "LOGNAME", "SHELL");
@@ -50,7 +54,10 @@ final class ExportOption {
         .environment()
         .forEach(
             (name, value) -> {
-              boolean wanted = all || entries.contains(name) || ALWAYS_PASSED.contains(name);
+              boolean wanted =
+                  (all && !OF_OUTER_JOB.matcher(name).matches())
+                      || entries.contains(name)
+                      || ALWAYS_PASSED.contains(name);
               if (!wanted || NOT_PASSED.matcher(name).matches()) {
                 return;
               }

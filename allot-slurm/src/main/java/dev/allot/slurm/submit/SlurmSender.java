@@ -7,11 +7,14 @@ import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
+import dev.allot.client.AllotClient;
 import dev.allot.slurm.common.SlurmCaller;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SlurmSender {
   private static final Duration PAUSE = Duration.ofMillis(100);
+  private static final Duration WAIT_FOR_SENDING = Duration.ofSeconds(30);
   private static final int MOST_DOUBLINGS = 7;
 
   private final SlurmCaller caller;
@@ -30,6 +34,9 @@ final class SlurmSender {
 
   /** A task of the job that the pool may have. */
   private volatile @Nullable TaskRequest inPool;
+
+  private final Semaphore sending = new Semaphore(1, true);
+  private volatile boolean stopped;
 
   record Sent(List<TaskRequest> tasks, Submission first) {}
 
@@ -42,12 +49,12 @@ final class SlurmSender {
 
   Sent send(Supplier<List<TaskRequest>> tasks) {
     return cancellingIfStopped(
-        () -> namesakes == null ? store(tasks.get()) : storeInTurn(tasks, namesakes));
+        () -> namesakes == null ? storeWhole(tasks.get()) : storeInTurn(tasks, namesakes));
   }
 
   /** Cancels the job if the work throws, or this process is told to end meanwhile. */
   <T> T cancellingIfStopped(Supplier<T> work) {
-    var onSignal = new Thread(this::cancel);
+    var onSignal = new Thread(this::stop);
     Runtime.getRuntime().addShutdownHook(onSignal);
     try {
       return work.get();
@@ -72,19 +79,65 @@ final class SlurmSender {
       List<TaskRequest> tasks = job.get();
       TaskRequest task = tasks.getFirst();
       String name = requireNonNull(task.job());
-      Sent sent = store(tasks.stream().map(each -> each.toBuilder().hold(true).build()).toList());
+      Sent sent = storeHeld(tasks);
       List<String> awaited = requireNonNullElse(task.afterAny(), List.of());
       if (persistently(namesakes).stream()
           .allMatch(id -> id.equals(sent.first().jobId()) || awaited.contains("id:" + id))) {
-        if (!Boolean.TRUE.equals(task.hold())) {
-          var _ = persistently(() -> caller.client().releaseJob(task.lane(), name));
-        }
+        releaseUnlessHeld(task);
         return sent;
       }
       var _ = persistently(() -> caller.client().cancelJob(task.lane(), name));
       inPool = null;
       LockSupport.parkNanos(
           ThreadLocalRandom.current().nextLong(PAUSE.toNanos() << Math.min(tries, MOST_DOUBLINGS)));
+    }
+  }
+
+  /** No element starts before the pool has them all, as a cancel would miss those still unsent. */
+  private Sent storeWhole(List<TaskRequest> tasks) {
+    if (!AllotClient.takeSeveralRequests(tasks)) {
+      return store(tasks);
+    }
+    Sent sent = storeHeld(tasks);
+    releaseUnlessHeld(tasks.getFirst());
+    return sent;
+  }
+
+  private Sent storeHeld(List<TaskRequest> tasks) {
+    return store(tasks.stream().map(each -> each.toBuilder().hold(true).build()).toList());
+  }
+
+  private void releaseUnlessHeld(TaskRequest asked) {
+    if (!stopped && !Boolean.TRUE.equals(asked.hold())) {
+      String name = requireNonNull(asked.job());
+      var _ = persistently(() -> caller.client().releaseJob(asked.lane(), name));
+    }
+  }
+
+  private List<Submission> submit(List<TaskRequest> tasks) {
+    sending.acquireUninterruptibly();
+    try {
+      return caller.client().submit(tasks);
+    } finally {
+      sending.release();
+    }
+  }
+
+  /** A cancel misses what is stored after it, so this lets the sending end, and no other begin. */
+  private void stop() {
+    stopped = true;
+    boolean quiet;
+    try {
+      quiet = sending.tryAcquire(WAIT_FOR_SENDING.toSeconds(), TimeUnit.SECONDS);
+    } catch (InterruptedException _) {
+      quiet = false;
+    }
+    cancel();
+    TaskRequest task = inPool;
+    if (!quiet && task != null) {
+      caller.say(
+          "%s: error: some of the job may be left, so use `allot job cancel %s`"
+              .formatted(command, task.job()));
     }
   }
 
@@ -95,7 +148,7 @@ final class SlurmSender {
       if (answers.stream().allMatch(answer -> answer.status() == Submission.Status.REFUSED)) {
         inPool = null;
       } else if (answers.stream().anyMatch(answer -> answer.error() != null)) {
-        return persistently(() -> whole(tasks, caller.client().submit(tasks)));
+        return persistently(() -> whole(tasks, submit(tasks)));
       }
       return whole(tasks, answers);
     } catch (ApiException e) {
@@ -113,7 +166,7 @@ final class SlurmSender {
   private List<Submission> sendFirst(List<TaskRequest> tasks) {
     inPool = tasks.getFirst();
     try {
-      return caller.client().submit(tasks);
+      return submit(tasks);
     } catch (ApiException e) {
       // The tasks are alike, so an invalid one stops the very first request.
       if (e.error().code() != ApiError.Code.UNAUTHORIZED) {

@@ -181,7 +181,10 @@ public final class Srun implements SlurmProgram {
     options
         .value("chdir")
         .ifPresent(
-            folder -> code.append("cd -- ").append(ShellText.quoted(folder)).append(" || exit\n"));
+            folder ->
+                code.append("CDPATH= cd -- ")
+                    .append(ShellText.quoted(folder))
+                    .append(" || exit\n"));
     options
         .count("cpus-per-task")
         .ifPresent(cpus -> code.append("export SLURM_CPUS_PER_TASK=").append(cpus).append('\n'));

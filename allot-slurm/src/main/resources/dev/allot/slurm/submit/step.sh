@@ -63,7 +63,7 @@ allot_become_rank() {
   export SLURM_STEP_ID=$allot_id SLURM_STEPID=$allot_id SLURM_PROCID=$1 SLURM_LOCALID=$1
   export SLURM_TASK_PID=$BASHPID "${allot_mark?}"
   # These make MPICH and Open MPI fail to start, in a program that loads one of them late.
-  ! $allot_bar_mpi || export PMI_FD=999999 OMPI_MCA_pml=use-mpirun-alone-or-give-srun--mpi=none
+  ! $allot_bar_mpi || export PMI_FD=999999 OMPI_MCA_{pml,op}=use-mpirun-alone-or-give-srun--mpi=none
   $allot_preserve || export SLURM_NTASKS=$allot_ranks SLURM_NPROCS=$allot_ranks
   export SLURM_STEP_NUM_TASKS=$allot_ranks SLURM_STEP_TASKS_PER_NODE=$allot_ranks
   export SLURM_STEP_NUM_NODES=1 SLURM_STEP_NODELIST=$SLURM_JOB_NODELIST SLURM_GTIDS="${allot_all[*]}"
@@ -103,7 +103,7 @@ allot_relay() {
   ((last)) || $allot_label || exec -c "$(command -pv cat)"
   if $allot_label; then
     printf -v label '%*d: ' ${#last} "$allot_rank"
-    exec < <(exec -c "$(command -pv stdbuf)" -oL "$(command -pv sed)" "s/^/$label/")
+    exec < <(exec -c "$(command -pv stdbuf)" -oL "$(command -pv sed)" -e "s/^/$label/" -e "\$a\\")
   fi
   # This writes line by line. Unlike grep it adds no last newline, and unlike sed it sees a full disk.
   exec -c "$(command -pv stdbuf)" -oL "$(command -pv fold)" -b -w 9999999999
@@ -129,7 +129,10 @@ allot_running=() allot_groups=() allot_relays=()
 set -m
 command -p mkfifo "$allot_dir/alive"
 (
-  trap '' "${allot_signals[@]}"
+  # A signal that reaches even this process went to the whole job, so the ranks have had it.
+  for allot_signal in "${allot_signals[@]}"; do
+    trap ": >|\"\$allot_dir/had.$allot_signal\"" "$allot_signal"
+  done
   while TMOUT=0 read -r allot_rank allot_pid; do
     [[ -n $allot_pid ]] || exit
     allot_running[allot_rank]=$allot_pid allot_groups[allot_rank]=$allot_pid
@@ -138,15 +141,18 @@ command -p mkfifo "$allot_dir/alive"
 ) </dev/null &>/dev/null &
 exec {allot_alive}>"$allot_dir/alive"
 
+# The shell's own notices of killed ranks are hidden, as srun gives its own.
+exec {allot_errors}>&2 2>/dev/null
+
 # Each rank leads a process group. Each relay has its own, so that it outlasts a signal to srun's.
 for allot_rank in "${allot_all[@]}"; do
   # Streams that end in one place share a pipe, which keeps their order.
   allot_pipes=("$allot_dir/"{1,2}".$allot_rank")
-  ! (allot_become_rank "$allot_rank" && allot_open_files && [[ /dev/stdout -ef /dev/stderr ]]) || unset 'allot_pipes[1]'
-  command -p mkfifo "${allot_pipes[@]}" || exit
+  ! (exec 2>&$allot_errors && allot_become_rank "$allot_rank" && allot_open_files && [[ /dev/stdout -ef /dev/stderr ]]) || unset 'allot_pipes[1]'
+  (exec 2>&$allot_errors && command -p mkfifo "${allot_pipes[@]}") || exit
   for allot_stream in "${!allot_pipes[@]}"; do
     (
-      exec {allot_alive}>&-
+      exec {allot_alive}>&- 2>&$allot_errors {allot_errors}>&-
       exec {allot_pipe}<"${allot_pipes[allot_stream]}"
       allot_become_rank "$allot_rank"
       allot_open_files
@@ -158,11 +164,16 @@ for allot_rank in "${allot_all[@]}"; do
     set +m
     trap - INT QUIT
     echo "$allot_rank $BASHPID" >&$allot_alive
-    exec {allot_alive}>&-
+    exec {allot_alive}>&- {allot_errors}>&-
     for allot_lock in "${allot_locks[@]}"; do exec {allot_lock}>&-; done
     exec >"${allot_pipes[0]}" 2>"${allot_pipes[-1]}"
     if [[ -n $allot_feeder ]]; then
-      exec <"$allot_dir/in.$allot_rank"
+      # A named pipe would hang a rank that opens /dev/stdin after the input has ended.
+      exec < <(
+        trap '' "${allot_signals[@]}"
+        exec -c "$(command -pv cat)" "$allot_dir/in.$allot_rank" 2>/dev/null &
+      )
+      wait $!
     elif ((allot_rank > 0)) && [[ -f /dev/stdin ]]; then
       exec </dev/stdin
       command -p dd bs=1 skip="$allot_offset" count=0 status=none || exit
@@ -178,12 +189,17 @@ done
 allot_groups=("${allot_running[@]}")
 set +m
 
+allot_pass_on() {
+  local tries
+  for ((tries = 0; tries < 10; tries++)); do
+    [[ -e $allot_dir/had.$1 ]] || command -p sleep 0.05
+  done
+  command -p rm "$allot_dir/had.$1" || allot_signal_all "$1"
+}
 for allot_signal in "${allot_signals[@]}"; do
-  trap "allot_signal_all $allot_signal 2>/dev/null" "$allot_signal"
+  trap "allot_pass_on $allot_signal" "$allot_signal"
 done
 
-# The shell's own notices of killed ranks are hidden, as srun gives its own.
-exec {allot_errors}>&2 2>/dev/null
 allot_highest=0 allot_polls=$allot_stop_all
 allot_deadline=$((SECONDS + allot_seconds)) allot_kill_at=
 ((allot_seconds == 0)) || allot_polls=true

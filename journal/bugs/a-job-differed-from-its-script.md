@@ -1,0 +1,18 @@
+# A Slurm job or step differed from its script (callers-4, callers-7 to callers-10, callers-13)
+
+**Found by.** Model testers of the clients. The last two rows were leads.
+
+| Id | How it showed | Cause | Fix |
+| --- | --- | --- | --- |
+| callers-13 | A rank got each SIGTERM twice, and the second killed it as it saved its work. | The peer signals every process, and `srun` passed its own on. | The step's watcher notes the signals that it gets. `srun` passes on only those that the watcher has not had within half a second. |
+| callers-10 | A rank that opened `/dev/stdin` hung. | That was a named pipe whose writer had gone. | Ranks read from plain pipes. |
+| callers-4 | With `SHELLOPTS` exported, a job took another branch. | Our start scripts added their `set -euo pipefail`. | They take those options back before they start Java. |
+| callers-7 | `SLURM_ARRAY_TASK_ID` was dropped, even if `--export` named it. | All variables of an outer job were. | Any that is named goes, and the index goes with `ALL` too. |
+| callers-8 | `srun --chdir` ran in another folder. | `cd` followed `CDPATH`. | It does not. |
+| callers-9 | An accent in an `#SBATCH` line became U+FFFD. | The script was not UTF-8. | Such a line is refused. |
+| | `srun yes \| head -1` could print the step's code. | Bash reported a killed rank before its notices were hidden. | They are hidden before the first rank starts. |
+| | `srun -n2 -l` joined two ranks' last lines. | They had no newline. | Labelled lines get one. |
+
+**Tests.** One for each, in `test_habits.py`.
+
+**Cost.** A signal that only `srun` gets reaches the ranks half a second later. A rank with piped input has one more process.

@@ -1,0 +1,15 @@
+# An array ran on after it was cancelled (callers-5, callers-6)
+
+**Found by.** A model tester of the clients.
+
+**How it showed.** An `sbatch` that got SIGTERM left 262 elements running, and said nothing. After a `scancel` during the sending, 9,600 of 10,000 elements ran.
+
+**Cause.** A cancel reaches only what is stored, and `sbatch` went on sending.
+
+**Fix.** An array that takes several requests is sent held, and released when it is whole. On a signal, `sbatch` lets the sending end before it cancels. `scancel` repeats its cancel while the job has an open part.
+
+**Test.** `test_nothing_is_left_of_an_array_that_is_ended_while_it_is_sent`, in `test_habits.py`.
+
+**Cost.** A large array starts only once it is sent. An interrupted `sbatch` takes up to 30 s to end. `scancel` takes 15 s for a job whose sender has died.
+
+**Left.** A sender that stalls for over 15 s can still go on after `scancel`, which warns of that. `allot job cancel` is unchanged.
