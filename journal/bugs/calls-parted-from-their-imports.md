@@ -12,10 +12,22 @@
 
 **The first mend did harm.** A new model tester broke it in six ways. It filled every imported object, so calls that only read one replaced the module's members with copies: a generator inside it repeated, and `city in COAST` turned false. Each call of a chunk also emptied a table that the module had filled once, and `config.ACTIVE = config.LARGE` overwrote the object that `ACTIVE` had named. Now only an object that the script's text changes is filled, once in each process, and never through a name that the script rebinds. Any other is a copy, as in 0.7.0. `test_a_module_keeps_whatever_the_script_has_not_changed` covers these.
 
-**Still open.** A changed object's other members become copies (recheck-calls-2, in part). A call's copy misses what the module's own code then puts into the object (recheck-calls-3, in part). The search for settings misses one that a call reaches through the arguments of a `map`, an object inside another or a later `from model import RATE`, and one whose module is imported inside a function (recheck-calls-5). There was no time for those. Each of the three has an expected failure in `test_like_a_local_pool.py`.
+**Reading the script's text was not enough** (the rest of recheck-calls-2 and recheck-calls-3, recheck-calls-5, and part of N17). A changed object's other members became copies, and a call's copy missed what the module then put into the object. The search missed a setting that was made inside a function, by a module's setter, or on a class. It also missed one that was reached through a `map`'s arguments, an object inside another, or a later `from model import RATE`.
+
+So the client now observes. When the import of one of the program's modules ends, it surveys each global: the objects in it, and a digest. A call refers to such an object by its global and its place, and the peer uses its own if its survey has the same digest. Only the objects that have changed since are filled. A module that was imported after a change is imported on the peer with that change in force.
+
+| What was weighed | Why not |
+| --- | --- |
+| Finding a member by its path alone | A list that comes from a set or a folder has another order on the peer, so one row would be filled with another's content. |
+| Sending every change | A flag such as `READY = True` would make the call skip a set-up whose other effects had not come along. So a change stays behind if the call's own code writes to that name. |
+| Sending changes that the call does not lead to | The lane's readers would see a password that the call never needed. |
+
+A changed global that holds an environment variable's value does not travel, and raises if it is used. The three expected failures in `test_like_a_local_pool.py` pass, and three new tests stand beside them.
+
+**Still open.** A change is lost if the call's code could make it too but does not, as with a counter. So is one inside a global of over 5,000 parts that keeps its length, inside an array or a library's object, or in a library, unless the script's text names it. A module that is still being imported at `import allot` is not surveyed. `test_a_call_goes_on_from_a_count_that_the_script_began` is expected to fail.
 
 **Cost.** A call with an imported object is pickled twice. Each task imports the script's own modules, and whatever they import.
 
-**Left.** An object with its own `__reduce__`, or one that the script changes only through a function or another name, is still a copy. So is a library's object under another name. A library that the script imports only for its side effects is not imported.
+**Left.** An object with its own `__reduce__` is still a copy. So is a library's object under another name. A library that the script imports only for its side effects is not imported.
 
 **Tests.** `test_an_imported_object_is_still_its_modules_own` and `test_the_scripts_own_modules_are_imported_for_what_they_register`, in `test_like_a_local_pool.py`. Both failed before. The finds' scripts and their controls hold.

@@ -16,6 +16,8 @@
 
 **Two more kinds (fronts-12).** A subclass of `Random` lost its fields as it was split for a call, and a `WeakSet` arrived empty. The first now keeps them, and the second holds its members for the call.
 
+**A lead.** A file that was opened with `newline=""` no longer ended a line at a lone CR. Its copy now does, as `test_a_file_keeps_its_idea_of_a_line` shows.
+
 **Cost.** A call with overlapping arrays is pickled twice, and carries all the memory between them. A view of a dict brings the whole dict.
 
 **Left.** Pickle keeps no identity of floats, so `numpy.nan in LIST` turns false. A set may change its order, and NumPy changes the byte order of a strided array.

@@ -10,8 +10,8 @@ import threading
 from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
 
-from allot import _globals, _pickler
-from allot._imported import own_homes
+from allot import _as_imported, _globals, _pickler
+from allot._imported import Changes, own_homes
 from allot._own_code import codes_in, is_own_module
 
 # By process, as a fork can inherit a lock that is held.
@@ -29,6 +29,9 @@ class Generators:
         self.of_modules: list[object] = []
         self._named: set[tuple[str, str]] = set()
         self._homes: dict[int, tuple[str, str]] = {}
+        self.bound_methods: set[str] = set()
+        self._codes: set[CodeType] = set()
+        self._methods: set[CodeType] = set()
         self._seen: set[tuple[int, tuple[str, ...]]] = set()
 
     def reduce(self, generator: object, protocol: int) -> Any:
@@ -56,7 +59,16 @@ class Generators:
 
     def has_passed(self, home: tuple[str, str], value: object) -> bool:
         """Whether the code that it has followed may read this global of a module."""
+        if "." in home[1]:
+            kind = vars(sys.modules[home[0]]).get(home[1].partition(".")[0])
+            return (id(kind), ()) in self._seen
         return home in self._named or (_globals.can_refill(value) and (id(value), ()) in self._seen)
+
+    def code_that_may_run(self) -> list[CodeType]:
+        """Of a class's methods, only those that some of that code names."""
+        names = {name for code in self._codes for name in _names_in(code)} | self.bound_methods
+        idle = {c for c in self._methods if c.co_name not in names and c.co_name[-2:] != "__"}
+        return list(self._codes - idle)
 
     def _snapshot(self, generator: object) -> Any:
         with _locks.setdefault(os.getpid(), threading.Lock()):
@@ -86,13 +98,17 @@ class Generators:
                 names, namespace = _names_in(value.__code__), value.__globals__
             module = str(namespace.get("__name__"))
             if (is_own := is_own_module(module)) or module == "__main__":
+                if type(value) is FunctionType:
+                    self._codes.add(value.__code__)
+                    if value.__qualname__.rpartition(".")[0].isidentifier():
+                        self._methods.add(value.__code__)
                 for name in filter(namespace.__contains__, names):
                     if is_own:
                         self._named.add((module, name))
                         self.take(namespace[name], (module, name))
                     left.append((namespace[name], names))
                 left += ((each, names) for each in _imported_inside(names, namespace))
-            left += ((part, names) for part in _code_behind(value))
+            left += ((part, names) for part in (*_code_behind(value), *_inside(value)))
 
 
 class _Probe(Generators):
@@ -100,9 +116,21 @@ class _Probe(Generators):
         return generator
 
 
-def leads_to_generator(definition: object) -> bool:
+def leads_to_state(definition: object) -> bool:
+    """Whether it leads to a generator, or to something that has changed in a module."""
     (probe := _Probe()).follow(definition)
-    return bool(probe.snapshots)
+    changes = Changes().of_modules.items()
+    return bool(probe.snapshots) or any(probe.has_passed(*each) for each in changes)
+
+
+def _inside(value: object) -> list[object]:
+    """The code and the objects in one of a module's, which no pickler will come by."""
+    if id(value) not in _as_imported.places or _globals.length_of(value) > _LONGEST_TABLE:
+        return []
+    parts = (part for _, part in _globals.parts_of(value) if type(part) not in _pickler.ATOMS)
+    return [
+        part if callable(part) or id(part) in _as_imported.places else type(part) for part in parts
+    ]
 
 
 def _imported_inside(names: tuple[str, ...], namespace: dict[str, Any]) -> list[object]:

@@ -3,8 +3,10 @@
 The functions that a pickle names travel in it, so they use only the standard library.
 """
 
+import copy
 import copyreg
 import dis
+import enum
 import functools
 import gc
 import importlib
@@ -13,8 +15,10 @@ import operator
 import pickle
 import sys
 import weakref
+import zlib
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable
+from contextlib import ExitStack
 from types import CodeType, FunctionType, MappingProxyType, MemberDescriptorType, SimpleNamespace
 from typing import Any
 
@@ -28,6 +32,8 @@ _VIEWS: dict[type, Any] = {
 _VIEWS[MappingProxyType] = MappingProxyType
 # The flag of a type that is written in C.
 _IMMUTABLE_TYPE = 1 << 8
+# A global with more parts is data, and to survey it would slow every import and call.
+_MOST_PARTS = 5000
 _OPERATORS = "add sub mul matmul truediv floordiv mod pow lshift rshift and or xor"
 _SPECIAL_METHODS = (
     "getattribute setattr call bool len iter next contains getitem setitem delitem enter exit eq"
@@ -113,22 +119,128 @@ def once(key: object, function: Any, *args: object) -> None:
 
 
 def assign(module: str, name: str, value: object) -> None:
-    setattr(importlib.import_module(module), name, value)
+    setattr(*_owner_of(module, name), value)
+
+
+def _owner_of(module: str, name: str) -> tuple[Any, str]:
+    kind, _, last = name.rpartition(".")
+    found = importlib.import_module(module)
+    return getattr(found, kind) if kind else found, last
+
+
+def import_with(earlier: list[str], settings: dict[Any, tuple[bytes, bool]], module: str) -> None:
+    """The settings last only for this import, as the program may since have taken them back."""
+    import_all(earlier)
+    with ExitStack() as undo:
+        for home, (data, in_place) in settings.items():
+            try:
+                owner, name = _owner_of(*home)
+            except (Exception, SystemExit):
+                # Then the other cannot import it either.
+                continue
+            value, own = pickle.loads(data), vars(owner).get(name)
+            if in_place and type(own) is type(value) and can_refill(own):
+                undo.callback(_refill, own, _content_and_state(copy.copy(own)))
+                _refill(own, _content_and_state(value))
+            else:
+                undo.callback(setattr, owner, name, vars(owner).get(name, value))
+                setattr(owner, name, value)
+        import_all([module])
+
+
+def length_of(value: Any) -> int:
+    base = _base_in_c(type(value))
+    return base.__len__(value) if base in (*_CONTAINERS, tuple, frozenset) else 0
+
+
+def parts_of(value: Any) -> list[tuple[object, object]]:
+    """Its entries and fields, each with its key or name if it has one."""
+    base = _base_in_c(type(value))
+    if issubclass(base, dict):
+        entries = list(base.items(value))
+    else:
+        entries = [(None, each) for each in list(base.__iter__(value))] if length_of(value) else []
+    plain, slots = fields_of(value)
+    return [*entries, *plain.items(), *slots.items()]
+
+
+def survey(root: object) -> tuple[list[Any], list[Any], int, bool]:
+    """The objects in it that have parts, those parts, a digest, and whether that covers them all.
+
+    Two imports of a module that give the same digest list their objects in the same order.
+    """
+    members: list[Any] = []
+    parts: list[Any] = []
+    seen: dict[int, int] = {}
+    is_plain, room = True, _MOST_PARTS
+
+    def describe(value: Any, *, is_ordered: bool = True) -> str:
+        nonlocal is_plain, room
+        kind = type(value)
+        if kind in (type(None), bool, int, float, complex, str, bytes):
+            return hex(value) if kind is int else ascii(value)
+        if issubclass(kind, (type, FunctionType, type(len), enum.Enum)):
+            return str(value if issubclass(kind, enum.Enum) else value.__qualname__)
+        package = str(kind.__module__).partition(".")[0]
+        if package in ("datetime", "decimal", "fractions", "pathlib"):
+            return ascii(value)
+        # A library's object, such as a logger, has a life of its own.
+        file = str(getattr(sys.modules.get(kind.__module__), "__file__", ""))
+        is_foreign = package in sys.stdlib_module_names or "-packages/" in file
+        is_open = not is_foreign or package in ("builtins", "collections", "types", "argparse")
+        if id(value) not in seen and is_open and is_ordered:
+            has_parts = issubclass(kind, (tuple, frozenset)) or can_refill(value)
+            if has_parts and not _is_array(value) and length_of(value) < room:
+                seen[id(value)] = len(members)
+                members.append(value)
+                parts.append(parts_of(value))
+                room -= 1 + len(parts[-1])
+        is_plain &= id(value) in seen
+        return f"{kind.__qualname__}#{seen.get(id(value))}"
+
+    texts = [describe(root)]
+    for member, its_parts in zip(members, parts, strict=True):
+        is_ordered = not issubclass(type(member), (set, frozenset))
+        each = [describe(one, is_ordered=is_ordered) for part in its_parts for one in part]
+        texts += *(each if is_ordered else sorted(each)), ";"
+    return members, parts, zlib.crc32(ascii(texts).encode()), is_plain
+
+
+def find_member(module: str, name: str, digest: int, place: int, is_same: bool) -> list[Any]:
+    """That object of the global, if the import has made the same here. Otherwise it is empty."""
+    done = vars(sys).setdefault("_allot_changes", {})
+    if (module, name) not in done:
+        try:
+            owner, last = _owner_of(module, name)
+            done[module, name] = survey(vars(owner)[last])
+        except (Exception, SystemExit):
+            done[module, name] = [], [], None, False
+    members, _, own_digest, _ = done[module, name]
+    if own_digest != digest:
+        return []
+    if is_same:
+        # It needs no filling.
+        done[id(members[place])] = None
+    return [members[place]]
+
+
+def first_or(found: list[Any], function: Any, *args: object) -> Any:
+    return found[0] if found else function(*args)
 
 
 def find(module: str, name: str, blank: Any) -> Any:
     """The module's own object. The blank one takes its place if it has none of that kind."""
     try:
-        namespace = vars(importlib.import_module(module))
+        owner, name = _owner_of(module, name)
     except (Exception, SystemExit):
         return blank
-    own: Any = namespace.get(name)
+    own: Any = vars(owner).get(name)
     fits = type(own) is type(blank)
     if fits and hasattr(type(own), "setflags"):
         fits = (own.shape, own.dtype, own.flags.writeable) == (blank.shape, blank.dtype, True)
     if not fits:
-        namespace[name] = blank
-    return namespace[name]
+        setattr(owner, name, blank)
+    return own if fits else blank
 
 
 def can_refill(value: Any) -> bool:
@@ -204,12 +316,12 @@ def reduce(value: Any, protocol: int, travels: Callable[[type], bool], *, is_own
     maker, arguments, first, items, pairs = (*reduced, None, None, None)[:5]
     if maker is kind:
         maker, arguments = _make, (kind, kind, arguments, reducer)
-    return maker, arguments, (first, _fields(value)), items, pairs, _set_state_and_fields
+    return maker, arguments, (first, fields_of(value)), items, pairs, _set_state_and_fields
 
 
 def reduce_with_state(value: object, base: type, state: object) -> Any:
     """It gets the fields that it has now, and then the state, and its constructor does not run."""
-    kind, (plain, slots) = type(value), _fields(value)
+    kind, (plain, slots) = type(value), fields_of(value)
     whole = state, (dict(plain), slots)
     return _make, (kind, base, (), None), whole, None, None, _set_state_and_fields
 
@@ -226,7 +338,7 @@ def _own_state(value: Any) -> Any:
     if any("__getstate__" in vars(each) for each in kind.__mro__[:-1]):
         state = value.__getstate__()
         return state if hasattr(kind, "__setstate__") or type(state) is tuple else (state, {})
-    plain, slots = _fields(value)
+    plain, slots = fields_of(value)
     return (plain or None) if hasattr(kind, "__setstate__") and not slots else (plain, slots)
 
 
@@ -282,19 +394,19 @@ def _reduce_without_new(value: Any, protocol: int, travels: Callable[[type], boo
             f"a global {kind.__name__} would be made again by its __new__; pass it as an argument"
         )
     items, pairs = (*reduced[3:5], None, None)[:2]
-    return _make, arguments, _fields(value), items, pairs, _set_fields
+    return _make, arguments, fields_of(value), items, pairs, _set_fields
 
 
 def _reducer_of(kind: type) -> type:
     return next(each for each in kind.__mro__ if {"__reduce__", "__reduce_ex__"} & {*vars(each)})
 
 
-def _fields(value: object) -> tuple[dict[str, Any], dict[str, Any]]:
+def fields_of(value: object) -> tuple[dict[str, Any], dict[str, Any]]:
     classes = (each for each in type(value).__mro__ if "__slots__" in vars(each))
     members = (item for each in classes for item in vars(each).items())
     names = (name for name, member in members if type(member) is MemberDescriptorType)
     slots = {name: getattr(value, name) for name in names if hasattr(value, name)}
-    return vars(value) if type(value).__dictoffset__ else {}, slots
+    return object.__getattribute__(value, "__dict__") if type(value).__dictoffset__ else {}, slots
 
 
 def _make(kind: type, base: Any, arguments: Any, filler: Any) -> Any:

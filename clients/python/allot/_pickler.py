@@ -110,8 +110,13 @@ class Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
             if file.writable():
                 cause = f"what is written to {file.name} would be lost; open it where it is used"
                 raise pickle.PicklingError(cause)
-            position = file.tell()
-            copy.seek(len(copy.getvalue()) - len(file.read()))
+            position, text = file.tell(), copy.getvalue()
+            left = len(file.read())
+            file.seek(0)
+            file.read()
+            # It has noted its line ends only if it takes each kind for one.
+            io.StringIO.__init__(copy, text, "" if file.newlines else "\n")
+            copy.seek(len(text) - left)
             file.seek(position)
         return maker, arguments
 

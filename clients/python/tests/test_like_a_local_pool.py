@@ -164,7 +164,6 @@ class LikeALocalPoolTest(PoolTestCase):
         """
         self.assert_both_print("(2, True, [1, 9, 1], True) 4", script)
 
-    @unittest.expectedFailure
     def test_an_object_that_the_script_changes_keeps_its_other_members(self) -> None:
         script = """
             model = own_module("model", "ALL = [{}]; FIRST = ALL[0]")
@@ -173,7 +172,6 @@ class LikeALocalPoolTest(PoolTestCase):
         """
         self.assert_prints("True", script, "allot")
 
-    @unittest.expectedFailure
     def test_a_call_sees_what_a_module_puts_into_an_imported_object(self) -> None:
         script = """
             own_module("data", "TABLE = []; load = lambda: TABLE.append(1)")
@@ -183,7 +181,6 @@ class LikeALocalPoolTest(PoolTestCase):
         """
         self.assert_prints("[1]", script, "allot")
 
-    @unittest.expectedFailure
     def test_a_setting_reaches_a_module_that_imports_it_later(self) -> None:
         script = """
             model = own_module("model", "RATE = 1")
@@ -192,6 +189,86 @@ class LikeALocalPoolTest(PoolTestCase):
             print(call(lambda: user.RATE))
         """
         self.assert_prints("5", script, "allot")
+
+    def test_a_setting_arrives_however_it_was_made_and_is_reached(self) -> None:
+        script = """
+            model = own_module("model", '''
+                A, B, C, UNITS = 1, 1, 1, {"size": 1}
+                def set_b(value):
+                    global B
+                    B = value
+                class Item:
+                    tax = 1
+                    def __init__(self): self.size = 1
+                    def resize(self, size): self.size = size
+                    def read(self): return A, B, self.tax, SHELF.item.size
+                class Shelf: pass
+                SHELF = Shelf()
+                SHELF.item = Item()
+                def nested(): return SHELF.item.read()
+            ''')
+            early = own_module("early", "from model import C")
+            def main():
+                import model as inner
+                inner.A, inner.Item.tax, inner.C, inner.UNITS["size"] = 2, 4, 6, 7
+                inner.set_b(3)
+                inner.SHELF.item.resize(5)
+            main()
+            late = own_module("late", "from model import C, UNITS; SIZE = UNITS['size']")
+            vars(model)["C"] = 1
+            def read(item): return item.read()
+            def others(): return early.C, late.C, late.SIZE, model.C
+            with new_pool() as pool:
+                print(*set(pool.map(read, [model.Item()] * 3)), call(model.nested), call(others))
+        """
+        self.assert_both_print("(2, 3, 4, 5) (2, 3, 4, 5) (1, 6, 7, 1)", script)
+
+    def test_a_module_sets_itself_up_again_and_keeps_what_it_finds_on_its_peer(self) -> None:
+        script = """
+            import os
+            os.environ["ORDER"] = "ba"
+            model = own_module("model", '''
+                import csv, os
+                READY, ROWS = False, [{"name": name} for name in os.environ.get("ORDER", "ab")]
+                BY_NAME = {row["name"]: row for row in ROWS}
+                def limit():
+                    global READY
+                    if not READY: csv.field_size_limit(5)
+                    READY = True
+                    return csv.field_size_limit(), BY_NAME["a"]["name"]
+            ''')
+            from model import ROWS
+            model.limit()
+            def read(): return *model.limit(), ROWS[0]["name"]
+            print(*call(read))
+        """
+        self.assert_both_print("5 a b", script)
+
+    @unittest.expectedFailure
+    def test_a_call_goes_on_from_a_count_that_the_script_began(self) -> None:
+        script = """
+            ids = own_module("ids", "LAST = 0\\ndef take(): global LAST; LAST += 1; return LAST")
+            ids.take()
+            print(call(ids.take))
+        """
+        self.assert_prints("2", script, "allot")
+
+    def test_a_secret_that_a_module_has_read_fails_the_call_that_uses_it(self) -> None:
+        script = """
+            import os
+            os.environ["DB_PASSWORD"] = "swordfish"
+            db = own_module("db", '''
+                import os
+                LOGIN = None
+                def load():
+                    global LOGIN
+                    LOGIN = os.environ["DB_PASSWORD"]
+            ''')
+            db.load()
+            with new_pool() as pool:
+                print(str(pool.submit(lambda: str(db.LOGIN)).exception()).split(";")[0])
+        """
+        self.assert_prints("db.LOGIN holds an environment variable's value", script, "allot")
 
     def test_the_scripts_own_modules_are_imported_for_what_they_register(self) -> None:
         script = """

@@ -182,6 +182,18 @@ class TravellingGlobalsTest(unittest.TestCase):
         """
         self.assert_gives("(2, 'a', 3)", script)
 
+    def test_a_file_keeps_its_idea_of_a_line(self) -> None:
+        script = """
+            import os, tempfile
+            descriptor, name = tempfile.mkstemp()
+            os.unlink(name)
+            os.write(descriptor, b"a\\rb\\n")
+            os.lseek(descriptor, 0, 0)
+            FILE = open(descriptor, newline="")
+            use = lambda: len(FILE.readlines())
+        """
+        self.assert_gives("2", script)
+
     @unittest.expectedFailure
     def test_a_nan_is_still_itself(self) -> None:
         self.assert_gives("True", "NAN = float('nan'); GAPS = [NAN]; use = lambda: NAN in GAPS")
