@@ -3,12 +3,15 @@
 import logging
 import secrets
 import threading
+import time
 from collections.abc import Callable
 
 from allot._canceller import wait_out
 from allot._crew import Crew
 from allot.client import Client
 
+# A program must be able to queue calls, and to cancel them, while the pool is away.
+_OPENING_WAIT_S = 1.0
 _log = logging.getLogger("allot")
 
 
@@ -34,6 +37,7 @@ class JobKeeper:
         self._must_abandon = False
         self._wants_open = False
         self._open_part: str | None = None
+        self._asked_at = 0.0
         self.holds = 0
         self.crew = Crew(lock, self._next_step, lambda step: step())
 
@@ -54,8 +58,16 @@ class JobKeeper:
 
     def hold_open(self) -> None:
         self.holds += 1
+        self.keep_open()
+
+    def await_opening(self) -> None:
+        """After this, a follower waits for the unsent calls, whoever sends it."""
+        left_s = self._asked_at + _OPENING_WAIT_S - time.monotonic()
+        self._lock.wait_for(lambda: not self.is_opening, left_s)
+
+    def keep_open(self) -> None:
         if not self._wants_open:
-            self._wants_open = True
+            self._wants_open, self._asked_at = True, time.monotonic()
             self.crew.wake()
 
     def release(self) -> None:
@@ -83,6 +95,7 @@ class JobKeeper:
         with self._lock:
             self._open_part = part
             self._on_open()
+            self._lock.notify_all()
 
     def _declare(self, part: str, *, last: bool) -> None:
         verb = "closed" if last else "kept open"

@@ -138,7 +138,9 @@ class Tracker:
             return self.failed(error)
         with self._lock:
             self.check_open()
+            self._keeper.keep_open()
             self._enqueue(entry)
+            self._keeper.await_opening()
         return entry.future
 
     def add_chunk(self, name: str, calls: Sequence["PickledCall"]) -> TaskFuture[Any]:

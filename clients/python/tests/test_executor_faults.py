@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
-from unittest import expectedFailure, mock
+from unittest import mock
 
 from allot import AllotError, Client, Executor, ResultPage, Submission, TaskRequest
 from tests.local_pool import PoolTestCase, without_file_store
@@ -117,7 +117,6 @@ class ExecutorFaultsTest(PoolTestCase):
             [job] = self.client.jobs("batch", executor.job)
         self.assertEqual((follower.state, job.succeeded), ("succeeded", 2))
 
-    @expectedFailure  # N22: the pool knows nothing of a call until it is sent.
     def test_so_does_a_follower_that_another_program_sends(self) -> None:
         with mock.patch("allot._unsent.wait_for", return_value=True):
             self.test_a_follower_of_its_job_waits_for_calls_that_are_unsent()
