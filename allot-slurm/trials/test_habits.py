@@ -99,7 +99,9 @@ class Habits(SlurmTestCase):
 
     def test_a_job_has_its_callers_shell_options_and_index(self) -> None:
         (self.work / "s").write_text("#!/bin/bash\necho $SHELLOPTS $SLURM_ARRAY_TASK_ID")
-        local = self.ok("set +e; export SHELLOPTS SLURM_ARRAY_TASK_ID=2; sbatch -QW -o out s; bash s")
+        local = self.ok(
+            "set +e; export SHELLOPTS SLURM_ARRAY_TASK_ID=2; sbatch -QW -o out s; bash s"
+        )
         self.assertEqual(self.ok("cat out"), local)
 
     def test_a_steps_folder_is_not_sought_in_cdpath(self) -> None:
@@ -120,3 +122,15 @@ class Habits(SlurmTestCase):
                 wait
                 squeue -h -t PENDING -n {name}""")
             self.assertEqual(left, "", name)
+
+    def test_javas_variables_are_the_jobs_own(self) -> None:
+        said = self.ok("""
+            mkdir -p lib/server; touch lib/server/libjvm.so
+            export JAVA_TOOL_OPTIONS=-Xms512m LD_LIBRARY_PATH=$PWD/lib/server
+            sbatch -W -o out --wrap 'srun printenv JAVA_TOOL_OPTIONS LD_LIBRARY_PATH' 2>&1""")
+        self.assertRegex(said, r"^Submitted batch job \d+\n$")
+        self.assertEqual(self.ok("cat out"), f"-Xms512m\n{self.work}/lib/server\n")
+
+    def test_an_array_that_does_not_fit_in_memory_is_told_so(self) -> None:
+        said = self.fails("sbatch --test-only -a 0-999999 --wrap true")
+        self.assertIn("send it as several", said)

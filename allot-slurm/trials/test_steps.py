@@ -74,7 +74,9 @@ class Steps(SlurmTestCase):
         self.assertEqual(self.ok("(sleep 3; seq 10) | timeout 300 srun wc -l"), "10\n")
 
     def test_a_jvm_that_prints_does_not_stop_a_step(self) -> None:
-        printed = self.job("-e errors", "JAVA_TOOL_OPTIONS=-verbose:gc srun echo ran")
+        printed = self.job(
+            "-e errors", "JAVA_TOOL_OPTIONS=-verbose:gc ALLOT_JAVA_OPTS=-verbose:gc srun echo ran"
+        )
         self.assertEqual(printed, "ran\n")
 
     def test_a_step_never_becomes_a_job(self) -> None:

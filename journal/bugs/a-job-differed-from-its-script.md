@@ -1,4 +1,4 @@
-# A Slurm job or step differed from its script (callers-4, callers-7 to callers-10, callers-13)
+# A Slurm job or step differed from its script (callers-4, callers-7 to callers-10, callers-13, callers-15, callers-17, callers-18)
 
 **Found by.** Model testers of the clients. The last two rows were leads.
 
@@ -10,6 +10,8 @@
 | callers-7 | `SLURM_ARRAY_TASK_ID` was dropped, even if `--export` named it. | All variables of an outer job were. | Any that is named goes, and the index goes with `ALL` too. |
 | callers-8 | `srun --chdir` ran in another folder. | `cd` followed `CDPATH`. | It does not. |
 | callers-9 | An accent in an `#SBATCH` line became U+FFFD. | The script was not UTF-8. | Such a line is refused. |
+| callers-15, callers-17 | A job loaded allot's `libjvm.so`, and its `JAVA_TOOL_OPTIONS` stopped `srun`. | Our own Java changed the one variable, and obeyed the other. | The start script passes them aside. Slurm's commands take options only from `ALLOT_JAVA_OPTS`. |
+| callers-18 | An array of a million elements ran out of heap. | `sbatch` builds them all at once, and still does. | It fails with that cause, and names two ways out. |
 | | `srun yes \| head -1` could print the step's code. | Bash reported a killed rank before its notices were hidden. | They are hidden before the first rank starts. |
 | | `srun -n2 -l` joined two ranks' last lines. | They had no newline. | Labelled lines get one. |
 

@@ -1,14 +1,15 @@
-# Resends had the wrong content, or left their job open (callers-1, callers-11, callers-14)
+# Resends had the wrong content, or left their job open (callers-1, callers-11, callers-14, callers-19, callers-21)
 
 **Found by.** A model tester of the clients.
 
 | Id | How it showed | Cause | Fix |
 | --- | --- | --- | --- |
-| callers-1 | After one refusal, all 20 tasks of a Python generator ran with its last seed. | The generator used one dict, and a refused task was encoded again for its new key. | A task's dicts and lists are copied as the generator gives it. |
+| callers-1, callers-21 | After one refusal, all 20 tasks of a Python generator ran with its last seed. | The generator used one dict, and a refused task was encoded again for its new key. | A task's dicts and lists are copied as the generator gives it. |
 | callers-11 | A half-sent job stayed `incomplete` when several threads sent the rest. | One call took the client's open part, and the others did not find it. | Calls that go on with an open part take turns, in both clients. |
 | callers-14 | So did one whose keys began with `auto-`, when a new client repeated the call. | Both clients took those keys for made-up ones, and gave the part a random name. | They go by the key's whole form. |
+| callers-19 | Python's `rerun_job` returned as usual though it had left a follower out. | It dropped `left_out`. | It raises, as the command line fails. |
 
-**Tests.** `test_resending.py`, `test_parts.py` and `JobPartsTest`.
+**Tests.** `test_open_bugs.py`, `test_resending.py`, `test_parts.py` and `JobPartsTest`.
 
 **Cost.** One client sends the rest of its half-sent jobs one call at a time.
 

@@ -1,8 +1,8 @@
-# An array ran on after it was cancelled (callers-5, callers-6)
+# An array ran on after it was cancelled (callers-5, callers-6, callers-20)
 
 **Found by.** A model tester of the clients.
 
-**How it showed.** An `sbatch` that got SIGTERM left 262 elements running, and said nothing. After a `scancel` during the sending, 9,600 of 10,000 elements ran.
+**How it showed.** An `sbatch` that got SIGTERM left 262 elements running, and said nothing. After a `scancel` during the sending, 9,600 of 10,000 elements ran. So did the job of an `srun` that was interrupted while its request was delayed.
 
 **Cause.** A cancel reaches only what is stored, and `sbatch` went on sending.
 

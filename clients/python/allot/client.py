@@ -321,7 +321,8 @@ class Client:
         """Runs an ended job's tasks in these states again, and returns the new job's name.
 
         It returns None if there are none. `after` replaces the jobs that they waited for, and the
-        limits replace their own. `followers` also reruns the tasks that were cancelled behind it.
+        limits replace their own. `followers` also reruns the tasks that were cancelled behind it,
+        and raises if it had to leave some out.
         """
         states = [state] if isinstance(state, str) else list(state)
         body: Json = {"lane": lane, "job": job, "states": states, "as": name, "after": after}
@@ -331,6 +332,9 @@ class Client:
             given = {field: value for field, value in body.items() if value is not None}
             reply = self._send_to_job("rerun", given, _RERUN_HOLD_S)
             if reply.get("next") is None:
+                if left_out := reply.get("left_out"):
+                    cause = f"{reply['job']} was sent, but not every follower: "
+                    raise AllotError("conflict", cause + "; ".join(map(str, left_out)))
                 return reply["job"] if reply["tasks"] else None
             body["cursor"] = reply["next"]
 

@@ -1,9 +1,11 @@
-"""Open bugs that need real peers. Each test asserts the right behaviour."""
+"""Bugs, open or mended, that need real peers. Each test asserts the right behaviour."""
 
 import subprocess
 import unittest
 from pathlib import Path
 from tempfile import TemporaryDirectory
+
+from allot import AllotError, TaskRequest
 
 from .local_pool import PoolTestCase
 
@@ -14,6 +16,12 @@ class OpenBugs(PoolTestCase):
     def assert_no_success(self, *arguments: str) -> None:
         with self.assertRaises(subprocess.CalledProcessError):
             self.fail(f"it succeeded, and printed {self.allot(*arguments)!r}")
+
+    def test_a_rerun_that_leaves_a_follower_out_raises(self) -> None:
+        self.client.submit([TaskRequest("a", ["false"], job="first")])
+        self.client.run(TaskRequest("a", ["true"], after=["first"]))
+        with self.assertRaisesRegex(AllotError, "not every follower"):
+            self.client.rerun_job("a", "first", followers=True)
 
     def test_the_braces_of_jq_are_not_taken_for_the_item(self) -> None:
         self.assert_no_success("submit", "--lane=a", "--array=1-2", "--hold", "--", "jq", "{}")

@@ -151,13 +151,18 @@ public final class Main implements CommandHost, Runnable {
     System.exit(new Main(callersEnvironment(), Stdio.ofProcess(), commands).run(arguments));
   }
 
-  /** The start script sets LC_ALL for Java's sake, and passes the caller's value aside. */
+  /** The start script changes some variables for Java's sake, and passes the caller's aside. */
   private static Map<String, String> callersEnvironment() {
     Map<String, String> environment = new HashMap<>(System.getenv());
     String locale = System.getProperty("allot.callers.LC_ALL");
     if (locale != null) {
       environment.compute("LC_ALL", (_, _) -> locale.isEmpty() ? null : locale);
     }
+    String setAside = "ALLOT_CALLERS_";
+    System.getenv().keySet().stream()
+        .filter(name -> name.startsWith(setAside))
+        .forEach(
+            name -> environment.put(name.substring(setAside.length()), environment.remove(name)));
     return environment;
   }
 

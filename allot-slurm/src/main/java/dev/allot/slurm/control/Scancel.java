@@ -160,7 +160,8 @@ public final class Scancel implements SlurmProgram {
     for (int idlePauses = 0; ; idlePauses++) {
       List<Job> parts = caller.client().cancelJob(lane, job);
       long now = parts.stream().mapToLong(Job::total).sum();
-      boolean whole = parts.stream().allMatch(part -> part.openParts().isEmpty());
+      boolean whole =
+          parts.stream().allMatch(part -> part.openParts() == null || part.openParts().isEmpty());
       idlePauses = now == stored ? idlePauses : 0;
       if (!whole && idlePauses == PAUSES_FOR_A_SENDER) {
         caller.say("scancel: warning: " + job + " was never sent whole, and its sender may go on");

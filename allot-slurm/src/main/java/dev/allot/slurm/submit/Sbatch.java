@@ -86,7 +86,7 @@ public final class Sbatch implements SlurmProgram {
     Supplier<List<TaskRequest>> tasks =
         job.tasks(code, typed.operands().stream().skip(1).toList(), bytes);
     if (options.has("test-only")) {
-      String lane = tasks.get().getFirst().lane();
+      String lane = SlurmSender.inMemory(tasks).getFirst().lane();
       warnings.forEach(caller::say);
       caller.say("sbatch: the job would go to lane " + lane);
       return 0;

@@ -49,7 +49,18 @@ final class SlurmSender {
 
   Sent send(Supplier<List<TaskRequest>> tasks) {
     return cancellingIfStopped(
-        () -> namesakes == null ? storeWhole(tasks.get()) : storeInTurn(tasks, namesakes));
+        () ->
+            inMemory(
+                () -> namesakes == null ? storeWhole(tasks.get()) : storeInTurn(tasks, namesakes)));
+  }
+
+  static <T> T inMemory(Supplier<T> workOnAnArray) {
+    try {
+      return workOnAnArray.get();
+    } catch (OutOfMemoryError _) {
+      throw SlurmSubmission.failed(
+          "the array is too large for this command's memory; send it as several, or set ALLOT_JAVA_OPTS=-Xmx8g");
+    }
   }
 
   /** Cancels the job if the work throws, or this process is told to end meanwhile. */

@@ -1,4 +1,4 @@
-# shellcheck shell=bash disable=SC2034,SC2064,SC2154
+# shellcheck shell=bash disable=SC2034,SC2064,SC2154,SC2329
 # Runs "$@" as the ranks of one step, and exits with their highest code. Srun puts the step's
 # settings before this, with the functions allot_enter, allot_open_files and allot_open_input.
 
