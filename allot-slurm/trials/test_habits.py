@@ -117,7 +117,7 @@ class Habits(SlurmTestCase):
         for name, end in ("killed", "kill $!"), ("cancelled", "scancel -n cancelled"):
             left = self.ok(f"""
                 sbatch -Q -J {name} -a 1-2000 -o /dev/null s >&2 &
-                timeout 90 bash -c 'until allot job list | grep -q " {name}[.]"; do :; done'
+                timeout 90 bash -c 'until allot job list | grep -q "{name}[.]"; do :; done'
                 {end} || :
                 wait
                 squeue -h -t PENDING -n {name}""")

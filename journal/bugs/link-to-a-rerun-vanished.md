@@ -16,6 +16,6 @@ A follower of `JOB.rerun-1` also waits for the reruns of the job's other lanes, 
 
 **A rerun that was extended after some of its tasks had expired** mended nothing, as it could have counted one twice. From level 6 the job keeps the most tasks that were repeated of each state, and those cannot overlap. `JobModelTest` no longer excuses the case, and `FollowerTimingStoriesTest.aRerunThatIsExtendedAfterItsFirstTasksHaveExpiredMendsItsJob` shows it.
 
-**What is left.** No follower can wait for calls that another program has not declared yet. An `Executor` that kept its job open until it shut down would hang each program that awaits a follower before then. `test_so_does_a_follower_that_another_program_sends` is expected to fail.
+**Unsent calls (N22).** An `Executor`'s `submit` now opens a part of its job, and waits up to 1 s for that. The part closes when no call is unsent, so any program's follower waits for them. `test_so_does_a_follower_that_another_program_sends` was an expected failure. A lone call costs two more requests, which was not timed. A program that is cut off for longer still cannot tell the pool of its calls.
 
 **Tests.** `FalseSuccessStoriesTest` and `JobModelTest`.

@@ -30,7 +30,7 @@ class OpenBugs(PoolTestCase):
         shared = TemporaryDirectory()
         self.addCleanup(shared.cleanup)
         script = Path(shared.name, "element.sh")
-        script.write_text('test -z "$SLURM_ARRAY_TASK_ID" && echo "part-$SLURM_ARRAY_TASK_ID"')
+        script.write_text('echo "part-$SLURM_ARRAY_TASK_ID"')
         options = ("--lane=a", "--array=1-2", "--wait", f"--cwd={shared.name}")
         self.assert_no_success("submit", *options, "--", "sh", script.name)
 
