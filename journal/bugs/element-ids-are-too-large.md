@@ -14,6 +14,8 @@
 | A random base of 30 bits for each array | 1,000 arrays of 1,000 elements would have about one overlap. That overwrites `%j` files and misleads `scancel`. |
 | Let `GET /v1/jobs/{id}` answer for a spare id | `allot job cancel $SLURM_JOB_ID` in an element would then cancel the whole array. |
 
+**The mend did harm twice,** as a model tester found. An element's request that was sent again under a new name took no spare ids, so it used other jobs' and overwrote their output (recheck-fronts-1). The count is now also a tag, which a request keeps. And a peer that was no member yet named no shards, so all elements got one id (recheck-fronts-2). They then get the long ids.
+
 **Test.** `test_an_elements_id_can_be_a_seed`, which was an expected failure, and `test_an_elements_id_names_it_alone_also_in_a_rerun`, both in `test_habits.py`, and `JobStoriesTest.spareIdsLeadToTheirJobAndNoOtherJobGetsThem`. The find's script held three times, and with its control.
 
 **Cost.** `sbatch` makes two more calls for an array, and the other commands one more for each id. An array with uneven gaps, such as `1,2,9999`, takes ids for the gaps too.

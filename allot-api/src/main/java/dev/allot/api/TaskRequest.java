@@ -118,6 +118,9 @@ public record TaskRequest(
     @Since(6) @Nullable Integer spareIds) {
   public static final long DEFAULT_GRACE_MS = 10_000;
 
+  /** Stands for {@code spareIds} in a stored request that is sent again, as that keeps its tags. */
+  public static final String SPARE_IDS_TAG = "spare_ids";
+
   public TaskRequest {
     command = command == null ? null : PackedWords.of(command);
   }

@@ -158,6 +158,12 @@ public final class RequestJobs {
     homes = new Homes(rpc);
   }
 
+  private int spareIdsOf(TaskRequest task) {
+    String tag = task.tags() == null ? null : task.tags().get(TaskRequest.SPARE_IDS_TAG);
+    boolean tagged = level >= 6 && tag != null && tag.matches("\\d{1,6}|1000000");
+    return requireNonNullElse(task.spareIds(), tagged ? Integer.parseInt(requireNonNull(tag)) : 0);
+  }
+
   /** Call it for each task in turn. It must have a key, and its lane must be a leaf. */
   public void add(TaskSpec task, TaskRequest asked) {
     Member member = new Member(task, requireNonNull(lanes.leaf(task.lane())), asked.firstSender());
@@ -165,7 +171,7 @@ public final class RequestJobs {
       JobEntry entry = entryOf(member.lane, task.job().name());
       entry.tasks.put(members.size(), new DeclaredTask(task.key(), TaskDigest.of(task)));
       entry.size = Math.max(entry.size, requireNonNullElse(asked.jobSize(), 0));
-      entry.spareIds = Math.max(entry.spareIds, requireNonNullElse(asked.spareIds(), 0));
+      entry.spareIds = Math.max(entry.spareIds, spareIdsOf(asked));
       entry.anyHeld |= task.job().sentHeld();
       ImagePin pin = ImagePin.of(task);
       if (pin != null && rerun == null && level >= 6) {

@@ -205,6 +205,8 @@ class JobStoriesTest {
     assertThat(one.send(List.of(task.toBuilder().spareIds(4).build())).getFirst().error())
         .asString()
         .contains("began with 3");
+    TaskRequest again = Stage.inJob("a", "new").toBuilder().tags(Map.of("spare_ids", "3")).build();
+    assertThat(one.send(List.of(again)).getFirst().jobId()).isEqualTo(id + 4);
   }
 
   @Test

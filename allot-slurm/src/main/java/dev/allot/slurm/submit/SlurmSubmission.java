@@ -295,11 +295,12 @@ final class SlurmSubmission {
         parts.length == 2 ? Integer.parseInt(parts[1]) : 0);
   }
 
-  /** Empty while the pool's level has no spare ids. */
+  /** Empty while the pool's level has no spare ids, or the peer that answers is no member yet. */
   private Optional<ElementIds> elementIds(Array array) {
     return caller.client().admin().upgrade().level() < 6
         ? Optional.empty()
-        : Optional.of(ElementIds.of(array.indexes(), caller.client().status().shards().size()));
+        : Optional.of(ElementIds.of(array.indexes(), caller.client().status().shards().size()))
+            .filter(ids -> ids.shards() > 0);
   }
 
   /** They share one map of variables, and each has its index as its first argument. */
@@ -310,6 +311,7 @@ final class SlurmSubmission {
     ids.ifPresent(
         each -> {
           tag(SlurmTag.IDS, each.tag());
+          tags.put(TaskRequest.SPARE_IDS_TAG, Long.toString(each.countFrom(indexes.getFirst())));
           task.spareIds(Math.toIntExact(each.countFrom(indexes.getFirst())));
         });
     tag(SlurmTag.ARRAY, atOnce == 0 ? "" : "%" + atOnce);
