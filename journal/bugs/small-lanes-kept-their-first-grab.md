@@ -51,3 +51,5 @@ One run had the teams resumed 0.3 s apart, a small lane of long tasks first, wit
 Later, seeds 31 and 32 held too, at 1.7 and 0.6%. After [further mends](lanes-left-short-in-the-swarm.md), seeds 42, 43 and 44 gave 0.9, 0.7 and 2.3%. With teams that came one by one, seed 41 was within 4.6% by the run records. Its first lane again finished no task, and the script's own measure called it 62% over.
 
 **Still open.** A team that is alone for a moment borrows the idle pool, as it should. If sixty others then come, it gets its share of progress, but spread over so many tasks that it may finish none in ten minutes. That is K58, in `MissedSharesTest.aLaneOfLongTasksCompletesItsShare`. [Running the oldest first](../slowing.md#even-slowing-against-oldest-first) was tried earlier, and only halved the error.
+
+Of `--family many-teams` seeds 31 to 35, four were within 1.5%. In seed 32 a small lane with very many slowed tasks was 15% over, which the judge passed. We did not trace it, or run it on an earlier build.
