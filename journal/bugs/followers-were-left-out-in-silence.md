@@ -18,3 +18,5 @@ Followers by item need care. Their homes hear of no cancel, so each is a suspect
 **Cost.** The command fails every time for a job that had such a follower, even once the user has sent it again. Followers that 0.6.0 cancelled [are now rerun](old-followers-are-not-rerun.md).
 
 **Tests.** `FalseSuccessStoriesTest`, `JobModelTest` and `PipelinesTest.aFollowerThatCannotBeRerunFailsTheCommand`. `FalseSuccessStoriesTest.aFollowerWithNoJobIsRerun` is expected to fail.
+
+**Why a listing would not do,** by reading. Nothing counts a job's followers that have no job. A listing misses one whose cancel is still under way or whose result has expired, and the command would then exit with 0 without it.

@@ -17,3 +17,5 @@ Once a job has taken a task of the request, the clients now draw keys that name 
 We tried filling gaps only by key. This bug's test then passed, and four cases of `MissingTasksStoriesTest` failed, as jobs that were resent by the manual stayed open. Tasks with keys of their own, or a part that stays open until all are stored, are safe.
 
 **Tests.** `LateOpeningStoriesTest.twoSendersWhoRetryIdenticalTasksEachKeepTheirGap`, `test_resending.py`, and `LateOpeningStoriesTest.anIdenticalTaskDoesNotFillAnothersGap`, which is expected to fail.
+
+**What the mend broke.** A model tester found that the clients took a retry's key for a user's own, so a resend under it left its part open (recheck-links-1, `theKeyOfARetryIsMadeUpToo`). A retry also took away the right to drop what a `job_size` does not need (recheck-links-4, `aRetryLeavesTheRightToDropWhatASizeDoesNotNeed`). Both are mended.

@@ -8,6 +8,6 @@
 
 **Fix.** The key is made of the position. Two lines with no key that are the same item are refused, as they would be stored once.
 
-**Cost.** Such lines now need keys. A job with positions that 0.7.0 began must be resumed by 0.7.0's command, as its keys differ.
+**Cost.** Such lines now need keys. At first, repeating a job that 0.7.0 had sent ran every task twice, as a model tester showed (recheck-links-2). `submit` now lists an existing job that gets positions, and keeps the keys of its lines if it has such (`aJobThatWasKeyedByLineIsResumedSo`). That job keeps the old bug.
 
 **Test.** `PipelinesTest.aLineIsFoundByItsPosition`.

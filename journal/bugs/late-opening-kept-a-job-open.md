@@ -17,3 +17,5 @@ A keyed task in conflict stayed missing under another key if its first peer had 
 **What is left.** The job still stays open until it is closed by hand if the late opening's peer dies, or the home moves, before the request is settled. The same goes for a killed generator that is repeated elsewhere or in another order. There the pool cannot tell the rest from other tasks, and a guess would let a job succeed without them.
 
 **Test.** `LateOpeningStoriesTest`. Its `norDoesOneWhosePeerThenDies` is expected to fail. To the home, that history is the same as one in which a further identical task was sent, and its peer died before storing it. Two expected failures in `test_repeated_generators.py` show the generators.
+
+**A try that failed.** We let the close of a part drop the gaps of unsettled requests. That test then passed. In a second story a request's peer died before storing its task, the sender closed its part, and the job succeeded with one task of two. We undid it.

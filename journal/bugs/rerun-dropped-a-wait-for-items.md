@@ -10,3 +10,5 @@
 Always keeping `after_each` would break a use that the released manual allows: the items are made again under another name, and `--after` names that job. So a task with no other wait, or one that its item cancelled, still loses it.
 
 **Cost.** A rerun is refused if a wait that it now keeps names a job that has expired.
+
+**What the mend broke.** A follower by item that had failed by itself, and ran on, stopped the whole command (recheck-links-3, by a model tester). If its job has no rerun, a follower is now searched for absent items only once it has ended (`aFollowerByItemThatFailsByItselfStopsNoRerun`).

@@ -17,7 +17,7 @@ from allot.model import Json, TaskRequest
 # The pool knows a task that has such a key by its content, so the key may be drawn again.
 MADE_UP = "auto-"
 # As either client or a peer makes it. A user's own key may begin alike.
-_MADE_UP_KEY = re.compile(MADE_UP + r"([0-9a-f-]{32,36}|.+-[0-9a-f]{16}(-\d+)?)")
+_MADE_UP_KEY = re.compile(MADE_UP + r"([0-9a-f-]{32,36}(-again-.{8})?|.+-[0-9a-f]{16}(-\d+)?)")
 # A generator is taken to be done with a job that had none of this many tasks.
 _WINDOW = 100_000
 # The digest of its keys so far, and the mark of a generator that may give more.

@@ -97,6 +97,16 @@ class PipelinesTest {
   }
 
   @Test
+  void aJobThatWasKeyedByLineIsResumedSo() {
+    String submit = "submit --lane a --job older --hold --json-lines - --sleep 1ms";
+    shell.typing("{\"position\": 2021, \"key\": \"older:1\"}\n").ok(submit);
+
+    shell.typing("{\"position\": 2021}\n{\"position\": 2022}\n").ok(submit);
+
+    assertThat(client().jobs("a", "older").getFirst().total()).isEqualTo(2);
+  }
+
+  @Test
   void aJobsIdListsItsOwnTasks() {
     shell.ok("submit --lane a --job twin --array 1-2 --wait --sleep 1ms");
     shell.ok("submit --lane a --job twin --array 3 --hold --sleep 1ms");

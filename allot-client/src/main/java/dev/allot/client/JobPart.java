@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class JobPart {
   /** As either client or a peer makes it. A user's own key may begin alike. */
   private static final Pattern MADE_UP =
-      Pattern.compile(SubmissionBatch.MADE_UP + "([0-9a-f-]{32,36}|.+-[0-9a-f]{16}(-\\d+)?)");
+      Pattern.compile(
+          SubmissionBatch.MADE_UP + "([0-9a-f-]{32,36}(-again-.{8})?|.+-[0-9a-f]{16}(-\\d+)?)");
 
   /** A task is known by its lane and key, or by all of it if its sender gave it no key. */
   private record Identity(String lane, Object keyOrTask) {

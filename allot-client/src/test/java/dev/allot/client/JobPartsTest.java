@@ -105,6 +105,13 @@ class JobPartsTest {
   }
 
   @Test
+  void theKeyOfARetryIsMadeUpToo() {
+    TaskRequest resent = STEP.withKey("auto-" + "0".repeat(32) + "-again-0000000a");
+
+    assertThat(new JobPart("j", List.of(STEP)).holds(new JobPart("j", List.of(resent)))).isTrue();
+  }
+
+  @Test
   void onlyCallsWithTheSameKeysCloseEachOthersParts() throws IOException {
     String name = partOf("a", "b");
     String stem = name.substring(0, name.indexOf('/') + 1);

@@ -42,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -110,6 +111,9 @@ public final class JobSender {
     if (total == 0) {
       throw ApiException.invalid("the job has no tasks");
     }
+    if (anyPositions && name != null && withOwnKeys < total && isKeyedByLine(name)) {
+      return send(client, keyedByLine(name), name, err);
+    }
     var keys =
         new JobKeys(
             keyHashes.build().toArray(),
@@ -143,6 +147,36 @@ public final class JobSender {
               + " give up its rest with `allot job close`.");
     }
     return new SentJob(job, unsentByLane.keySet(), stored.get(), knownBefore(job, earlier));
+  }
+
+  /** Release 0.7.0 made a line's key of its number, and such a job must be resumed by those. */
+  private boolean isKeyedByLine(String job) throws IOException {
+    Map<String, Long> positions = new HashMap<>();
+    inItsLanes(job).stream()
+        .flatMap(one -> client.allTasks(TaskQuery.ALL.inLane(one.lane()).ofJob(job)))
+        .filter(task -> task.key() != null && task.item() != null)
+        .forEach(task -> positions.put(requireNonNull(task.key()), requireNonNull(task.item())));
+    var found = new AtomicBoolean();
+    source.forEach(
+        item -> {
+          Long own = item.task().key() == null ? item.task().position() : null;
+          if (own != null
+              && own != item.number()
+              && own.equals(positions.get(job + ":" + item.number()))) {
+            found.set(true);
+          }
+        });
+    return found.get();
+  }
+
+  private JobSource keyedByLine(String job) {
+    return action ->
+        source.forEach(
+            item -> {
+              String key = requireNonNullElse(item.task().key(), job + ":" + item.number());
+              action.accept(
+                  new JobSource.Item(item.number(), item.origin(), item.task().withKey(key)));
+            });
   }
 
   private List<Job> inItsLanes(String job) {

@@ -168,6 +168,12 @@ final class Downstream {
     if (follower == null) {
       return false;
     }
+    // Only an absent item can have stranded it, and that chance must not stop the others' reruns.
+    if (!isSure(strand)
+        && strand.job().ownRerun() == null
+        && (follower.total().unfinished() > 0 || !follower.whole())) {
+      return false;
+    }
     JobRecord rerun = rerunOf(follower);
     return (follower.total().unsuccessful() > 0 && !follower.mended())
         || (rerun != null && !rerun.whole())

@@ -105,7 +105,8 @@ final class JobEntry {
 
   /** Whether its sender says that the job lacks these, though others may have taken their place. */
   boolean retries() {
-    return opened != null && tasks.values().stream().anyMatch(DeclaredTask::isRetry);
+    // A sender that gives a size may drop what is refused.
+    return opened != null && size == 0 && tasks.values().stream().anyMatch(DeclaredTask::isRetry);
   }
 
   /** A sender that gives a smaller size keeps the right to drop what is refused. */

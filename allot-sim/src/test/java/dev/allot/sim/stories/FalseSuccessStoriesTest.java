@@ -134,6 +134,16 @@ class FalseSuccessStoriesTest {
   }
 
   @Test
+  void aFollowerByItemThatFailsByItselfStopsNoRerun() {
+    send(quick("scan").key("scan:1"), quick("scan").key("scan:2"));
+    send(
+        tooSlow("report").key("report:1").afterEach("scan"),
+        sleep("report", 600_000).key("report:2").afterEach("scan"));
+
+    assertThat(mend("a", "scan").leftOut()).isNull();
+  }
+
+  @Test
   void anItemThatDoesNotExistIsNotRerunForEver() {
     send(tooSlow("fetch").key("fetch:1"));
     send(quick("parse").key("parse:9").afterEach("fetch"));

@@ -186,6 +186,17 @@ class LateOpeningStoriesTest {
     assertThat(job(stage, "j").held()).isEqualTo(1);
   }
 
+  @Test
+  void aRetryLeavesTheRightToDropWhatASizeDoesNotNeed() {
+    stage.forceLanes(Map.of("narrow", new Lanes.Node(1.0, null, true, 1, null, 1L)));
+    TaskRequest task = sleep("j", 1).lane("narrow").jobSize(1).build();
+    stage.send(List.of(task, task.withKey("auto-x")));
+
+    stage.send(List.of(task.withKey("auto-x-again-00000001")));
+
+    assertThat(job(stage, "j").missing()).isZero();
+  }
+
   private SimulatedHost awayFromTheHome() {
     Lane lane = requireNonNull(stage.view().poolConfig().lanes().leaf("a"));
     SimulatedHost home = stage.replicas(JobRef.named(lane, "j").homeIn(lane)).getFirst();
