@@ -6,6 +6,6 @@
 
 **Fix.** The stop waits until the worker answers or is removed. The command then names it, and fails.
 
-**Cost.** Up to 13 s. A worker that is cut off in the last 3 s before the grant is no suspect yet, and is still missed.
+**Cost.** Up to 13 s. A worker that is cut off in the last 3 s before the grant is no suspect yet, and is still missed (recheck-back-8). Workers would have to confirm the grant, after which no view follows. I did not try that, and `norToOneThatFellSilentASecondBefore` is expected to fail.
 
 **Test.** `StopRequestStoriesTest.aPoolsStopIsNotGrantedToAWorkerThatIsSuspect`.

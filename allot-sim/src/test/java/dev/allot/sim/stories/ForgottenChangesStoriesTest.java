@@ -14,6 +14,7 @@ import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Disk;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.World;
+import dev.allot.view.PoolConfig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -119,6 +120,16 @@ class ForgottenChangesStoriesTest {
     }
 
     assertThat(ids).doesNotHaveDuplicates();
+  }
+
+  @Test
+  @ExpectedToFail("recheck-back-7: only the first proposer's clock tells two refounds apart")
+  void aClockThatWasAheadMakesNoLaterFenceFall() {
+    PoolConfig copy = new Stage(1, Map.of("a", lane(1)), peers(3, 1)).view().poolConfig();
+    long nowMs = 1_800_000_000_000L;
+
+    assertThat(copy.finishedRestore(0, 2, 1, nowMs + 60_000).attemptsSkipped())
+        .isGreaterThan(copy.finishedRestore(0, 1, 1, nowMs + 86_400_000).attemptsSkipped());
   }
 
   @Test
