@@ -97,6 +97,7 @@ A third model, which wrote none of these changes, read every removed or changed 
 | Change | Verdict |
 | --- | --- |
 | The expected failure of a refill's spending (N27) | **Weaker, but justified.** It asked that nothing be spent, and now asks that all that is spent be named as written off. The old demand [contradicts the black box](bugs/refill-books-its-loss-as-spent.md). So `spent_ms` is explained, and is as high as before. |
+| `test_a_stored_script_does_not_succeed_without_its_index` (N25) | **Weaker.** Its script no longer asks whether the variable is set. The old one still succeeds, with a warning. That is defensible, as a script that asks may have a default. |
 | `anAttemptsNumberIsNotGivenAgain` | **Narrower.** It checks the new `ALLOT_FENCE`, for two kinds of loss. The number that it used to check still repeats, as the manual said and says. |
 | `sendingATouchedFileAgainMendsALostSet` | **Narrower, but justified.** The lost times cannot come back. It calls the mend itself, so only `test_files.py` shows that a resend does. |
 | `aSweeperThatLosesItsDiskDuringAnOutageLosesNoPins` | Justified, as its one disk left nothing to pass with. It now shows that a second peer holds the pins, and wipes no disk. |
@@ -110,6 +111,7 @@ A third model, which wrote none of these changes, read every removed or changed 
 | The four tests that moved to `BackupFilesTest` | As strict. The outage has four cases, and the quota is filled by a real object. |
 | `aStoreThatIsTooFullToServeHearsOfABackup` | It went with its mechanism. `aFullStoreKeepsABackupsFilesUntilTheNextBackup` checks the outcome itself. |
 | `OversightStoriesTest` | Stricter. Each asks for exactly one named entry. |
+| `test_a_jvm_that_prints_does_not_stop_a_step` | As strict. It also sets the variable that now makes our JVM print. |
 | `TaskSpecTest` | **It excuses one more field**, `spareIds`, from being kept with its task. That omission is the cause of recheck-fronts-1. |
 | `ChangeTest`, `StandInPoolTest`, `test_resending.py`, `test_backup.py` | As strict. Their stand-ins answer more like a pool. |
 | `test_output_outlasts_its_peer` | It moved to `test_stored_output.py`. |
@@ -127,6 +129,7 @@ These sentences of the manual promise less than they did at 91a3c143:
 | Files | A lane can pass its quota by files that arrive through several peers at once. | No less. It could before, by a minute's writes. |
 | Operations, Recovery | Secrets in backups and stored tasks open only with the pool key of their time. | **Less than 0.7.0 promised**, as the price of encrypting them. It has an upgrade step. |
 | Jobs | Two JSON lines with no key cannot be the same item. | A new refusal, with an upgrade step |
+| Python functions | A change stays behind if the call's own code writes to that name. Only an object of the program's own modules is the module's own in a call. | **Less in those cases**, and more in most. 0.7.0 sent no such change. |
 | Recovery | Followers of a job that was extended after its end may not wait again. | Less on this page. It was a known issue, and stays one. |
 | Recovery | A refound ends waiting at-most-once tasks as `lost`. | Stricter about running at most once |
 | Operations | A roll passes over one worker that stays away. | **Less.** A build that kills machines takes one more. |

@@ -18,15 +18,29 @@ On 91a3c143, we ran the scripts of history, disks, operator, clients, ops, user,
 | disks-3, history-5, leads-13, promises-4, tasks-10, tasks-14 | They cannot run as written, as on 0.7.0. |
 | tenants-1 | It timed out in its set-up. |
 
-## The core and the operator's tools
+In the black box, on four quiet cores, `slowed-split` left [borrowers at speed 0 for 20 s](bugs/lanes-left-short-in-the-swarm.md), and `outage-reports` showed [a bug of our own mends](bugs/cut-off-peer-refused-usage.md). `shares` failed once, with lanes 6.2% over and 5.7% under, which was not traced.
 
-The write-ups of these two testers list only their finds.
+## The core
+
+Seven storms on 5 to 13 peers had 38,828 calls and 19,324 tasks. Their faults were kills, pauses, splits of 60 s, lost packets, cut zones, full disks with power cuts, damaged stores and jumps of clocks, and some had a retention of 12 to 15 s. Acceptance, single results, keys, feeds, conservation, caps, at-most-once tasks and 215 evictions held. Two storms also judged holds, reruns and revocations. The alarms that the tester traced came from its harness. 5,647 fuzzed calls held too.
+
+Shares over ten minutes and unreadable sectors were not tried. Nobody checked whether the splits used up an allowance.
+
+## The operator's tools
+
+- 1,392 tasks each ran once through an upgrade and back.
+- 600 stories of pipelines had no false success, but most of their reruns failed by the tester's own mistake.
+- Two storms with backups lost nothing, and 60 cancels stood through a refill.
+- Full disks served a cancel, the upgrade's finish, a stop and a backup.
 
 **Leads.**
 
 - A repeated revocation gets 404 at once, without waiting for peers that are cut off.
 - After a refill, the grace period of forgotten runs may be cut short.
 - A rerun after a restore empties the first run's `--stdout` file.
+- During an upgrade, a sweeper of 0.7.0 ignores what backups hold.
+- A removed lane whose name is reused loses its registry login.
+- S3, registry logins, certificates, `allot keys` and drains were not tried.
 
 ## Clients and connectors
 
@@ -52,15 +66,19 @@ More model testers each took some of the mends.
 
 | Mends of | Ids | Finds | What held |
 | --- | --- | --- | --- |
-| Files and backups | `recheck-keep-*` | 7, all in the mends' own code | After the next mend, the scripts of the first six, and of keeper-2 and keeper-3 |
-| Restores, stops and clocks | `recheck-back-3` to `recheck-back-8` | 6, of which the mends caused 3 | Late followers of three kinds after a restore, 24 followers where nothing was lost, Slurm jobs of both releases through restores, the new audit entries, and the scripts of keeper-1 and keeper-4 |
+| Files and backups | `recheck-keep-*` | 7, all in the mends' own code | 12 backups across a roll, 24 jobs of three lanes with one digest each, and 488 copies on a slow S3. After the next mend, the scripts of the first six, and of keeper-2 and keeper-3 |
+| Restores, stops and clocks | `recheck-back-3` to `recheck-back-8` | 6, of which the mends caused 3 | Late followers of three kinds after a restore, 24 followers where nothing was lost, four Slurm tasks of both releases through three restores, the new audit entries, and the scripts of keeper-1 and keeper-4 |
 
 **Leads on files.**
 
 - In four runs of five on 0ffa0db4, with a retention of 20 s, a copy of output or a collected file of 72 MiB was never written. One had no fault. The tester did not rule out its own harness.
 - Once, before that mend, 8 s of 503s dropped such a file under an empty quota of 100 MiB.
-- By reading, a stable peer drops a copy of output for good after one failed write, and a collect that is retried may count twice.
+- By reading, a stable peer drops a copy of output for good after one failed write.
+- A stalled sweep may delete a later backup's files. Restoring one of the two held backups gives up the other's. A backup holds none if the store has been away since the upgrade's finish.
 
 **Leads on restores and stops.**
 
 - recheck-back-1 and recheck-back-2 were leads that held. In the second, a restored task is declined once for each forgotten attempt's `--stdout` file, which only inflates its count.
+- Resending a finished job may make it count as extended.
+- A forgotten attempt that still runs may share its `--stdout` file with the restored one.
+- No roll or storm was tried.

@@ -22,16 +22,16 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N15, in part | [After a restore, a late follower of an extended job does not wait again.](met-wait-outlived-its-result.md) | `LostWritesStoriesTest` |
 | recheck-back-7 | [One wrong clock lowers a fencing token.](attempts-after-going-back.md) | `ForgottenChangesStoriesTest` |
 | N8, N40 | [A restore forgets](record-kept-what-shards-forgot.md) cancels, revocations and requests. | `ForgottenChangesStoriesTest`, for a revocation |
-| N22 | [A follower misses another program's unsent calls.](link-to-a-rerun-vanished.md) | `test_executor_faults.py` |
+| callers-6, in part | [A job's cancel does not stop its sender.](sbatch-was-cancelled-while-it-sent.md) | `LateOpeningStoriesTest` |
 | N23, in part | [A clean-up starts beside a stalled peer.](clean-up-started-beside-a-silent-peer.md) | `FollowerTimingStoriesTest` |
 | core-12 in part, N57 | [A job stays open.](late-opening-kept-a-job-open.md) | `LateOpeningStoriesTest`, `test_repeated_generators.py` |
 | jobs-4, in part | [Followers with no job are named, and not rerun.](followers-were-left-out-in-silence.md) | `FalseSuccessStoriesTest` |
 | N21, in part | [Two senders in different sets of lanes fix a tag differently.](a-job-ran-two-images.md) | `FileStoriesTest` |
-| N25 | [`jq {}`, a stored script with no index and a failed leftover all pass.](checks-see-only-what-is-sent.md) | `test_open_bugs.py` |
-| N17 | [A call lacks some changes to modules](calls-lost-the-context-and-arguments.md), and [a NaN's identity](globals-changed-on-the-way.md). | `test_travelling_globals.py` |
-| recheck-calls-5, and parts of recheck-calls-2 and recheck-calls-3 | [A call misses settings, and its copies part from a module's objects.](calls-parted-from-their-imports.md) | `test_like_a_local_pool.py` |
+| N25, in part | [A failed leftover passes.](checks-see-only-what-is-sent.md) | `test_open_bugs.py` |
+| N17, in part | [A call lacks some changes to libraries](calls-lost-the-context-and-arguments.md), and [a NaN's identity](globals-changed-on-the-way.md). | `test_travelling_globals.py` |
+| N17, in part | [A call lacks a change to a name that its own code writes.](calls-parted-from-their-imports.md) | `test_like_a_local_pool.py` |
 | field-4, in part | [After a restore, a job's id is no use as a seed.](element-ids-are-too-large.md) | `JobStoriesTest` |
-| N24 | [`--exclusive` and `sinfo` differ from Slurm.](a-steps-children-ran-on.md) | `ExclusiveTaskStoriesTest`, `test_habits.py` |
+| N24, in part | [`--exclusive` differs from Slurm.](a-steps-children-ran-on.md) | `ExclusiveTaskStoriesTest` |
 | N41, in part | [A job's id can be probed.](job-id-could-be-probed.md) | `OversightStoriesTest` |
 | N42 in part, N55 | [A lane can pass its file quota, and cannot make room.](file-quota-is-rough.md) | `FileStoreTest` |
 | N63, N64, N66, N68, N70, N71, N74 to N76 | [Shares are missed on some mixes.](shares-missed-on-some-mixes.md) | `MissedSharesTest`, `LostSharesStoriesTest` |
@@ -57,12 +57,14 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | --- | --- | --- |
 | N62 | [Layers with `urls` are refused](two-valid-images-do-not-run.md), and [loose data files do not travel](calls-lost-the-context-and-arguments.md). | Both are on purpose, as either fix would open a hole. |
 | levels-3, in part | [A keyless job that 0.7.0 has imported stays incomplete.](old-keyless-job-stays-incomplete.md) | That import dropped what a fix would need. |
-| N40 | [A peer that is cut off takes old tokens for nine calls.](revocation-confirmed-beside-a-silent-peer.md) | No fix can lift it, and a revocation names such peers. |
+| N40 | [A peer that is cut off takes old tokens for ten calls.](revocation-confirmed-beside-a-silent-peer.md) | No fix can lift it, and a revocation names such peers. |
 | N29 | A single task of 0.5.0 is added again if it is resent. | It was not reproduced. |
 | | [A late cancel with no revision touches later tasks.](late-cancel-ended-a-rerun.md) | Nothing in such a call tells that it is late. |
 | N32, in part | [Only variables that look like secrets are encrypted.](secrets-were-stored-in-clear.md) | The manual states it. That entry says why whole stores are not. |
 | admin-7, at level 5 | [At-most-once tasks run again if an empty folder recovers refounded copies.](at-most-once-tasks-run-again-unmarked.md) | Level 5 has no message for it, and the manual says which peer to ask. |
 | N48, in part | [A roll misses a build whose commands start and then fail.](roll-went-on-past-a-bad-build.md) | The pool cannot tell those from tasks that fail by themselves. |
+| N22, in part | [A follower misses the unsent calls of a program that is cut off.](link-to-a-rerun-vanished.md) | The pool cannot know of them. |
+| callers-18, in part | [`sbatch` refuses a million elements for lack of memory.](a-job-differed-from-its-script.md) | It fails with the cause and the ways out. |
 | N69, N52, N53, N86, N87 | On starved cores, shares and waits are off, peers are taken for silent, and checks of real peers fail. [`main-job` swings.](main-job-shares-swing.md) | They depend on the load of real cores. |
 | N7, N49, N51, N59 | [Waits and risks of membership](waits-of-membership-that-stay.md) | Most have no safe fix. |
 | N30, N33, N35 to N39 | Workers hold the pool key, and isolation has [limits](limits-of-isolation.md). | The manual states them, and lifting them takes new features. |
@@ -100,7 +102,6 @@ These were seen while other bugs were mended, mostly by reading. They have no te
 
 - A peer of 0.5.0 that never voted has one state file. If that is damaged at the upgrade, its store is [taken for another pool's](store-of-another-pool.md) and must be moved away by hand. Nothing tells the two apart, so `ForeignStoreStoriesTest` asks only that it says so and loses nothing.
 - A dead peer keeps its vote until it is removed, 13 s later, even if a new peer has joined meanwhile. So four deaths within that time can stop a pool that never had fewer than four running. That is more than the two failures that five peers promise, and a suspect must keep its vote while it may still be restored.
-- A follower that another program sends does not wait for [an `Executor`'s unsent calls](gaps-in-sending-jobs.md). The pool cannot know of them.
 - A running task misses a later mount on a host with private mounts. That is what private means, and the manual says so.
 - A killed peer loses what its running tasks printed, if that is under 4 KiB, and reading it then fails. It is the stated price of [writing no file](../whole-output.md) for little output.
 - Only a tmpfs's `nr_inodes` bounds the empty files that a lane leaves there, since the kernel counts their memory with its caches. The manual says to set it.
