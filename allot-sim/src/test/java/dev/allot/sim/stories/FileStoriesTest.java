@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Explanation;
 import dev.allot.api.JobInput;
+import dev.allot.api.Reply;
+import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.spec.ImagePin;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tasks that have files or images, as their shards and workers see them. */
 class FileStoriesTest {
@@ -110,6 +113,32 @@ class FileStoriesTest {
     stage.submit(1, early.addTo(task.build()));
     stage.submit(List.of(late.addTo(task.build()), late.addTo(task.lane("b").build())));
     stage.world.runForMs(1_000);
+
+    assertThat(
+            PipelineStage.runsOf(stage, "train").stream()
+                .map(run -> run.request().image())
+                .distinct())
+        .hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N21: no record is common to the two senders' decisions",
+      withExceptions = AssertionError.class)
+  void soDoTwoWhoBeginItAtOnceInDifferentSetsOfLanes() {
+    var early = new ImagePin("hub.test/app:v1", "sha256:" + "1".repeat(64));
+    var late = new ImagePin(early.name(), "sha256:" + "2".repeat(64));
+    TaskRequest inA = command().job("train").image(early.name()).build();
+    TaskRequest inB = inA.toBuilder().lane("b").build();
+    for (List<TaskRequest> request :
+        List.of(List.of(early.addTo(inA), early.addTo(inB)), List.of(late.addTo(inB)))) {
+      stage
+          .pool
+          .host(0)
+          .<List<Submission>>call(
+              (api, reply) -> api.submit(request, reply), Reply.of(_ -> {}, _ -> {}));
+    }
+    stage.world.runForMs(5_000);
 
     assertThat(
             PipelineStage.runsOf(stage, "train").stream()

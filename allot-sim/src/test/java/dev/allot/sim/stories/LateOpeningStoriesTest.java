@@ -52,6 +52,21 @@ class LateOpeningStoriesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "callers-6: a cancel reaches only what is stored",
+      withExceptions = AssertionError.class)
+  void theRestOfAPartDoesNotRunAfterItsJobsCancel() {
+    OpenPart part = new OpenPart("a", "j", "p", null, null);
+    stage.send(List.of(sleep("j", 60_000).key("first").build()), part);
+    PipelineStage.cancel(stage, "j");
+
+    stage.send(List.of(sleep("j", 1).key("rest").build()), part);
+    stage.world.runForMs(5_000);
+
+    assertThat(job(stage, "j").succeeded()).isZero();
+  }
+
+  @Test
   void aLateEndOfAPartLeavesALaterTryOpen() {
     OpenPart end = new OpenPart("a", "j", "load/1", 0L, true);
     stage.send(List.of(sleep("j", 1).build()), end);

@@ -47,6 +47,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One shard goes back in time, and workers and other shards remember what it has forgotten. */
 @Tag("sweep")
@@ -549,6 +550,27 @@ class LostWritesStoriesTest {
 
     assertThat(stage.states(List.of(forgotten, id)))
         .containsExactly(Task.State.RUNNING, Task.State.WAITING);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N15: an extended job's later tasks may wait for that very follower",
+      withExceptions = AssertionError.class)
+  void soDoesALateFollowerOfSuchAJob() {
+    String job = jobAt(kept);
+    String next = jobAt(kept);
+    insist(on(lost, sleep(job, 60_000).build()));
+    Runnable goBack = Disasters.prepare(stage, Kind.REFILL, lost);
+    stage.world.runForMs(65_000);
+    insist(on(kept, sleep(job, 10).build()));
+    stage.world.runForMs(5_000);
+    String id = insist(on(kept, sleep(next, 10).after(List.of(job)).hold(true).build()));
+    goBack.run();
+
+    hold(next, false);
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
   }
 
   @Test
