@@ -253,6 +253,18 @@ class LikeALocalPoolTest(PoolTestCase):
         """
         self.assert_prints("2", script, "allot")
 
+    @unittest.expectedFailure
+    def test_a_call_has_what_a_method_put_into_a_modules_array(self) -> None:
+        """recheck-fronts-3: an array is not looked into, and only some methods count as changes."""
+        script = """
+            own_module("config", "import array; W = array.array('b')")
+            import config
+            config.W.fromlist([2])
+            def read(): return list(config.W)
+            print(call(read))
+        """
+        self.assert_both_print("[2]", script)
+
     def test_a_secret_that_a_module_has_read_fails_the_call_that_uses_it(self) -> None:
         script = """
             import os

@@ -5,13 +5,16 @@ import unittest
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from allot import AllotError, TaskRequest
+from allot import AllotError, Client, TaskRequest
 
 from .local_pool import PoolTestCase
 
+# They put what comes after them into a later request.
+FILLER = [TaskRequest("a", ["true", str(i), "x" * 30_000]) for i in range(40)]
+
 
 class OpenBugs(PoolTestCase):
-    lanes = "lanes: {a: {weight: 1}, b: {weight: 1}}"
+    lanes = "lanes: {a: {weight: 1}, b: {weight: 1}, small: {weight: 1, max_waiting: 2, shards: 1}}"
 
     def assert_no_success(self, *arguments: str) -> None:
         with self.assertRaises(subprocess.CalledProcessError):
@@ -39,3 +42,34 @@ class OpenBugs(PoolTestCase):
         """N25: only the main process's exit code counts."""
         script = "(sleep 0.2; exit 3) &"
         self.assert_no_success("submit", "--lane=a", "--wait", "--", "sh", "-c", script)
+
+    @unittest.expectedFailure
+    def test_a_follower_by_id_waits_for_the_later_tasks_of_its_call(self) -> None:
+        """recheck-links-5: a client knows its call's jobs only by name."""
+        self.client.submit([TaskRequest("a", ["true"], job="by-id")])
+        [job] = self.client.wait_for_job("a", "by-id")
+        follower = TaskRequest("a", ["true"], job="behind", after=[str(job.id)])
+        self.client.submit([follower, *FILLER, TaskRequest("a", ["false"], job="by-id")])
+        self.assertEqual(self.client.wait_for_job("a", "behind")[0].succeeded, 0)
+
+    @unittest.expectedFailure
+    def test_followers_do_not_keep_their_own_job_out_of_its_lane(self) -> None:
+        """recheck-links-6: no further request is sent while one is refused."""
+        followers = [TaskRequest("small", ["true", str(i)], after=["late"]) for i in range(4)]
+        tasks = [*followers, *FILLER, TaskRequest("small", ["true"], job="late")]
+        try:
+            outcomes = Client(self.urls, self.token, patience_s=2).submit(tasks)
+        except AllotError as refusal:
+            self.assertEqual(refusal.code, "invalid")
+        else:
+            self.assertTrue(outcomes[-1].stored)
+
+    @unittest.expectedFailure
+    def test_an_invalid_call_leaves_no_part_for_the_next(self) -> None:
+        """recheck-links-7: the client keeps a part that the pool took back."""
+        self.client.run(TaskRequest("a", ["true"], job="grown"))
+        invalid = TaskRequest("a", ["true"], after=["grown", "typo"])
+        with self.assertRaises(AllotError):
+            self.client.submit([invalid, *FILLER, TaskRequest("a", ["true", "1"], job="grown")])
+        self.client.run(TaskRequest("a", ["true", "2"], job="grown"))
+        self.assertFalse(self.client.jobs("a", "grown")[0].open_parts)

@@ -86,6 +86,21 @@ class PartsTest(unittest.TestCase):
             list(threads.map(self.client.submit, ([task] for task in tasks[1:])))
         self.assertEqual(self.open_after_each_request()[-1], [])
 
+    @unittest.expectedFailure
+    def test_the_rest_of_one_job_does_not_wait_for_anothers_generator(self) -> None:
+        """recheck-fronts-4: the client's one lock is held while a generator is read."""
+        for job in "jk":
+            self.served = len(self.requests) + 1
+            self.client.submit([replace(LARGE, job=job, key=job + key) for key in "12"])
+        self.served = 1_000
+        with ThreadPoolExecutor(1) as thread:
+
+            def rest() -> Iterator[TaskRequest]:
+                yield replace(LARGE, key="j2")
+                thread.submit(self.client.submit, [replace(LARGE, job="k", key="k2")]).result(2)
+
+            self.client.submit(rest())
+
     def test_a_users_key_that_begins_as_a_made_up_one_still_names_its_part(self) -> None:
         self.client.submit([replace(LARGE, key=f"auto-tune:{item}") for item in range(2)])
         self.assertIn("/", self.requests[0]["parts"][0]["part"])

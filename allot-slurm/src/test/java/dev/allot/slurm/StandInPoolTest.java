@@ -29,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Answers that a real pool gives only at moments which are hard to arrange. */
 @Timeout(120)
@@ -86,6 +87,28 @@ class StandInPoolTest {
                 """);
 
     assertThat(run(SlurmTool.SBATCH, Duration.ofSeconds(5), "-W", "--parsable", "--wrap", "true"))
+        .isEqualTo("7\n");
+  }
+
+  @Test
+  @ExpectedToFail("recheck-links-8: a proxy's 404 ends the call, and its earlier try is forgotten")
+  void sbatchFindsItsJobThoughAProxyLosesTheAnswerAndThenItsRoute() throws IOException {
+    server.createContext(
+        "/v1/tasks",
+        exchange -> {
+          server.removeContext("/v1/tasks");
+          exchange.close();
+        });
+    server.createContext(
+        "/",
+        exchange -> {
+          answer("/v1/tasks", _ -> "{'tasks': [{'id': '1-0-0', 'key': 'k', 'status': 'duplicate', 'job_id': 7}]}");
+          try (exchange) {
+            exchange.sendResponseHeaders(404, -1);
+          }
+        });
+
+    assertThat(run(SlurmTool.SBATCH, Duration.ofSeconds(5), "--parsable", "--wrap", "true"))
         .isEqualTo("7\n");
   }
 
