@@ -23,19 +23,22 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | recheck-back-7 | [One wrong clock lowers a fencing token.](attempts-after-going-back.md) | `ForgottenChangesStoriesTest` |
 | N8, N40 | [A restore forgets](record-kept-what-shards-forgot.md) cancels, revocations and requests. | `ForgottenChangesStoriesTest`, for a revocation |
 | callers-6, in part | [A job's cancel does not stop its sender.](sbatch-was-cancelled-while-it-sent.md) | `LateOpeningStoriesTest` |
+| recheck-links-5, recheck-links-6, recheck-links-7 | [A follower ahead of its call's tasks starts early, stalls the call, or leaves a job open.](follower-ahead-of-its-calls-tasks.md) | `test_open_bugs.py` |
+| recheck-links-8 | [After a proxy's 404, `sbatch` fails though its job runs.](proxys-404-meant-no-such-job.md) | `StandInPoolTest` |
+| recheck-fronts-4 | [A resend hangs behind another thread's generator.](clients-resent-the-wrong-thing.md) | `test_parts.py` |
 | N23, in part | [A clean-up starts beside a stalled peer.](clean-up-started-beside-a-silent-peer.md) | `FollowerTimingStoriesTest` |
 | core-12 in part, N57 | [A job stays open.](late-opening-kept-a-job-open.md) | `LateOpeningStoriesTest`, `test_repeated_generators.py` |
 | jobs-4, in part | [Followers with no job are named, and not rerun.](followers-were-left-out-in-silence.md) | `FalseSuccessStoriesTest` |
 | N21, in part | [Two senders in different sets of lanes fix a tag differently.](a-job-ran-two-images.md) | `FileStoriesTest` |
 | N25, in part | [A failed leftover passes.](checks-see-only-what-is-sent.md) | `test_open_bugs.py` |
 | N17, in part | [A call lacks some changes to libraries](calls-lost-the-context-and-arguments.md), and [a NaN's identity](globals-changed-on-the-way.md). | `test_travelling_globals.py` |
-| N17, in part | [A call lacks a change to a name that its own code writes.](calls-parted-from-their-imports.md) | `test_like_a_local_pool.py` |
+| Parts of N17 and recheck-fronts-3 | [A call lacks a change to an array, or to a name that its own code writes.](calls-parted-from-their-imports.md) | `test_like_a_local_pool.py` |
 | field-4, in part | [After a restore, a job's id is no use as a seed.](element-ids-are-too-large.md) | `JobStoriesTest` |
 | N24, in part | [`--exclusive` differs from Slurm.](a-steps-children-ran-on.md) | `ExclusiveTaskStoriesTest` |
 | N41, in part | [A job's id can be probed.](job-id-could-be-probed.md) | `OversightStoriesTest` |
 | N42 in part, N55 | [A lane can pass its file quota, and cannot make room.](file-quota-is-rough.md) | `FileStoreTest` |
 | N63, N64, N66, N68, N70, N71, N74 to N76 | [Shares are missed on some mixes.](shares-missed-on-some-mixes.md) | `MissedSharesTest`, `LostSharesStoriesTest` |
-| fair-5 in part, K58 | [The first of many teams may finish no task.](small-lanes-kept-their-first-grab.md) | `MissedSharesTest` |
+| fair-5 in part, K58 | [The first of many teams may finish no task, and a small one can get too much.](small-lanes-kept-their-first-grab.md) | `MissedSharesTest` |
 | N65, shares-4 | [Sleeping commands are not held back.](sleeping-commands-pay-less.md) | `WaitingCommandsStoriesTest` |
 | N67, in part | [GPU tasks and small ones keep each other out.](stranded-behind-gpu-tasks.md) | `UnfairStoriesTest` |
 | N72 | [Busy owners delay other lanes](shares-missed-on-some-mixes.md), and pacing wastes starts. | `BusyOwnersTest`, `SharedStartsTest` |

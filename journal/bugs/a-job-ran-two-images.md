@@ -16,6 +16,6 @@ That left each lane's record to decide alone. So two senders who began a job in 
 
 **Cost.** A record keeps up to 16 names. Beginning a job with a tag in several lanes takes one more listing for each, and usually two more rounds of commits.
 
-**Still open.** Two senders can still race for a job's 17th image, or if they begin it at once in different sets of lanes. No record is then common to both decisions.
+**Still open.** Two senders can still race for a job's 17th image, or if they begin it at once in different sets of lanes. No record is then common to both decisions. `soDoTwoWhoBeginItAtOnceInDifferentSetsOfLanes` is expected to fail.
 
 **Tests.** `test_image_tags.py` failed before, as did `twoSendersWhoSawATagAtDifferentDigestsRunOneImage` and `twoSendersWhoBeginAJobInTwoLanesRunOneImage` in `FileStoriesTest`. `aLaneThatJoinsAJobKeepsItsImageForLaterTasks` covers the tester's case.

@@ -31,3 +31,5 @@ A changed global that holds an environment variable's value does not travel, and
 **Left.** An object with its own `__reduce__` is still a copy. So is a library's object under another name. A library that the script imports only for its side effects is not imported.
 
 **Tests.** `test_an_imported_object_is_still_its_modules_own` and `test_the_scripts_own_modules_are_imported_for_what_they_register`, in `test_like_a_local_pool.py`. Both failed before. The finds' scripts and their controls hold.
+
+**A container's own methods (recheck-fronts-3, open in part).** A model tester saw a call lack what `difference_update`, `appendleft`, `subtract` and NumPy's `fill` had done to a module's globals. The search of the script's text counts only twelve methods as changes. Observing mended the first three, in one run. An array is not looked into, so after `config.W.fill(2)` a call still gets zeros. `test_a_call_has_what_a_method_put_into_a_modules_array` is expected to fail.

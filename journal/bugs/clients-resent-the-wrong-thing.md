@@ -14,3 +14,5 @@
 **Cost.** One client sends the rest of its half-sent jobs one call at a time.
 
 **Left.** The pool itself still knows a task by its content if its key begins with `auto-`.
+
+**Still open (recheck-fronts-4).** A model tester found that the mend of callers-11 can hang. Python's one lock is held while the caller's generator is read. So the rest of another half-sent job waits past any patience, and for ever if its thread feeds that generator. No fix was tried, for lack of time. `test_the_rest_of_one_job_does_not_wait_for_anothers_generator` in `test_parts.py` is expected to fail.

@@ -38,6 +38,6 @@ For the last row I first meant to count the retention from the last joint reques
 ## What stays
 
 - A job of over 17 lanes sends no such letters, as their bytes grow by the cube of the lanes. It may still read as `unknown`.
-- A follower of an extended job does not wait again if it was sent late, or if the job had not succeeded when the shard went back. The job's later tasks may wait for that very follower.
+- A follower of an extended job does not wait again if it was sent late, or if the job had not succeeded when the shard went back. The job's later tasks may wait for that very follower. `soDoesALateFollowerOfSuchAJob` is expected to fail.
 - By reading, two jobs that followed each other in turn can wait for each other, if two shards go back to different moments. A cancel ends that.
 - A job whose task fails anew after the recovery reads as failed until it is rerun again, even if its old rerun repeats that very task.

@@ -102,7 +102,9 @@ class StandInPoolTest {
     server.createContext(
         "/",
         exchange -> {
-          answer("/v1/tasks", _ -> "{'tasks': [{'id': '1-0-0', 'key': 'k', 'status': 'duplicate', 'job_id': 7}]}");
+          answer(
+              "/v1/tasks",
+              _ -> "{'tasks': [{'id': '1-0-0', 'key': 'k', 'status': 'duplicate', 'job_id': 7}]}");
           try (exchange) {
             exchange.sendResponseHeaders(404, -1);
           }
