@@ -73,9 +73,8 @@ More model testers each took some of the mends.
 
 **Leads on files.**
 
-- In four runs of five on 0ffa0db4, with a retention of 20 s, a copy of output or a collected file of 72 MiB was never written. One had no fault. The tester did not rule out its own harness.
+- In four runs of five on 0ffa0db4, with a retention of 20 s, a copy of output or a collected file of 72 MiB was never written. One had no fault. The tester did not rule out its own harness. Two possible causes were then confirmed: [a collector that tried again was charged twice](bugs/file-quota-is-rough.md), which is mended, and [one failed write drops a copy](bugs/output-is-on-one-disk.md), which is open.
 - Once, before that mend, 8 s of 503s dropped such a file under an empty quota of 100 MiB.
-- By reading, a stable peer drops a copy of output for good after one failed write.
 - A stalled sweep may delete a later backup's files. Restoring one of the two held backups gives up the other's. A backup holds none if the store has been away since the upgrade's finish.
 
 **Leads on restores and stops.**

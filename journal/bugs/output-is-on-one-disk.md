@@ -12,6 +12,6 @@ A model tester broke the first version twice. A copy that did not fit made its p
 
 **Cost.** A task that prints over 4 KiB waits for one write to the store, for at most a second. If over four copies are under way, it does not wait. The store may hold 1 GiB more for each lane, by default, or that much for each peer that prints it within one minute.
 
-**Still open.** Output is on one disk in a pool with no store, beyond that room, and until a late copy is made. A peer that restarts during an outage forgets the copies that it owes (recheck-keep-7), for which no fix was tried. `test_output_from_an_outage_outlasts_its_peer` is expected to fail. Copying it between peers would be a new feature.
+**Still open.** Output is on one disk in a pool with no store, beyond that room, and until a late copy is made. A peer that restarts during an outage forgets the copies that it owes (recheck-keep-7), for which no fix was tried. `test_output_from_an_outage_outlasts_its_peer` is expected to fail. Copying it between peers would be a new feature. A stable peer also drops a copy for good if its one write fails, which was seen twice on real peers. The mend of recheck-keep-1 caused that, and `SweepFaultsTest` has an expected failure for it.
 
 **Tests.** `test_output_outlasts_its_peer`, on real peers, failed before. `FileStoreTest.aStablePeersOutputIsBoundedAndTakesNoRoomFromFiles` holds the bound.

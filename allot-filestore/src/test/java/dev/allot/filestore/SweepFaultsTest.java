@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SweepFaultsTest extends StoreCase {
   private static final ObjectKeys KEYS = new ObjectKeys(1);
@@ -165,6 +166,27 @@ class SweepFaultsTest extends StoreCase {
           .keep(launchOf(task -> task), Output.Stream.STDOUT, _ -> null);
     }
     assertThat(store.trouble()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N5: a stable peer drops a copy whose one write fails",
+      withExceptions = AssertionError.class)
+  void aCopyOfOutputThatMeetsAPassingFaultIsStillOwed() {
+    inject(
+        (method, _, real) -> {
+          if (method.equals("put")) {
+            throw new IOException("503 Slow Down");
+          }
+          return real.call();
+        });
+    StoredOutput output;
+    try (var threads = Executors.newCachedThreadPool()) {
+      output = new StoredOutput(store, new Quotas(store), pool, threads, false, log);
+      output.keep(launchOf(task -> task), Output.Stream.STDOUT, _ -> null);
+    }
+
+    assertThat(output.owesAny()).isTrue();
   }
 
   @Test
