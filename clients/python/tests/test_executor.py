@@ -339,6 +339,11 @@ class ExecutorTest(PoolTestCase):
             # They could otherwise hold every slot that outlives the victim.
             for each in elsewhere:
                 each.cancel()
+            # Only an outcome that has no copy in the file store must be made again.
+            copies = f"**/output/{id_of(large)}.*"
+            wait_until(lambda: list(self.folder.glob(copies)))
+            for copy in self.folder.glob(copies):
+                copy.unlink()
             self.kill_peer(victim)
             crashed.set()
             self.assertEqual(len(large.result(PATIENCE_S)), 100_000)

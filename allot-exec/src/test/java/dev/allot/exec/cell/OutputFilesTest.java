@@ -99,7 +99,10 @@ class OutputFilesTest extends RunnerCase {
     assertEnded(run(2), 0, "");
 
     assertThat(shared.resolve("out")).hasContent("before\nout1\nerr1\nout2\nerr2\n");
-    assertThat(shared.toFile().list()).hasSize(2);
+    List<String> marks =
+        List.of(".allot-7-1.0.attempt-1.stdout.over", ".allot-7-1.0.attempt-1.stderr.over");
+    assertThat(shared.toFile().list()).hasSize(2 + marks.size());
+    marks.forEach(mark -> assertThat(shared.resolve(mark)).isEmptyFile());
   }
 
   @Test
