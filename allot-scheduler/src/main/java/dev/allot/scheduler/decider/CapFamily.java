@@ -95,10 +95,10 @@ final class CapFamily {
   long room(FairOrder order, ShapeQueue queue, float deadlineMs) {
     long room = Long.MAX_VALUE;
     for (Lane capped : pool.tree().capsOn(order.lane)) {
-      long left = left(capped) - order.keptInCaps(deadlineMs, order, queue);
+      long left = left(capped) - order.keptInCaps(deadlineMs, queue);
       for (Decider each : contenders) {
         if (left > 0 && each.order != order && under(each.order, capped)) {
-          left -= each.order.keptInCaps(deadlineMs, order, queue);
+          left -= each.order.keptInCaps(deadlineMs, queue);
         }
       }
       room = Math.min(room, left);

@@ -248,7 +248,7 @@ final class FairOrder {
   }
 
   /** The slots under caps that its owed tasks, of an earlier deadline than this, must be left. */
-  long keptInCaps(float deadlineMs, FairOrder asking, ShapeQueue asker) {
+  long keptInCaps(float deadlineMs, ShapeQueue asker) {
     boolean own = tally.front.contains(asker);
     long kept = 0;
     long room = caps().room(lane);
@@ -262,9 +262,7 @@ final class FairOrder {
         }
         long tasksDue = (long) ((account.due - tally.held) / queue.width());
         boolean lacks = room < queue.width();
-        if (lacks
-            && lets(asking, asker, queue)
-            && room + caps().backfilled(queue) < queue.width()) {
+        if (lacks && own && lets(asker, queue) && room + caps().backfilled(queue) < queue.width()) {
           continue;
         }
         kept =
@@ -278,16 +276,9 @@ final class FairOrder {
     return kept;
   }
 
-  /**
-   * Whether the asker may use the room under a cap, while this lane's wider task waits for long
-   * ones to end. A lane need not go without for its own task, and one must run to show that they
-   * are brief.
-   */
-  private boolean lets(FairOrder asking, ShapeQueue asker, ShapeQueue wider) {
-    boolean goesWithout = asking.tally.claimed == 0 && asking.fitsInDue(asker);
-    return asking == this
-        ? goesWithout && asker.priority >= wider.priority
-        : asker.brief() || (goesWithout && asker.usualMs == 0);
+  /** A lane need not go without, while its own wider task waits for long ones under a cap. */
+  private boolean lets(ShapeQueue asker, ShapeQueue wider) {
+    return tally.claimed == 0 && fitsInDue(asker) && asker.priority >= wider.priority;
   }
 
   /** Whether the lane has earned the start of such a task, and so need not borrow. */

@@ -12,8 +12,11 @@ import dev.allot.api.TaskRequest;
 import dev.allot.sim.shares.ShareTrial;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Plain cases of what left lanes short in the share swarm. */
 class ShortLaneStoriesTest {
@@ -32,6 +35,22 @@ class ShortLaneStoriesTest {
   }
 
   @Test
+  void briefTasksOfManySiblingsDoNotKeepAWideOneFromTheirCap() {
+    Map<String, Lanes.Node> lanes = new TreeMap<>(Map.of("wide", lane(36)));
+    IntStream.range(0, 12).forEach(i -> lanes.put("l" + i, lane(1)));
+    Stage stage =
+        new Stage(1, Map.of("g", new Lanes.Node(1.0, 16, null, null, lanes)), peers(3, 32));
+    IntStream.range(0, 12).forEach(i -> stage.submit(100, sleep("g/l" + i, 1_000 + 170L * i)));
+    stage.world.runForMs(12_000);
+
+    List<String> wide = stage.submit(1, sleep("g/wide", 2_000, 0, 16));
+    stage.world.runForMs(30_000);
+
+    assertThat(stage.states(wide)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  @ExpectedToFail("N63: letting them in starved the wide task")
   void briefTasksUseACapWhileAWideOneWaitsForALongOneToEnd() {
     Stage stage = capped(4, Map.of("long", lane(1), "wide", lane(4), "web", lane(2)));
     stage.submit(1, sleep("g/long", 100_000));
