@@ -101,7 +101,7 @@ A third model, which wrote none of these changes, read every removed or changed 
 | `anAttemptsNumberIsNotGivenAgain` | **Narrower.** It checks the new `ALLOT_FENCE`, for two kinds of loss. The number that it used to check still repeats, as the manual said and says. |
 | `sendingATouchedFileAgainMendsALostSet` | **Narrower, but justified.** The lost times cannot come back. It calls the mend itself, so only `test_files.py` shows that a resend does. |
 | `aSweeperThatLosesItsDiskDuringAnOutageLosesNoPins` | Justified, as its one disk left nothing to pass with. It now shows that a second peer holds the pins, and wipes no disk. |
-| The expected failures of N15, N21, N42 and files-2 | They pass, but each bug stays in part. |
+| The expected failures of N15, N21, N42 and files-2 | They pass, but each bug stays in part, and for a while had no test. Each now has a new expected failure. |
 | `Pipelines`, `Teams`, `PlantedBugTest` | Stricter. The swarm must again catch every planted bug. Up to a fifth of the followers now come after their job's end, so slightly fewer race with it. |
 | `ViewCheck`, `BackupStoriesTest` | Only additions for the swarm of restores |
 | `aTaskThatGrowsIsPausedForAtMostAMinute` | As strict. Its six seeds came to pass with no mend, and it gained one that fails. |

@@ -69,7 +69,7 @@ More model testers each took some of the mends.
 | Files and backups | `recheck-keep-*` | 7, all in the mends' own code | 12 backups across a roll, 24 jobs of three lanes with one digest each, and 488 copies on a slow S3. After the next mend, the scripts of the first six, and of keeper-2 and keeper-3 |
 | Restores, stops and clocks | `recheck-back-3` to `recheck-back-8` | 6, of which the mends caused 3 | Late followers of three kinds after a restore, 24 followers where nothing was lost, four Slurm tasks of both releases through three restores, the new audit entries, and the scripts of keeper-1 and keeper-4 |
 | Python and Slurm | `recheck-fronts-*` | 4, all caused by mends | Its write-up does not say. |
-| Jobs and followers | `recheck-links-*` | 8, of which the mends caused 6 | Its write-up does not say. |
+| Jobs and followers | `recheck-links-*` | 8, of which the mends caused 6 | The mend of swarm-1, 94 times of 94, with a gateway that stopped during a request |
 
 **Leads on files.**
 

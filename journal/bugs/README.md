@@ -2,7 +2,7 @@
 
 Each file tells of one cause: who found it, how it showed, why, what was done, and which test shows it. The bugs that are still open are listed below, and users find them among the [known issues](../../docs/known-issues.md).
 
-To find a bug, search this folder for its id. `K1` to `K92` number what was already known or suspected at 0.5.0, and `N1` to `N110` at 0.7.0. Ids such as `history-10` name a tester's part and the find's number in it, and those that begin with `recheck-` come from attempts to break the mends. All testers were models.
+To find a bug, search this folder for its id. `K1` to `K92` number what was already known or suspected at 0.5.0, and `N1` to `N110` at 0.7.0. Ids such as `history-10` name a tester's part and the find's number in it, and those that begin with `recheck-` come from attempts to break the mends. Two testers each used `ledger-1` to `ledger-3`, and the later one's finds are about clocks and revisions. All testers were models.
 
 ## Open, with a test
 
@@ -11,7 +11,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | Id | What | Test |
 | --- | --- | --- |
 | N4, in part | [An older backup's files are deleted.](backup-outlives-its-inputs.md) | `BackupFilesTest` |
-| recheck-store-19, in part | [A follower loses its files after a restore.](leads-on-files.md) | `JobOutputsTest` |
+| Parts of files-2 and recheck-store-19 | A follower loses its files [beside a full store](waiting-taker-loses-its-files.md), or [after a restore](leads-on-files.md). | `JobOutputsTest` |
 | N2 | [Old folders that are put back are overruled, or make a second pool.](waits-of-membership-that-stay.md) | `ReplacedDiskStoriesTest` |
 | N5 in part, K2, recheck-keep-7 | [Long output is on one disk until the store has it.](output-is-on-one-disk.md) | `test_stored_output.py`, `SweepFaultsTest` |
 | N6, in part | [A stale attempt that already runs appends to a later one's file.](slurm-output-had-no-fence.md) | `StaleAttemptTest` |
@@ -23,7 +23,8 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | recheck-back-7 | [One wrong clock lowers a fencing token.](attempts-after-going-back.md) | `ForgottenChangesStoriesTest` |
 | N8, N40 | [A restore forgets](record-kept-what-shards-forgot.md) cancels, revocations and requests. | `ForgottenChangesStoriesTest`, for a revocation |
 | callers-6, in part | [A job's cancel does not stop its sender.](sbatch-was-cancelled-while-it-sent.md) | `LateOpeningStoriesTest` |
-| recheck-links-5, recheck-links-6, recheck-links-7 | [A follower ahead of its call's tasks starts early, stalls the call, or leaves a job open.](follower-ahead-of-its-calls-tasks.md) | `test_open_bugs.py` |
+| | [A late rerun compares no follower's revision.](late-cancel-ended-a-rerun.md) | `LateJobChangeStoriesTest` |
+| callers-16 in part, recheck-links-5, recheck-links-6, recheck-links-7 | [A follower ahead of its call's tasks starts early, stalls the call, or leaves a job open.](follower-ahead-of-its-calls-tasks.md) | `test_open_bugs.py`, `test_parts.py` |
 | recheck-links-8 | [After a proxy's 404, `sbatch` fails though its job runs.](proxys-404-meant-no-such-job.md) | `StandInPoolTest` |
 | recheck-fronts-4 | [A resend hangs behind another thread's generator.](clients-resent-the-wrong-thing.md) | `test_parts.py` |
 | N23, in part | [A clean-up starts beside a stalled peer.](clean-up-started-beside-a-silent-peer.md) | `FollowerTimingStoriesTest` |
@@ -69,9 +70,6 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N22, in part | [A follower misses the unsent calls of a program that is cut off.](link-to-a-rerun-vanished.md) | The pool cannot know of them. |
 | callers-18, in part | [`sbatch` refuses a million elements for lack of memory.](a-job-differed-from-its-script.md) | It fails with the cause and the ways out. |
 | fair-5, in part | [A small lane among many teams was 15% over.](small-lanes-kept-their-first-grab.md) | It was seen in one seed, which the judge passes, and was not traced. |
-| files-2, on a full store | [Only one peer holds a follower's pin.](waiting-taker-loses-its-files.md) | There was no time. |
-| callers-16, in part | [A follower runs ahead of a generator's later tasks, or of those with a `job_size`.](follower-ahead-of-its-calls-tasks.md) | There was no time. |
-| | [A late rerun compares no follower's revision.](late-cancel-ended-a-rerun.md) | There was no time. |
 | N69, N52, N53, N86, N87 | On starved cores, shares and waits are off, peers are taken for silent, and checks of real peers fail. [`main-job` swings.](main-job-shares-swing.md) | They depend on the load of real cores. |
 | N7, N49, N51, N59 | [Waits and risks of membership](waits-of-membership-that-stay.md) | Most have no safe fix. |
 | N30, N33, N35 to N39 | Workers hold the pool key, and isolation has [limits](limits-of-isolation.md). | The manual states them, and lifting them takes new features. |

@@ -27,3 +27,5 @@ The stories are in `LostWritesStoriesTest`. I first meant to report an overtaken
 My first version made `ALLOT_ATTEMPT` itself leap. A model tester showed that the Python client, also that of 0.7.0, names an outcome's file by it and reads that by the result's count, so every large outcome was lost after a restore (recheck-back-3). Stored jobs of 0.7.0's `sbatch` take it for a count too. So a program that fences by `ALLOT_ATTEMPT` must change to the new name.
 
 **What stays.** At level 5 the numbers repeat. Two restores of one backup are told apart only by a clock, and after a refound by the first proposer's own, as the pool has no date yet. One that was a day ahead made the next refound's token fall (recheck-back-7). A backup cannot know of a later cancel.
+
+That tester withdrew recheck-back-2, and recheck-back-1 was a lead that held. A restored task is declined once for each forgotten attempt's `--stdout` file, with no blame. That only inflates its count.

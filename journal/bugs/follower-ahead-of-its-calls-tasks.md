@@ -8,7 +8,7 @@
 
 **Fix.** Both clients also declare it with the first task that waits for it.
 
-**What stays.** A generator's later tasks are not known yet, and tasks with a `job_size` have no part.
+**What stays.** A generator's later tasks are not known yet, and tasks with a `job_size` have no part. `test_so_is_one_that_a_generator_gives_later` is expected to fail.
 
 **Tests.** `JobPartsTest.aJobIsOpenedWithAFollowerThatComesBeforeIt`, and its twin in `test_parts.py`.
 

@@ -14,7 +14,7 @@ That still left them on one disk. So each peer that keeps shard 0 now probes the
 
 **Cost.** During an outage four peers list the tasks in place of one. The sweeper lists unfinished tasks more often, for at most a fiftieth of the time for each lane.
 
-**Still open.** A follower fails, with the cause, if the store is away until its job's results expire, and no peer that held their pin reaches the store when the follower starts. That is one peer if the store was full or only the sweeper had lost it, and else all that kept shard 0.
+**Still open.** A follower fails, with the cause, if the store is away until its job's results expire, and no peer that held their pin reaches the store when the follower starts. That is one peer if the store was full or only the sweeper had lost it, and else all that kept shard 0. `aPeerThatStandsByHoldsPinsForAFullStoreToo` is expected to fail.
 
 **What else was considered.** Shards could keep a row for each expired result of a job that has takers. That would close the last gap, but needs a second mechanism beside the pins that are already stored. Shards could also stop all expiry while the store is away, but then its outage would fill their disks. Neither was built.
 

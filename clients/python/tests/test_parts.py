@@ -60,6 +60,13 @@ class PartsTest(unittest.TestCase):
         self.client.submit([replace(LARGE, job="next", after=["j"]), LARGE])
         self.assertEqual(self.open_after_each_request(), [["a/j"], []])
 
+    @unittest.expectedFailure
+    def test_so_is_one_that_a_generator_gives_later(self) -> None:
+        """callers-16: a generator's later tasks are not known yet."""
+        others = [replace(LARGE, job=None)] * 3
+        self.client.submit(iter([replace(LARGE, job=None, after=["j"]), *others, LARGE]))
+        self.assertEqual(self.open_after_each_request()[0], ["a/j"])
+
     def test_a_generators_jobs_are_open_until_it_ends(self) -> None:
         tasks = [replace(LARGE, job="early"), LARGE, replace(LARGE, lane="b")]
         self.client.submit(iter(tasks))

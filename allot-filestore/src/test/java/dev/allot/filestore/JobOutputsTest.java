@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -191,6 +192,29 @@ class JobOutputsTest extends StoreCase {
     assertThat(new JobOutputs(store, pool).find(lane, MAP, launchOf(task -> task)))
         .map(Collected::set)
         .containsExactly(set);
+  }
+
+  @Test
+  @Tag("sweep")
+  @ExpectedToFail(
+      value = "files-2: a peer that stands by only reads, so it finds a full store well",
+      withExceptions = AssertionError.class)
+  void aPeerThatStandsByHoldsPinsForAFullStoreToo() throws Exception {
+    Lanes lanes = parse("{'lanes': {'a': {'weight': 1}}, 'retention': '1s'}", Lanes.class);
+    var config = PoolConfig.founding(lanes, "", 1, 1, level, new SplittableRandom(1));
+    job("map", 7, "succeeded", "'succeeded': 1");
+    item(7, 0, "part");
+    addTaker();
+    sweeps = false;
+    inject(
+        (method, _, real) -> {
+          if (method.equals("put")) {
+            throw new IOException("No space left on device");
+          }
+          return real.call();
+        });
+
+    standByUntil(config, () -> Files.exists(local.resolve("held")));
   }
 
   private void standByUntil(PoolConfig config, BooleanSupplier done) throws InterruptedException {

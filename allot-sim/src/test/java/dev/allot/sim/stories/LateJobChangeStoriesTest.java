@@ -42,6 +42,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A peer stalls in a call about a job. Its caller repeats that elsewhere, and goes on. */
 class LateJobChangeStoriesTest {
@@ -258,6 +259,23 @@ class LateJobChangeStoriesTest {
     wake();
 
     assertThat(job(stage, "j").held()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a rerun compares no follower's revision",
+      withExceptions = AssertionError.class)
+  void aLateRerunLeavesAFollowerThatWasCancelledSinceAlone() {
+    stage.submit(1, sleep("slow", 5_000).timeLimitMs(100L).build());
+    stage.submit(1, sleep("link", 1).after(List.of("slow")).build());
+    stage.world.runForMs(1_000);
+    String revision = stage.call((api, reply) -> api.jobRevision("a", "slow", reply));
+    JobRerun rerun = new JobRerun("a", "slow", null, null, null, null).withFollowers();
+    stage.world.runForMs(10_000);
+    PipelineStage.cancel(stage, "link");
+
+    assertOvertaken(
+        (api, reply) -> api.rerunJob(rerun, revision, Sender.ADMIN, reply.mapping(_ -> List.of())));
   }
 
   @Test
