@@ -112,18 +112,20 @@ A third model, which wrote none of these changes, read every removed or changed 
 | `aStoreThatIsTooFullToServeHearsOfABackup` | It went with its mechanism. `aFullStoreKeepsABackupsFilesUntilTheNextBackup` checks the outcome itself. |
 | `OversightStoriesTest` | Stricter. Each asks for exactly one named entry. |
 | `test_a_jvm_that_prints_does_not_stop_a_step` | As strict. It also sets the variable that now makes our JVM print. |
+| `OutputFilesTest` | As strict. It allows exactly the two new marks, by name, and they must be empty. |
+| `briefTasksUseACapWhileAWideOneWaitsForALongOneToEnd` | It became an expected failure, as [its mend was undone](bugs/backfill-starved-a-wide-task.md). Its check is the same. |
 | `TaskSpecTest` | **It excuses one more field**, `spareIds`, from being kept with its task. That omission is the cause of recheck-fronts-1. |
 | `ChangeTest`, `StandInPoolTest`, `test_resending.py`, `test_backup.py` | As strict. Their stand-ins answer more like a pool. |
 | `test_output_outlasts_its_peer` | It moved to `test_stored_output.py`. |
 | The other changed tests | Only arguments changed, or a mark of expected failure went. |
-| The adapted levels-6 | Stricter. With 115,000 jobs in place of 60,000, it fails on 0.7.0 again, by its author's run. |
+| The adapted levels-6 | Stricter. With 115,000 jobs in place of 60,000, it fails on 0.7.0 again, by its author's run. Nobody has yet seen it hold on the mended code. |
 
 These sentences of the manual promise less than they did at 91a3c143:
 
 | Page | What it now says | Verdict |
 | --- | --- | --- |
 | Scheduling | A borrower keeps its tenth only if its lane's share pays for that after the tasks that cannot be slowed. | **Less than 0.7.0 promised.** The share used to pay twice, at other lanes' cost. The changelog has it. |
-| Scheduling | Another lane may take the room that a wide task has reserved, and brief tasks may use its room under a cap. | Less on paper. The first was already so, and is now rarer. |
+| Scheduling | Another lane may take the room that a wide task has reserved, and one task of its own lane may use its room under a cap. | Less on paper. The first was already so, and is now rarer. |
 | Files | The store keeps a backup's files only from level 6. | **Less.** A pool whose upgrade is unfinished keeps them for a day, as 0.7.0 did. |
 | Files | A full store does not expire what a backup keeps, and only a new backup gives those files up. | Less room, and safer |
 | Files | A lane can pass its quota by files that arrive through several peers at once. | No less. It could before, by a minute's writes. |
