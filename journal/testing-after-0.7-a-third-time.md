@@ -18,7 +18,7 @@ On 91a3c143, we ran the scripts of history, disks, operator, clients, ops, user,
 | disks-3, history-5, leads-13, promises-4, tasks-10, tasks-14 | They cannot run as written, as on 0.7.0. |
 | tenants-1 | It timed out in its set-up. |
 
-In the black box, on four quiet cores, `slowed-split` left [borrowers at speed 0 for 20 s](bugs/lanes-left-short-in-the-swarm.md), and `outage-reports` showed [a bug of our own mends](bugs/cut-off-peer-refused-usage.md). `shares` failed once, with lanes 6.2% over and 5.7% under, which was not traced.
+Of the black box's 148 scenarios, 136 passed on four quiet cores, and nine need 13 cores and did not run. Three failed. `slowed-split` left [borrowers at speed 0 for 20 s](bugs/lanes-left-short-in-the-swarm.md), and `outage-reports` showed [a bug of our own mends](bugs/cut-off-peer-refused-usage.md). `shares` failed once, with lanes 6.2% over and 5.7% under, which was not traced.
 
 ## The core
 
@@ -70,7 +70,7 @@ More model testers each took some of the mends.
 | Restores, stops and clocks | `recheck-back-3` to `recheck-back-8` | 6, of which the mends caused 3 | Late followers of three kinds after a restore, 24 followers where nothing was lost, four Slurm tasks of both releases through three restores, the new audit entries, and the scripts of keeper-1 and keeper-4 |
 | Python and Slurm | `recheck-fronts-*` | 4, all caused by mends | Its write-up does not say. |
 | Jobs and followers | `recheck-links-*` | 8, of which the mends caused 6 | The mend of swarm-1, 94 times of 94, with a gateway that stopped during a request |
-| Shares | `recheck-shares-*` | 4, all caused by the mends | Its write-up does not say. |
+| Shares | `recheck-shares-*` | 4, all caused by two mends that were then undone | A task of 8 slots under a cap of 16, beside nine siblings |
 
 **Leads on files.**
 

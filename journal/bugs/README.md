@@ -39,6 +39,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N41, in part | [A job's id can be probed.](job-id-could-be-probed.md) | `OversightStoriesTest` |
 | N42 in part, N55 | [A lane can pass its file quota, and cannot make room.](file-quota-is-rough.md) | `FileStoreTest` |
 | N63, N64, N66, N68, N70, N71, N74 to N76 | [Shares are missed on some mixes.](shares-missed-on-some-mixes.md) | `MissedSharesTest`, `LostSharesStoriesTest` |
+| | [A GPU task of a lower priority never gets its turn.](gpu-task-behind-plain-backlog.md) | `PassedTaskStoriesTest` |
 | N63 | [Brief tasks get none of a cap while a wide one waits for it.](backfill-starved-a-wide-task.md) | `ShortLaneStoriesTest` |
 | fair-5 in part, K58 | [The first of many teams may finish no task.](small-lanes-kept-their-first-grab.md) | `MissedSharesTest` |
 | N65, shares-4 | [Sleeping commands are not held back.](sleeping-commands-pay-less.md) | `WaitingCommandsStoriesTest` |
@@ -70,6 +71,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N48, in part | [A roll misses a build whose commands start and then fail.](roll-went-on-past-a-bad-build.md) | The pool cannot tell those from tasks that fail by themselves. |
 | N22, in part | [A follower misses the unsent calls of a program that is cut off.](link-to-a-rerun-vanished.md) | The pool cannot know of them. |
 | callers-18, in part | [`sbatch` refuses a million elements for lack of memory.](a-job-differed-from-its-script.md) | It fails with the cause and the ways out. |
+| | [Two jobs can wait for each other after a restore.](met-wait-outlived-its-result.md) | It was found by reading, and not reproduced. |
 | fair-5, in part | [A small lane among many teams was 15% over.](small-lanes-kept-their-first-grab.md) | It was seen in one seed, which the judge passes, and was not traced. |
 | N69, N52, N53, N86, N87 | On starved cores, shares and waits are off, peers are taken for silent, and checks of real peers fail. [`main-job` swings.](main-job-shares-swing.md) | They depend on the load of real cores. |
 | N7, N49, N51, N59 | [Waits and risks of membership](waits-of-membership-that-stay.md) | Most have no safe fix. |
