@@ -20,6 +20,9 @@ A wide lane now also gives up kept room to a narrow task that fits the same scar
 
 A later model tester saw such a task wait for 643 s. The rule of ten minutes was skipped while tasks of a higher priority filled the lane's due. Beside four or more plain sizes, the task was not even at its lane's front.
 
-An overdue shape now ranks before all priorities for one start, so the front, the turns and the dues all follow from one rule. It does not pass a higher priority that needs the same devices or peers. Nor do two such starts follow each other, or in a lane of hour-long tasks the low priority would get every start. That last guard has no test.
+**This is open, after a try that failed.** We ranked an overdue shape before all priorities for one start. That passed five stories, and on real peers the task started after 600.4 s. A model tester of the mend then found two worse bugs, in one run of 12 minutes on real peers:
 
-All five cases of `PassedTaskStoriesTest.soIsOneOfALowerPriority` failed before. The ten minutes begin anew when the lane's decider moves, as a decider stores nothing.
+- **recheck-shares-3.** An overdue task of 8 slots, whose GPUs another lane held, kept its lane's whole cap of 8 from tasks of a higher priority.
+- **recheck-shares-4.** Overdue sizes filled the lane's front, so a new task of priority 10 waited behind 17 of priority 0.
+
+We undid the mend. Another try should keep no room for a task whose devices are taken, and look for higher priorities beyond the front. `PassedTaskStoriesTest.soIsOneOfALowerPriority` is expected to fail.

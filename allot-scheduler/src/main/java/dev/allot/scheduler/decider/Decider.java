@@ -469,7 +469,6 @@ final class Decider {
       other.first |= passedInItsTurn(other, queue);
     }
     queue.first = false;
-    tally.lastStartWasOverdue = queue.overdue;
     queue.search.keptUntilMs = 0;
     queue.waitsSinceMs = nowMs;
     if (offer == Offer.NONE) {
@@ -481,8 +480,8 @@ final class Decider {
   }
 
   private boolean passedInItsTurn(ShapeQueue waiting, ShapeQueue started) {
-    if (waiting.rank() != started.rank()) {
-      return waiting.rank() > started.rank();
+    if (waiting.priority != started.priority) {
+      return waiting.priority > started.priority;
     }
     long waitedMs = loop.nowMs() - waiting.waitsSinceMs;
     return waiting.outweighs(started)

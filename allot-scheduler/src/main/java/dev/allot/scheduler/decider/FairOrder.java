@@ -68,6 +68,9 @@ final class FairOrder {
   /** Keeps a deadline within its class. */
   private static final double MOST_FILL = 100;
 
+  /** A shape that has had no start for this long goes before its lane's others, once. */
+  private static final long OVERDUE_MS = 600_000;
+
   final int lane;
   final LaneTally tally = new LaneTally();
   final LaneAccount account = new LaneAccount();
@@ -560,10 +563,11 @@ final class FairOrder {
       outranks |= other.priority < queue.priority;
       before += other.priority > queue.priority ? other.claimed : 0;
     }
-    if (outranks && before < account.due) {
-      return demandOf(queue);
+    if (before >= account.due) {
+      return 0;
     }
-    return queue.overdue && queue.grantable ? queue.width() : 0;
+    boolean overdue = queue.grantable && loop.nowMs() - queue.waitsSinceMs >= OVERDUE_MS;
+    return outranks ? demandOf(queue) : overdue ? queue.width() : 0;
   }
 
   /**

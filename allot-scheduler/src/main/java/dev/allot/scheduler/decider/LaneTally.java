@@ -23,8 +23,6 @@ final class LaneTally {
 
   private static final int MOST_IN_FRONT = 16;
 
-  private static final long OVERDUE_MS = 600_000;
-
   final Map<Integer, PartState> parts = new TreeMap<>();
 
   /** In the order of their turns. */
@@ -51,9 +49,6 @@ final class LaneTally {
 
   /** The part of {@link #held} that cannot be slowed. */
   double heldFast;
-
-  /** Where tasks take hours, overdue shapes would otherwise get every start. */
-  boolean lastStartWasOverdue;
 
   private long runs;
 
@@ -150,23 +145,8 @@ final class LaneTally {
       claimed += queue.claimed;
       neverSlowedClaimed += queue.shape.neverSlowed() ? queue.claimed : 0;
     }
-    findOverdue(nowMs);
     queues.sort(ShapeQueue.TURNS);
     chooseFront();
-  }
-
-  /** A higher priority still goes first if it competes for the same things. */
-  private void findOverdue(long nowMs) {
-    for (ShapeQueue queue : queues) {
-      queue.overdue =
-          queue.tasks > 0
-              && nowMs - queue.waitsSinceMs >= OVERDUE_MS
-              && front.stream()
-                  .noneMatch(
-                      other ->
-                          other.priority > queue.priority
-                              && (lastStartWasOverdue || queue.competesWith(other)));
-    }
   }
 
   private void chooseFront() {
@@ -179,7 +159,7 @@ final class LaneTally {
       }
     }
     for (ShapeQueue queue : front) {
-      queue.first |= queue.claimed == 0 && queue.rank() > front.getLast().rank();
+      queue.first |= queue.claimed == 0 && queue.priority > front.getLast().priority;
     }
   }
 

@@ -9,7 +9,7 @@ import java.util.Map;
 /** A lane's tasks of one shape, on all its shards. Its decider counts them anew at each change. */
 final class ShapeQueue {
   static final Comparator<ShapeQueue> TURNS =
-      Comparator.comparingLong(ShapeQueue::rank)
+      Comparator.<ShapeQueue>comparingInt(queue -> queue.priority)
           .reversed()
           .thenComparingLong(queue -> queue.waitsSinceMs);
 
@@ -54,9 +54,6 @@ final class ShapeQueue {
   /** Its turn has come, and later tasks of its lane must make way for it. */
   boolean first;
 
-  /** It has long had no start, and goes before its lane's other shapes once. */
-  boolean overdue;
-
   /** All that dues depend on. Shapes of one kind differ in memory, say, or in their accounts. */
   record Kind(Ring.Fit fit, Map<String, Integer> devices, boolean neverSlowed, boolean slowable) {}
 
@@ -67,10 +64,6 @@ final class ShapeQueue {
 
   boolean unused() {
     return tasks + claimed == 0 && !search.reserves() && standby.tasks(fit.peers()) == 0;
-  }
-
-  long rank() {
-    return overdue ? Long.MAX_VALUE : priority;
   }
 
   int width() {
@@ -95,14 +88,6 @@ final class ShapeQueue {
         && (!shape.neverSlowed() || other.shape.neverSlowed())
         && shape.findsDevicesIn(other.shape.devices())
         && fit.usable().hasPlacesOf(other.fit.usable());
-  }
-
-  /** False if it needs a device, or some peers, that the other's tasks can do without. */
-  boolean competesWith(ShapeQueue other) {
-    return !fit.scarce()
-        || (other.fit.scarce()
-            && other.fit.places().intersects(fit.places())
-            && other.shape.devices().keySet().containsAll(shape.devices().keySet()));
   }
 
   Kind kind() {
