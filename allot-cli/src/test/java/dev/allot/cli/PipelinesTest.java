@@ -99,7 +99,7 @@ class PipelinesTest {
   @Test
   void aJobThatWasKeyedByLineIsResumedSo() {
     String submit = "submit --lane a --job older --hold --json-lines - --sleep 1ms";
-    shell.typing("{\"position\": 2021, \"key\": \"older:1\"}\n").ok(submit);
+    shell.typing("{}\n").ok(submit);
 
     shell.typing("{\"position\": 2021}\n{\"position\": 2022}\n").ok(submit);
 

@@ -149,20 +149,21 @@ public final class JobSender {
     return new SentJob(job, unsentByLane.keySet(), stored.get(), knownBefore(job, earlier));
   }
 
-  /** Release 0.7.0 made a line's key of its number, and such a job must be resumed by those. */
+  /** Release 0.7.0 dropped a line's position and keyed it by number. Such a job resumes so. */
   private boolean isKeyedByLine(String job) throws IOException {
-    Map<String, Long> positions = new HashMap<>();
-    inItsLanes(job).stream()
-        .flatMap(one -> client.allTasks(TaskQuery.ALL.inLane(one.lane()).ofJob(job)))
-        .filter(task -> task.key() != null && task.item() != null)
-        .forEach(task -> positions.put(requireNonNull(task.key()), requireNonNull(task.item())));
+    Set<String> unplaced =
+        inItsLanes(job).stream()
+            .flatMap(one -> client.allTasks(TaskQuery.ALL.inLane(one.lane()).ofJob(job)))
+            .filter(task -> task.position() == null)
+            .flatMap(task -> Stream.ofNullable(task.key()))
+            .collect(Collectors.toSet());
     var found = new AtomicBoolean();
     source.forEach(
         item -> {
-          Long own = item.task().key() == null ? item.task().position() : null;
-          if (own != null
-              && own != item.number()
-              && own.equals(positions.get(job + ":" + item.number()))) {
+          TaskRequest task = item.task();
+          if (task.key() == null
+              && task.position() != null
+              && unplaced.contains(job + ":" + item.number())) {
             found.set(true);
           }
         });
