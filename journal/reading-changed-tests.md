@@ -115,6 +115,7 @@ A third model, which wrote none of these changes, read every removed or changed 
 | `OutputFilesTest` | As strict. It allows exactly the two new marks, by name, and they must be empty. |
 | `test_a_dead_peer_loses_no_running_call_and_no_large_outcome` (54b519e0) | As strict. It deletes the new copy in the file store, so the outcome must still be made again, with the same checks. |
 | `soIsOneOfALowerPriority` | It became an expected failure, with one of its five cases, as [its mend was undone](bugs/gpu-task-behind-plain-backlog.md). |
+| `aJobThatWasKeyedByLineIsResumedSo` | As strict. Its first task now has no position, as 0.7.0's command dropped that. |
 | `briefTasksUseACapWhileAWideOneWaitsForALongOneToEnd` | It became an expected failure, as [its mend was undone](bugs/backfill-starved-a-wide-task.md). Its check is the same. |
 | `TaskSpecTest` | **It excuses one more field**, `spareIds`, from being kept with its task. That omission is the cause of recheck-fronts-1. |
 | `ChangeTest`, `StandInPoolTest`, `test_resending.py`, `test_backup.py` | As strict. Their stand-ins answer more like a pool. |

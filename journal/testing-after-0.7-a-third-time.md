@@ -70,7 +70,7 @@ More model testers each took some of the mends.
 | Restores, stops and clocks | `recheck-back-3` to `recheck-back-8` | 6, of which the mends caused 3 | Late followers of three kinds after a restore, 24 followers where nothing was lost, four Slurm tasks of both releases through three restores, the new audit entries, and the scripts of keeper-1 and keeper-4 |
 | Python and Slurm | `recheck-fronts-*` | 4, all caused by mends | Its write-up does not say. |
 | Jobs and followers | `recheck-links-*` | 8, of which the mends caused 6 | The mend of swarm-1, 94 times of 94, with a gateway that stopped during a request |
-| Shares | `recheck-shares-*` | 4, all caused by two mends that were then undone | A task of 8 slots under a cap of 16, beside nine siblings |
+| Shares | `recheck-shares-*` | 5, of which 4 came from two mends that were then undone | A task of 8 slots under a cap of 16, beside nine siblings |
 
 **Leads on files.**
 

@@ -71,6 +71,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N48, in part | [A roll misses a build whose commands start and then fail.](roll-went-on-past-a-bad-build.md) | The pool cannot tell those from tasks that fail by themselves. |
 | N22, in part | [A follower misses the unsent calls of a program that is cut off.](link-to-a-rerun-vanished.md) | The pool cannot know of them. |
 | callers-18, in part | [`sbatch` refuses a million elements for lack of memory.](a-job-differed-from-its-script.md) | It fails with the cause and the ways out. |
+| recheck-shares-5 | [Usage says that little was due after a crash.](usage-says-little-was-due-after-a-crash.md) | There was no time. |
 | | [Two jobs can wait for each other after a restore.](met-wait-outlived-its-result.md) | It was found by reading, and not reproduced. |
 | fair-5, in part | [A small lane among many teams was 15% over.](small-lanes-kept-their-first-grab.md) | It was seen in one seed, which the judge passes, and was not traced. |
 | N69, N52, N53, N86, N87 | On starved cores, shares and waits are off, peers are taken for silent, and checks of real peers fail. [`main-job` swings.](main-job-shares-swing.md) | They depend on the load of real cores. |
