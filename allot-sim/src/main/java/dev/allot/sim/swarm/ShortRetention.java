@@ -62,7 +62,8 @@ final class ShortRetention {
         how = "powered off";
         machines.forEach(Machine::powerOff);
         sitOut();
-        pool.hosts().forEach(pool::start);
+        // A restart that the storm had scheduled may have come meanwhile.
+        pool.hosts().stream().filter(host -> !host.machine().running()).forEach(pool::start);
       }
       default -> {
         how = "cut off";
