@@ -139,3 +139,11 @@ These sentences of the manual promise less than they did at 91a3c143:
 | Recovery | A refound ends waiting at-most-once tasks as `lost`. | Stricter about running at most once |
 | Operations | A roll passes over one worker that stays away. | **Less.** A build that kills machines takes one more. |
 | Operations | The entries of backups, drains, signals and requeues can be lost. | No less, as they had none |
+
+## A fourth reading, from 5e5d9978
+
+A fourth model, which wrote none of these changes, read each commit's changed tests and manual as it landed. A verdict is by reading, unless it names a run.
+
+| Change | Verdict |
+| --- | --- |
+| `ShortRetention` (5e5d9978) | As strict. It skips exactly the machines for which `Machine` would have thrown, and draws nothing, so every run that passed is the same run. Results are still held to an outage of the full length. If early peers could serve, that check would fail sooner, and not later. In a replay of seed 3412, one peer of six came back early, found no member, and the seed passed. |
