@@ -12,6 +12,21 @@ A model tester broke the first version twice. A copy that did not fit made its p
 
 **Cost.** A task that prints over 4 KiB waits for one write to the store, for at most a second. If over four copies are under way, it does not wait. The store may hold 1 GiB more for each lane, by default, or that much for each peer that prints it within one minute.
 
-**Still open.** Output is on one disk in a pool with no store, beyond that room, and until a late copy is made. A peer that restarts during an outage forgets the copies that it owes (recheck-keep-7), for which no fix was tried. `test_output_from_an_outage_outlasts_its_peer` is expected to fail. Copying it between peers would be a new feature. A stable peer also drops a copy for good if its one write fails, which was seen twice on real peers. The mend of recheck-keep-1 caused that, and `SweepFaultsTest` has an expected failure for it.
+**Still open.** Output is on one disk in a pool with no store, beyond that room, and until a late copy is made. A peer that restarts during an outage forgets the copies that it owes (recheck-keep-7), for which no fix was tried. `test_output_from_an_outage_outlasts_its_peer` is expected to fail. Copying it between peers would be a new feature.
 
 **Tests.** `test_output_outlasts_its_peer`, on real peers, failed before. `FileStoreTest.aStablePeersOutputIsBoundedAndTakesNoRoomFromFiles` holds the bound.
+
+## Copies that were dropped
+
+A model tester saw that a copy, or a collected file, was sometimes never written. Reading the code for that gave four causes.
+
+| Cause | Fix | Test in `SweepFaultsTest` |
+| --- | --- | --- |
+| The mend of recheck-keep-1 dropped a copy whose one write failed. | It stays owed. The store does not count as away for that, so the peer pauses instead, for a second more after each refusal, up to a minute. | `aCopyOfOutputThatMeetsAPassingFaultIsStillOwed`, `itIsTriedSeldomAndTakesItsRoomOnce` |
+| A stable peer made no copy until its view said that the pool had a store. That is soon after a founding or an upgrade's finish, but not while the store is away. | It owes the copy until then. | `aCopyOfOutputWaitsUntilThePoolHasTakenItsStore` |
+| A collector that tried again after its reservation had lapsed was charged twice, if its lane was too slow to list again. It then dropped files that fitted. | A collector remembers which pieces it has room for, and never asks for those again. | `aCollectorKeepsItsRoomThroughAnOutageThoughItsLaneIsSlowToList` |
+| The tester's script refused probes from the first write on, until it had seen both writes. A peer probes when a call takes a second, so on busy cores the second write could never come. | None is needed. A mock that took 1.6 s for each look at a piece gave the same timeout. | |
+
+All four tests failed before. The first two causes also showed on real peers, and no longer do. The third was not tried on them. The tester's one failing run with no fault fits the second cause, but its logs are gone, so that is a guess.
+
+**Cost.** A peer that owes a copy to a full store tries one write a minute.

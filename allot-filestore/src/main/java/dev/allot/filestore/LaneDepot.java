@@ -2,6 +2,7 @@ package dev.allot.filestore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.ByteSizes;
@@ -33,7 +34,9 @@ public final class LaneDepot implements Depot {
   private final FileLane lane;
   private final ObjectKeys keys;
   private final boolean keepsTimes;
-  private final boolean collects;
+
+  /** The keys of the pieces that a collector has been given room for. Null for a sender. */
+  private final @Nullable Set<String> reserved;
 
   /** The start of the keys of the task that keeps the sets which are put here. */
   private final @Nullable String collector;
@@ -45,7 +48,7 @@ public final class LaneDepot implements Depot {
       HeapBudget heap,
       FileLane lane,
       boolean keepsTimes) {
-    this(store, quotas, safe, heap, lane, keepsTimes, false, null);
+    this(store, quotas, safe, heap, lane, keepsTimes, null, null);
   }
 
   private LaneDepot(
@@ -55,9 +58,9 @@ public final class LaneDepot implements Depot {
       HeapBudget heap,
       FileLane lane,
       boolean keepsTimes,
-      boolean collects,
+      @Nullable Set<String> reserved,
       @Nullable String collector) {
-    this.collects = collects;
+    this.reserved = reserved;
     this.keepsTimes = keepsTimes;
     this.collector = collector;
     this.store = store;
@@ -71,13 +74,15 @@ public final class LaneDepot implements Depot {
   /**
    * For what this task collects. A short retention can pass before its result is recorded, as in a
    * long upload or an outage, so the store is then told whose set it is.
+   *
+   * @param reserved is empty at first, and the same for each try
    */
-  LaneDepot collectingFor(String taskId, long acceptedAtMs) {
+  LaneDepot collectingFor(String taskId, long acceptedAtMs, Set<String> reserved) {
     String keeper =
         lane.retentionMs() >= LaneSweep.LONGEST_GRACE_MS
             ? null
             : keys.outputs(taskId, acceptedAtMs);
-    return new LaneDepot(store, quotas, safe, heap, lane, keepsTimes, true, keeper);
+    return new LaneDepot(store, quotas, safe, heap, lane, keepsTimes, reserved, keeper);
   }
 
   public FileUsage usage() throws IOException {
@@ -136,7 +141,13 @@ public final class LaneDepot implements Depot {
             missing.put(key, piece.getValue());
           }
         });
-    requireRoomFor(missing);
+    if (reserved == null) {
+      requireRoomFor(missing);
+    } else {
+      // The room of an earlier try may still be in the count.
+      requireRoomFor(Maps.filterKeys(missing, key -> !reserved.contains(key)));
+      reserved.addAll(missing.keySet());
+    }
     return pieces.keySet().stream()
         .filter(piece -> missing.containsKey(keys.piece(piece)))
         .toList();
@@ -144,7 +155,7 @@ public final class LaneDepot implements Depot {
 
   private void requireRoomFor(Map<String, Integer> missing) throws IOException {
     try {
-      quotas.admit(lane, missing, collects);
+      quotas.admit(lane, missing, reserved != null);
     } catch (ApiException full) {
       // Those that another peer has written meanwhile were counted twice.
       Map<String, Integer> absent = new ConcurrentHashMap<>(missing);
@@ -218,7 +229,7 @@ public final class LaneDepot implements Depot {
           ApiError.Code.TOO_LARGE, "a piece has at most " + ByteSizes.format(FileSet.PIECE_BYTES));
     }
     requireDigest(digest, bytes);
-    if (collects) {
+    if (reserved != null) {
       quotas.putReserved(lane, keys.piece(digest), bytes);
     } else {
       quotas.put(lane, keys.piece(digest), bytes);

@@ -23,9 +23,11 @@ import dev.allot.spec.FileSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -233,12 +235,13 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
 
   private @Nullable String storePatiently(Runner.Launch launch, OutputPacker found, Runnable onWait)
       throws IOException, InterruptedException {
+    Set<String> reserved = new HashSet<>();
     while (true) {
       try {
         if (reachable()) {
           return found.store(
               depot(pool.lane(launch.laneId()))
-                  .collectingFor(launch.taskId(), launch.acceptedAtMs()),
+                  .collectingFor(launch.taskId(), launch.acceptedAtMs(), reserved),
               new Throttle(launch.slots()));
         }
       } catch (Away _) {
@@ -264,7 +267,7 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
       Output.Stream stream,
       boolean isLong,
       LongFunction<Runner.@Nullable Output> from) {
-    if (mayVanish || (isLong && pool.hasFileStore())) {
+    if (mayVanish || (isLong && pool.isAt(6))) {
       output.keep(launch, stream, from);
     }
   }

@@ -203,6 +203,13 @@ final class Quotas {
     }
   }
 
+  void returnOutputRoom(FileLane lane, long bytes) {
+    Use use = useOf(lane);
+    synchronized (use) {
+      use.outputBytes = Math.max(0, use.outputBytes - bytes);
+    }
+  }
+
   private void charge(FileLane lane, String key, int bytes) throws IOException {
     Use use = useOf(lane);
     synchronized (use) {

@@ -43,6 +43,7 @@ public final class StoredOutput {
   private static final long WAIT_SECONDS = 5;
   private static final long STABLE_PEERS_WAIT_SECONDS = 1;
   private static final int MOST_OWED = 10_000;
+  private static final long LONGEST_PAUSE_SECONDS = 60;
 
   /** About a minute's retries. A lane that is still unknown by then has died. */
   private static final int MOST_LOOKS_FOR_A_LANE = 120;
@@ -93,6 +94,10 @@ public final class StoredOutput {
   private final Queue<Owed> owed = new ArrayBlockingQueue<>(MOST_OWED);
   private final Semaphore turns = new Semaphore(AT_ONCE, true);
 
+  // Only the thread that retries uses these.
+  private long pauseSeconds;
+  private long retryAtNanos = System.nanoTime();
+
   /** A reader asks for a stream in several pieces. */
   private final Cache<String, Copy> lately =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(8).softValues().build();
@@ -122,8 +127,8 @@ public final class StoredOutput {
             pool.self(),
             from,
             new AtomicInteger(MOST_LOOKS_FOR_A_LANE));
-    if (!mayVanish && turns.hasQueuedThreads()) {
-      // A slow store must not set the pace of a peer that keeps the output itself.
+    // A slow store must not set the pace of a peer that keeps the output itself.
+    if (awaitsFirstStore() || (!mayVanish && turns.hasQueuedThreads())) {
       var _ = owed.offer(copy);
       return;
     }
@@ -142,14 +147,28 @@ public final class StoredOutput {
     return !owed.isEmpty() || turns.availablePermits() < AT_ONCE;
   }
 
+  private boolean awaitsFirstStore() {
+    return !mayVanish && !pool.hasFileStore();
+  }
+
   /** Call it often, from one thread. */
   void retry() {
+    if (awaitsFirstStore() || System.nanoTime() - retryAtNanos < 0) {
+      return;
+    }
     for (int left = owed.size(); left > 0 && store.trouble() == null; left--) {
-      write(owed.remove());
+      if (!write(owed.remove())) {
+        // Each try may take the last room of a nearly full store for a moment.
+        pauseSeconds = Math.min(pauseSeconds + 1, LONGEST_PAUSE_SECONDS);
+        retryAtNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(pauseSeconds);
+        return;
+      }
+      pauseSeconds = 0;
     }
   }
 
-  private void write(Owed copy) {
+  /** Returns false if the store has refused it, and does not count as away for that. */
+  private boolean write(Owed copy) {
     turns.acquireUninterruptibly();
     try {
       FileLane lane = laneOf(copy);
@@ -167,8 +186,9 @@ public final class StoredOutput {
               .array();
       if (mayVanish) {
         quotas.put(lane, copy.key(), object);
-      } else {
-        putExtra(lane, copy.key() + ObjectKeys.EXTRA, object);
+      } else if (!putExtra(lane, copy.key() + ObjectKeys.EXTRA, object)) {
+        var _ = owed.offer(copy);
+        return false;
       }
     } catch (IOException | ApiException e) {
       if (e instanceof ApiException || !owed.offer(copy)) {
@@ -178,17 +198,21 @@ public final class StoredOutput {
     } finally {
       turns.release();
     }
+    return true;
   }
 
   /** A store that has no room for it may still serve files, so it does not count as away. */
-  private void putExtra(FileLane lane, String key, byte[] object) throws IOException {
+  private boolean putExtra(FileLane lane, String key, byte[] object) throws IOException {
     if (!quotas.takeOutputRoom(lane, object.length)) {
       throw ApiException.invalid("lane " + lane.path() + " has used its room for copies of output");
     }
     try {
       store.unwatched().put(key, object);
+      return true;
     } catch (IOException | RuntimeException e) {
-      throw new ApiException(ApiError.Code.UNAVAILABLE, e.toString());
+      quotas.returnOutputRoom(lane, object.length);
+      log.sayRarely("stored output", "a task's output is not in the file store yet: " + e);
+      return false;
     }
   }
 

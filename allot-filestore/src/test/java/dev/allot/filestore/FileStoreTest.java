@@ -22,6 +22,7 @@ import dev.allot.lane.FileLane;
 import dev.allot.spec.TaskSpec;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -57,7 +58,7 @@ class FileStoreTest extends StoreCase {
     String text = "x".repeat(700_000);
     String set = send(text);
     Files.delete(fileOf(text));
-    LaneDepot peer = collects ? depot(LANE).collectingFor("1", 0) : depot(LANE);
+    LaneDepot peer = collects ? depot(LANE).collectingFor("1", 0, new HashSet<>()) : depot(LANE);
     peer.putSet(set, peer.set(set));
     send("y".repeat(700_000));
 
@@ -71,7 +72,8 @@ class FileStoreTest extends StoreCase {
     String text = "x".repeat(700_000);
     String set = send(text);
     Files.delete(fileOf(text));
-    LaneDepot peer = depot(new FileLane("a", 1, LANE.quotaBytes(), 1)).collectingFor("1", 0);
+    LaneDepot peer =
+        depot(new FileLane("a", 1, LANE.quotaBytes(), 1)).collectingFor("1", 0, new HashSet<>());
     for (int tries = 0; tries < 2; tries++) {
       assertThat(peer.putSet(set, peer.set(set))).containsExactly(digest(text));
     }
@@ -83,7 +85,7 @@ class FileStoreTest extends StoreCase {
     String text = "x".repeat(700_000);
     String set = send(text);
     Files.delete(fileOf(text));
-    depot(LANE).collectingFor("1", 0).putSet(set, depot(LANE).set(set));
+    depot(LANE).collectingFor("1", 0, new HashSet<>()).putSet(set, depot(LANE).set(set));
 
     assertThatThrownBy(() -> send("y".repeat(700_000))).hasMessageContaining("file_quota");
   }
@@ -400,7 +402,7 @@ class FileStoreTest extends StoreCase {
     tasks.add(task("1", "running", "'attempts': 1"));
     new Packer()
         .add(Files.writeString(local.resolve("file"), "made"))
-        .store(depot(LANE).collectingFor("1", 0), Packer.Progress.NONE);
+        .store(depot(LANE).collectingFor("1", 0, new HashSet<>()), Packer.Progress.NONE);
     age();
     sweep();
     assertThat(fileOf("made")).exists();

@@ -51,6 +51,7 @@ abstract class StoreCase {
   FileLane latestLane = LANE;
   boolean laneHasDied;
   int level = 6;
+  boolean hasTakenStore = true;
   long era;
   boolean sweeps = true;
   long storeTimeMs = 2 * HOUR_MS;
@@ -112,7 +113,7 @@ abstract class StoreCase {
 
         @Override
         public boolean hasFileStore() {
-          return level >= 6;
+          return level >= 6 && hasTakenStore;
         }
 
         @Override

@@ -1,15 +1,18 @@
 package dev.allot.filestore;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.api.Output;
+import dev.allot.env.Runner;
 import dev.allot.exec.host.Folders;
 import dev.allot.lane.FileLane;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -17,7 +20,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SweepFaultsTest extends StoreCase {
   private static final ObjectKeys KEYS = new ObjectKeys(1);
@@ -169,9 +171,6 @@ class SweepFaultsTest extends StoreCase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "N5: a stable peer drops a copy whose one write fails",
-      withExceptions = AssertionError.class)
   void aCopyOfOutputThatMeetsAPassingFaultIsStillOwed() {
     inject(
         (method, _, real) -> {
@@ -187,6 +186,76 @@ class SweepFaultsTest extends StoreCase {
     }
 
     assertThat(output.owesAny()).isTrue();
+  }
+
+  @Test
+  void itIsTriedSeldomAndTakesItsRoomOnce() throws Exception {
+    var writes = new AtomicInteger();
+    inject(
+        (method, _, real) -> {
+          if (method.equals("put") && writes.incrementAndGet() <= 2) {
+            throw new IOException("503 Slow Down");
+          }
+          return real.call();
+        });
+    StoredOutput output = printedOnAStablePeer();
+    output.retry();
+    output.retry();
+    assertThat(writes).hasValue(2);
+
+    Thread.sleep(1_100);
+    output.retry();
+    assertThat(store.list(KEYS.outputs())).hasSize(1);
+  }
+
+  @Test
+  void aCopyOfOutputWaitsUntilThePoolHasTakenItsStore() throws IOException {
+    hasTakenStore = false;
+    StoredOutput output = printedOnAStablePeer();
+    output.retry();
+    assertThat(store.list(KEYS.outputs())).isEmpty();
+
+    hasTakenStore = true;
+    output.retry();
+    assertThat(store.list(KEYS.outputs())).hasSize(1);
+  }
+
+  /** The lane has room for one such copy. */
+  private StoredOutput printedOnAStablePeer() {
+    try (var threads = Executors.newCachedThreadPool()) {
+      var output = new StoredOutput(store, new Quotas(store), pool, threads, false, log);
+      output.keep(
+          launchOf(task -> task),
+          Output.Stream.STDOUT,
+          _ -> new Runner.Output(0, new byte[9_000], true));
+      return output;
+    }
+  }
+
+  @Test
+  void aCollectorKeepsItsRoomThroughAnOutageThoughItsLaneIsSlowToList() throws IOException {
+    String text = "x".repeat(700_000);
+    String set = send(text);
+    Files.delete(fileOf(text));
+    inject(
+        (method, key, real) -> {
+          if (method.equals("pages") && key.equals(KEYS.all())) {
+            Thread.sleep(300);
+          } else if (method.equals("put") && key.equals(KEYS.piece(digest(text)))) {
+            throw new IOException("503 Slow Down");
+          }
+          return real.call();
+        });
+    var lane = new FileLane("a", 1, LANE.quotaBytes(), 1);
+    var quotas = new Quotas(store.unwatched());
+    LaneDepot peer =
+        new LaneDepot(store, quotas, new SafeKeys(), HeapBudget.partOfHeap(1), lane, true)
+            .collectingFor("1", 0, new HashSet<>());
+    peer.putSet(set, peer.set(set));
+    assertThatThrownBy(() -> peer.putPiece(digest(text), text.getBytes(UTF_8)))
+        .hasMessageContaining("503");
+
+    assertThat(peer.putSet(set, peer.set(set))).containsExactly(digest(text));
   }
 
   @Test
