@@ -62,7 +62,7 @@ final class ShortRetention {
         how = "powered off";
         machines.forEach(Machine::powerOff);
         sitOut();
-        // A restart that the storm had scheduled may have come meanwhile.
+        // The service manager may have restarted a peer that had just exited.
         pool.hosts().stream().filter(host -> !host.machine().running()).forEach(pool::start);
       }
       default -> {
