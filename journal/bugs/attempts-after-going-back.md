@@ -26,6 +26,16 @@ The stories are in `LostWritesStoriesTest`. I first meant to report an overtaken
 
 My first version made `ALLOT_ATTEMPT` itself leap. A model tester showed that the Python client, also that of 0.7.0, names an outcome's file by it and reads that by the result's count, so every large outcome was lost after a restore (recheck-back-3). Stored jobs of 0.7.0's `sbatch` take it for a count too. So a program that fences by `ALLOT_ATTEMPT` must change to the new name.
 
-**What stays.** At level 5 the numbers repeat. Two restores of one backup are told apart only by a clock, and after a refound by the first proposer's own, as the pool has no date yet. One that was a day ahead made the next refound's token fall (recheck-back-7). A backup cannot know of a later cancel.
+**What stays.** At level 5 the numbers repeat. Two restores of one backup are told apart only by the pool's date. A backup cannot know of a later cancel.
 
 That tester withdrew recheck-back-2, and recheck-back-1 was a lead that held. A restored task is declined once for each forgotten attempt's `--stdout` file, with no blame. That only inflates its count.
+
+## One wrong clock lowered a token (recheck-back-7)
+
+**Cause.** A refounded pool has no date before its first view, so the leap went by the first proposer's own clock. If that was a day ahead, the next refound of the same copies leapt less far.
+
+**Fix.** A folder that has just been refounded tells its clock in its promise, or in its answer to a forced recovery. The first view takes the middle one for its date.
+
+**What stays.** If only two copies are recovered by force, nothing says which of two clocks is right.
+
+**Test.** `oneClockThatIsAheadMakesNoLaterFenceFall` refounds the same copies four times, with and without force, and failed before. It replaces an expected failure which gave two dates to one pure function, so that no mend of the date's source could have passed it.

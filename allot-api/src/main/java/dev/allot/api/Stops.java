@@ -43,7 +43,7 @@ public record Stops(long epoch, String pool, List<Stop> stops, List<String> held
       return stage.equals("away");
     }
 
-    /** It was removed before it could stop, and may still run. */
+    /** It was removed before it could stop, or missed the pool's stop, and may still run. */
     public boolean fellSilent() {
       return stage.equals("silent");
     }

@@ -50,7 +50,7 @@ public sealed interface CallMessage extends Message {
   /** Asks an owner for the pool's load, as only owners hear the gossip. */
   record ReadLoad(long id) implements CallMessage {}
 
-  /** Asks any member for the revision of its configuration. */
+  /** Asks any member for the revision of its configuration, and for its epoch. */
   record ReadRevision(long id) implements CallMessage {}
 
   /** Asks a stable peer for its view, unless that is no later than this epoch. */

@@ -154,7 +154,7 @@ public sealed interface Response {
   /** The removed lanes of which the shard holds nothing any more. */
   record Retired(List<Integer> lanes) implements Response {}
 
-  record AtRevision(long revision) implements Response {}
+  record AtRevision(long revision, @Since(6) @Nullable Long epoch) implements Response {}
 
   /** Null if the caller's is as new. */
   record Viewed(@Nullable AgreedView view) implements Response {}

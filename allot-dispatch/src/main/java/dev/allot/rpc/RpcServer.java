@@ -109,7 +109,10 @@ public final class RpcServer {
   }
 
   public void receive(PeerId from, CallMessage.ReadRevision read) {
-    Response known = new Response.AtRevision(router.view().poolConfig().revision());
+    var view = router.view();
+    Response known =
+        new Response.AtRevision(
+            view.poolConfig().revision(), view.level() >= 6 ? Long.valueOf(view.epoch()) : null);
     router.send(from, new CallMessage.Answer(read.id(), known));
   }
 

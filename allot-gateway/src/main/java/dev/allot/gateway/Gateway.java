@@ -165,7 +165,7 @@ public final class Gateway {
     restores = new RestoreCalls(context.loop(), router, rpc, fresh, whole, editor);
     peers = new PeerCalls(context.loop(), whole, membership, editor);
     upgrades = new UpgradeCalls(fresh, whole, editor);
-    stops = new StopCalls(context.loop(), fresh, whole, membership, stamps);
+    stops = new StopCalls(context.loop(), rpc, fresh, whole, membership, stamps);
     status = new StatusReader(context, router, rpc, whole, peers);
     reaper = new LaneReaper(context, router, rpc, editor);
     spreader = new LaneSpreader(context, router, ownShards, editor);

@@ -4,11 +4,10 @@ import dev.allot.api.ApiError;
 import dev.allot.api.Reply;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
+import dev.allot.gateway.call.MemberPoll;
 import dev.allot.gateway.call.WholeViews;
 import dev.allot.membership.detector.VoterLiveness;
 import dev.allot.membership.rules.Quorums;
-import dev.allot.rpc.CallMessage;
-import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.view.Member;
 import dev.allot.view.PoolConfig;
@@ -31,9 +30,6 @@ public final class RevisionWatch {
       new ApiError(
           ApiError.Code.UNAVAILABLE,
           "the change is agreed, but most voters have not confirmed it, so some peers may still take the old tokens; see `allot status`");
-
-  private static final long ATTEMPT_MS = 1_000;
-  private static final long FIRST_PAUSE_MS = 5;
 
   private final Loop loop;
   private final WholeViews whole;
@@ -59,7 +55,7 @@ public final class RevisionWatch {
         poolConfig ->
             whole.get(
                 Reply.of(
-                    view -> new Wait(poolConfig, view, reply).begin(view),
+                    view -> new Wait(poolConfig, view, reply).poll.begin(view),
                     _ -> reply.fail(UNCONFIRMED))),
         reply::fail);
   }
@@ -70,8 +66,8 @@ public final class RevisionWatch {
     private final Map<PeerId, String> lacking = new HashMap<>();
     private final Set<PeerId> votersLacking;
     private final int majority;
+    private final MemberPoll poll;
     private Loop.Timer deadline;
-    private boolean over;
 
     Wait(PoolConfig poolConfig, View view, Reply<Spread> reply) {
       this.poolConfig = poolConfig;
@@ -79,30 +75,10 @@ public final class RevisionWatch {
       view.members().forEach(member -> lacking.put(member.id(), member.host()));
       votersLacking = new HashSet<>(view.voters().stream().map(Member::id).toList());
       majority = Quorums.majority(votersLacking.size());
+      poll =
+          new MemberPoll(
+              loop, rpc, known -> known.revision() >= poolConfig.revision(), this::confirmedBy);
       deadline = loop.afterMs(PATIENCE_MS, this::end);
-    }
-
-    void begin(View view) {
-      view.members().forEach(member -> ask(member.id(), FIRST_PAUSE_MS));
-    }
-
-    private void ask(PeerId member, long pauseMs) {
-      if (over) {
-        return;
-      }
-      rpc.ask(
-          member,
-          CallMessage.ReadRevision::new,
-          ATTEMPT_MS,
-          answer -> {
-            if (answer instanceof Response.AtRevision(long known)
-                && known >= poolConfig.revision()
-                && !over) {
-              confirmedBy(member);
-            } else {
-              loop.afterMs(pauseMs, () -> ask(member, Math.min(2 * pauseMs, ATTEMPT_MS)));
-            }
-          });
     }
 
     private void confirmedBy(PeerId member) {
@@ -117,7 +93,7 @@ public final class RevisionWatch {
     }
 
     private void end() {
-      over = true;
+      poll.end();
       deadline.cancel();
       if (lacking.isEmpty() || votersLacking.size() < majority) {
         reply.ok(new Spread(poolConfig, lacking.values().stream().sorted().toList()));

@@ -16,6 +16,7 @@ import dev.allot.gateway.call.WholeViews;
 import dev.allot.gateway.lane.AuditStamps;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.membership.Membership;
+import dev.allot.rpc.RpcClient;
 import dev.allot.view.AuditStamp;
 import dev.allot.view.PlannedStop;
 import dev.allot.view.PlannedStop.Kind;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the voters for leave to stop on behalf of peers, and answers once the view has the request.
@@ -39,18 +41,39 @@ public final class StopCalls {
   private final WholeViews whole;
   private final Membership membership;
   private final AuditStamps stamps;
+  private final RpcClient rpc;
+  private @Nullable GrantWatch grantWatch;
 
   public StopCalls(
-      Loop loop, FreshViews fresh, WholeViews whole, Membership membership, AuditStamps stamps) {
+      Loop loop,
+      RpcClient rpc,
+      FreshViews fresh,
+      WholeViews whole,
+      Membership membership,
+      AuditStamps stamps) {
     this.stamps = stamps;
     this.loop = loop;
+    this.rpc = rpc;
     this.fresh = fresh;
     this.whole = whole;
     this.membership = membership;
   }
 
   public void list(Reply<Stops> reply) {
-    fresh.then(reply, _ -> whole.get(reply.mapping(view -> listOf(view).stops())));
+    fresh.then(reply, _ -> whole.then(reply, view -> answer(view, reply)));
+  }
+
+  private void answer(View view, Reply<Stops> reply) {
+    StopList list = listOf(view);
+    if (!list.poolHasStopped()) {
+      reply.ok(list.stops(Set.of()));
+      return;
+    }
+    // This peer exits after one such grant, so it never sees another.
+    if (grantWatch == null) {
+      grantWatch = new GrantWatch(loop, rpc, view);
+    }
+    grantWatch.withSilent(silent -> reply.ok(list.stops(silent)));
   }
 
   private StopList listOf(View view) {
@@ -106,7 +129,9 @@ public final class StopCalls {
   private List<Peers.Peer> named(View view, StopRequest request, boolean toCancel) {
     Peers pool = new PeerList(view, null, loop.wallMs()).peers();
     Set<String> listed =
-        listOf(view).stops().stops().stream().map(Stops.Stop::id).collect(Collectors.toSet());
+        listOf(view).stops(Set.of()).stops().stream()
+            .map(Stops.Stop::id)
+            .collect(Collectors.toSet());
     return request.peers().stream()
         .flatMap(
             name ->
@@ -123,7 +148,7 @@ public final class StopCalls {
           StopAmendment left = order.leftToDo(view, stamp);
           if (left == null) {
             order.requirePossible(view);
-            reply.ok(listOf(view).stops());
+            answer(view, reply);
             return;
           }
           if (loop.nowMs() >= deadlineMs) {

@@ -1,6 +1,7 @@
 package dev.allot.gateway.pool;
 
 import dev.allot.api.Stops;
+import dev.allot.env.PeerId;
 import dev.allot.membership.rules.LeaveRules;
 import dev.allot.membership.rules.StopGrants;
 import dev.allot.membership.rules.StopSafety;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,7 +40,8 @@ public record StopList(View view, long wallMs) {
     return new Stops(self.plannedStop().epoch(), "running", own, List.of(), false);
   }
 
-  Stops stops() {
+  /** The silent are members that may have missed their grant. */
+  Stops stops(Set<PeerId> silent) {
     List<Member> asking =
         view.members().stream().filter(peer -> peer.plannedStop().requested()).toList();
     List<Member> away = view.away();
@@ -48,7 +51,9 @@ public record StopList(View view, long wallMs) {
                 peer ->
                     describe(
                         peer,
-                        peer.plannedStop().stage().name().toLowerCase(Locale.ROOT),
+                        silent.contains(peer.id())
+                            ? "silent"
+                            : peer.plannedStop().stage().name().toLowerCase(Locale.ROOT),
                         peer.plannedStop().sinceMs(),
                         keepsFailing(peer)));
     Stream<Stops.Stop> absent =

@@ -78,7 +78,9 @@ public final class Acceptor {
     if (proposal.decree() == null) {
       disk.setVote(new Vote(ballot, before.acceptedIn(), before.accepted()));
       Application application = self.admitted() ? null : joiner.application();
-      answer = new Promised(proposal.viewId(), disk.id(), disk.vote(), application);
+      answer =
+          new Promised(
+              proposal.viewId(), disk.id(), disk.vote(), application, RefoundDate.toTell(self));
     } else {
       disk.setVote(new Vote(ballot, ballot, proposal.decree()));
       answer = new Voted(proposal.viewId(), disk.id(), ballot);
@@ -108,7 +110,7 @@ public final class Acceptor {
             self.admitted(),
             self.disk().vote(),
             call.forcing() && forcing.values().stream().anyMatch(nonce -> nonce < call.nonce()),
-            (self.disk().justRefounded() && self.view().level() >= 6) ? true : null);
+            RefoundDate.toTell(self));
     self.send(call.replyTo(), from, present);
     feed.heardOf(call.epoch(), call.replyTo());
   }

@@ -54,6 +54,7 @@ public final class ForcedRecovery {
   private final AuditStamp stamp;
   private final Reply<String> reply;
   private final Map<Long, Present> byDisk = new LinkedHashMap<>();
+  private final RefoundDate date;
   private long nonce;
   private long deadlineMs;
   private long calledAtMs;
@@ -70,6 +71,7 @@ public final class ForcedRecovery {
     this.confirmed = confirmed;
     this.stamp = stamp;
     this.reply = reply;
+    date = new RefoundDate(self);
     nonce = self.random().nextLong();
     calledAtMs = self.nowMs();
     deadlineMs = calledAtMs + LISTEN_MS;
@@ -111,6 +113,7 @@ public final class ForcedRecovery {
   public void receive(Present present) {
     if (present.nonce() == nonce && !present.peer().workerOnly()) {
       byDisk.put(present.peer().disk(), present);
+      date.hear(present.peer().disk(), present.refoundClockMs());
     }
   }
 
@@ -182,7 +185,7 @@ public final class ForcedRecovery {
   }
 
   private @Nullable Decree draft(AgreedView base) {
-    ViewDraft draft = new ViewDraft(base, self.wallMs());
+    ViewDraft draft = new ViewDraft(base, date.wallMs());
     base.members().forEach(member -> draft.mark(member.id(), State.SUSPECT));
     int heard = 0;
     for (Present present : byDisk.values()) {
@@ -191,7 +194,7 @@ public final class ForcedRecovery {
         List<PeerId> ended = base.roster().livesOf(peer).stream().map(Member::id).toList();
         draft.admit(new Application(peer, base.epoch(), ended, List.of(), false));
       }
-      if (present.justRefounded() != null || self.disk().justRefounded()) {
+      if (present.refoundClockMs() != null || self.disk().justRefounded()) {
         draft.noteRefound();
       }
       draft.mark(peer.id(), State.UP);

@@ -14,6 +14,7 @@ import dev.allot.membership.local.Expiring;
 import dev.allot.membership.local.Self;
 import dev.allot.membership.message.MembershipMessage;
 import dev.allot.membership.message.MembershipMessage.Present;
+import dev.allot.membership.message.MembershipMessage.Promised;
 import dev.allot.membership.message.Petition;
 import dev.allot.membership.message.Petition.Accusation;
 import dev.allot.membership.message.Petition.Amend;
@@ -89,6 +90,7 @@ public final class Proposer implements PaxosRound.Question {
   private final Joiner joiner;
 
   private final QuorumRead quorumRead;
+  private final RefoundDate date;
   private final Alarm sitting;
   private final Expiring<PeerId, Application> applications;
   private final Expiring<Petition, Petition> requests;
@@ -118,6 +120,7 @@ public final class Proposer implements PaxosRound.Question {
 
     absencePolicy = new AbsencePolicy(self, removalPolicy);
     quorumRead = new QuorumRead(self, this::settle);
+    date = new RefoundDate(self);
     sitting = new Alarm(self, this::sit);
     applications = new Expiring<>(self, MAX_APPLICATIONS);
     requests = new Expiring<>(self, MAX_REQUESTS);
@@ -205,7 +208,9 @@ public final class Proposer implements PaxosRound.Question {
   }
 
   public void receive(PeerId from, MembershipMessage message) {
-
+    if (message instanceof Promised promise && promise.viewId() == self.viewId()) {
+      date.hear(promise.disk(), promise.refoundClockMs());
+    }
     if (message instanceof Present present) {
       quorumRead.receive(present);
     } else if (round != null) {
@@ -223,6 +228,7 @@ public final class Proposer implements PaxosRound.Question {
       weighed.stream().filter(done -> !(done instanceof Resignation)).forEach(requests::remove);
     }
     lowestBallotSpent = false;
+    date.forget();
     installedAtMs = self.nowMs();
     quorumRead.viewChanged();
 
@@ -314,7 +320,7 @@ public final class Proposer implements PaxosRound.Question {
       // The members exit one by one, and the last must not be left with all the votes and shards.
       return null;
     }
-    ViewDraft draft = new ViewDraft(self.view(), self.wallMs());
+    ViewDraft draft = new ViewDraft(self.view(), date.wallMs());
     if (!self.admitted()) {
       draft.noteRestart();
     }

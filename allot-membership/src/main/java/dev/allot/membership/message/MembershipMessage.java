@@ -99,8 +99,17 @@ public sealed interface MembershipMessage extends Message {
   record Proposal(long epoch, long viewId, Ballot ballot, @Nullable Decree decree, Address replyTo)
       implements MembershipMessage {}
 
-  /** A durable answer to phase 1. A voter that is not a member also applies to become one. */
-  record Promised(long viewId, long disk, Vote vote, @Nullable Application application)
+  /**
+   * A durable answer to phase 1. A voter that is not a member also applies to become one.
+   *
+   * @param refoundClockMs as in {@link Present}
+   */
+  record Promised(
+      long viewId,
+      long disk,
+      Vote vote,
+      @Nullable Application application,
+      @Since(6) @Nullable Long refoundClockMs)
       implements MembershipMessage {}
 
   /** A durable answer to phase 2. */
@@ -121,7 +130,7 @@ public sealed interface MembershipMessage extends Message {
    * The answer to a roll call.
    *
    * @param overtaken whether another peer is about to force a view too, and has the lower nonce
-   * @param justRefounded true if no view has admitted its folder since that was refounded, or null
+   * @param refoundClockMs its date, if no view has admitted its folder since that was refounded
    */
   record Present(
       long nonce,
@@ -133,7 +142,7 @@ public sealed interface MembershipMessage extends Message {
       boolean admitted,
       Vote vote,
       boolean overtaken,
-      @Since(6) @Nullable Boolean justRefounded)
+      @Since(6) @Nullable Long refoundClockMs)
       implements MembershipMessage {}
 
   /** Asks a voter to take the room for a large change, before that is proposed. */

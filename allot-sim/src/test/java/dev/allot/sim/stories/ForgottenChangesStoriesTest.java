@@ -3,6 +3,7 @@ package dev.allot.sim.stories;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Revocation;
@@ -14,12 +15,13 @@ import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Disk;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.World;
-import dev.allot.view.PoolConfig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whole pools that go back in time. */
@@ -122,14 +124,37 @@ class ForgottenChangesStoriesTest {
     assertThat(ids).doesNotHaveDuplicates();
   }
 
-  @Test
-  @ExpectedToFail("recheck-back-7: only the first proposer's clock tells two refounds apart")
-  void aClockThatWasAheadMakesNoLaterFenceFall() {
-    PoolConfig copy = new Stage(1, Map.of("a", lane(1)), peers(3, 1)).view().poolConfig();
-    long nowMs = 1_800_000_000_000L;
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneClockThatIsAheadMakesNoLaterFenceFall(boolean forced) {
+    Stage stage = new Stage(1, Map.of("a", lane(1)), peers(forced ? 5 : 3, 1));
+    List<SimulatedHost> all = List.copyOf(stage.pool.hosts());
+    List<SimulatedHost> hosts = all.subList(0, 3);
+    List<Disk.Snapshot> copies =
+        hosts.stream().map(host -> host.machine().disk().snapshot()).toList();
+    List<Integer> leaps = new ArrayList<>();
 
-    assertThat(copy.finishedRestore(0, 2, 1, nowMs + 60_000).attemptsSkipped())
-        .isGreaterThan(copy.finishedRestore(0, 1, 1, nowMs + 86_400_000).attemptsSkipped());
+    for (int turn = 0; turn < 4; turn++) {
+      all.forEach(host -> host.machine().crash());
+      String name = "turn " + turn;
+      for (int i = 0; i < hosts.size(); i++) {
+        hosts.get(i).machine().disk().restore(copies.get(i));
+        hosts.get(i).editFolder(state -> state.refounded(name));
+      }
+      SimulatedHost wrong = hosts.get(turn % 3);
+      long aheadMs = turn < 3 ? 86_400_000 : 0;
+      wrong.machine().moveWallClockMs(aheadMs);
+      start(stage, hosts);
+      if (forced) {
+        stage.<String>call(wrong, (api, reply) -> api.forceRecovery(null, true, reply));
+        stage.world.runForMs(5_000);
+      }
+      leaps.add(
+          requireNonNull(requireNonNull(wrong.peer()).view()).poolConfig().attemptsSkipped(0));
+      wrong.machine().moveWallClockMs(-aheadMs);
+    }
+
+    assertThat(leaps).isSorted().doesNotHaveDuplicates();
   }
 
   @Test

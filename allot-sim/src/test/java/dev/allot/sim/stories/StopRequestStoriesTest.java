@@ -28,7 +28,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the pool answers to a stop, a restart or a cancel is what then happens. */
 class StopRequestStoriesTest {
@@ -98,20 +97,19 @@ class StopRequestStoriesTest {
     assertThat(stages()).containsExactlyInAnyOrder("granted", "granted", "granted", "silent");
   }
 
-  @Test
-  @ExpectedToFail("recheck-back-8: a grant counts as an exit, though its worker never hears of it")
-  void norToOneThatFellSilentASecondBefore() {
-    form(peers(3, 1), peers(1, 0).asWorkerOnly());
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPeerThatFellSilentJustBeforeThePoolsGrantIsListedAsSilent(boolean workerOnly) {
+    form(peers(3, 1), workerOnly ? peers(1, 0).asWorkerOnly() : peers(1, 0));
     stage.submit(1, sleep("a", 10_000));
     stage.world.runForMs(1_000);
     plan(Action.STOP, StopRequest.ALL);
-    stage.world.runForMs(8_000);
+    stage.world.runForMs(workerOnly ? 8_000 : 8_950);
 
     stage.pool.host(3).machine().pause();
     stage.pool.await(() -> stages().contains("granted"), 30_000);
-    stage.world.runForMs(4_000);
 
-    assertThat(stages()).contains("silent");
+    assertThat(stages()).containsExactlyInAnyOrder("granted", "granted", "granted", "silent");
   }
 
   @Test

@@ -57,7 +57,7 @@ record StopVerdict(boolean failed, String remark) {
         ? of(
             asked,
             true,
-            "was out of the pool just then, and may still run. Stop it on its machine.")
+            "was out of the pool or out of reach just then, and may still run. Stop it on its machine.")
         : DONE;
   }
 
