@@ -1,21 +1,25 @@
-# A follower ran ahead of its own call's tasks (callers-16)
+# A follower ran ahead of its own call's tasks (callers-16, recheck-links-5, recheck-links-6, recheck-links-7)
 
-**Found by** a model tester of the clients.
+**Found by** a model tester of the clients, and one of the first mend.
 
 **How it showed.** One `submit` had a follower, and then more tasks for its job, which had succeeded before. If the list took several requests, the follower ran though those tasks failed.
 
-**Cause.** A job's part was declared only with its first task.
+**Cause.** A job's part is declared only with its first task.
 
-**Fix.** Both clients also declare it with the first task that waits for it.
+**The first mend, which is undone.** Both clients declared the part with the first task that waited for it. The second tester then found three bugs on real peers.
 
-**What stays.** A generator's later tasks are not known yet, and tasks with a `job_size` have no part. `test_so_is_one_that_a_generator_gives_later` is expected to fail.
+| Id | How it showed | Cause |
+| --- | --- | --- |
+| recheck-links-5 | A follower that named its job by id still ran ahead. | The clients looked awaited jobs up by name only. |
+| recheck-links-6, caused by the mend | Followers ahead of their new job filled the lane, so the call could never finish. It used to get 400. | The part made the job exist, and no later request is sent while one is refused. |
+| recheck-links-7, caused by the mend | After an invalid call, the client's next one left the awaited job `incomplete`. | The client kept a part that the pool had taken back. |
 
-**Tests.** `JobPartsTest.aJobIsOpenedWithAFollowerThatComesBeforeIt`, and its twin in `test_parts.py`.
+**Fix.** In a list of several requests, both clients send a follower behind the list's tasks of the jobs that it awaits (`_order.py`, `SendingOrder`). They look an id up to learn its name. One that follows item by item waits only for the job's first task, so an interleaved list keeps its order, and no item expires ahead of its follower. We weighed a refusal of such lists. It needs the same look-up, and would stop programs that work.
 
-**Still open.** A model tester of this mend found three bugs on real peers. No fix was tried, for lack of time. Each has an expected failure in `test_open_bugs.py`.
+Our guess that only the first mend caused recheck-links-7 was wrong. A test showed that a typo in the first request of any long list did the same, so the corrected call left its job `incomplete`. A client now forgets the parts that an invalid request was the first to name, unless an earlier try of it may have arrived.
 
-| Id | How it showed | Cause | Test |
-| --- | --- | --- | --- |
-| recheck-links-5 | A follower that names its job by id still runs ahead. | The clients look awaited jobs up by name only. | `test_a_follower_by_id_waits_for_the_later_tasks_of_its_call` |
-| recheck-links-6, caused by the mend | Followers ahead of their new job fill the lane, so the call can never finish. It used to get 400. | The part makes the job exist, and no later request is sent while one is refused. | `test_followers_do_not_keep_their_own_job_out_of_its_lane` |
-| recheck-links-7, caused by the mend | After an invalid call, the client's next one leaves the awaited job `incomplete`. | `Parts.leave` keeps a part that the pool took back. | `test_an_invalid_call_leaves_no_part_for_the_next` |
+**Cost.** A list of several requests and several jobs reads each job that it awaits by id, once. Java encodes a list a second time if its order changes. Neither was timed.
+
+**Tests.** In `test_open_bugs.py`, three former expected failures and `test_nor_does_one_whose_first_request_had_a_task_of_the_job`, all seen to fail. `JobPartsTest` and `test_parts.py` check the order. It replaces their check that the part is declared early. The scripts of all four finds pass on real peers, three times each and with their controls.
+
+**What stays.** A generator's later tasks are not known yet. `test_a_follower_waits_for_what_its_generator_gives_later` is expected to fail. To hold every follower until the generator ends would stall an endless one, and one that waits for a follower's result.

@@ -10,4 +10,6 @@
 
 **Test.** `AllotClientTest.aProxysOwn404IsNoAnswerOfThePool`.
 
-**Still open (recheck-links-8).** A model tester of this mend had a proxy lose a submission's answer, and then its route. `sbatch` said that it had failed, and the job ran. That 404 ends the call, and `SubmissionBatch` forgets that an earlier try may have stored it. No fix was tried, for lack of time. `StandInPoolTest.sbatchFindsItsJobThoughAProxyLosesTheAnswerAndThenItsRoute` is expected to fail.
+**It still hid a stored job (recheck-links-8).** A model tester of this mend had a proxy lose a submission's answer, and then its route. `sbatch` said that it had failed, and the job ran. That 404 ended the call, and `SubmissionBatch` forgot that an earlier try may have stored it. It now goes on through such a 404 once a try or an earlier request of the call may have arrived, as Python's client does. The status is then `unknown`, for which `sbatch` waits.
+
+`StandInPoolTest.sbatchFindsItsJobThoughAProxyLosesTheAnswerAndThenItsRoute` was an expected failure. `AllotClientTest.itDoesNotEndACallThatMayHaveStoredTasks` adds the later request. The find's script passes three times, and with its control.

@@ -11,6 +11,7 @@ from itertools import chain
 from typing import Any, NamedTuple
 
 from allot import _unsent
+from allot._order import followers_behind
 from allot._parts import MADE_UP, Part, Parts, Unclosed
 from allot._peer import Request
 from allot._transport import Attempts, Transport
@@ -44,9 +45,13 @@ def submit(
         if isinstance(tasks, Collection):
             requests = _split(enumerate(tasks))
             first = next(requests, [])
+            if len(first) < len(tasks) and any(task.awaited_jobs for task in tasks):
+                # Whole before any is sent, as the look-ups that it needs may fail.
+                requests = _split(list(followers_behind(tasks, call.name_of_job)))
+            else:
+                requests = chain([first], requests)
             if len(first) < len(tasks) or unclosed:
                 call.parts.expect(tasks)
-            requests = chain([first], requests)
         else:
             requests = _split(call.parts.stream(map(_as_it_is, tasks)))
         for bodies in requests:
@@ -91,6 +96,16 @@ class _Call:
         self._spoilt: set[str] = set()
         self._repeated: set[str] = set()
         self._pool_serves = True
+
+    def name_of_job(self, job_id: int) -> str | None:
+        """None if the pool shows no such job, and then it is for the pool to refuse a follower."""
+        try:
+            if self._pool_serves:
+                job = self._transport.call("GET", f"/v1/jobs/{job_id}", harmless_if_late=True)
+                return str(job["job"])
+        except AllotError as failure:
+            self._pool_serves = failure.code not in TRANSIENT
+        return None
 
     def send(self, bodies: list["_Body"]) -> None:
         bodies.sort(key=lambda body: body.place)
@@ -215,6 +230,8 @@ class _Batch:
     def __init__(self, bodies: list[_Body]) -> None:
         self.places = [body.place for body in bodies]
         self._bodies = bodies
+        # Whether the pool may have acted on an earlier try.
+        self._may_have_arrived = False
         self.outcomes = [Submission(body.key, "refused", error=_NOT_SENT) for body in bodies]
 
     def spoilt_jobs(self) -> set[str]:
@@ -247,6 +264,10 @@ class _Batch:
         shown = f',"parts":{json.dumps(declared)}' if declared else ""
         try:
             return self._resend(transport, unsettled, shown)
+        except AllotError:
+            if not self._may_have_arrived:
+                parts.withdraw()
+            raise
         finally:
             parts.settle(task for index, task in sent.items() if _is_final(self.outcomes[index]))
 
@@ -271,6 +292,7 @@ class _Batch:
                 for index in unsettled:
                     key = self._bodies[index].key
                     self._record(index, Submission(key, status, error=attempts.failure))
+            self._may_have_arrived |= reply.was_sent
             unsettled = [i for i in unsettled if not _is_final(self.outcomes[i])]
             if not unsettled:
                 return True

@@ -8,7 +8,7 @@ import secrets
 import threading
 from array import array
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import ExitStack
 
 from allot import _senders
@@ -152,7 +152,8 @@ class Parts:
     def __init__(self, unclosed: Unclosed) -> None:
         self._unclosed = unclosed
         self._turn = ExitStack()
-        self._taken_up: set[str] = set()
+        self._taken_up: dict[str, list[Part]] = {}
+        self._just_named: list[Part] = []
         self._mark = ""
         self._by_job: dict[str, list[Part]] = {}
         self._growing: dict[str, Part] = {}
@@ -168,18 +169,29 @@ class Parts:
                     own[task.job] = Part(task.job)
                 own[task.job].add(place, task)
         for job, part in own.items():
-            parts = self._by_job[job] = self._take_up(job)
-            if not any(earlier.holds(part) for earlier in parts):
-                parts.append(part)
+            held = any(earlier.holds(part) for earlier in self._take_up(job))
+            self._by_job[job] = [] if held else [part]
 
     def _take_up(self, job: str) -> list[Part]:
         if job not in self._unclosed:
             return []
         self._turn.enter_context(self._unclosed.turn)
-        self._taken_up.add(job)
         # Its name stays, so that other threads know to wait.
-        parts, self._unclosed[job] = self._unclosed.get(job, []), []
-        return parts
+        self._taken_up[job], self._unclosed[job] = self._unclosed.get(job, []), []
+        return self._taken_up[job]
+
+    def _put_back(self) -> None:
+        while self._taken_up:
+            job, parts = self._taken_up.popitem()
+            self._keep_open(job, parts)
+            if not self._unclosed.get(job):
+                self._unclosed.pop(job, None)
+        self._turn.close()
+
+    def _keep_open(self, job: str, parts: list[Part]) -> None:
+        for part in parts:
+            if part.name and not part.growing and any(part.owed.values()):
+                self._unclosed.setdefault(job, []).append(part)
 
     def stream(self, tasks: Iterable[TaskRequest]) -> Iterator[_Placed]:
         """A generator's tasks in the order to send them, each with its place among those given."""
@@ -212,7 +224,7 @@ class Parts:
                     f" no task among {_WINDOW:,} of other jobs; pass a list, or give job_size"
                 )
             self._growing[job] = self._generated[job] = Part(job, generator=self._mark)
-            self._by_job[job] = [*self._take_up(job), self._growing[job]]
+            self._by_job[job] = [self._growing[job]]
         return self._growing[job]
 
     def _follows_growing_job(self, task: TaskRequest) -> bool:
@@ -231,20 +243,25 @@ class Parts:
         ended, self._ended = self._ended[:most], self._ended[most:]
         return ended
 
-    def declare(self, tasks: Iterable[TaskRequest]) -> list[Json]:
+    def declare(self, tasks: Collection[TaskRequest]) -> list[Json]:
         """The `parts` of a request that has these tasks."""
-        tasks = list(tasks)
-        named = dict(self._of(tasks))
-        # A follower must also wait for what later requests of this call add to its job.
-        for job in dict.fromkeys(job for task in tasks for job in task.awaited_jobs):
-            for part in self._by_job.get(job, []):
-                if part.name is None:
-                    named.setdefault(part, {})
-        return [entry for part, sent in named.items() for entry in part.declare(sent)]
+        # A generator has the turn only for a request, as it may wait for a thread that needs it.
+        for job in self._generated.keys() & {task.job for task in tasks}:
+            self._take_up(job)
+        named = list(self._of(tasks))
+        self._just_named = [part for part, _ in named if part.name is None]
+        return [entry for part, sent in named for entry in part.declare(sent)]
+
+    def withdraw(self) -> None:
+        """The pool has taken the latest request back, with the parts that it would have opened."""
+        for part in self._just_named:
+            part.name = None
 
     def settle(self, answered: Iterable[TaskRequest]) -> None:
         for part, sent in self._of(answered):
             part.settle(sent)
+        if self._generated:
+            self._put_back()
 
     def of_generator(self, repeated: set[str]) -> dict[str, Part]:
         """Those that may have passed an earlier one, which need not have stored anything."""
@@ -261,20 +278,17 @@ class Parts:
         """A later call of this client closes each part that is still open, by sending the rest."""
         _senders.end(self._mark)
         for job, parts in self._by_job.items():
-            for part in parts:
-                if part.name and not part.growing and any(part.owed.values()):
-                    self._unclosed.setdefault(job, []).append(part)
-        for job in self._taken_up:
-            if not self._unclosed.get(job):
-                self._unclosed.pop(job, None)
-        self._turn.close()
+            self._keep_open(job, parts)
+        self._put_back()
 
     def _of(self, tasks: Iterable[TaskRequest]) -> Iterator[tuple[Part, _Owed]]:
         by_job: dict[str, _Owed] = defaultdict(lambda: defaultdict(Counter))
         for task in tasks:
             if task.job in self._by_job:
                 by_job[task.job][task.lane][_identity(task)] += 1
-        return ((part, sent) for job, sent in by_job.items() for part in self._by_job[job])
+        for job, sent in by_job.items():
+            for part in *self._taken_up.get(job, ()), *self._by_job[job]:
+                yield part, sent
 
 
 def _digest_of(key: str | int) -> int:

@@ -5,7 +5,7 @@ import unittest
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from allot import AllotError, Client, TaskRequest
+from allot import AllotError, TaskRequest
 
 from .local_pool import PoolTestCase
 
@@ -43,33 +43,30 @@ class OpenBugs(PoolTestCase):
         script = "(sleep 0.2; exit 3) &"
         self.assert_no_success("submit", "--lane=a", "--wait", "--", "sh", "-c", script)
 
-    @unittest.expectedFailure
     def test_a_follower_by_id_waits_for_the_later_tasks_of_its_call(self) -> None:
-        """recheck-links-5: a client knows its call's jobs only by name."""
         self.client.submit([TaskRequest("a", ["true"], job="by-id")])
         [job] = self.client.wait_for_job("a", "by-id")
         follower = TaskRequest("a", ["true"], job="behind", after=[str(job.id)])
         self.client.submit([follower, *FILLER, TaskRequest("a", ["false"], job="by-id")])
         self.assertEqual(self.client.wait_for_job("a", "behind")[0].succeeded, 0)
 
-    @unittest.expectedFailure
     def test_followers_do_not_keep_their_own_job_out_of_its_lane(self) -> None:
-        """recheck-links-6: no further request is sent while one is refused."""
         followers = [TaskRequest("small", ["true", str(i)], after=["late"]) for i in range(4)]
         tasks = [*followers, *FILLER, TaskRequest("small", ["true"], job="late")]
-        try:
-            outcomes = Client(self.urls, self.token, patience_s=2).submit(tasks)
-        except AllotError as refusal:
-            self.assertEqual(refusal.code, "invalid")
-        else:
-            self.assertTrue(outcomes[-1].stored)
+        self.assertTrue(all(outcome.stored for outcome in self.client.submit(tasks)))
 
-    @unittest.expectedFailure
     def test_an_invalid_call_leaves_no_part_for_the_next(self) -> None:
-        """recheck-links-7: the client keeps a part that the pool took back."""
         self.client.run(TaskRequest("a", ["true"], job="grown"))
         invalid = TaskRequest("a", ["true"], after=["grown", "typo"])
         with self.assertRaises(AllotError):
             self.client.submit([invalid, *FILLER, TaskRequest("a", ["true", "1"], job="grown")])
         self.client.run(TaskRequest("a", ["true", "2"], job="grown"))
         self.assertFalse(self.client.jobs("a", "grown")[0].open_parts)
+
+    def test_nor_does_one_whose_first_request_had_a_task_of_the_job(self) -> None:
+        invalid = TaskRequest("a", ["true"], job="mistyped", after=["typo"])
+        valid = TaskRequest("a", ["true"], job="mistyped")
+        with self.assertRaises(AllotError):
+            self.client.submit([invalid, *FILLER, valid])
+        self.client.submit([valid, *FILLER, valid])
+        self.assertFalse(self.client.jobs("a", "mistyped")[0].open_parts)

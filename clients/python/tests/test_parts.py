@@ -36,6 +36,9 @@ class PartsTest(unittest.TestCase):
 
         self.client = Client(f"http://{Peer.serve(self)}", "token", patience_s=0.2)
 
+    def keys_sent(self) -> list[str]:
+        return [task["key"] for request in self.requests for task in request["tasks"]]
+
     def open_after_each_request(self) -> list[list[str]]:
         """As LANE/JOB, for each open part."""
         open_parts: dict[tuple[str, str, str], bool] = {}
@@ -56,12 +59,26 @@ class PartsTest(unittest.TestCase):
         self.assertEqual(self.open_after_each_request(), [["a/j", "b/j"]] * 2 + [[]] * 2)
         self.assertEqual([part["remaining"] for part in self.requests[0]["parts"]], [1, 1])
 
-    def test_a_job_is_opened_with_a_follower_that_comes_before_it(self) -> None:
-        self.client.submit([replace(LARGE, job="next", after=["j"]), LARGE])
-        self.assertEqual(self.open_after_each_request(), [["a/j"], []])
+    def test_a_follower_is_sent_behind_all_of_its_job(self) -> None:
+        last = replace(LARGE, job="last", key="last", input_from=["next"])
+        follower = replace(LARGE, job="next", key="next", after=["j"])
+        tasks = [last, replace(LARGE, key="1"), follower, replace(LARGE, key="2")]
+        keys = [outcome.key for outcome in self.client.submit(tasks)]
+        self.assertEqual(keys, ["last", "1", "next", "2"])
+        self.assertEqual(self.keys_sent(), ["1", "2", "next", "last"])
+
+    def test_but_one_that_follows_item_by_item_only_behind_the_first(self) -> None:
+        each = replace(LARGE, job="f", after_each="j")
+        keys = ["f:1", "j:1", "j:2", "f:2", "j:3"]
+        self.client.submit([replace(each if "f" in key else LARGE, key=key) for key in keys])
+        self.assertEqual(self.keys_sent(), ["j:1", "f:1", "j:2", "f:2", "j:3"])
+
+    def test_followers_in_a_circle_are_left_to_the_pool(self) -> None:
+        self.client.submit([replace(LARGE, job=a, key=a, after=[b]) for a, b in ("jk", "kj")])
+        self.assertEqual(self.keys_sent(), ["j", "k"])
 
     @unittest.expectedFailure
-    def test_so_is_one_that_a_generator_gives_later(self) -> None:
+    def test_a_follower_waits_for_what_its_generator_gives_later(self) -> None:
         """callers-16: a generator's later tasks are not known yet."""
         others = [replace(LARGE, job=None)] * 3
         self.client.submit(iter([replace(LARGE, job=None, after=["j"]), *others, LARGE]))
@@ -93,9 +110,7 @@ class PartsTest(unittest.TestCase):
             list(threads.map(self.client.submit, ([task] for task in tasks[1:])))
         self.assertEqual(self.open_after_each_request()[-1], [])
 
-    @unittest.expectedFailure
     def test_the_rest_of_one_job_does_not_wait_for_anothers_generator(self) -> None:
-        """recheck-fronts-4: the client's one lock is held while a generator is read."""
         for job in "jk":
             self.served = len(self.requests) + 1
             self.client.submit([replace(LARGE, job=job, key=job + key) for key in "12"])
@@ -107,6 +122,22 @@ class PartsTest(unittest.TestCase):
                 thread.submit(self.client.submit, [replace(LARGE, job="k", key="k2")]).result(2)
 
             self.client.submit(rest())
+        self.assertEqual(self.open_after_each_request()[-1], [])
+
+    def test_a_generator_and_the_thread_that_it_waits_for_may_share_one_jobs_rest(self) -> None:
+        tasks = [replace(LARGE, key=key) for key in "abcde"]
+        self.served = 1
+        self.client.submit(tasks)
+        self.served = 1_000
+        with ThreadPoolExecutor(1) as thread:
+
+            def rest() -> Iterator[TaskRequest]:
+                yield from tasks[1:3]
+                thread.submit(self.client.submit, [tasks[3]]).result(2)
+                yield tasks[4]
+
+            self.client.submit(rest())
+        self.assertEqual(list(map(bool, self.open_after_each_request())), [True] * 4 + [False])
 
     def test_a_users_key_that_begins_as_a_made_up_one_still_names_its_part(self) -> None:
         self.client.submit([replace(LARGE, key=f"auto-tune:{item}") for item in range(2)])

@@ -2,6 +2,7 @@ package dev.allot.client;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.AuditPage;
 import dev.allot.api.AuditQuery;
@@ -41,6 +42,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -107,22 +109,44 @@ public final class AllotClient {
    *     several requests, and the earlier ones stand.
    */
   public List<Submission> submit(List<TaskRequest> tasks) {
-    var outcomes = new ArrayList<Submission>(tasks.size());
+    var outcomes = new Submission[tasks.size()];
     List<SubmissionBatch> batches = SubmissionBatch.split(tasks);
+    boolean poolServes = true;
+    if (batches.size() > 1) {
+      try {
+        List<Integer> order = SendingOrder.of(List.copyOf(tasks), this::nameOfJob);
+        if (IntStream.range(0, order.size()).anyMatch(at -> order.get(at) != at)) {
+          batches = SubmissionBatch.split(tasks, order);
+        }
+      } catch (ApiException _) {
+        poolServes = false;
+      }
+    }
     try (var parts = new JobParts(unclosed)) {
       if (batches.size() > 1 || !unclosed.isEmpty()) {
         parts.expect(tasks);
       }
       Set<String> spoilt = new HashSet<>();
-      boolean poolServes = true;
       for (SubmissionBatch batch : batches) {
         batch.refuseFollowersOf(spoilt);
         poolServes = poolServes && batch.send(failover, parts);
         spoilt.addAll(batch.spoiltJobs());
-        outcomes.addAll(batch.outcomes());
+        batch.copyOutcomesTo(outcomes);
       }
     }
-    return outcomes;
+    return new ArrayList<>(List.of(outcomes));
+  }
+
+  /** Empty if the pool shows no such job, and then it is for the pool to refuse a follower. */
+  private Optional<String> nameOfJob(long id) {
+    try {
+      return Optional.of(job(id).job());
+    } catch (ApiException e) {
+      if (e.error().code() == ApiError.Code.UNAVAILABLE) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
   /** Whether {@link #submit(List)} would store some of these before it has sent the others. */

@@ -88,8 +88,9 @@ final class JobPart {
         });
   }
 
-  boolean isUndeclared() {
-    return name == null && !owed.isEmpty();
+  void withdraw() {
+    name = null;
+    digestByLane.clear();
   }
 
   boolean isOpen() {

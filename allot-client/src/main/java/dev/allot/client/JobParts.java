@@ -8,10 +8,8 @@ import dev.allot.api.OpenPart;
 import dev.allot.api.TaskRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Semaphore;
@@ -31,6 +29,7 @@ final class JobParts implements AutoCloseable {
   }
 
   private final Unclosed unclosed;
+  private final List<JobPart> justNamed = new ArrayList<>();
   private final List<String> takenUp = new ArrayList<>();
   private final Map<String, List<JobPart>> byJob = new HashMap<>();
 
@@ -68,21 +67,21 @@ final class JobParts implements AutoCloseable {
   /** The parts to name in a request that has these tasks. */
   List<OpenPart> declare(List<TaskRequest> tasks) {
     List<OpenPart> declared = new ArrayList<>();
-    Set<JobPart> named = new HashSet<>();
+    justNamed.clear();
     forEachPart(
         tasks,
         (part, its) -> {
-          named.add(part);
+          if (!part.isOpen()) {
+            justNamed.add(part);
+          }
           declared.addAll(part.declare(its));
         });
-    // A follower must also wait for what later requests of this call add to its job.
-    tasks.stream()
-        .flatMap(task -> task.awaitedJobs().stream())
-        .distinct()
-        .flatMap(job -> byJob.getOrDefault(job, List.of()).stream())
-        .filter(part -> part.isUndeclared() && !named.contains(part))
-        .forEach(part -> declared.addAll(part.declare(List.of())));
     return declared;
+  }
+
+  /** The pool has taken the latest request back, with the parts that it would have opened. */
+  void withdraw() {
+    justNamed.forEach(JobPart::withdraw);
   }
 
   void settle(List<TaskRequest> answered) {

@@ -44,7 +44,8 @@ final class SubmissionBatch {
 
   private record Conflicts(List<Integer> conflicts) {}
 
-  private final int firstIndex;
+  /** Of its tasks in the caller's list. */
+  private final List<Integer> places;
 
   /** As the caller gave them, so some have no key. */
   private final List<TaskRequest> given;
@@ -54,29 +55,46 @@ final class SubmissionBatch {
 
   private final List<Submission> outcomes = new ArrayList<>();
 
-  private SubmissionBatch(List<TaskRequest> callersList, int firstIndex, List<TaskRequest> tasks) {
-    this.firstIndex = firstIndex;
-    this.given = callersList.subList(firstIndex, firstIndex + tasks.size());
+  /** Whether the pool may have acted on an earlier try. */
+  private boolean mayHaveArrived;
+
+  private boolean followsAnother;
+
+  private SubmissionBatch(
+      List<TaskRequest> callersList, List<Integer> places, List<TaskRequest> tasks) {
+    this.places = places;
+    this.given = places.stream().map(callersList::get).toList();
     this.tasks = new ArrayList<>(tasks);
     var unsent = new ApiError(ApiError.Code.UNAVAILABLE, "not sent");
     tasks.forEach(task -> outcomes.add(withoutId(task, Submission.Status.REFUSED, unsent)));
   }
 
   static SubmissionBatch of(List<TaskRequest> given) {
-    return new SubmissionBatch(given, 0, given.stream().map(SubmissionBatch::keyed).toList());
+    return new SubmissionBatch(
+        List.copyOf(given), inOrder(given), given.stream().map(SubmissionBatch::keyed).toList());
   }
 
-  /** Gives every task a key, and cuts the list into requests. */
+  private static List<Integer> inOrder(List<TaskRequest> tasks) {
+    return IntStream.range(0, tasks.size()).boxed().toList();
+  }
+
   static List<SubmissionBatch> split(List<TaskRequest> tasks) {
+    return split(tasks, inOrder(tasks));
+  }
+
+  /** Gives every task a key, and cuts the list into requests, in the order of these places. */
+  static List<SubmissionBatch> split(List<TaskRequest> list, List<Integer> order) {
+    List<TaskRequest> tasks = List.copyOf(list);
     var batches = new ArrayList<SubmissionBatch>();
     var open = new ArrayList<TaskRequest>();
     int openBytes = 0;
     int firstIndex = 0;
-    for (TaskRequest task : tasks) {
-      TaskRequest keyed = keyed(task);
+    for (int place : order) {
+      TaskRequest keyed = keyed(tasks.get(place));
       int bytes = json(keyed).length;
       if (!open.isEmpty() && (open.size() == MAX_TASKS || openBytes + bytes > MAX_BYTES)) {
-        batches.add(new SubmissionBatch(tasks, firstIndex, open));
+        batches.add(
+            new SubmissionBatch(tasks, order.subList(firstIndex, firstIndex + open.size()), open));
         firstIndex += open.size();
         open.clear();
         openBytes = 0;
@@ -85,8 +103,9 @@ final class SubmissionBatch {
       openBytes += bytes;
     }
     if (!open.isEmpty()) {
-      batches.add(new SubmissionBatch(tasks, firstIndex, open));
+      batches.add(new SubmissionBatch(tasks, order.subList(firstIndex, order.size()), open));
     }
+    batches.stream().skip(1).forEach(batch -> batch.followsAnother = true);
     return batches;
   }
 
@@ -124,15 +143,16 @@ final class SubmissionBatch {
     } while (jobs.addAll(spoiltJobs()));
   }
 
-  List<Submission> outcomes() {
-    return outcomes;
+  /** Sets its outcomes at their tasks' places. */
+  void copyOutcomesTo(Submission[] all) {
+    IntStream.range(0, places.size()).forEach(i -> all[places.get(i)] = outcomes.get(i));
   }
 
   /** The places, in the caller's list, of the tasks that would conflict. */
   Stream<Integer> conflicts(Failover failover) {
     try {
       PeerReply response = failover.send(Call.idempotentPost("/v1/conflicts", TaskBatch.of(tasks)));
-      return response.as(Conflicts.class).conflicts().stream().map(place -> firstIndex + place);
+      return response.as(Conflicts.class).conflicts().stream().map(places::get);
     } catch (ApiException e) {
       throw renumber(e, unsettled());
     }
@@ -144,6 +164,11 @@ final class SubmissionBatch {
     try {
       List<OpenPart> declared = parts.declare(sent.stream().map(given::get).toList());
       return send(failover, declared, encode(sent, declared));
+    } catch (ApiException e) {
+      if (!mayHaveArrived) {
+        parts.withdraw();
+      }
+      throw e;
     } finally {
       parts.settle(
           sent.stream().filter(index -> isFinal(outcomes.get(index))).map(given::get).toList());
@@ -180,7 +205,7 @@ final class SubmissionBatch {
         for (int i = 0; i < open.size(); i++) {
           record(open.get(i), replies.get(i));
         }
-      } else if (response != null && !response.isTransient()) {
+      } else if (response != null && !response.isTransient() && !hidesStoredTasks(response)) {
         throw renumber(response.failure(), open);
       } else {
         // Only a status for each task says that a request which arrived stored nothing.
@@ -188,6 +213,7 @@ final class SubmissionBatch {
         ApiError cause = attempts.lastFailure().error();
         open.forEach(index -> record(index, withoutId(tasks.get(index), status, cause)));
       }
+      mayHaveArrived |= attempts.lastWasSent();
       open = unsettled();
       Set<String> begun = open.isEmpty() ? Set.of() : begunJobs();
       open.forEach(index -> redrawKeyIfRefused(index, begun));
@@ -195,6 +221,12 @@ final class SubmissionBatch {
         return open.isEmpty();
       }
     }
+  }
+
+  /** A proxy's 404 ends only a call that has surely stored nothing, as at a wrong address. */
+  private boolean hidesStoredTasks(PeerReply response) {
+    return (mayHaveArrived || followsAnother)
+        && response.failure().error().code() == ApiError.Code.UNAVAILABLE;
   }
 
   /**
@@ -221,8 +253,7 @@ final class SubmissionBatch {
         TASK_INDEX
             .matcher(failure.error().message())
             .replaceFirst(
-                match ->
-                    "tasks[" + (firstIndex + sent.get(Integer.parseInt(match.group(1)))) + "]");
+                match -> "tasks[" + places.get(sent.get(Integer.parseInt(match.group(1)))) + "]");
     return new ApiException(failure.error().code(), message);
   }
 

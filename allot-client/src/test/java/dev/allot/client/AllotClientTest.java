@@ -54,6 +54,18 @@ class AllotClientTest {
   }
 
   @Test
+  void itDoesNotEndACallThatMayHaveStoredTasks() throws IOException {
+    ScriptedPeer.Step noRoute = _ -> new ScriptedPeer.Answer(404, Map.of("message", "no route"));
+    TaskRequest large = UNKEYED.toBuilder().stdin("x".repeat(1 << 20)).build();
+    try (var peer =
+        new ScriptedPeer(ScriptedPeer.HANG_UP, noRoute, all(ACCEPTED), noRoute, all(ACCEPTED))) {
+      assertThat(patient(peer).submit(List.of(large, large)))
+          .map(Submission::status)
+          .containsExactly(ACCEPTED, ACCEPTED);
+    }
+  }
+
+  @Test
   void theNewKeyOfATaskThatItsJobLacksNamesTheFirst() throws IOException {
     TaskRequest task = UNKEYED.toBuilder().job("j").build();
     ScriptedPeer.Step half = ScriptedPeer.each(one -> "k".equals(one.key()) ? ACCEPTED : REFUSED);

@@ -5,7 +5,10 @@ import static dev.allot.api.Submission.Status.REFUSED;
 import static dev.allot.client.ScriptedPeer.all;
 import static dev.allot.client.ScriptedPeer.each;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.allot.api.ApiError;
+import dev.allot.api.JobInput;
 import dev.allot.api.OpenPart;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
@@ -93,14 +96,56 @@ class JobPartsTest {
   }
 
   @Test
-  void aJobIsOpenedWithAFollowerThatComesBeforeIt() throws IOException {
-    try (var peer = new ScriptedPeer(all(ACCEPTED))) {
-      client(peer)
-          .submit(List.of(LARGE.toBuilder().job("next").after(List.of("j")).build(), LARGE));
+  void aFollowerIsSentBehindAllOfItsJob() throws IOException {
+    TaskRequest last =
+        LARGE.toBuilder().job("last").inputFrom(List.of(JobInput.of("next"))).build();
+    TaskRequest next = LARGE.toBuilder().job("next").after(List.of("j")).build();
 
-      assertThat(peer.parts)
-          .map(parts -> parts.stream().map(p -> p.job() + p.remaining() + p.last()).toList())
-          .containsExactly(List.of("j1false"), List.of("j0true"));
+    assertThat(
+            keysSent(
+                last.withKey("last"), LARGE.withKey("1"), next.withKey("next"), LARGE.withKey("2")))
+        .containsExactly("1", "2", "next", "last");
+  }
+
+  @Test
+  void soIsOneThatNamesItsJobById() throws IOException {
+    TaskRequest next = LARGE.toBuilder().job("next").after(List.of("id:7", "8")).build();
+
+    assertThat(keysSent(next.withKey("next"), LARGE.withKey("1"))).containsExactly("1", "next");
+  }
+
+  @Test
+  void butOneThatFollowsItemByItemOnlyBehindTheFirst() throws IOException {
+    TaskRequest each = LARGE.toBuilder().job("f").afterEach("j").build();
+
+    assertThat(
+            keysSent(
+                each.withKey("f:1"),
+                LARGE.withKey("j:1"),
+                LARGE.withKey("j:2"),
+                each.withKey("f:2"),
+                LARGE.withKey("j:3")))
+        .containsExactly("j:1", "f:1", "j:2", "f:2", "j:3");
+  }
+
+  @Test
+  void anInvalidFirstRequestLeavesNoPartForTheNextCall() throws IOException {
+    try (var peer =
+        new ScriptedPeer(ScriptedPeer.error(ApiError.Code.INVALID, "no"), all(ACCEPTED))) {
+      AllotClient client = client(peer);
+      assertThatThrownBy(() -> client.submit(List.of(LARGE, LARGE))).hasMessageContaining("no");
+      client.submit(STEP);
+
+      assertThat(peer.parts.getLast()).isEmpty();
+    }
+  }
+
+  private static List<String> keysSent(TaskRequest... tasks) throws IOException {
+    try (var peer = new ScriptedPeer(all(ACCEPTED))) {
+      assertThat(client(peer).submit(List.of(tasks)))
+          .map(Submission::key)
+          .isEqualTo(Stream.of(tasks).map(TaskRequest::key).toList());
+      return peer.keys().stream().flatMap(List::stream).toList();
     }
   }
 

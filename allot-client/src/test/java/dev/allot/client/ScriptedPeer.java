@@ -62,6 +62,7 @@ final class ScriptedPeer implements AutoCloseable {
     server.createContext("/v1/tasks", this::answer);
     server.createContext("/healthz", this::answerProbe);
     server.createContext("/v1/revision", this::answerProbe);
+    server.createContext("/v1/jobs/", ScriptedPeer::answerJob);
     server.setExecutor(threads);
     server.start();
   }
@@ -111,6 +112,19 @@ final class ScriptedPeer implements AutoCloseable {
       exchange.sendResponseHeaders(200, -1);
     }
     probes.release();
+  }
+
+  /** Only "j" has an id, which is 7. */
+  private static void answerJob(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      boolean found = exchange.getRequestURI().getPath().endsWith("/7");
+      exchange.sendResponseHeaders(found ? 200 : 404, 0);
+      PeerReply.JSON.writeValue(
+          exchange.getResponseBody(),
+          found
+              ? Map.of("id", 7, "lane", "a", "job", "j")
+              : Map.of("error", new ApiError(ApiError.Code.NOT_FOUND, "no job")));
+    }
   }
 
   private void answerListing(HttpExchange exchange) throws IOException {

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Answers that a real pool gives only at moments which are hard to arrange. */
 @Timeout(120)
@@ -91,7 +90,6 @@ class StandInPoolTest {
   }
 
   @Test
-  @ExpectedToFail("recheck-links-8: a proxy's 404 ends the call, and its earlier try is forgotten")
   void sbatchFindsItsJobThoughAProxyLosesTheAnswerAndThenItsRoute() throws IOException {
     server.createContext(
         "/v1/tasks",
