@@ -24,7 +24,7 @@ The check of repeated runs also had to learn something. A task that `--task-wait
 
 ## Not covered
 
-The refound starts from the folders as they were stopped. It never goes back to older copies, as `CommitCheck` cannot follow a shard back in time. `StopCheck` excuses a process that ever had a grant.
+The refound starts from the folders as they were stopped. It never goes back to older copies, as `CommitCheck` cannot follow a shard back in time. Restores have [a swarm of their own](going-back-in-time.md). `StopCheck` excuses a process that ever had a grant.
 
 ## Runs
 

@@ -10,4 +10,4 @@
 
 **Cost.** Up to 100 reads for a request that has keys of that form.
 
-**Test.** `TeamBordersStoriesTest.aRerunThatNamesNoFirstSenderDoesNotRunAsItsCaller`. It sends what that release's source sends; the old program itself was not run.
+**Test.** `TeamBordersStoriesTest.aRerunThatNamesNoFirstSenderDoesNotRunAsItsCaller`. It sends what that release's source sends. We later ran 0.5.0's own program once against each of two real pools, with the admin's token on a team's failed job. 0.7.0 accepted both tasks, and today's pool refuses them.
