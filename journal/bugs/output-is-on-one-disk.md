@@ -6,7 +6,7 @@
 
 **Cause.** Only worker-only peers copy output to the store.
 
-**Fix.** Every peer now copies a stream that its result cannot hold. Doing only that would have let a lane that prints much lose its collected files to the quota, and fill a local pool's disk. So copies have room of their own, which is a hundredth of the lane's quota, and a stable peer makes none beyond it. Its stop does not wait for a copy, or an outage of the store would hold up a roll.
+**Fix.** Every peer now copies a stream that its result cannot hold. Doing only that would have let a lane that prints much lose its collected files to the quota, and fill a local pool's disk. So copies have room of their own, which is a hundredth of the lane's quota, and a stable peer makes none beyond it. Its stop at first waited for no copy, or an outage of the store would hold up a roll.
 
 A model tester broke the first version twice. A copy that did not fit made its peer call a nearly full store away for good (recheck-keep-1), so such a copy is now dropped. And each peer took the whole hundredth between two counts, and the excess was charged (recheck-keep-2), so these copies now have keys of their own and are never charged.
 
@@ -30,3 +30,17 @@ A model tester saw that a copy, or a collected file, was sometimes never written
 All four tests failed before. The first two causes also showed on real peers, and no longer do. The third was not tried on them. The tester's one failing run with no fault fits the second cause, but its logs are gone, so that is a guess.
 
 **Cost.** A peer that owes a copy to a full store tries one write a minute.
+
+## A drained peer dropped the copies that it owed (steward-1)
+
+A model tester of the operator's tools ran 1,200 short tasks beside a healthy bucket that took 100 ms a call, and drained their peer. It said `drained`, and 1,081 outputs were gone.
+
+**Cause.** A stable peer queues the copies that a slow store cannot take at once. One thread made them, and no exit waited for it.
+
+**Fix.** A drain, a restart and a stop now wait for those copies, until none has been made for 30 s. The queue is worked off four at a time, and a copy that does not fit into it is logged.
+
+**Cost.** A roll takes longer by each peer's queue, which is 8 minutes for a full one at that latency. `--task-wait` and `--grace` bound that. An outage adds up to 30 s.
+
+**What stays.** The queue holds 10,000 copies, and is forgotten if the peer is killed, or exits in a longer outage.
+
+**Test.** `aStablePeersExitWaitsForTheCopiesThatItOwes` failed before.

@@ -274,7 +274,7 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
 
   @Override
   public boolean owesOutput() {
-    return mayVanish && output.owesAny();
+    return output.owesAny();
   }
 
   @Override

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
@@ -34,6 +35,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,9 @@ public final class StoredOutput {
   private static final long STABLE_PEERS_WAIT_SECONDS = 1;
   private static final int MOST_OWED = 10_000;
   private static final long LONGEST_PAUSE_SECONDS = 60;
+
+  /** A stable peer's exit waits no longer for a store that takes nothing, or a roll would stall. */
+  private static final long EXIT_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** About a minute's retries. A lane that is still unknown by then has died. */
   private static final int MOST_LOOKS_FOR_A_LANE = 120;
@@ -94,6 +99,12 @@ public final class StoredOutput {
   private final Queue<Owed> owed = new ArrayBlockingQueue<>(MOST_OWED);
   private final Semaphore turns = new Semaphore(AT_ONCE, true);
 
+  /** Those that are owed, or being written. */
+  private final AtomicInteger unsettled = new AtomicInteger();
+
+  /** When a copy was last made, or else when this peer began to owe some. */
+  private volatile long movedAtNanos;
+
   // Only the thread that retries uses these.
   private long pauseSeconds;
   private long retryAtNanos = System.nanoTime();
@@ -127,9 +138,13 @@ public final class StoredOutput {
             pool.self(),
             from,
             new AtomicInteger(MOST_LOOKS_FOR_A_LANE));
+    if (unsettled.get() == 0) {
+      movedAtNanos = System.nanoTime();
+    }
+    unsettled.incrementAndGet();
     // A slow store must not set the pace of a peer that keeps the output itself.
     if (awaitsFirstStore() || (!mayVanish && turns.hasQueuedThreads())) {
-      var _ = owed.offer(copy);
+      owe(copy);
       return;
     }
     try {
@@ -143,8 +158,21 @@ public final class StoredOutput {
     }
   }
 
+  /** Whether it owes copies that this peer's exit should wait for. */
   boolean owesAny() {
-    return !owed.isEmpty() || turns.availablePermits() < AT_ONCE;
+    return unsettled.get() > 0
+        && (mayVanish || System.nanoTime() - movedAtNanos < EXIT_PATIENCE_NANOS);
+  }
+
+  private void owe(Owed copy) {
+    if (!owed.offer(copy)) {
+      giveUp("the file store is %,d copies behind".formatted(MOST_OWED));
+    }
+  }
+
+  private void giveUp(String why) {
+    unsettled.decrementAndGet();
+    log.sayRarely("output dropped", "a task's output stays only on this peer: " + why);
   }
 
   private boolean awaitsFirstStore() {
@@ -156,8 +184,13 @@ public final class StoredOutput {
     if (awaitsFirstStore() || System.nanoTime() - retryAtNanos < 0) {
       return;
     }
-    for (int left = owed.size(); left > 0 && store.trouble() == null; left--) {
-      if (!write(owed.remove())) {
+    for (int left = owed.size(); left > 0 && store.trouble() == null; left -= AT_ONCE) {
+      List<CompletableFuture<Boolean>> writes =
+          Stream.generate(owed::remove)
+              .limit(Math.min(left, AT_ONCE))
+              .map(copy -> CompletableFuture.supplyAsync(() -> write(copy), threads))
+              .toList();
+      if (writes.stream().map(CompletableFuture::join).toList().contains(false)) {
         // Each try may take the last room of a nearly full store for a moment.
         pauseSeconds = Math.min(pauseSeconds + 1, LONGEST_PAUSE_SECONDS);
         retryAtNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(pauseSeconds);
@@ -187,14 +220,15 @@ public final class StoredOutput {
       if (mayVanish) {
         quotas.put(lane, copy.key(), object);
       } else if (!putExtra(lane, copy.key() + ObjectKeys.EXTRA, object)) {
-        var _ = owed.offer(copy);
+        owe(copy);
         return false;
       }
-    } catch (IOException | ApiException e) {
-      if (e instanceof ApiException || !owed.offer(copy)) {
-        log.sayRarely(
-            "stored output", "a task's output stays only on this peer: " + e.getMessage());
-      }
+      movedAtNanos = System.nanoTime();
+      unsettled.decrementAndGet();
+    } catch (IOException _) {
+      owe(copy);
+    } catch (RuntimeException e) {
+      giveUp(String.valueOf(e.getMessage()));
     } finally {
       turns.release();
     }

@@ -51,7 +51,7 @@ abstract class StoreCase {
   FileLane latestLane = LANE;
   boolean laneHasDied;
   int level = 6;
-  boolean hasTakenStore = true;
+  volatile boolean hasTakenStore = true;
   long era;
   boolean sweeps = true;
   long storeTimeMs = 2 * HOUR_MS;

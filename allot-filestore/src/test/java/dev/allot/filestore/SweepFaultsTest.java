@@ -1,5 +1,6 @@
 package dev.allot.filestore;
 
+import static com.google.common.util.concurrent.MoreExecutors.newDirectExecutorService;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SweepFaultsTest extends StoreCase {
   private static final ObjectKeys KEYS = new ObjectKeys(1);
+  private static final Runner.Output PRINTED = new Runner.Output(0, new byte[9_000], true);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -222,13 +224,25 @@ class SweepFaultsTest extends StoreCase {
 
   /** The lane has room for one such copy. */
   private StoredOutput printedOnAStablePeer() {
-    try (var threads = Executors.newCachedThreadPool()) {
-      var output = new StoredOutput(store, new Quotas(store), pool, threads, false, log);
-      output.keep(
-          launchOf(task -> task),
-          Output.Stream.STDOUT,
-          _ -> new Runner.Output(0, new byte[9_000], true));
-      return output;
+    var output =
+        new StoredOutput(store, new Quotas(store), pool, newDirectExecutorService(), false, log);
+    output.keep(launchOf(task -> task), Output.Stream.STDOUT, _ -> PRINTED);
+    return output;
+  }
+
+  @Test
+  void aStablePeersExitWaitsForTheCopiesThatItOwes() throws Exception {
+    hasTakenStore = false;
+    var config = new PeerFiles.Config(new FolderStore(root), 0L);
+    try (var peer = new PeerFiles(config, local.resolve("cache"), false, pool, log)) {
+      peer.keepOutput(launchOf(task -> task), Output.Stream.STDOUT, true, _ -> PRINTED);
+      assertThat(peer.owesOutput()).isTrue();
+
+      hasTakenStore = true;
+      while (peer.owesOutput()) {
+        Thread.sleep(20);
+      }
+      assertThat(store.list(KEYS.outputs())).hasSize(1);
     }
   }
 
