@@ -6,6 +6,7 @@ import static dev.allot.exec.TestRunner.await;
 import static dev.allot.exec.TestRunner.shell;
 import static dev.allot.exec.TestRunner.sleepers;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.allot.exec.host.Folders;
@@ -104,6 +105,40 @@ public class LifetimeTest extends RunnerCase {
       task.run().thaw();
       assertEnded(task.exit().join(), 0, "");
     }
+  }
+
+  @Test
+  void aShellWithJobControlNeverTakesAFreezeForItsChildsStop() throws InterruptedException {
+    String script = "set -m; sh -c 'sleep $0 & while :; do :; done' $1; exit 0";
+    // On its child's CPU, and as a batch process, the shell does not run as soon as it is woken.
+    String oneCpu = "taskset -c $(taskset -pc $$ | grep -o '[0-9]*$') chrt --batch 0";
+    var request = shell("a", "exec " + oneCpu + " bash -c \"$1\" - $2", script, seconds);
+    TestRunner.Started task = peer.start(request.toBuilder().killLeftovers(true).build());
+    await(() -> sleepers(seconds).size() == 1);
+    for (int turn = 0; turn < 10; turn++) {
+      task.run().freeze();
+      await(() -> task.exit().isDone() || stoppedSleepers() == 1);
+      task.run().thaw();
+      await(() -> stoppedSleepers() == 0);
+    }
+    task.run().kill();
+
+    assertKilled(task.exit().join());
+  }
+
+  @Test
+  void aParentThatStopsItselfAtAThawIsWokenAgain() throws InterruptedException {
+    // It does at SIGCONT what script(1) does at the SIGCHLD of a stop.
+    String script = "trap 'trap - CONT; kill -STOP $$; kill $!' CONT; sleep $1 & wait";
+    assumeFalse(means().cgroups());
+    TestRunner.Started task = peer.start(shell("a", script, seconds));
+    await(() -> sleepers(seconds).size() == 1);
+    task.run().freeze();
+    await(() -> stoppedSleepers() == 1);
+    task.run().thaw();
+
+    await(() -> task.exit().isDone());
+    assertThat(sleepers(seconds)).isEmpty();
   }
 
   @Test

@@ -11,6 +11,9 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Signals and meters the processes of a cell's task, through its cgroups where it has them. */
@@ -20,11 +23,20 @@ public final class CellProcesses {
   /** A task may take a few looks to come to its stop. */
   private static final int MOST_STIRRINGS = 3;
 
+  /** A parent that gets no CPU must not keep its children running. */
+  private static final long PARENTS_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long PARENT_LOOK_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+  private static final long WATCH_WOKEN_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long WOKEN_LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final ProcessHandle first;
   private final CellGroups groups;
   private KillOrder killOrder = KillOrder.USUAL;
   private long turns;
   private int stirrings;
+  private Set<Long> wokenParents = Set.of();
+  private long wokenAtNanos;
 
   /**
    * What a task holds.
@@ -85,14 +97,29 @@ public final class CellProcesses {
     }
     // A process may fork before its turn comes.
     Set<Long> stopped = new HashSet<>();
+    long untilNanos = System.nanoTime() + PARENTS_PATIENCE_NANOS;
     for (int pass = 0; pass < MOST_PASSES; pass++) {
       List<Long> running = list().stream().filter(stopped::add).toList();
       if (running.isEmpty()) {
         return pass > 0;
       }
-      running.forEach(pid -> Kernel.signal(pid, Linux.SIGSTOP));
+      running.forEach(pid -> stop(pid, untilNanos));
     }
     return false;
+  }
+
+  /** A shell with job control that saw its child stop first would go on to its next line. */
+  private static void stop(long pid, long untilNanos) {
+    Kernel.signal(pid, Linux.SIGSTOP);
+    while (System.nanoTime() - untilNanos < 0
+        && isParent(pid)
+        && ProcessTree.load(List.of(pid)).runnable() > 0) {
+      LockSupport.parkNanos(PARENT_LOOK_NANOS);
+    }
+  }
+
+  private static boolean isParent(long pid) {
+    return !ProcessTree.children(pid).isEmpty();
   }
 
   /** A {@link #freeze} returns before that, and a fork that has begun is still carried out. */
@@ -122,8 +149,28 @@ public final class CellProcesses {
     release();
     if (!groups.setFrozen(false)) {
       // Children first, so that no shell sees one stopped.
-      list().reversed().forEach(pid -> Kernel.signal(pid, Linux.SIGCONT));
+      List<Long> all = list();
+      wokenParents = all.stream().filter(CellProcesses::isParent).collect(Collectors.toSet());
+      wokenAtNanos = System.nanoTime();
+      all.reversed().forEach(pid -> Kernel.signal(pid, Linux.SIGCONT));
     }
+  }
+
+  /**
+   * A parent still gets the SIGCHLD of its child's stop, at which some stop themselves, as {@code
+   * script} does. Returns how long to wait for the next look.
+   */
+  public long keepThawed() {
+    if (wokenParents.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    list().reversed().stream()
+        .filter(pid -> wokenParents.contains(pid) && ProcessTree.isStopped(pid))
+        .forEach(pid -> Kernel.signal(pid, Linux.SIGCONT));
+    if (System.nanoTime() - wokenAtNanos > WATCH_WOKEN_NANOS) {
+      wokenParents = Set.of();
+    }
+    return WOKEN_LOOK_NANOS;
   }
 
   /** Under the freezer, none can fork, or take another's death for the end of its input. */

@@ -44,17 +44,20 @@ public final class ProcessTree {
     Set<Long> seen = new HashSet<>(found);
     seen.add(except);
     for (int next = 0; next < found.size(); next++) {
-      for (Path thread : entries(found.get(next), "task")) {
-        StringTokenizer children = new StringTokenizer(read(thread.resolve("children")));
-        while (children.hasMoreTokens()) {
-          long child = Long.parseLong(children.nextToken());
-          if (seen.add(child)) {
-            found.add(child);
-          }
-        }
-      }
+      children(found.get(next)).stream().filter(seen::add).forEach(found::add);
     }
     return found.subList(1, found.size());
+  }
+
+  public static List<Long> children(long pid) {
+    List<Long> found = new ArrayList<>();
+    for (Path thread : entries(pid, "task")) {
+      StringTokenizer children = new StringTokenizer(read(thread.resolve("children")));
+      while (children.hasMoreTokens()) {
+        found.add(Long.parseLong(children.nextToken()));
+      }
+    }
+    return found;
   }
 
   public static List<Path> entries(long pid, String folder) {

@@ -346,12 +346,14 @@ final class Supervision {
     }
     if (freezeWanted) {
       processes.keepFrozen();
-    } else if (frozen) {
+      return waitNanos;
+    }
+    if (frozen) {
       processes.thaw();
       everThawed = true;
       frozen = false;
       whollyFrozen = false;
     }
-    return waitNanos;
+    return Math.min(waitNanos, processes.keepThawed());
   }
 }
