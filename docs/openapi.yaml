@@ -973,7 +973,7 @@ paths:
                 file_hold: {type: string, description: That of the head which the backup keeps.}
       responses:
         "200":
-          description: It is noted, unless a later backup has been read since.
+          description: It is noted, unless a backup has been saved since that head was read.
           content:
             application/json:
               schema: {type: object}

@@ -40,4 +40,14 @@ A model tester tried that fix on real peers.
 
 **Cost.** A backup takes two decrees in a pool with a store. After the first backup, each sweep writes about 85 bytes for each object. A lane's first listing also keeps what had expired since its last sweep. Two backups that differ may hold twice a quota. A pool that is still at level 5 keeps only the day of grace, and deleting an object no longer gives up a backup's files.
 
-**Still open.** An older backup needs its own copy of the store, and so does a pool that runs beside its original (`anOlderBackupFindsItsTasksInputs` is expected to fail). No fix is possible: an operator who keeps Monday's file and one who deletes it make the same calls, so serving the first would mean never deleting a file for the second. A backup to a pipe is never confirmed, as its client cannot know where it ends up, so the next one takes its place even if that fails after its last page. The same goes for a backup that another overtakes before it is synced.
+**Still open.** An older backup needs its own copy of the store, and so does a pool that runs beside its original (`anOlderBackupFindsItsTasksInputs` is expected to fail). No fix is possible: an operator who keeps Monday's file and one who deletes it make the same calls, so serving the first would mean never deleting a file for the second. A backup to a pipe is never confirmed, as its client cannot know where it ends up, so the next one takes its place even if that fails after its last page.
+
+## A backup that was overtaken (steward-5)
+
+A model tester of the operator's tools let a backup to a pipe end while another was syncing its file. That one said `Saved`, but its confirmation changed nothing, so the next backup to a pipe freed its files.
+
+**Fix.** The hold now also names the backup that counted as saved when it was read. While that is still so, a confirmation makes the newest backup count as saved. A late repeat finds another there, and changes nothing.
+
+**What stays.** The files of a result that expires between the two backups' ends may go. A restored pool expires that result too.
+
+**Test.** In `HeldBackupStoriesTest`, `oneThatEndsWhileAnotherIsSyncedStandsForIt` failed before.

@@ -21,6 +21,7 @@ import dev.allot.view.HeldBackups;
 import dev.allot.view.View;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -126,32 +127,34 @@ public final class BackupCalls {
         reply,
         view -> {
           long before = view.poolConfig().heldBackups().count();
-          agree(
-              new ConfigAmendment.BackupRead(before, context.random().nextLong(1, Long.MAX_VALUE)),
-              held -> held.count() > before,
-              AGREEMENT_MS,
-              reply);
+          var note =
+              new ConfigAmendment.BackupRead(before, context.random().nextLong(1, Long.MAX_VALUE));
+          agree(_ -> note, held -> held.count() > before, AGREEMENT_MS, reply);
         });
   }
 
-  /** A backup that a later one has overtaken frees nothing, so a late repeat does no harm. */
+  /**
+   * A backup that has ended while this one was synced stands for it. Nothing changes once any has
+   * been saved since the hold was read, so a late repeat does no harm.
+   */
   public void saved(String hold, Reply<Boolean> reply) {
     fresh.then(
         reply,
-        view -> {
-          long id = view.poolConfig().heldBackups().newest();
-          long count = view.poolConfig().heldBackups().count();
-          agree(
-              new ConfigAmendment.BackupSaved(id),
-              held -> !hold.equals(holdOf(view)) || held.saved() == id || held.count() > count,
-              AGREEMENT_MS,
-              reply);
-        });
+        _ ->
+            agree(
+                held -> new ConfigAmendment.BackupSaved(held.newest()),
+                held -> hold.startsWith(hex(held.saved())) || !hold.endsWith(hex(held.saved())),
+                AGREEMENT_MS,
+                reply));
   }
 
   private void agree(
-      ConfigAmendment note, Predicate<HeldBackups> settled, long leftMs, Reply<Boolean> reply) {
-    if (settled.test(router.view().poolConfig().heldBackups())) {
+      Function<HeldBackups, ConfigAmendment> note,
+      Predicate<HeldBackups> settled,
+      long leftMs,
+      Reply<Boolean> reply) {
+    HeldBackups held = router.view().poolConfig().heldBackups();
+    if (settled.test(held)) {
       reply.ok(true);
     } else if (leftMs <= 0) {
       reply.fail(
@@ -159,14 +162,18 @@ public final class BackupCalls {
               ApiError.Code.UNAVAILABLE,
               "the pool did not agree in time to keep the backup's files"));
     } else {
-      membership.propose(note);
+      membership.propose(note.apply(held));
       context.loop().afterMs(REPEAT_MS, () -> agree(note, settled, leftMs - REPEAT_MS, reply));
     }
   }
 
   private static @Nullable String holdOf(View view) {
     HeldBackups held = view.poolConfig().backups();
-    return held == null ? null : HexFormat.of().toHexDigits(held.newest());
+    return held == null ? null : hex(held.newest()) + hex(held.saved());
+  }
+
+  private static String hex(long id) {
+    return HexFormat.of().toHexDigits(id);
   }
 
   static void checkShard(View view, int shard) {
