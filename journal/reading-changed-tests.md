@@ -147,3 +147,9 @@ A fourth model, which wrote none of these changes, read each commit's changed te
 | Change | Verdict |
 | --- | --- |
 | `ShortRetention` (5e5d9978) | As strict. It skips exactly the machines for which `Machine` would have thrown, and draws nothing, so every run that passed is the same run. Results are still held to an outage of the full length. If early peers could serve, that check would fail sooner, and not later. In a replay of seed 3412, one peer of six came back early, found no member, and the seed passed. |
+| `.ci/run` (4c9ebca0) | As strict. The same checks run with the same limits, and any failure still fails it. They now take turns, so they meet less load by accident. |
+| The expected failure of recheck-back-8 | Stricter. It lets no further 4 s pass, asks for the exact stages, and has a stable peer too. |
+| The expected failure of recheck-back-7 | Justified. It gave two dates to a pure function. The story in its place refounds a simulated pool four times, with each clock wrong in turn. |
+| `aJobIsOpenedWithAFollowerThatComesBeforeIt`, in both clients | As strict. Its mechanism was undone. The new tests ask for the exact order of sending, and `test_open_bugs.py` for the outcome on real peers. |
+| `test_followers_do_not_keep_their_own_job_out_of_its_lane` | Stricter in its outcome, as a refusal no longer passes and every task must be stored. Its patience grew from 2 s to the default, which the lane needs to drain. |
+| `FileStoreTest`, `StoreCase` (492a0d05) | Only an argument and a new switch |

@@ -13,20 +13,17 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N4, in part | [An older backup's files are deleted.](backup-outlives-its-inputs.md) | `BackupFilesTest` |
 | Parts of files-2 and recheck-store-19 | A follower loses its files [beside a full store](waiting-taker-loses-its-files.md), or [after a restore](leads-on-files.md). | `JobOutputsTest` |
 | N2 | [Old folders that are put back are overruled, or make a second pool.](waits-of-membership-that-stay.md) | `ReplacedDiskStoriesTest` |
-| N5 in part, K2, recheck-keep-7 | [Long output is on one disk until the store has it.](output-is-on-one-disk.md) | `test_stored_output.py`, `SweepFaultsTest` |
+| N5 in part, K2, recheck-keep-7 | [Long output is on one disk until the store has it.](output-is-on-one-disk.md) | `test_stored_output.py` |
 | N6, in part | [A stale attempt that already runs appends to a later one's file.](slurm-output-had-no-fence.md) | `StaleAttemptTest` |
 | N19, K7 | [A suspension cuts a call short.](suspension-cuts-calls-short.md) | `KernelLimitsTest` |
 | N20 | [A task takes a step after a limit.](next-step-after-memory-kill.md) | `KernelLimitsTest` |
 | N26 | [Charges are too high on crowded cores.](charges-on-crowded-cores.md) | `KernelLimitsTest` |
 | N13, in part | [An identical task fills another's gap.](identical-task-fills-anothers-gap.md) | `LateOpeningStoriesTest` |
 | N15, in part | [After a restore, a late follower of an extended job does not wait again.](met-wait-outlived-its-result.md) | `LostWritesStoriesTest` |
-| recheck-back-7 | [One wrong clock lowers a fencing token.](attempts-after-going-back.md) | `ForgottenChangesStoriesTest` |
 | N8, N40 | [A restore forgets](record-kept-what-shards-forgot.md) cancels, revocations and requests. | `ForgottenChangesStoriesTest`, for a revocation |
 | callers-6, in part | [A job's cancel does not stop its sender.](sbatch-was-cancelled-while-it-sent.md) | `LateOpeningStoriesTest` |
 | | [A late rerun compares no follower's revision.](late-cancel-ended-a-rerun.md) | `LateJobChangeStoriesTest` |
-| callers-16 in part, recheck-links-5, recheck-links-6, recheck-links-7 | [A follower ahead of its call's tasks starts early, stalls the call, or leaves a job open.](follower-ahead-of-its-calls-tasks.md) | `test_open_bugs.py`, `test_parts.py` |
-| recheck-links-8 | [After a proxy's 404, `sbatch` fails though its job runs.](proxys-404-meant-no-such-job.md) | `StandInPoolTest` |
-| recheck-fronts-4 | [A resend hangs behind another thread's generator.](clients-resent-the-wrong-thing.md) | `test_parts.py` |
+| callers-16, in part | [A follower does not wait for what its generator gives later.](follower-ahead-of-its-calls-tasks.md) | `test_parts.py` |
 | N23, in part | [A clean-up starts beside a stalled peer.](clean-up-started-beside-a-silent-peer.md) | `FollowerTimingStoriesTest` |
 | core-12 in part, N57 | [A job stays open.](late-opening-kept-a-job-open.md) | `LateOpeningStoriesTest`, `test_repeated_generators.py` |
 | jobs-4, in part | [Followers with no job are named, and not rerun.](followers-were-left-out-in-silence.md) | `FalseSuccessStoriesTest` |
@@ -49,7 +46,6 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | | [A lane loses 3 s of its due when its shard moves.](main-job-shares-swing.md) | `StutteringPeersStoriesTest` |
 | levels-4, at level 5 | [A task of a job of 0.6.0 loses its job's id when its shard moves.](old-jobs-tasks-have-no-job-id.md) | `OldJobStoriesTest` |
 | N46 | [Tasks wait for their own lane for ever.](tasks-wait-for-their-own-lane.md) | `NestedTasksStoriesTest` |
-| recheck-back-8 | [A pool's stop misses a worker that was just cut off.](pool-stop-passed-a-suspect-worker.md) | `StopRequestStoriesTest` |
 | N47, in part | [A death during a stop leaves too few seats.](three-old-seeds.md) | `ReplacedDiskStoriesTest` |
 | N56 | [One absent shard holds up jobs, and `--no-suspend` tasks.](absent-shard-holds-up-jobs.md) | `JobHomeAwayStoriesTest`, `CapsInASplitStoriesTest` |
 | N27 | [`missing` is stale.](leads-on-jobs.md) | `MisleadingReportsStoriesTest` |
@@ -68,6 +64,8 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | | [A late cancel with no revision touches later tasks.](late-cancel-ended-a-rerun.md) | Nothing in such a call tells that it is late. |
 | N32, in part | [Only variables that look like secrets are encrypted.](secrets-were-stored-in-clear.md) | The manual states it. That entry says why whole stores are not. |
 | admin-7, at level 5 | [At-most-once tasks run again if an empty folder recovers refounded copies.](at-most-once-tasks-run-again-unmarked.md) | Level 5 has no message for it, and the manual says which peer to ask. |
+| recheck-back-7, in part | [Wrong clocks lower a fencing token.](attempts-after-going-back.md) | If most are wrong, or one of two, nothing says which is right. |
+| steward-3 and steward-4, in part | [With no freezer, a starved parent sees a suspension.](parents-saw-a-suspension.md) | It needs starved cores. |
 | N48, in part | [A roll misses a build whose commands start and then fail.](roll-went-on-past-a-bad-build.md) | The pool cannot tell those from tasks that fail by themselves. |
 | N22, in part | [A follower misses the unsent calls of a program that is cut off.](link-to-a-rerun-vanished.md) | The pool cannot know of them. |
 | callers-18, in part | [`sbatch` refuses a million elements for lack of memory.](a-job-differed-from-its-script.md) | It fails with the cause and the ways out. |
