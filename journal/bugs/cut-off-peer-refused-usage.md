@@ -6,8 +6,8 @@
 
 **Cause.** Such a peer takes no token, except for the calls that show an outage. We had left usage out of those.
 
-**Fix.** It is now among them. The other choice was to have the scenario accept the refusal, which would have eased a test to fit our own change.
+**Fix.** It is now among them, for the admin token. The other choice was to have the scenario accept the refusal, which would have eased a test to fit our own change.
 
-**Cost.** A token that was revoked meanwhile can read its lanes' usage at a cut-off peer, as it can the status and the ledger. A revocation names such peers.
+**Cost.** At first every token could read usage there, even one that had been revoked meanwhile. A team's token [now gets 503](revocation-confirmed-beside-a-silent-peer.md). An admin token that was replaced can still read it, and the replacement names such peers.
 
 **Test.** `HttpApiTest.aPeerThatIsCutOffTakesATokenOnlyToSayHowItIs` failed without the fix, and the scenario then passed once.

@@ -14,6 +14,8 @@ The answer also names the silent members, in `silent_peers`, and the command lin
 
 **Cost.** A revocation takes 6.5 s while any member is silent, which in a large fleet is often. A cut-off peer serves no output or files. The lease at first [left submissions in doubt](cut-off-peer-left-submissions-in-doubt.md).
 
-**What no fix can lift.** Such a peer answers status, peers, ledger, usage, targets, metrics, keys, rights, drain and recover by the tokens that it last knew. Otherwise a pool that has lost its majority could be neither watched nor recovered with a token. From inside, a peer that is cut off cannot tell its case from that one. A peer of the earlier release has no lease. A restore or a forced recovery can still bring a token back, as a backup cannot know what came later.
+**Fewer exceptions.** Ten calls were open to any token that such a peer last knew. Only an operator needs the ledger, usage and the keys' ids during an outage, so those now take the admin token or the pool key there. The cost is that a team's `allot usage` or `allot ledger` fails while the pool has no majority, where 0.7.0 showed its figures as unknown.
+
+**What no fix can lift.** Such a peer answers status, peers, targets, metrics and rights by the tokens that it last knew, and ledger, usage, keys, drain and recover by the admin token that it last knew. Otherwise a pool that has lost its majority could be neither watched nor recovered with a token. From inside, a peer that is cut off cannot tell its case from that one. A peer of the earlier release has no lease. A restore or a forced recovery can still bring a token back, as a backup cannot know what came later.
 
 **Tests.** `ChangeStoriesTest.aMemberThatMissesAConfirmedRevocationKnowsThatItIsCutOff` and `HttpApiTest.aPeerThatIsCutOffTakesATokenOnlyToSayHowItIs`.

@@ -80,12 +80,12 @@ final class PoolRoutes {
                 "/v1/ledger",
                 Access.TEAM,
                 in -> in.pool().json(PoolApi::ledger, LedgerReport::holders))
-            .evenIfCutOff(),
+            .ifCutOffFor(Access.ADMIN),
         Route.get(
                 "/v1/status", Access.TEAM, in -> in.pool().json(PoolApi::status, PoolStatus::lanes))
             .evenIfCutOff(),
         Route.get("/v1/usage", Access.TEAM, PoolRoutes::usage)
-            .evenIfCutOff()
+            .ifCutOffFor(Access.ADMIN)
             .withQuery("since", "steps"),
         Route.get("/v1/demand", Access.TEAM, in -> in.pool().json(PoolApi::demand, Demand::shapes)),
         Route.get("/v1/waits", Access.TEAM, PoolRoutes::waits).withQuery("since", "lane"),

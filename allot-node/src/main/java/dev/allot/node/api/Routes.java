@@ -60,7 +60,7 @@ public final class Routes {
                   Keys keys = new Keys(keyIds.get());
                   return in.pool().<Keys>json((_, reply) -> reply.ok(keys));
                 })
-            .evenIfCutOff());
+            .ifCutOffFor(Access.ADMIN));
     routes.add(Route.get("/healthz", Access.ANYONE, _ -> health()));
     routes.add(Route.get("/readyz", Access.ANYONE, _ -> readiness(ready)));
     routes.add(

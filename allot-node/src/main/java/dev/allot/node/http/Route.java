@@ -12,8 +12,7 @@ import java.util.concurrent.CompletableFuture;
  * @param takesBytes its body is never parsed as JSON
  * @param costly it changes nothing and can take long on the protocol loop, so a token gets one such
  *     call at a time
- * @param servedCutOff a peer that is cut off answers it, by the tokens that it last knew, as it is
- *     needed to see or mend that
+ * @param accessIfCutOff what a peer asks for while it cannot know which tokens were revoked
  */
 public record Route(
     HttpMethod method,
@@ -23,7 +22,7 @@ public record Route(
     Handler handler,
     boolean takesBytes,
     boolean costly,
-    boolean servedCutOff,
+    Access accessIfCutOff,
     int maxBodyBytes) {
   private static final int MAX_BODY_BYTES = 16 << 20;
 
@@ -34,22 +33,54 @@ public record Route(
 
   public static Route get(String path, Access access, Handler handler) {
     return new Route(
-        HttpMethod.GET, path, access, List.of(), handler, false, false, false, MAX_BODY_BYTES);
+        HttpMethod.GET,
+        path,
+        access,
+        List.of(),
+        handler,
+        false,
+        false,
+        Access.OPERATOR,
+        MAX_BODY_BYTES);
   }
 
   public static Route post(String path, Access access, Handler handler) {
     return new Route(
-        HttpMethod.POST, path, access, List.of(), handler, false, false, false, MAX_BODY_BYTES);
+        HttpMethod.POST,
+        path,
+        access,
+        List.of(),
+        handler,
+        false,
+        false,
+        Access.OPERATOR,
+        MAX_BODY_BYTES);
   }
 
   public static Route put(String path, Access access, Handler handler) {
     return new Route(
-        HttpMethod.PUT, path, access, List.of(), handler, false, false, false, MAX_BODY_BYTES);
+        HttpMethod.PUT,
+        path,
+        access,
+        List.of(),
+        handler,
+        false,
+        false,
+        Access.OPERATOR,
+        MAX_BODY_BYTES);
   }
 
   public static Route delete(String path, Access access, Handler handler) {
     return new Route(
-        HttpMethod.DELETE, path, access, List.of(), handler, false, false, false, MAX_BODY_BYTES);
+        HttpMethod.DELETE,
+        path,
+        access,
+        List.of(),
+        handler,
+        false,
+        false,
+        Access.OPERATOR,
+        MAX_BODY_BYTES);
   }
 
   public Route withQuery(String... names) {
@@ -61,25 +92,31 @@ public record Route(
         handler,
         takesBytes,
         costly,
-        servedCutOff,
+        accessIfCutOff,
         maxBodyBytes);
   }
 
   public Route takingBytes() {
     return new Route(
-        method, path, access, query, handler, true, costly, servedCutOff, maxBodyBytes);
+        method, path, access, query, handler, true, costly, accessIfCutOff, maxBodyBytes);
   }
 
   public Route withBodiesUpTo(int bytes) {
-    return new Route(method, path, access, query, handler, takesBytes, costly, servedCutOff, bytes);
+    return new Route(
+        method, path, access, query, handler, takesBytes, costly, accessIfCutOff, bytes);
   }
 
   public Route asCostly() {
     return new Route(
-        method, path, access, query, handler, takesBytes, true, servedCutOff, maxBodyBytes);
+        method, path, access, query, handler, takesBytes, true, accessIfCutOff, maxBodyBytes);
   }
 
+  /** For a call that its users need in order to see or mend an outage. */
   public Route evenIfCutOff() {
-    return new Route(method, path, access, query, handler, takesBytes, costly, true, maxBodyBytes);
+    return ifCutOffFor(access);
+  }
+
+  public Route ifCutOffFor(Access who) {
+    return new Route(method, path, access, query, handler, takesBytes, costly, who, maxBodyBytes);
   }
 }

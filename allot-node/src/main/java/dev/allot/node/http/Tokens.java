@@ -107,13 +107,16 @@ public final class Tokens {
   private void judge(Route route, String given, PoolApi api, Reply<PoolApi> reply) {
     Access needed = route.access();
     String admin = adminHash.get();
+    boolean isAdmin = admin != null && same(given, admin);
+    boolean servedCutOff =
+        route.accessIfCutOff() == needed || (route.accessIfCutOff() == Access.ADMIN && isAdmin);
     if (isOperator(given)) {
       reply.ok(api.onlyIf(new Precondition.Named(_ -> requireOperator(given), Sender.OPERATOR)));
     } else if (needed == Access.OPERATOR) {
       reply.fail(NEEDS_KEY);
-    } else if (!route.servedCutOff() && cutOff.getAsBoolean()) {
+    } else if (!servedCutOff && cutOff.getAsBoolean()) {
       reply.fail(CUT_OFF);
-    } else if (admin != null && same(given, admin)) {
+    } else if (isAdmin) {
       reply.ok(api.onlyIf(Precondition.adminIs(given)));
     } else {
       // It may also be a new admin token, of which this peer has yet to hear.

@@ -256,7 +256,10 @@ class HttpApiTest {
       assertThat(refused.statusCode()).isEqualTo(503);
       assertThat(refused.body()).contains("cut off");
       assertThat(server.send("GET", "/v1/status", token, "").statusCode()).isEqualTo(200);
-      assertThat(server.send("GET", "/v1/usage", token, "").body()).doesNotContain("cut off");
+    }
+    for (String path : List.of("/v1/usage", "/v1/ledger", "/v1/keys")) {
+      assertThat(server.send("GET", path, ADMIN, "").body()).doesNotContain("cut off");
+      assertThat(server.send("GET", path, team, "").body()).contains("cut off");
     }
   }
 
