@@ -35,9 +35,17 @@ For the last row I first meant to count the retention from the last joint reques
 
 **Costs.** Tasks that follow different finished jobs are in different queues, as those of unfinished jobs always were. A follower of an extended job is cancelled if any forgotten task fails the second time, even one that it never waited for. An expiry sends a letter to each other lane.
 
+## Two jobs waited for each other
+
+This was known from reading, and thought to need two shards that go back to different moments. One is enough. A job ends, a second is sent to follow it, and the first then gains a task that follows the second. If the first job's home goes back to before that, its record says that it was never extended. So the follower waited again for all of the job, with the task that waited for it.
+
+Such a record is damaged, and asks each shard whether its tasks have ended. A wait that was met now needs that answer only from shards that have gone back, as no other can have forgotten a result. Taking the job for extended would have been shorter, but the follower would then start beside a task that runs again. `jobsThatFollowedEachOtherEndThoughARecordForgotTheSecondWait` and `soDoTheyIfTheFirstTaskRunsAgain` both failed without the fix. It was run in the simulator only.
+
+**Cost.** A forced recovery at level 5 lists no shards. If the upgrade is finished while a damaged job's forgotten tasks still run, its followers do not wait again, as at level 5.
+
 ## What stays
 
 - A job of over 17 lanes sends no such letters, as their bytes grow by the cube of the lanes. It may still read as `unknown`.
 - A follower of an extended job does not wait again if it was sent late, or if the job had not succeeded when the shard went back. The job's later tasks may wait for that very follower. `soDoesALateFollowerOfSuchAJob` is expected to fail.
-- By reading, two jobs that followed each other in turn can wait for each other, if two shards go back to different moments. A cancel ends that.
+- Two jobs that followed each other in turn still wait for each other if the later task's shard has gone back too, at another moment. Counts cannot tell that task from a forgotten one, and guessing would start a follower too early. A cancel ends the wait. `soDoTheyIfTwoShardsGoBackToDifferentMoments` is expected to fail.
 - A job whose task fails anew after the recovery reads as failed until it is rerun again, even if its old rerun repeats that very task.

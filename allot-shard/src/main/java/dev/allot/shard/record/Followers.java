@@ -124,7 +124,10 @@ public final class Followers {
               && requireNonNullElse(follow.on().siblings(), 0) > 0;
       return new Letter.Verdict(follow, hadPassed ? failure : Gates.FORGOTTEN, unmet, null);
     }
-    Letter.Verdict verdict = record.verdictOn(follow);
+    Letter.Verdict verdict =
+        follow.metBeforeEra() == null
+            ? record.verdictOn(follow)
+            : record.secondVerdictOn(follow, state::mayHaveLostResults);
     successors.note(follow, verdict);
     return verdict;
   }

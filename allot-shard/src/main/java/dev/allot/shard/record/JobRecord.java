@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -494,12 +495,19 @@ public final class JobRecord {
 
   /** Whether it has ended, and no shard can have a task of it that waits or runs. */
   public boolean over() {
+    return overOn(_ -> true);
+  }
+
+  /** The same, but a census needs the answers of these shards only. */
+  boolean overOn(IntPredicate shards) {
     return state().ended()
         && (mend == null || mend.over())
         // The counts of a damaged job may have fallen, so its tallies have no order.
         && (total().stopping() == null || total().damaged())
         && (!needsCensus()
-            || (census != null && census.endings() == endings && census.awaited().isEmpty()));
+            || (census != null
+                && census.endings() == endings
+                && census.awaited().stream().noneMatch(shards::test)));
   }
 
   /** A request that was never settled may have stored tasks, and a damaged job ends at once. */
@@ -547,9 +555,6 @@ public final class JobRecord {
 
   /** The answer to a follower, or null while it must wait. */
   public Letter.@Nullable Verdict verdictOn(Letter.Follow follower) {
-    if (follower.metBeforeEra() != null) {
-      return secondVerdictOn(follower);
-    }
     Integer known = follower.on().siblings();
     if (known != null && siblings.size() > known) {
       return new Letter.Verdict(follower, GAINED_A_LANE, false, endings);
@@ -565,14 +570,15 @@ public final class JobRecord {
   }
 
   /** A wait that was met stands, unless a task runs again or has failed this time. */
-  private Letter.@Nullable Verdict secondVerdictOn(Letter.Follow follower) {
+  Letter.@Nullable Verdict secondVerdictOn(Letter.Follow follower, IntPredicate lostResults) {
     // A wait that was met at once was not checked for cycles with the job's later tasks.
     if (!neverExtended && (!successUndone || follower.on().wasDone())) {
       // Its later tasks, which the follower never waited for, cannot be told from the others.
       return new Letter.Verdict(follower, null, false, endings);
     }
     WaitKind kind = follower.on().kind();
-    if (kind != WaitKind.EACH && !over()) {
+    // A task on any other shard came later, and may wait for this very follower.
+    if (kind != WaitKind.EACH && !overOn(lostResults)) {
       return null;
     }
     boolean failed =

@@ -257,8 +257,15 @@ public final class RecordStore {
       batch.put(RowKeys.jobRecord(record.ref.lane(), record.ref.job()), row);
     }
     boolean itemsKnown = record.followedByItem && record.becameWhole();
+    boolean caughtUp =
+        before != null
+            && lostWritesOf(record)
+            && !before.overOn(state::mayHaveLostResults)
+            && record.overOn(state::mayHaveLostResults);
     if (record.followers > 0
-        && (itemsKnown || (moved && (record.state().ended() || record.failure() != null)))) {
+        && (itemsKnown
+            || caughtUp
+            || (moved && (record.state().ended() || record.failure() != null)))) {
       mail.post(state.shard, new Letter.Notify(record.ref, 0, 0));
     }
     return moved || (record.origin != null && record.becameWhole());

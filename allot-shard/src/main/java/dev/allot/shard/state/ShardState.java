@@ -26,6 +26,7 @@ import dev.allot.shard.store.RowKeys;
 import dev.allot.task.TaskRef;
 import dev.allot.view.Member;
 import dev.allot.view.PoolConfig;
+import dev.allot.view.ShardRestore;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -81,6 +82,8 @@ public final class ShardState {
   /** Queues with lower numbers came from a backup, or from disks that may be old. */
   private long restoredInEra;
 
+  private List<ShardRestore> restores = List.of();
+
   private int attemptsSkipped;
 
   /** Null in a new shard. */
@@ -134,6 +137,7 @@ public final class ShardState {
     ledgers.follow(poolConfig);
     closings.follow(poolConfig);
     restoredInEra = poolConfig.restoredInEra(shard);
+    restores = poolConfig.restores();
     attemptsSkipped = poolConfig.attemptsSkipped(shard);
     level = poolConfig.level();
     if (poolConfig.lanes().version() != lanes.version()) {
@@ -171,6 +175,11 @@ public final class ShardState {
 
   public boolean hasGoneBackAfter(long someEra) {
     return restoredInEra > someEra;
+  }
+
+  /** Whether that shard has ever gone back in time, or is about to. */
+  public boolean mayHaveLostResults(int someShard) {
+    return restores.stream().anyMatch(restore -> restore.shard() == someShard);
   }
 
   public long era() {

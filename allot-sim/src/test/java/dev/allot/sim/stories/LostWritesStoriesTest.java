@@ -573,6 +573,72 @@ class LostWritesStoriesTest {
     assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"REFILL", "OLD_COPY"})
+  void jobsThatFollowedEachOtherEndThoughARecordForgotTheSecondWait(Kind kind) {
+    String job = jobAt(lost);
+    String next = jobAt(kept);
+    insist(on(kept, sleep(job, 10).build()));
+    Runnable goBack = Disasters.prepare(stage, kind, lost);
+    String second = insist(on(kept, sleep(next, 10).after(List.of(job)).hold(true).build()));
+    String third = insist(on(kept, sleep(job, 10).after(List.of(next)).build()));
+
+    goBack.run();
+    hold(next, false);
+    stage.world.runForMs(60_000);
+
+    assertThat(stage.states(List.of(second, third))).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void soDoTheyIfTheFirstTaskRunsAgain() {
+    String job = jobAt(lost);
+    String next = jobAt(kept);
+    insist(on(lost, sleep(job, 20_000).build()));
+    Runnable goBack = Disasters.prepare(stage, Kind.REFILL, lost);
+    stage.world.runForMs(25_000);
+    String second = insist(on(kept, sleep(next, 10).after(List.of(job)).hold(true).build()));
+    String third = insist(on(kept, sleep(job, 10).after(List.of(next)).build()));
+
+    goBack.run();
+    hold(next, false);
+    stage.world.runForMs(10_000);
+    assertThat(stage.task(second).state()).isEqualTo(Task.State.WAITING);
+    stage.world.runForMs(60_000);
+
+    assertThat(stage.states(List.of(second, third))).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "on a shard that went back, a later task cannot be told from a forgotten one",
+      withExceptions = AssertionError.class)
+  void soDoTheyIfTwoShardsGoBackToDifferentMoments() {
+    String job = jobAt(kept);
+    String next = jobAt(kept);
+    int other =
+        leaf("a").shards().stream()
+            .filter(shard -> shard != lost && shard != kept)
+            .findFirst()
+            .orElseThrow();
+    insist(on(kept, sleep(job, 2_000).build()));
+    String second = insist(on(lost, sleep(next, 10_000).after(List.of(job)).build()));
+    Runnable goFarBack = Disasters.prepare(stage, Kind.REFILL, lost);
+    stage.world.runForMs(15_000);
+    String third = insist(on(other, sleep(job, 10).after(List.of(next)).hold(true).build()));
+    Runnable goBack = Disasters.prepare(stage, Kind.REFILL, other);
+    hold(job, false);
+    stage.world.runForMs(5_000);
+    hold(next, true);
+
+    goFarBack.run();
+    goBack.run();
+    hold(next, false);
+    stage.world.runForMs(60_000);
+
+    assertThat(stage.states(List.of(second, third))).containsOnly(Task.State.SUCCEEDED);
+  }
+
   @Test
   void aJobStaysMendedThoughItsForgottenTasksSucceedAgainAtOnce() {
     String job = jobAt(kept);
