@@ -16,6 +16,8 @@
 
 **The mend did harm twice,** as a model tester found. An element's request that was sent again under a new name took no spare ids, so it used other jobs' and overwrote their output (recheck-fronts-1). The count is now also a tag, which a request keeps. And a peer that was no member yet named no shards, so all elements got one id (recheck-fronts-2). They then get the long ids.
 
+The cause of the first was that a task did not keep `spare_ids`, and `TaskSpecTest` had been made to excuse that. The excuse is gone: the field is stored, shown and compared like any other, and the test failed until it was. `submit --json-lines` and the Python client dropped it too (`JobEndingsTest.aJsonLineKeepsItsSpareIds`). The tag stays, as a client of 0.7.0 drops fields that it does not know, and its resend would overwrite other jobs' output.
+
 **Test.** `test_an_elements_id_can_be_a_seed`, which was an expected failure, and `test_an_elements_id_names_it_alone_also_in_a_rerun`, both in `test_habits.py`, and `JobStoriesTest.spareIdsLeadToTheirJobAndNoOtherJobGetsThem`. The find's script held three times, and with its control.
 
 **Cost.** `sbatch` makes two more calls for an array, and the other commands one more for each id. An array with uneven gaps, such as `1,2,9999`, takes ids for the gaps too.

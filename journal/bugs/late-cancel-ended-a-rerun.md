@@ -31,7 +31,7 @@ This mend first left new clients unable to cancel through a peer of the release 
 
 **The revision's own time.** It held the home's age at the last send, not at the read, so a prompt hold of a job that had rested got 412 (a tester's lead). And a shard does not age in an outage, so a cancel that was 29 s late passed (ledger-3, by a model tester of the core). It now holds the age and the pool's date at the read. The date gets 4 s more, as two peers' may differ by that. So two reads no longer give the same text. The tests are `aPromptHoldPassesThoughItsJobHadRestedBeforeTheRead` and `anOutageMakesNoCancelPrompt`.
 
-**A late rerun with followers** also reran those of a later rerun, whose sender had left them out. It now gets 412 (`aLateRerunLeavesTheFollowersOfALaterOneAlone`). It still compares no follower's revision, as its caller has seen none. So behind a proxy it can rerun a follower that had ended, and was cancelled once more since. `aLateRerunLeavesAFollowerThatWasCancelledSinceAlone` is expected to fail.
+**A late rerun with followers** also reran those of a later rerun, whose sender had left them out. It now gets 412 (`aLateRerunLeavesTheFollowersOfALaterOneAlone`). Its caller has seen no follower's revision, so behind a proxy it could also rerun a follower that had been cancelled once more since. From level 6 a control has the date of its last cancel, and the rerun gets 412 if that is later than its own read. Two peers' dates may differ by 4 s, so a cancel within 4 s of the read counts as an earlier one. Otherwise a user's own cancel could refuse the rerun that follows it. `aLateRerunLeavesAFollowerThatWasCancelledSinceAlone` was expected to fail.
 
 **What is left.** A shard whose date is behind widens the window by as much. Nothing can protect a plain HTTP call that names no revision, behind a proxy that keeps waiting.
 

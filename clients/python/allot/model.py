@@ -112,6 +112,7 @@ class TaskRequest:
     input_from: Sequence[JobInput | str] | None = None
     image: str | None = None
     mounts: Sequence[str] | None = None
+    spare_ids: int | None = None
 
     @property
     def awaited_jobs(self) -> list[str]:

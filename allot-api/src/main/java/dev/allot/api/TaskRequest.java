@@ -118,7 +118,7 @@ public record TaskRequest(
     @Since(6) @Nullable Integer spareIds) {
   public static final long DEFAULT_GRACE_MS = 10_000;
 
-  /** Stands for {@code spareIds} in a stored request that is sent again, as that keeps its tags. */
+  /** Stands for {@code spareIds} in a request that has passed through a client that lacks it. */
   public static final String SPARE_IDS_TAG = "spare_ids";
 
   public TaskRequest {

@@ -222,6 +222,19 @@ class JobEndingsTest {
   }
 
   @Test
+  void aJsonLineKeepsItsSpareIds() {
+    shell
+        .typing("{\"spare_ids\": 3}\n")
+        .ok("submit --lane a --job spare --wait --json-lines - -- true");
+
+    assertThat(
+            shell
+                .typing("{\"spare_ids\": 4, \"key\": \"more\"}\n")
+                .fails("submit --lane a --job spare --json-lines - -- true"))
+        .contains("began with 3");
+  }
+
+  @Test
   void noOtherTaskTakesThePlaceOfOneThatAnInterruptedSubmissionLeft() {
     sendUntilInterrupted("cut");
     shell.ok(largeTasks + " --job cut --array 2-20:2");

@@ -333,7 +333,7 @@ public final class Gateway {
     inLatestView(
         condition,
         reply,
-        () -> rerunner.rerun(rerun, new RerunTerms(seen, caller, condition), reply));
+        () -> rerunner.rerun(rerun, new RerunTerms(seen, caller, condition, false), reply));
   }
 
   private JobChanger.Terms terms(@Nullable String revision, Precondition condition) {

@@ -65,7 +65,7 @@ public record FlatRequest(
         new Resources(slots, memoryMb, devices, needs, near, suspend, null),
         new RunPolicy(
             priority, timeLimitMs, graceMs, retries, atMostOnce, null, null, null, null, null),
-        new JobLink(job, position, after, maxRunning, null, null, null, null, null, null),
+        new JobLink(job, position, after, maxRunning, null, null, null, null, null, null, null),
         null);
   }
 }

@@ -23,7 +23,8 @@ public record JobLink(
     @Nullable Boolean hold,
     @Nullable Long beginAtMs,
     @Nullable String afterEach,
-    @Since(6) @Nullable Map<String, List<Long>> jobIds) {
+    @Since(6) @Nullable Map<String, List<Long>> jobIds,
+    @Since(6) @Nullable Integer spareIds) {
 
   public static JobLink of(TaskRequest task) {
     return new JobLink(
@@ -36,7 +37,8 @@ public record JobLink(
         task.hold(),
         task.beginAtMs(),
         task.afterEach(),
-        null);
+        null,
+        task.spareIds());
   }
 
   JobLink withJobIds(Map<String, List<Long>> ids) {
@@ -50,7 +52,8 @@ public record JobLink(
         hold,
         beginAtMs,
         afterEach,
-        ids.isEmpty() ? null : ids);
+        ids.isEmpty() ? null : ids,
+        spareIds);
   }
 
   void copyTo(TaskRequest.Builder request) {
@@ -63,7 +66,8 @@ public record JobLink(
         .afterFailure(afterFailure)
         .hold(hold)
         .beginAtMs(beginAtMs)
-        .afterEach(afterEach);
+        .afterEach(afterEach)
+        .spareIds(spareIds);
   }
 
   /** The names or ids of the jobs that it waits for in this way. */

@@ -86,6 +86,7 @@ public final class TaskDigest {
     putUnless("kill_leftovers", process.killsLeftovers(), false);
     putUnless("append", process.appends(), false);
     putUnless("preemptible", task.policy().asksToBePreemptible(), false);
+    putIfSet("spare_ids", task.job().spareIds());
   }
 
   private void putAll(@Nullable Collection<String> texts) {

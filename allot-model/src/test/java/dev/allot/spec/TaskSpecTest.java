@@ -21,7 +21,7 @@ class TaskSpecTest {
   private static final TaskRequest EMPTY = TaskRequest.builder("a").build();
 
   /** They speak of the submission, and not of the task. */
-  private static final Set<String> NOT_KEPT = Set.of("firstSender", "jobSize", "spareIds");
+  private static final Set<String> NOT_KEPT = Set.of("firstSender", "jobSize");
 
   private static final Set<String> NOT_COMPARED =
       Set.of("lane", "key", "followed", "position", "hold", "beginAtMs");

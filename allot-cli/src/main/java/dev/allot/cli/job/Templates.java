@@ -118,6 +118,7 @@ public final class Templates {
         .mayCollect(either(task.mayCollect(), defaults.mayCollect()))
         .position(task.position())
         .jobSize(task.jobSize())
+        .spareIds(task.spareIds())
         .firstSender(task.firstSender())
         .maxRunning(either(task.maxRunning(), defaults.maxRunning()))
         .build();

@@ -319,7 +319,7 @@ public final class JobChanger {
     @Override
     JobControl nextControl(JobRecord job) {
       JobControl next = super.nextControl(job);
-      return jobs.level() >= 6 ? next.asCancel() : next;
+      return jobs.level() >= 6 ? next.asCancel(loop.wallMs()) : next;
     }
 
     private void cancel(

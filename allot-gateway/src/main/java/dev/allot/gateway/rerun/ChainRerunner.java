@@ -175,7 +175,7 @@ public final class ChainRerunner {
       } else if (left.isEmpty()) {
         plan(tasks);
       } else {
-        rerunner.unlessOvertaken(first, terms.seen(), reply, this::goOnUnlessRerunAgain);
+        rerunner.unlessOvertaken(first, terms, reply, this::goOnUnlessRerunAgain);
       }
     }
 

@@ -36,7 +36,6 @@ import dev.allot.shard.job.Gates;
 import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.record.JobRecord;
-import dev.allot.shard.record.JobRevision;
 import dev.allot.shard.record.Opening;
 import dev.allot.shard.record.Repeats;
 import dev.allot.task.Reruns;
@@ -105,10 +104,10 @@ public final class Rerunner {
 
   /** Goes on with the job and its reruns, unless they have changed since the caller saw them. */
   void unlessOvertaken(
-      JobRef job, @Nullable JobRevision seen, Reply<?> reply, Consumer<List<JobRecord>> then) {
+      JobRef job, RerunTerms terms, Reply<?> reply, Consumer<List<JobRecord>> then) {
     Consumer<List<JobRecord>> compare =
         line -> {
-          if (seen == null || JobRevision.of(line).wasOnlyRerunSince(seen)) {
+          if (terms.allow(line, loop.wallMs())) {
             then.accept(line);
           } else {
             reply.fail(JobChanger.OVERTAKEN);
@@ -383,10 +382,7 @@ public final class Rerunner {
         Cursor next = new Cursor(true, page.next(), seen, at.wanted(), chosen);
         // The check follows the listing, so that these are tasks which the caller has seen.
         unlessOvertaken(
-            requireNonNull(link).origin().name(),
-            terms.seen(),
-            reply,
-            _ -> sendUnlessStored(taken, next));
+            requireNonNull(link).origin().name(), terms, reply, _ -> sendUnlessStored(taken, next));
       } else {
         goOn(
             last

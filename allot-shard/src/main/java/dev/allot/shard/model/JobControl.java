@@ -13,15 +13,17 @@ import org.jspecify.annotations.Nullable;
  * @param releasedIn the version of the last release
  * @param priority null leaves its tasks their own
  * @param cancelledIn the version that the last cancel left
+ * @param cancelledAtMs the pool's date at that cancel
  */
 public record JobControl(
     long version,
     boolean held,
     long releasedIn,
     @Nullable Integer priority,
-    @Since(6) @Nullable Long cancelledIn) {
+    @Since(6) @Nullable Long cancelledIn,
+    @Since(6) @Nullable Long cancelledAtMs) {
 
-  public static final JobControl NONE = new JobControl(0, false, 0, null, null);
+  public static final JobControl NONE = new JobControl(0, false, 0, null, null, null);
 
   /** Its version is above both this one's and {@code floor}. */
   public JobControl with(JobChange change, long floor) {
@@ -31,11 +33,12 @@ public record JobControl(
         requireNonNullElse(change.held(), held),
         Boolean.FALSE.equals(change.held()) ? next : releasedIn,
         change.priority() != null ? change.priority() : priority,
-        cancelledIn);
+        cancelledIn,
+        cancelledAtMs);
   }
 
-  public JobControl asCancel() {
-    return new JobControl(version, held, releasedIn, priority, version);
+  public JobControl asCancel(long dateMs) {
+    return new JobControl(version, held, releasedIn, priority, version, dateMs);
   }
 
   public boolean cancelledSince(JobControl earlier) {

@@ -75,6 +75,15 @@ public record JobRevision(
     return controls == seen.controls && contents == seen.contents;
   }
 
+  /**
+   * Whether another job, whose revision the caller has not seen, was surely cancelled after this
+   * read. A cancel whose date is still to come had a wrong clock, and says nothing.
+   */
+  public boolean precedesCancelOf(JobRecord other, long nowDateMs) {
+    Long atMs = other.control.cancelledAtMs();
+    return atMs != null && atMs - dateMs > DATE_SLACK_MS && atMs - nowDateMs <= DATE_SLACK_MS;
+  }
+
   /** A close by hand makes the job whole, so it must have seen all that was declared. */
   public boolean allowsClose(boolean abandon, JobRevision seen) {
     return abandon ? standsSince(seen) : wasOnlyRerunSince(seen);

@@ -42,7 +42,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A peer stalls in a call about a job. Its caller repeats that elsewhere, and goes on. */
 class LateJobChangeStoriesTest {
@@ -262,9 +261,6 @@ class LateJobChangeStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a rerun compares no follower's revision",
-      withExceptions = AssertionError.class)
   void aLateRerunLeavesAFollowerThatWasCancelledSinceAlone() {
     stage.submit(1, sleep("slow", 5_000).timeLimitMs(100L).build());
     stage.submit(1, sleep("link", 1).after(List.of("slow")).build());
@@ -276,6 +272,12 @@ class LateJobChangeStoriesTest {
 
     assertOvertaken(
         (api, reply) -> api.rerunJob(rerun, revision, Sender.ADMIN, reply.mapping(_ -> List.of())));
+    assertThat(stage.jobs("link.rerun-1")).isEmpty();
+
+    String anew = stage.call((api, reply) -> api.jobRevision("a", "slow", reply));
+    stage.<List<Job>>call(
+        (api, reply) -> api.rerunJob(rerun, anew, Sender.ADMIN, reply.mapping(_ -> List.of())));
+    assertThat(stage.jobs("link.rerun-1")).hasSize(1);
   }
 
   @Test
