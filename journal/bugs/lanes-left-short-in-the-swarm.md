@@ -9,7 +9,7 @@ Each cause has a test in `ShortLaneStoriesTest` that failed before, but for the 
 | 810055 | A trickle of GPU tasks woke anew whenever it ran dry, and its second task then waited 0.6 s for news. We had blamed long tasks that took its peer. | A few brief tasks await no news. |
 | 810121 | All lanes were at the bound of their lag. That common lag was taken off the bounded lag, so a tiny lane that was 22 s behind looked level, and started nothing elsewhere. | It is taken off before the bound. |
 | 810010 | A lane with some tasks that cannot be slowed never counted as overserved, so nobody started beside its other tasks. | It counts if any of its running tasks can be slowed. |
-| 810133 | Such a lane's share paid twice: for the tasks that cannot be slowed, and for the floors of the rest. | Only what is left of it pays for floors. |
+| 810133 | Such a lane's share paid twice: for the tasks that cannot be slowed, and for the floors of the rest. | Only what is left of it pays for floors, [once the lane is far ahead](floors-beside-tasks-that-cannot-be-slowed.md). |
 | 810151 | A wide task kept room under a cap for minutes, while a long task was in its way. Its own lane, and a sibling of brief tasks, had nothing. | One task of its own lane may use that room until only brief ones are in the way. Letting siblings in [was undone](backfill-starved-a-wide-task.md). |
 | 810185 | Siblings within a task of their dues keep up to 300 s of lag, and one that has nothing keeps 8 s. So they rounded their dues up ahead of it. A narrow task whose turn had come in its own lane also went before all siblings. | A lane that lacks more than a task counts as no less behind than they. Only wide tasks go before siblings for their turn. |
 | 830031, 830138 | Lanes of GPU tasks took turns by at most 8 s of their lags. One that had waited 400 s gave the peer back after 100. | Tasks that cannot be slowed go by all their lag, as under a shared cap. |

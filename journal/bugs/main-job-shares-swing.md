@@ -10,7 +10,7 @@
 
 **Fix.** The lag that every backlog has fades in about 10 s, unless there is a backlog that slowing cannot even out, which may owe it. A new decider begins with the gossiped due, and claims only the heard shards' part of the share. A silent run's past work now counts for 3 s more, by when most suspects are back. Work that is really lost is repaid that much later.
 
-**Tests.** Both are in `StutteringPeersStoriesTest`. In `aLaneThatTurnsBusyIsNotRepaidAStallThatAllLanesHad`, the lane was 6.2% over for 30 s, and is now within 5%. The other is `aPeerThatIsSuspectedForAMomentMovesNoLanesShare`. Its worst lane was 7.7% off, and is now within 5%. Before the second cause was mended, five of its eight seeds failed. Seed 7 still does, and is an expected failure. There a lane's lag leaps by 3 s when its shard gets a new owner. We infer that delegations were lost which the shard would have stored with its next write, as its tasks are long and it writes seldom.
+**Tests.** Both are in `StutteringPeersStoriesTest`. In `aLaneThatTurnsBusyIsNotRepaidAStallThatAllLanesHad`, the lane was 6.2% over for 30 s, and is now within 5%. The other is `aPeerThatIsSuspectedForAMomentMovesNoLanesShare`. Its worst lane was 7.7% off, and is now within 5%. Before the second cause was mended, five of its eight seeds failed. Seed 7 had [other causes](lag-leapt-when-a-decider-moved.md), which are mended too.
 
 **What failed.** Leaving common lag out of the budgets alone gave 5.5% in the first story. A lane that is owed a start also keeps the slots that it frees.
 

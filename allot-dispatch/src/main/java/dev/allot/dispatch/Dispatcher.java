@@ -116,7 +116,8 @@ public final class Dispatcher {
     loadTable.viewChanged();
     shards.values().forEach(owned -> owned.shard.viewChanged(view));
     // An owner whose shard cannot open is still a home, and must pass on the offers that it gets.
-    if (!shards.isEmpty() || router.owners().contains(context.self())) {
+    // One that has just lost its last shard must end its deciders, as it may soon own again.
+    if (ticking || !shards.isEmpty() || router.owners().contains(context.self())) {
       followView(view);
       scheduleRound();
     }

@@ -82,10 +82,7 @@ final class Decider {
   }
 
   void hear(PeerId from, PartReport report) {
-    if (tally.post(from, report, loop.nowMs())) {
-
-      order.count();
-    }
+    order.hear(from, report);
   }
 
   void hear(Member worker, OwnerMessage.Price price) {

@@ -1,6 +1,7 @@
 package dev.allot.scheduler.decider;
 
 import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
 import dev.allot.scheduler.LaneSettings;
 import dev.allot.scheduler.Scarcity;
 import dev.allot.task.Bid;
@@ -82,6 +83,10 @@ final class FairOrder {
   final LaneDebt debt;
   private final Rush rush;
   private final long takesOverUntilMs;
+
+  /** Each shard's part of the lag that the last decider told of. */
+  private final double heardPartLagMs;
+
   private LaneSettings settings = LaneSettings.UNKNOWN;
 
   /** Its earliest deadline under its caps, as last counted. */
@@ -111,6 +116,21 @@ final class FairOrder {
     rush = new Rush(lane, pool);
     if (pool.backlogged(lane)) {
       account.takeOver(pool.due(lane));
+    }
+    heardPartLagMs =
+        pool.of(lane).behindMs() * account.due / Math.max(1, pool.settings(lane).shards().size());
+  }
+
+  void hear(PeerId from, PartReport report) {
+    long nowMs = loop.nowMs();
+    PartState part = tally.parts.get(report.shard());
+    if (part == null && nowMs < takesOverUntilMs) {
+      account.bridge(heardPartLagMs, report);
+    } else if (part != null && part.brokenOffBy(from, report)) {
+      account.bridge(part.lagMs(nowMs), report);
+    }
+    if (tally.post(from, report, nowMs)) {
+      count();
     }
   }
 

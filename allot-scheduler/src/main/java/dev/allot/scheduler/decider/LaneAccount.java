@@ -30,10 +30,22 @@ final class LaneAccount {
    */
   private static final double SMALL_AHEAD_MS = 24_000;
 
+  /**
+   * Tasks that cannot be slowed may use up the share that pays for the others' floors. Those hold
+   * until the lane is this far ahead, which it remembers, and which spoils no ten minutes.
+   */
+  private static final double FLOORS_AHEAD_MS = 16_000;
+
   /** Lag beyond the bound fades by this much of the due. */
   private static final double EXCESS_FADES = 0.1;
 
   private static final double IDLE_FADES_MS = 60_000;
+
+  /** Work that was taken back, and does not count again within this time, is lost. */
+  private static final long COMES_BACK_MS = 60_000;
+
+  /** A silent decider is replaced within this time of its last delegation. */
+  private static final double LONGEST_GAP_MS = 5_000;
 
   /** A lane's weight grows by the exponential of this, from no lag to its bound. */
   private static final double WEIGHT_BY_LAG = 5;
@@ -94,6 +106,8 @@ final class LaneAccount {
   private double lagMs;
   private double undelegatedMs;
   private double unreportedDueMs;
+  private double takenBackMs;
+  private long takenBackUntilMs;
   private long countedAtMs;
   private boolean opened;
 
@@ -102,6 +116,18 @@ final class LaneAccount {
     due = heardDue;
     usualDue = heardDue;
     modest = false;
+  }
+
+  /**
+   * Keeps the lag from leaping at a shard's first report since its owner or its decider changed.
+   * For a few seconds, nobody may have delegated to it, or two deciders may each have earned.
+   */
+  void bridge(double expectedMs, PartReport first) {
+    double leapMs = expectedMs - first.lagMs();
+    double mostMs = first.serving() * LONGEST_GAP_MS;
+    double gapMs = Math.clamp(leapMs, -mostMs, mostMs);
+    // What is left counts as use, and so as a modest lane's due. That was lost for the gap too.
+    undelegatedMs += modest ? leapMs - gapMs : gapMs;
   }
 
   /**
@@ -121,7 +147,7 @@ final class LaneAccount {
       // Its tasks may begin and end between two reports, and it was due all that they used.
       double waited = Math.max(0, due - served);
       double usedMs = lagMs + waited * elapsedMs - nextMs;
-      unreportedDueMs += usedMs;
+      unreportedDueMs += beyondTakenBackMs(usedMs, nowMs);
       nextMs = (nextMs + usedMs) * Math.max(0, 1 - elapsedMs / IDLE_FADES_MS);
     }
     double fadedMs = Math.max(BOUND_MS, Math.abs(wasBehindMs) - EXCESS_FADES * elapsedMs);
@@ -133,6 +159,17 @@ final class LaneAccount {
     lagMs = Math.clamp(nextMs, -aheadMs * scale(), mostMs * scale());
     wasBehindMs = behindMs();
     undelegatedMs = lagMs - inLedgersMs;
+  }
+
+  /**
+   * Use is negative when a silent worker's runs stop counting. Their work was due all the same, and
+   * is not due again if the worker comes back.
+   */
+  private double beyondTakenBackMs(double usedMs, long nowMs) {
+    takenBackUntilMs = -usedMs > takenBackMs ? nowMs + COMES_BACK_MS : takenBackUntilMs;
+    double netMs = usedMs - (nowMs < takenBackUntilMs ? takenBackMs : 0);
+    takenBackMs = Math.max(0, -netMs);
+    return Math.max(0, netMs);
   }
 
   private void average(double chargedMs, double elapsedMs) {
@@ -250,7 +287,8 @@ final class LaneAccount {
   }
 
   boolean paysFloor(double more) {
-    return due - heldFast >= Standing.FLOOR * (held - heldFast + more) - Shares.ROUNDING;
+    double paidFirst = behindMs() > -FLOORS_AHEAD_MS ? 0 : heldFast;
+    return due - paidFirst >= Standing.FLOOR * (held - paidFirst + more) - Shares.ROUNDING;
   }
 
   /** What to delegate to a shard, so that it holds an equal part of the lag. */

@@ -80,6 +80,12 @@ final class PartState {
     return true;
   }
 
+  /** Whether the shard has since had another owner, or followed another decider. */
+  boolean brokenOffBy(PeerId from, PartReport next) {
+    return !from.equals(owner)
+        || (next.serial() > report.serial() && next.obeyed() == 0 && report.obeyed() > 0);
+  }
+
   private void readReport() {
     byShape.clear();
     report.shapes().forEach(each -> byShape.put(each.shape(), each));

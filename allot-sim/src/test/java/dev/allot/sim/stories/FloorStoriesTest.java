@@ -5,10 +5,12 @@ import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.sleep;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.allot.api.Lanes;
 import dev.allot.testkit.World;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +33,24 @@ class FloorStoriesTest {
         .hasSize(6)
         .map(task -> stage.slotsUsed(5_000, task::equals))
         .allMatch(speed -> speed >= 0.099);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {20_000, 3_600_000})
+  void aLaneWithTasksThatCannotBeSlowedKeepsItsFloorsWhileNoShareIsMissedForIt(long fastMs) {
+    Stage stage = new Stage(1, Map.of("batch", lane(1), "web", lane(7)), peers(4, 4));
+    stage.submit(2, sleep("batch", fastMs).toBuilder().suspend(false).build());
+    stage.world.runForMs(2_000);
+    stage.submit(14, sleep("batch", 1_000_000));
+    stage.world.runForMs(4_000);
+    stage.submit(500, sleep("web", 20_000));
+    stage.world.runForMs(15_000);
+
+    assertThat(stage.slotsUsed(12_000, task -> Objects.equals(task.sleepMs(), 1_000_000L)))
+        .isGreaterThan(0.099 * 14);
+    stage.world.runForMs(585_000);
+    assertThat(stage.slotsUsed(600_000, "batch")).isCloseTo(2, withinPercentage(5));
+    assertThat(stage.slotsUsed(600_000, "web")).isCloseTo(14, withinPercentage(5));
   }
 
   @ParameterizedTest

@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The figures and causes that the pool reports are true. */
@@ -41,6 +43,22 @@ class MisleadingReportsStoriesTest {
       assertThat(usage.lanes().getFirst().dueMs())
           .allSatisfy(dueMs -> assertThat(dueMs / usage.stepMs()).isLessThanOrEqualTo(21));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {7_000, 3_600_000})
+  void aWorkerThatFallsSilentMakesNoLeapInWhatWasDue(long silentMs) {
+    Stage stage = new Stage(2, Map.of("a", lane(1)), peers(4, 8), peers(1, 4, "doomed"));
+    stage.submit(4, Stage.sleep("a", 600_000, 0, 1, "doomed"));
+    stage.submit(16, Stage.sleep("a", 600_000));
+    stage.world.runForMs(120_000);
+    stage.pool.host(4).machine().pause();
+    stage.world.afterMs(silentMs, stage.pool.host(4).machine()::resume);
+    stage.world.runForMs(50_000);
+
+    Usage usage = stage.call((api, reply) -> api.usage(90_000, 9, reply));
+    assertThat(usage.lanes().getFirst().dueMs().subList(0, 8))
+        .allSatisfy(dueMs -> assertThat(1.0 * dueMs / usage.stepMs()).isBetween(15.0, 22.0));
   }
 
   @Test

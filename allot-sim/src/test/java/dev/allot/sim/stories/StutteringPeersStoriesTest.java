@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Peers that keep losing their CPU for a moment, so that grants cross the shards' own starts. */
 class StutteringPeersStoriesTest {
@@ -50,7 +49,7 @@ class StutteringPeersStoriesTest {
 
   /** Deciders move twice, and hear their shards one by one, while some runs are silent. */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 8})
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 29})
   @Tag("sweep")
   void aPeerThatIsSuspectedForAMomentMovesNoLanesShare(long seed) {
     Map<String, Lanes.Node> lanes = new TreeMap<>();
@@ -72,13 +71,6 @@ class StutteringPeersStoriesTest {
     assertThat(lanes.keySet())
         .allSatisfy(
             team -> assertThat(stage.slotsUsed(30_000, team)).isCloseTo(24, withinPercentage(5)));
-  }
-
-  @Test
-  @Tag("sweep")
-  @ExpectedToFail("a lane's lag can leap by seconds when its shard gets a new owner")
-  void norDoesItIfThePeerOwnedAQuietShardOfTheLane() {
-    aPeerThatIsSuspectedForAMomentMovesNoLanesShare(7);
   }
 
   @Test
