@@ -1,6 +1,6 @@
-# A call was parted from its script's imports (fronts-2, fronts-3, recheck-calls-1 to recheck-calls-6)
+# A call was parted from its script's imports (fronts-2, fronts-3, recheck-calls-1 to recheck-calls-6, scripts-1 to scripts-8, scripts-10)
 
-**Found by.** A model tester of the clients.
+**Found by.** Model testers of the clients. Most of the mends below are undone. [The last section](#what-is-left-of-it) has what holds now.
 
 **How it showed.** After `from model import SETTINGS, train`, a sweep that set `SETTINGS["rate"]` and called `train()` gave `[0, 0, 0]`. An imported sentinel was not itself. A module that the script imported only for what it registers had no effect on calls.
 
@@ -33,3 +33,43 @@ A changed global that holds an environment variable's value does not travel, and
 **Tests.** `test_an_imported_object_is_still_its_modules_own` and `test_the_scripts_own_modules_are_imported_for_what_they_register`, in `test_like_a_local_pool.py`. Both failed before. The finds' scripts and their controls hold.
 
 **A container's own methods (recheck-fronts-3, open in part).** A model tester saw a call lack what `difference_update`, `appendleft`, `subtract` and NumPy's `fill` had done to a module's globals. The search of the script's text counts only twelve methods as changes. Observing mended the first three, in one run. An array is not looked into, so after `config.W.fill(2)` a call still gets zeros. `test_a_call_has_what_a_method_put_into_a_modules_array` is expected to fail.
+
+## What is left of it
+
+A fourth model tester ran plain programs with the client of 0.7.0 as well. It had answered eight of them rightly that now got a wrong value or an error. We ran them with four clients on one pool:
+
+| Find | 0.7.0 | Filling what the text changes (91a3c143) | Observing (5e5d9978) | Now |
+| --- | --- | --- | --- | --- |
+| scripts-1: a lazy set-up loads its data twice | Right | Right | Wrong | Right |
+| scripts-2: a list of closures is replaced by the peer's | Right | Right | Wrong | Right |
+| scripts-3: a dict with object keys loses entries | Right | Right | Wrong | Right |
+| scripts-4: a chunk's calls share an imported global | Right | Wrong | Wrong | Right |
+| scripts-5: an argument becomes the module's own object | Right | Wrong | Wrong | Right |
+| scripts-6: six kinds of change are missed | 5 wrong | 5 wrong | 6 wrong | 3 wrong |
+| scripts-7: the script's own lazy set-up is skipped | Right | Wrong | Wrong | Right |
+| scripts-8: an unused module seeds every call alike | Right | Wrong | Wrong | Right |
+| scripts-10: a copy needs its module, in a pool with no file store | Right | Not run | Fails | Right |
+
+The tester ran the first and third cell of the last row.
+
+**Cause.** Half of a module's state is worse than none. Whatever sends a module's whole object also replaces its members, brings a lazy set-up's data without its flag or the reverse, and joins objects that were copies.
+
+**Fix.** Observing and filling are both undone. What stays is the part that moves only what the script's author wrote (`_module_changes.py`):
+
+- An assignment by name or constant key is made again on the peer, at that one place. It stays behind if the call's own code assigns there too.
+- Sentinels and the objects of `sys` stay their modules' own. They have no content to send.
+- A peer imports only those further modules that the script imports and never names. It does so after the call's own, and puts the generators of `random` and NumPy back.
+
+**What else was weighed.**
+
+| Design | Why not |
+| --- | --- |
+| Keeping the filling, with a process for each call and a copy for arguments | A filled object's members are still copies, so `ALL[0] is FIRST` turns false where 0.7.0 had it true. |
+| Filling only containers of plain values | After `DB.update(port=1)`, the lane's readers would get the password that the module had put beside it. |
+| Raising for a change that cannot travel | A `TABLE.clear()` before a lazy set-up looks the same, and 0.7.0 answered that rightly. It is a warning instead. |
+
+These three were argued from the tests above, and not built.
+
+**Open again, as in 0.7.0.** A call's change to its copy of an imported object does not reach the module (fronts-2). A call lacks a change that was made by a method, a computed key or a module's function (recheck-fronts-3, part of N17), or that it reads by `getattr` (scripts-6). A module that the script uses, and the call does not, registers nothing (part of fronts-3). The client warns of the first, and of methods and computed keys. `test_like_a_local_pool.py` and `test_own_modules.py` have the expected failures.
+
+**Tests.** `test_own_modules.py` has each find. Its nine ordinary tests all fail with the client of 5e5d9978.

@@ -10,15 +10,16 @@ import os
 import pickle
 import sys
 from collections.abc import Callable, Sequence
-from types import CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from contextlib import suppress
+from types import CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
 import cloudpickle
 
-from allot import _as_imported, _environment, _globals, _pickler
-from allot._as_imported import Home
-from allot._generators import Generators, leads_to_state
-from allot._imported import Changes, ImportedObjects, Tie, modules_of_script
+from allot import _environment, _globals, _pickler
+from allot._generators import Generators, leads_to_generator
+from allot._imported import Home, ImportedObjects, modules_for_effect
+from allot._module_changes import Changes
 from allot._own_code import is_own_module
 from allot._parcel import Pieces, TooLargeError
 from allot._preload import module_of
@@ -91,7 +92,7 @@ class RowPickler:
         self._function = function
         self._head: Head | None = None
         self._classes: list[type] = []
-        self._has_state = functools.cache(leads_to_state)
+        self._draws = functools.cache(leads_to_generator)
 
     def dump(self, row: tuple[Any, ...]) -> PickledCall:
         head = self._head = self._head or _copied(dumps((self._function, (), {}), self._classes))
@@ -99,7 +100,7 @@ class RowPickler:
             self._head = None
         if _pickler.ATOMS.issuperset(map(type, row)):
             return PickledCall(head, pickle.dumps((row,)))
-        pickler = _ArgumentPickler(pieces := Pieces(), head.definitions, self._has_state)
+        pickler = _ArgumentPickler(pieces := Pieces(), head.definitions, self._draws)
         try:
             pickler.dump((row,))
             _environment.refuse_copy(pieces)
@@ -123,11 +124,9 @@ class _DefinitionError(Exception):
 
 
 class _ArgumentPickler(_pickler.ReferringPickler):
-    def __init__(
-        self, file: object, definitions: list[type], has_state: Callable[[Any], bool]
-    ) -> None:
+    def __init__(self, file: object, definitions: list[type], draws: Callable[[Any], bool]) -> None:
         super().__init__(file, definitions)
-        self._has_state = has_state
+        self._draws = draws
         self.modules: set[str] = set()
 
     def reducer_override(self, value: Any) -> Any:
@@ -136,7 +135,7 @@ class _ArgumentPickler(_pickler.ReferringPickler):
         is_definition = reduced is not NotImplemented and isinstance(value, (type, FunctionType))
         if is_definition or value is sys.modules["__main__"]:
             raise _DefinitionError
-        if isinstance(value, _CODE) and self._has_state(value):
+        if isinstance(value, _CODE) and self._draws(value):
             raise _DefinitionError
         return reduced
 
@@ -169,8 +168,8 @@ class _CallPickler(_pickler.Pickler):
         self.lists_subclasses = False
         self._generators = generators
         self._arrays = arrays
-        self._changes = Changes()
-        self._imported = ImportedObjects(self._changes)
+        self._changes = Changes(generators)
+        self._imported = ImportedObjects()
         # Inside a function or a class is what a fork would inherit. Outside are the arguments.
         self._open_definitions = 0
         self._readers_by_text: list[FunctionType] = []
@@ -178,95 +177,60 @@ class _CallPickler(_pickler.Pickler):
         self._travelling: dict[int, bool] = {}
 
     def dump_call(
-        self, call: object, classes: Sequence[type], imported: Sequence[Tie] = ()
+        self, call: object, classes: Sequence[type], imported: Sequence[tuple[Any, Home]] = ()
     ) -> None:
         decimal = sys.modules.get("decimal")
         precision = decimal and _pickler.Step(decimal.setcontext, decimal.getcontext())
         whole = _then(_then(call, lambda: classes) if classes else call, self.unnamed_globals)
-        if changes := dict(self._changes.of_modules):
-            whole = _then(whole, lambda: self._changed_globals(changes))
+        if modules := modules_for_effect():
+            self.modules.update(modules)
+            whole = _then(whole, lambda: _pickler.Step(_globals.import_all, modules))
+        if self._changes:
+            whole = _then(whole, self._changed_globals)
         if imported:
             whole = _after(self._tie(imported), whole)
-        if imports := self._imports():
-            whole = _after(imports, whole)
         locks = [_pickler.Step(type(each).setflags, each, False) for each in self._arrays.read_only]
         # The lists are complete by the time that their turn comes.
         rest = self.definitions, self.hooks, precision, self._generators.of_modules
         self.dump((whole, *rest, *locks))
 
-    def _imports(self) -> list[object]:
-        """A module that was imported after a change to another finds that change, as it did."""
-        modules = modules_of_script()
-        self.modules.update(modules)
-        steps: list[object] = []
-        for module, settings in _as_imported.seen_by.copy().items():
-            if settings:
-                earlier = [each for each in _as_imported.imported_before(module) if each in modules]
-                arguments = _globals.import_with, earlier, settings, module
-                steps.append(_pickler.Step(_globals.once, module, *arguments))
-        return [*steps, _pickler.Step(_globals.import_all, modules)] if modules else steps
-
-    def _changed_globals(self, changes: dict[Home, object]) -> object:
-        """Those that the call leads to. Each may lead to more."""
-        home = next(
-            (each for each in changes if self._generators.has_passed(each, changes[each])), None
-        )
-        if home is None:
+    def _changed_globals(self) -> object:
+        if not (change := self._changes.take_next()):
             return None
-        step = self._assignment(home, changes.pop(home))
-        self._open_definitions += 1
-        return _then(step, lambda: self._changed_globals(changes))
-
-    def _assignment(self, home: Home, value: object) -> object:
-        if self._changes.is_made_again(home, self._generators.code_that_may_run()):
-            return None
-        unnamed = self._changes.unnamed.get(home)
-        try:
-            trial = Pieces()
-            private = _environment.Values() if unnamed else None
-            (_TrialPickler(trial, private) if private else _pickler.Pickler(trial)).dump(value)
+        (module, name), value, step = change.home, change.value, None
+        # One that cannot be pickled is like a connection, of which the peer's module makes its own.
+        with suppress(Exception):
+            _pickler.Pickler(trial := Pieces()).dump(value)
             _environment.refuse_copy(trial)
-        except _PrivateError:
-            cause = f"{'.'.join(home)} holds an environment variable's value; {_environment.ADVICE}"
-            value = _pickler.Step(_globals.left_behind, cause)
-        except Exception:
-            # It is like a connection, of which the peer's module makes its own.
-            return None
-        else:
-            if unnamed and unnamed.keys:
-                self._changes.ids_of_altered.add(id(value))
-            self._imported.note(value, home[1])
-        return _pickler.Step(_globals.once, ("assign", home), _globals.assign, *home, value)
+            self._imported.note(value)
+            place = module, ((True, name), *change.keys)
+            step = _pickler.Step(_globals.once, place, _globals.assign, *place, value)
+        self._open_definitions += 1
+        return _then(step, self._changed_globals)
 
-    def imported_objects(self) -> list[Tie]:
+    def imported_objects(self) -> list[tuple[Any, Home]]:
         """Those of the call that it has dumped, unless they have another way to travel."""
-        if self._imported.ties:
+        if self._imported.found:
             self._imported.note_parts(value for _, value in self.memo.copy().values())
-        return [
-            tie
-            for key, tie in self._imported.ties.items()
-            if not (_environment.name_of(tie.value) or _pickler.home_of(tie.value))
-            and not (type(tie.value) in self.dispatch_table or self.travels(type(tie.value)))
-            and not self._arrays.is_planned(key)
+        return [each for each in self._imported.found.values() if not _pickler.home_of(each[0])]
+
+    def _tie(self, imported: Sequence[tuple[Any, Home]]) -> object:
+        """From here on each stands for its module's own object."""
+        finders = [
+            _pickler.Step(getattr, sys, home[1])
+            if home[0] == "sys"
+            else _pickler.Step(_globals.find, *home)
+            for _, home in imported
         ]
 
-    def _tie(self, imported: Sequence[Tie]) -> object:
-        """From here on each stands for its module's own object, which is given its content."""
-
-        def refill() -> object:
+        def redirect() -> None:
             # Only the memo can redirect a plain dict or list, for which no hook is called.
             memo = self.memo.copy()
-            for value, finder, _ in imported:
+            for (value, _), finder in zip(imported, finders, strict=True):
                 memo[id(value)] = memo.pop(id(finder))[0], value
             self.memo: Any = memo
-            filled = (each.value for each in imported if each.is_filled)
-            return [
-                _pickler.Step(_globals.once, _pickler.Step(id, value), *_globals.refilling(value))
-                for value in filled
-            ]
 
-        self._open_definitions += 1
-        return _then(_then([each.finder for each in imported], refill), self._close_definition)
+        return _then(finders, redirect)
 
     def reducer_override(self, value: Any) -> Any:
         if id(value) in self._generators.snapshots:
@@ -275,8 +239,6 @@ class _CallPickler(_pickler.Pickler):
             return self._arrays.reductions[id(value)]
         if isinstance(value, _CODE):
             self._generators.follow(value)
-        if isinstance(value, (FunctionType, MethodType)):
-            self._generators.bound_methods.add(getattr(value, "__name__", ""))
         if isinstance(value, CodeType):
             self.lists_subclasses |= "__subclasses__" in value.co_names
         if value is sys.modules["__main__"]:
@@ -362,10 +324,6 @@ class _Scales(io.BytesIO):
         return super().write(data)
 
 
-class _PrivateError(pickle.PicklingError):
-    pass
-
-
 class _TrialPickler(_pickler.Pickler):
     def __init__(self, file: object, private: _environment.Values) -> None:
         super().__init__(file)
@@ -373,7 +331,7 @@ class _TrialPickler(_pickler.Pickler):
 
     def persistent_id(self, value: object) -> None:
         if value in self._private:
-            raise _PrivateError(
+            raise pickle.PicklingError(
                 "it holds an environment variable's value, so it goes only if the function names it"
             )
 

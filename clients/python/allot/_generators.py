@@ -10,8 +10,8 @@ import threading
 from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
 
-from allot import _as_imported, _globals, _pickler
-from allot._imported import Changes, own_homes
+from allot import _globals, _pickler
+from allot._imported import own_homes
 from allot._own_code import codes_in, is_own_module
 
 # By process, as a fork can inherit a lock that is held.
@@ -28,10 +28,10 @@ class Generators:
         # A peer imports the program's modules anew, which would seed these alike for every task.
         self.of_modules: list[object] = []
         self._named: set[tuple[str, str]] = set()
+        self._read_in_modules: set[int] = set()
+        # The program's own, which the call may run.
+        self.functions: list[FunctionType] = []
         self._homes: dict[int, tuple[str, str]] = {}
-        self.bound_methods: set[str] = set()
-        self._codes: set[CodeType] = set()
-        self._methods: set[CodeType] = set()
         self._seen: set[tuple[int, tuple[str, ...]]] = set()
 
     def reduce(self, generator: object, protocol: int) -> Any:
@@ -59,16 +59,12 @@ class Generators:
 
     def has_passed(self, home: tuple[str, str], value: object) -> bool:
         """Whether the code that it has followed may read this global of a module."""
-        if "." in home[1]:
-            kind = vars(sys.modules[home[0]]).get(home[1].partition(".")[0])
-            return (id(kind), ()) in self._seen
-        return home in self._named or (_globals.can_refill(value) and (id(value), ()) in self._seen)
+        is_class = issubclass(type(value), type) and (id(value), ()) in self._seen
+        return home in self._named or is_class or self.reads_in_module(value)
 
-    def code_that_may_run(self) -> list[CodeType]:
-        """Of a class's methods, only those that some of that code names."""
-        names = {name for code in self._codes for name in _names_in(code)} | self.bound_methods
-        idle = {c for c in self._methods if c.co_name not in names and c.co_name[-2:] != "__"}
-        return list(self._codes - idle)
+    def reads_in_module(self, value: object) -> bool:
+        """Whether that code comes by it in one of the program's modules, and not as a copy."""
+        return id(value) in self._read_in_modules and type(value) not in _pickler.ATOMS
 
     def _snapshot(self, generator: object) -> Any:
         with _locks.setdefault(os.getpid(), threading.Lock()):
@@ -99,16 +95,18 @@ class Generators:
             module = str(namespace.get("__name__"))
             if (is_own := is_own_module(module)) or module == "__main__":
                 if type(value) is FunctionType:
-                    self._codes.add(value.__code__)
-                    if value.__qualname__.rpartition(".")[0].isidentifier():
-                        self._methods.add(value.__code__)
+                    self.functions.append(value)
                 for name in filter(namespace.__contains__, names):
                     if is_own:
                         self._named.add((module, name))
+                        self._read_in_modules.add(id(namespace[name]))
                         self.take(namespace[name], (module, name))
                     left.append((namespace[name], names))
                 left += ((each, names) for each in _imported_inside(names, namespace))
-            left += ((part, names) for part in (*_code_behind(value), *_inside(value)))
+            parts = _code_behind(value)
+            if is_own or issubclass(type(value), type):
+                self._read_in_modules.update(map(id, parts))
+            left += ((part, names) for part in parts)
 
 
 class _Probe(Generators):
@@ -116,21 +114,9 @@ class _Probe(Generators):
         return generator
 
 
-def leads_to_state(definition: object) -> bool:
-    """Whether it leads to a generator, or to something that has changed in a module."""
+def leads_to_generator(definition: object) -> bool:
     (probe := _Probe()).follow(definition)
-    changes = Changes().of_modules.items()
-    return bool(probe.snapshots) or any(probe.has_passed(*each) for each in changes)
-
-
-def _inside(value: object) -> list[object]:
-    """The code and the objects in one of a module's, which no pickler will come by."""
-    if id(value) not in _as_imported.places or _globals.length_of(value) > _LONGEST_TABLE:
-        return []
-    parts = (part for _, part in _globals.parts_of(value) if type(part) not in _pickler.ATOMS)
-    return [
-        part if callable(part) or id(part) in _as_imported.places else type(part) for part in parts
-    ]
+    return bool(probe.snapshots)
 
 
 def _imported_inside(names: tuple[str, ...], namespace: dict[str, Any]) -> list[object]:
@@ -143,8 +129,8 @@ def _imported_inside(names: tuple[str, ...], namespace: dict[str, Any]) -> list[
 def _code_behind(value: Any) -> list[object]:
     kind = type(value)
     if issubclass(kind, type):
-        own = (each for each in value.__mro__ if is_own_module(str(each.__module__)))
-        return [member for each in own for member in vars(each).values()]
+        own = [each for each in value.__mro__ if is_own_module(str(each.__module__))]
+        return [*own, *(member for each in own for member in vars(each).values())]
     if kind is FunctionType:
         return gc.get_referents(*value.__closure__ or (), value.__defaults__, value.__kwdefaults__)
     if kind is _pickler.CACHED:

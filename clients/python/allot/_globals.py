@@ -3,10 +3,8 @@
 The functions that a pickle names travel in it, so they use only the standard library.
 """
 
-import copy
 import copyreg
 import dis
-import enum
 import functools
 import gc
 import importlib
@@ -15,11 +13,9 @@ import operator
 import pickle
 import sys
 import weakref
-import zlib
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable
-from contextlib import ExitStack
-from types import CodeType, FunctionType, MappingProxyType, MemberDescriptorType, SimpleNamespace
+from types import CodeType, FunctionType, MappingProxyType, MemberDescriptorType
 from typing import Any
 
 _IMMUTABLE = (tuple, str, bytes, int, float, complex)
@@ -32,8 +28,6 @@ _VIEWS: dict[type, Any] = {
 _VIEWS[MappingProxyType] = MappingProxyType
 # The flag of a type that is written in C.
 _IMMUTABLE_TYPE = 1 << 8
-# A global with more parts is data, and to survey it would slow every import and call.
-_MOST_PARTS = 5000
 _OPERATORS = "add sub mul matmul truediv floordiv mod pow lshift rshift and or xor"
 _SPECIAL_METHODS = (
     "getattribute setattr call bool len iter next contains getitem setitem delitem enter exit eq"
@@ -86,7 +80,10 @@ def left_behind(cause: str) -> object:
 
 def set_generator(module: str, name: str, given: Any) -> Any:
     """In place, as the module may have handed its generator on while it was imported."""
-    namespace = vars(importlib.import_module(module))
+    try:
+        namespace = vars(importlib.import_module(module))
+    except (Exception, SystemExit):
+        return given
     found: Any = namespace.get(name)
     found = getattr(found, "func", found)
     found = getattr(found, "__self__", found)
@@ -99,7 +96,13 @@ def set_generator(module: str, name: str, given: Any) -> Any:
 
 
 def import_all(modules: list[str]) -> None:
-    """Most calls need none of them, so one that a peer cannot import fails nothing."""
+    """Most calls need none of them, so one that a peer cannot import fails nothing.
+
+    Nor may one seed the libraries' generators, or all calls would draw the same numbers.
+    """
+    modules = [each for each in modules if each not in sys.modules]
+    names = ("random", "numpy.random") if modules else ()
+    states = {name: _state_functions(name)[0]() for name in names if name in sys.modules}
     for module in modules:
         try:
             importlib.import_module(module)
@@ -107,174 +110,52 @@ def import_all(modules: list[str]) -> None:
             # With no file store, modules do not travel.
             if not (isinstance(error, ModuleNotFoundError) and error.name == module):
                 print(f"allot: the call goes without {module}: {error!r}", file=sys.stderr)
+    for name in names:
+        if name in states:
+            _state_functions(name)[1](states[name])
+        elif name in sys.modules:
+            sys.modules[name].seed()
+
+
+def _state_functions(name: str) -> tuple[Any, Any]:
+    module = sys.modules[name]
+    return (
+        (module.getstate, module.setstate)
+        if name == "random"
+        else (module.get_state, module.set_state)
+    )
 
 
 def once(key: object, function: Any, *args: object) -> None:
     """A chunk's calls share their modules, so each finds those as the one before left them."""
-    done = vars(sys).setdefault("_allot_changes", {})
+    done = vars(sys).setdefault("_allot_changes", set())
     if key not in done:
-        # They are kept, so that no id is used again.
-        done[key] = args
+        done.add(key)
         function(*args)
 
 
-def assign(module: str, name: str, value: object) -> None:
-    setattr(*_owner_of(module, name), value)
-
-
-def _owner_of(module: str, name: str) -> tuple[Any, str]:
-    kind, _, last = name.rpartition(".")
-    found = importlib.import_module(module)
-    return getattr(found, kind) if kind else found, last
-
-
-def import_with(earlier: list[str], settings: dict[Any, tuple[bytes, bool]], module: str) -> None:
-    """The settings last only for this import, as the program may since have taken them back."""
-    import_all(earlier)
-    with ExitStack() as undo:
-        for home, (data, in_place) in settings.items():
-            try:
-                owner, name = _owner_of(*home)
-            except (Exception, SystemExit):
-                # Then the other cannot import it either.
-                continue
-            value, own = pickle.loads(data), vars(owner).get(name)
-            if in_place and type(own) is type(value) and can_refill(own):
-                undo.callback(_refill, own, _content_and_state(copy.copy(own)))
-                _refill(own, _content_and_state(value))
-            else:
-                undo.callback(setattr, owner, name, vars(owner).get(name, value))
-                setattr(owner, name, value)
-        import_all([module])
-
-
-def length_of(value: Any) -> int:
-    base = _base_in_c(type(value))
-    return base.__len__(value) if base in (*_CONTAINERS, tuple, frozenset) else 0
-
-
-def parts_of(value: Any) -> list[tuple[object, object]]:
-    """Its entries and fields, each with its key or name if it has one."""
-    base = _base_in_c(type(value))
-    if issubclass(base, dict):
-        entries = list(base.items(value))
-    else:
-        entries = [(None, each) for each in list(base.__iter__(value))] if length_of(value) else []
-    plain, slots = fields_of(value)
-    return [*entries, *plain.items(), *slots.items()]
-
-
-def survey(root: object) -> tuple[list[Any], list[Any], int, bool]:
-    """The objects in it that have parts, those parts, a digest, and whether that covers them all.
-
-    Two imports of a module that give the same digest list their objects in the same order.
-    """
-    members: list[Any] = []
-    parts: list[Any] = []
-    seen: dict[int, int] = {}
-    is_plain, room = True, _MOST_PARTS
-
-    def describe(value: Any, *, is_ordered: bool = True) -> str:
-        nonlocal is_plain, room
-        kind = type(value)
-        if kind in (type(None), bool, int, float, complex, str, bytes):
-            return hex(value) if kind is int else ascii(value)
-        if issubclass(kind, (type, FunctionType, type(len), enum.Enum)):
-            return str(value if issubclass(kind, enum.Enum) else value.__qualname__)
-        package = str(kind.__module__).partition(".")[0]
-        if package in ("datetime", "decimal", "fractions", "pathlib"):
-            return ascii(value)
-        # A library's object, such as a logger, has a life of its own.
-        file = str(getattr(sys.modules.get(kind.__module__), "__file__", ""))
-        is_foreign = package in sys.stdlib_module_names or "-packages/" in file
-        is_open = not is_foreign or package in ("builtins", "collections", "types", "argparse")
-        if id(value) not in seen and is_open and is_ordered:
-            has_parts = issubclass(kind, (tuple, frozenset)) or can_refill(value)
-            if has_parts and not _is_array(value) and length_of(value) < room:
-                seen[id(value)] = len(members)
-                members.append(value)
-                parts.append(parts_of(value))
-                room -= 1 + len(parts[-1])
-        is_plain &= id(value) in seen
-        return f"{kind.__qualname__}#{seen.get(id(value))}"
-
-    texts = [describe(root)]
-    for member, its_parts in zip(members, parts, strict=True):
-        is_ordered = not issubclass(type(member), (set, frozenset))
-        each = [describe(one, is_ordered=is_ordered) for part in its_parts for one in part]
-        texts += *(each if is_ordered else sorted(each)), ";"
-    return members, parts, zlib.crc32(ascii(texts).encode()), is_plain
-
-
-def find_member(module: str, name: str, digest: int, place: int, is_same: bool) -> list[Any]:
-    """That object of the global, if the import has made the same here. Otherwise it is empty."""
-    done = vars(sys).setdefault("_allot_changes", {})
-    if (module, name) not in done:
-        try:
-            owner, last = _owner_of(module, name)
-            done[module, name] = survey(vars(owner)[last])
-        except (Exception, SystemExit):
-            done[module, name] = [], [], None, False
-    members, _, own_digest, _ = done[module, name]
-    if own_digest != digest:
-        return []
-    if is_same:
-        # It needs no filling.
-        done[id(members[place])] = None
-    return [members[place]]
-
-
-def first_or(found: list[Any], function: Any, *args: object) -> Any:
-    return found[0] if found else function(*args)
-
-
-def find(module: str, name: str, blank: Any) -> Any:
-    """The module's own object. The blank one takes its place if it has none of that kind."""
+def assign(module: str, keys: tuple[tuple[bool, Any], ...], value: object) -> None:
+    """Each key says whether it is an attribute's. A call that needs the module fails by itself."""
     try:
-        owner, name = _owner_of(module, name)
+        holder: Any = importlib.import_module(module)
+        for is_attribute, key in keys[:-1]:
+            holder = getattr(holder, key) if is_attribute else holder[key]
+        is_attribute, key = keys[-1]
+        if is_attribute and isinstance(holder, type):
+            setattr(holder, key, value)
+        else:
+            (vars(holder) if is_attribute else holder)[key] = value
+    except (Exception, SystemExit) as error:
+        print(f"allot: the call goes without a change to {module}: {error!r}", file=sys.stderr)
+
+
+def find(module: str, name: str) -> object:
+    """The module's own sentinel, or else a new one."""
+    try:
+        own = vars(importlib.import_module(module)).get(name)
     except (Exception, SystemExit):
-        return blank
-    own: Any = vars(owner).get(name)
-    fits = type(own) is type(blank)
-    if fits and hasattr(type(own), "setflags"):
-        fits = (own.shape, own.dtype, own.flags.writeable) == (blank.shape, blank.dtype, True)
-    if not fits:
-        setattr(owner, name, blank)
-    return own if fits else blank
-
-
-def can_refill(value: Any) -> bool:
-    """Whether another object of its class can be made its equal, in place."""
-    kind = type(value)
-    if _is_array(value):
-        return bool(value.flags.writeable and value.flags.owndata)
-    is_plain = _base_in_c(kind) in (*_CONTAINERS, object, SimpleNamespace)
-    return is_plain and _reducer_of(kind).__module__ in ("builtins", "collections", "types")
-
-
-def blank_like(value: Any) -> tuple[Any, ...]:
-    """A function and its arguments."""
-    kind = type(value)
-    if _is_array(value):
-        return kind, value.shape, value.dtype
-    return _base_in_c(kind).__new__, kind
-
-
-def refilling(value: Any) -> tuple[Any, ...]:
-    """A function and its arguments, the first of which is the object that it fills."""
-    if _is_array(value):
-        return operator.setitem, value, ..., value.view()
-    return _refill, value, _content_and_state(value)
-
-
-def _is_array(value: object) -> bool:
-    return type(value) is getattr(sys.modules.get("numpy"), "ndarray", None)
-
-
-def _refill(value: Any, state: Any) -> None:
-    if hasattr(state[0], "clear"):
-        state[0].clear(value)
-    _fill(value, state)
+        own = None
+    return own if type(own) is object else object()
 
 
 def _base_in_c(kind: type) -> Any:
@@ -406,7 +287,7 @@ def fields_of(value: object) -> tuple[dict[str, Any], dict[str, Any]]:
     members = (item for each in classes for item in vars(each).items())
     names = (name for name, member in members if type(member) is MemberDescriptorType)
     slots = {name: getattr(value, name) for name in names if hasattr(value, name)}
-    return object.__getattribute__(value, "__dict__") if type(value).__dictoffset__ else {}, slots
+    return vars(value) if type(value).__dictoffset__ else {}, slots
 
 
 def _make(kind: type, base: Any, arguments: Any, filler: Any) -> Any:

@@ -1,19 +1,15 @@
 """Remembers the source of the program's own modules as Python loaded it, as files get edited."""
 
 import functools
-import itertools
 import marshal
 import sys
-import threading
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
-from types import CodeType, FunctionType, ModuleType
-from typing import Any
+from types import CodeType, FunctionType
 
-from allot import _as_imported
 from allot.model import AllotError
 
 _INSTALLED = {"site-packages", "dist-packages"}
@@ -65,46 +61,20 @@ def watch() -> None:
     """Reads the modules so far, and from now on each one as it is imported."""
     sys.meta_path.insert(0, _Reader())
     for name in filter(is_own_module, list(sys.modules)):
-        _read(spec := loaded_spec(name), is_late=True)
-        if not getattr(spec, "_initializing", False):
-            _as_imported.remember(name)
+        _read(loaded_spec(name), is_late=True)
 
 
-class _Reader(threading.local):
-    """It finds what the finders after it do, so imports go on as without it."""
+class _Reader:
+    """It finds nothing, so imports go on as without it."""
 
     def find_spec(
         self, name: str, path: Sequence[str] | None = None, target: object = None
-    ) -> ModuleSpec | None:
-        # Another finder may ask all the others too.
-        if (target is None and name in sys.modules) or getattr(self, "is_asking", False):
-            return None
-        _sources.pop(name, None)
-        with suppress(Exception):
-            own = [entry for entry in (sys.path if path is None else path) if is_own(entry)]
-            _read(PathFinder.find_spec(name, own), is_late=False)
-        if name not in _sources or name.partition(".")[0] in NEVER_SENT:
-            return None
-        later = itertools.dropwhile(lambda each: each is not self, sys.meta_path)
-        finders: list[Any] = [each for each in later if hasattr(each, "find_spec")][1:]
-        self.is_asking = True
-        try:
-            spec = next(filter(None, (one.find_spec(name, path, target) for one in finders)), None)
-        finally:
-            self.is_asking = False
-        if spec and type(spec.loader) is SourceFileLoader and is_own(str(spec.origin)):
-            vars(spec.loader)["exec_module"] = functools.partial(_execute, spec.loader)
-        return spec
-
-
-def _execute(loader: SourceFileLoader, module: ModuleType) -> None:
-    vars(loader).pop("exec_module", None)
-    with _as_imported.importing(loader.name, _text_of):
-        loader.exec_module(module)
-
-
-def _text_of(name: str) -> bytes:
-    return _sources[name].content if name in _sources else b""
+    ) -> None:
+        if target is not None or name not in sys.modules:
+            _sources.pop(name, None)
+            with suppress(Exception):
+                own = [entry for entry in (sys.path if path is None else path) if is_own(entry)]
+                _read(PathFinder.find_spec(name, own), is_late=False)
 
 
 def _read(spec: ModuleSpec | None, *, is_late: bool) -> _Source | None:

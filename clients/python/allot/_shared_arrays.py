@@ -35,9 +35,6 @@ class SharedArrays:
                     self._share(group, start, end)
         return bool(self.reductions or self.read_only)
 
-    def is_planned(self, key: int) -> bool:
-        return key in self.reductions or key in map(id, self.read_only)
-
     def _held_arrays(self) -> Iterator[Any]:
         left, seen = list(self._held), set()
         while left:

@@ -1,0 +1,173 @@
+"""Programs that get a wrong value if a call brings too much of its script's modules along."""
+
+import unittest
+
+from tests import test_like_a_local_pool as alike
+
+
+class OwnModulesTest(alike.ScriptTestCase):
+    def test_a_lazy_set_up_that_the_script_has_run_loads_its_data_once(self) -> None:
+        script = """
+            prices = own_module("prices", '''
+                import functools
+                ITEMS = []
+                def read_into(out): out.extend([1, 2, 3])
+                @functools.cache
+                def set_up(): read_into(ITEMS)
+                def total(): return set_up() or sum(ITEMS)
+            ''')
+            print(prices.total(), call(prices.total))
+        """
+        self.assert_both_print("6 6", script)
+
+    def test_one_that_the_script_defines_or_resets_runs_on_the_peer(self) -> None:
+        script = """
+            import csv
+            state = own_module("state", '''
+                import sys
+                ready, FLAGS, deep = False, {"ready": False}, False
+                def depth():
+                    global deep
+                    if not deep: sys.setrecursionlimit(1234)
+                    deep = True
+                    return sys.getrecursionlimit()
+            ''')
+            def limit():
+                if not state.ready and not state.FLAGS["ready"]: csv.field_size_limit(5)
+                state.ready = state.FLAGS["ready"] = True
+                return csv.field_size_limit(), state.depth()
+            state.ready = state.deep = False
+            print(*limit(), *call(limit))
+        """
+        self.assert_both_print("5 1234 5 1234", script)
+
+    def test_imported_tables_keep_their_closures_and_keys(self) -> None:
+        script = """
+            import os
+            os.environ["SCALE"] = "5"
+            own_module("model", '''
+                import dataclasses, os
+                K = int(os.environ.get("SCALE", 1))
+                STEPS = [(lambda k: lambda x: x * k)(K)]
+                @dataclasses.dataclass(frozen=True)
+                class Spec: split: str = "all"
+                SETS = {Spec("train"): K, Spec("test"): K}
+            ''')
+            from model import SETS, STEPS
+            def read(): return STEPS[0](2), len(SETS)
+            print(*call(read))
+        """
+        self.assert_both_print("10 2", script)
+
+    def test_each_call_of_a_map_has_its_own_copy_of_an_imported_global(self) -> None:
+        script = """
+            own_module("config", "OPTIONS = {'odd': False}")
+            from config import OPTIONS
+            def trial(n):
+                if n % 2: OPTIONS["odd"] = True
+                return OPTIONS["odd"]
+            with new_pool() as pool:
+                print(sum(pool.map(trial, range(200))))
+        """
+        self.assert_prints("100", script, "allot")
+
+    def test_an_argument_is_a_copy_though_the_script_changed_it_in_its_module(self) -> None:
+        script = """
+            own_module("model", '''
+                DEFAULTS = {"rate": 1, "epochs": 1}
+                def tune(given):
+                    given["rate"] *= 2
+                    return given["rate"] / DEFAULTS["rate"], DEFAULTS["epochs"]
+            ''')
+            from model import DEFAULTS, tune
+            DEFAULTS["epochs"] = 3
+            print(*call(tune, DEFAULTS))
+        """
+        self.assert_both_print("2.0 3", script)
+
+    def test_a_module_that_the_call_does_not_use_seeds_nothing(self) -> None:
+        script = """
+            import random
+            for name in "plots", "plugin":
+                own_module(name, "import random; random.seed(0); plot = print")
+            import plots, plugin
+            def draw(): return random.random()
+            plots.plot(count_draws(draw))
+        """
+        self.assert_both_print("4", script)
+
+    def test_a_copy_needs_no_module_that_a_peer_cannot_import(self) -> None:
+        script = """
+            import os
+            os.environ["ONLY_HERE"] = "1"
+            own_module("config", '''
+                import os, random
+                SETTINGS, RNG = {"rate": os.environ["ONLY_HERE"]}, random.Random(1)
+            ''')
+            from config import RNG, SETTINGS
+            SETTINGS["rate"] = 5
+            def read(): return SETTINGS["rate"], RNG.random() < 1
+            print(*call(read))
+        """
+        self.assert_both_print("5 True", script)
+
+    def test_an_assignment_reaches_classes_and_inner_objects_and_nothing_else_moves(self) -> None:
+        script = """
+            model = own_module("model", '''
+                class Base: rate = 1
+                class Net(Base):
+                    class Train: size = 1
+                NET = Net()
+                NET.layers = [{"width": 1}, {}]
+                LAST = NET.layers[1]
+                def read():
+                    first, last = NET.layers
+                    return Net().rate, Net.Train.size, first["width"], last is LAST
+            ''')
+            from model import Base
+            Base.rate, model.Net.Train.size, model.NET.layers[0]["width"] = 2, 3, 4
+            print(*call(model.read))
+        """
+        self.assert_both_print("2 3 4 True", script)
+
+    def test_a_change_that_stays_behind_is_named(self) -> None:
+        script = """
+            import logging
+            logging.basicConfig(format="%(message)s")
+            logging.root.handlers[0].emit = lambda record: print(*record.args[2:])
+            config = own_module("config", '''
+                NAMES, SIZES, OWN, UNREAD = [], {}, [], []
+                def read(): return NAMES, SIZES, OWN
+            ''')
+            from config import SIZES
+            config.NAMES.append(1)
+            config.UNREAD.append(1)
+            def sweep():
+                SIZES["a"] = 1
+                config.OWN.append(1)
+                return config.read()
+            call(sweep), call(sweep)
+        """
+        self.assert_prints("config SIZES\nconfig NAMES", script, "allot")
+
+    @unittest.expectedFailure
+    def test_a_call_has_what_a_method_put_into_a_modules_list(self) -> None:
+        script = """
+            import logging
+            logging.disable()
+            config = own_module("config", "NAMES = []")
+            config.NAMES.append("b")
+            def read(): return config.NAMES
+            print(call(read))
+        """
+        self.assert_both_print("['b']", script)
+
+    @unittest.expectedFailure
+    def test_a_call_has_a_setting_that_it_reads_by_text(self) -> None:
+        script = """
+            config = own_module("config", "SIZE = 1")
+            config.SIZE = 5
+            def read(): return getattr(config, "SIZE")
+            print(call(read))
+        """
+        self.assert_both_print("5", script)
