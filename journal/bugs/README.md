@@ -22,7 +22,6 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N15, in part | [After a restore, a late follower of an extended job does not wait again.](met-wait-outlived-its-result.md) | `LostWritesStoriesTest` |
 | N8, N40 | [A restore forgets](record-kept-what-shards-forgot.md) cancels, revocations and requests. | `ForgottenChangesStoriesTest`, for a revocation |
 | callers-6, in part | [A job's cancel does not stop its sender.](sbatch-was-cancelled-while-it-sent.md) | `LateOpeningStoriesTest` |
-| | [A late rerun compares no follower's revision.](late-cancel-ended-a-rerun.md) | `LateJobChangeStoriesTest` |
 | callers-16, in part | [A follower does not wait for what its generator gives later.](follower-ahead-of-its-calls-tasks.md) | `test_parts.py` |
 | N23, in part | [A clean-up starts beside a stalled peer.](clean-up-started-beside-a-silent-peer.md) | `FollowerTimingStoriesTest` |
 | core-12 in part, N57 | [A job stays open.](late-opening-kept-a-job-open.md) | `LateOpeningStoriesTest`, `test_repeated_generators.py` |
@@ -30,7 +29,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N21, in part | [Two senders in different sets of lanes fix a tag differently.](a-job-ran-two-images.md) | `FileStoriesTest` |
 | N25, in part | [A failed leftover passes.](checks-see-only-what-is-sent.md) | `test_open_bugs.py` |
 | N17, in part | [A call lacks some changes to libraries](calls-lost-the-context-and-arguments.md), and [a NaN's identity](globals-changed-on-the-way.md). | `test_travelling_globals.py` |
-| Parts of N17 and recheck-fronts-3 | [A call lacks a change to an array, or to a name that its own code writes.](calls-parted-from-their-imports.md) | `test_like_a_local_pool.py` |
+| fronts-2, recheck-fronts-3, and parts of N17, fronts-3 and scripts-6 | [A call lacks some changes to modules, and is parted from imported objects.](calls-parted-from-their-imports.md) | `test_own_modules.py`, `test_like_a_local_pool.py` |
 | field-4, in part | [After a restore, a job's id is no use as a seed.](element-ids-are-too-large.md) | `JobStoriesTest` |
 | N24, in part | [`--exclusive` differs from Slurm.](a-steps-children-ran-on.md) | `ExclusiveTaskStoriesTest` |
 | N41, in part | [A job's id can be probed.](job-id-could-be-probed.md) | `OversightStoriesTest` |
@@ -43,9 +42,9 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N67, in part | [GPU tasks and small ones keep each other out.](stranded-behind-gpu-tasks.md) | `UnfairStoriesTest` |
 | N72 | [Busy owners delay other lanes](shares-missed-on-some-mixes.md), and pacing wastes starts. | `BusyOwnersTest`, `SharedStartsTest` |
 | N73 | [Linux leaves a lane short of CPU.](borrower-takes-a-neighbours-cpu.md) | `SpeedTest` |
-| | [A lane loses 3 s of its due when its shard moves.](main-job-shares-swing.md) | `StutteringPeersStoriesTest` |
 | levels-4, at level 5 | [A task of a job of 0.6.0 loses its job's id when its shard moves.](old-jobs-tasks-have-no-job-id.md) | `OldJobStoriesTest` |
 | N46 | [Tasks wait for their own lane for ever.](tasks-wait-for-their-own-lane.md) | `NestedTasksStoriesTest` |
+| | [Two jobs wait for each other if two shards go back to different moments.](met-wait-outlived-its-result.md) | `LostWritesStoriesTest` |
 | N47, in part | [A death during a stop leaves too few seats.](three-old-seeds.md) | `ReplacedDiskStoriesTest` |
 | N56 | [One absent shard holds up jobs, and `--no-suspend` tasks.](absent-shard-holds-up-jobs.md) | `JobHomeAwayStoriesTest`, `CapsInASplitStoriesTest` |
 | N27 | [`missing` is stale.](leads-on-jobs.md) | `MisleadingReportsStoriesTest` |
@@ -59,7 +58,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | --- | --- | --- |
 | N62 | [Layers with `urls` are refused](two-valid-images-do-not-run.md), and [loose data files do not travel](calls-lost-the-context-and-arguments.md). | Both are on purpose, as either fix would open a hole. |
 | levels-3, in part | [A keyless job that 0.7.0 has imported stays incomplete.](old-keyless-job-stays-incomplete.md) | That import dropped what a fix would need. |
-| N40 | [A peer that is cut off takes old tokens for ten calls.](revocation-confirmed-beside-a-silent-peer.md) | No fix can lift it, and a revocation names such peers. |
+| N40 | [A peer that is cut off takes old tokens for a few calls.](revocation-confirmed-beside-a-silent-peer.md) | No fix can lift it, and a revocation names such peers. |
 | N29 | A single task of 0.5.0 is added again if it is resent. | It was not reproduced. |
 | | [A late cancel with no revision touches later tasks.](late-cancel-ended-a-rerun.md) | Nothing in such a call tells that it is late. |
 | N32, in part | [Only variables that look like secrets are encrypted.](secrets-were-stored-in-clear.md) | The manual states it. That entry says why whole stores are not. |
@@ -69,8 +68,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N48, in part | [A roll misses a build whose commands start and then fail.](roll-went-on-past-a-bad-build.md) | The pool cannot tell those from tasks that fail by themselves. |
 | N22, in part | [A follower misses the unsent calls of a program that is cut off.](link-to-a-rerun-vanished.md) | The pool cannot know of them. |
 | callers-18, in part | [`sbatch` refuses a million elements for lack of memory.](a-job-differed-from-its-script.md) | It fails with the cause and the ways out. |
-| recheck-shares-5 | [Usage says that little was due after a crash.](usage-says-little-was-due-after-a-crash.md) | There was no time. |
-| | [Two jobs can wait for each other after a restore.](met-wait-outlived-its-result.md) | It was found by reading, and not reproduced. |
+| | [Usage shows too much due after an owner's pause.](usage-says-little-was-due-after-a-crash.md) | It was not traced. |
 | fair-5, in part | [A small lane among many teams was 15% over.](small-lanes-kept-their-first-grab.md) | It was seen in one seed, which the judge passes, and was not traced. |
 | N69, N52, N53, N86, N87 | On starved cores, shares and waits are off, peers are taken for silent, and checks of real peers fail. [`main-job` swings.](main-job-shares-swing.md) | They depend on the load of real cores. |
 | N7, N49, N51, N59 | [Waits and risks of membership](waits-of-membership-that-stay.md) | Most have no safe fix. |
