@@ -16,7 +16,7 @@ _log = logging.getLogger("allot")
 
 
 class JobKeeper:
-    """Call it under `lock`. `is_hurried` says that the program need not outwait an outage."""
+    """Call it under `lock`. `is_hurried` says that no part is worth outwaiting an outage."""
 
     def __init__(
         self,
@@ -87,7 +87,10 @@ class JobKeeper:
         return (lambda: self._declare(part, last=True)) if part else None
 
     def _abandon(self) -> None:
-        self._insist("failed", lambda: self._client._abandon_job(self._lane, self._job))
+        """Like a cancel, it outwaits any outage, as the job would else succeed without a call."""
+        self._insist(
+            "failed", lambda: self._client._abandon_job(self._lane, self._job), lambda: False
+        )
         self._must_abandon = False
 
     def _open(self) -> None:
@@ -100,13 +103,17 @@ class JobKeeper:
     def _declare(self, part: str, *, last: bool) -> None:
         verb = "closed" if last else "kept open"
         self._insist(
-            verb, lambda: self._client._declare_part(self._lane, self._job, part, last=last)
+            verb,
+            lambda: self._client._declare_part(self._lane, self._job, part, last=last),
+            self._is_hurried,
         )
 
-    def _insist(self, verb: str, request: Callable[[], None]) -> None:
+    def _insist(
+        self, verb: str, request: Callable[[], None], is_hurried: Callable[[], bool]
+    ) -> None:
         while True:
             try:
                 return request()
             except Exception as error:
-                if self._is_hurried() or not wait_out(self._job, error):
+                if is_hurried() or not wait_out(self._job, error):
                     return _log.warning("job %s could not be %s: %s", self._job, verb, error)

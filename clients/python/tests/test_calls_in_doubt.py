@@ -93,6 +93,30 @@ class CallsInDoubtTest(PoolTestCase):
         follower = self.client.run(TaskRequest("batch", sleep_ms=1, after=[executor.job]))
         self.assertEqual(follower.state, "cancelled")
 
+    def test_a_shutdown_that_cancels_during_a_stall_still_fails_the_job(self) -> None:
+        executor = self.executor()
+        executor.submit(abs, 1).result(PATIENCE_S)
+        self.client.wait_for_job("batch", executor.job)
+        send, waited = Peer.send, threading.Event()
+        targets: list[str] = []
+
+        def stalled(peer: Peer, request: Request) -> Reply:
+            targets.append(request.target)
+            return send(peer, request) if waited.is_set() else LOST
+
+        def warn(*_: object) -> None:
+            """The stall ends once a try to fail the job has used up its patience."""
+            if any("revision" in target for target in targets):
+                waited.set()
+
+        with (
+            mock.patch.object(Peer, "send", stalled),
+            mock.patch("allot._canceller._log.warning", warn),
+        ):
+            executor.submit(abs, 2)
+            executor.shutdown(cancel_futures=True)
+        self.assert_failed(executor)
+
     def test_a_callback_has_its_authors_context_and_may_raise_anything(self) -> None:
         added = threading.Event()
         self.intercept(lambda deliver: deliver() if added.wait(PATIENCE_S) else LOST)
