@@ -92,7 +92,7 @@ final class JobServer {
     Opening.Answer answer = jobs.home.registry.open(request, job);
     // A large rerun comes in many requests, between which its part stays open.
     if (rerun != null
-        && answer.partsBefore().isEmpty()
+        && job.parts().stream().noneMatch(part -> answer.partsBefore().contains(part.part()))
         && answer.refusal() == null
         && !job.tasks().isEmpty()) {
       jobs.auditRows.add(

@@ -117,6 +117,12 @@ public final class JobChanger {
 
     @Nullable ApiError error;
 
+    /**
+     * Whether the job has moved on since the caller's read. Another try may then have been
+     * confirmed, so this one must leave alone whatever comes after its own read.
+     */
+    boolean stale;
+
     private final @Nullable JobRevision seen;
     private int tries;
 
@@ -141,8 +147,18 @@ public final class JobChanger {
     /** Another change has got in first. That keeps late copies out just as well. */
     void controlOvertaken() {}
 
+    /** What is left to do of the change. */
+    JobChange changeOf(JobRecord job) {
+      return change;
+    }
+
+    /** Whether it would do to tasks that came meanwhile what no earlier try has done. */
+    boolean reachesLaterTasks(JobRecord job) {
+      return true;
+    }
+
     JobControl nextControl(JobRecord job) {
-      return job.control().with(change, requireNonNull(versions.get(job.ref.id())));
+      return job.control().with(changeOf(job), requireNonNull(versions.get(job.ref.id())));
     }
 
     void answer() {
@@ -166,7 +182,9 @@ public final class JobChanger {
 
     /** A caller that still waits after the read has done nothing since, so it needs no revision. */
     private void compare(List<JobRecord> line) {
-      if (seen != null && !isSafe(line, JobRevision.of(line).at(loop.wallMs()), seen)) {
+      JobRevision now = JobRevision.of(line).at(loop.wallMs());
+      stale = seen != null && !now.standsSince(seen);
+      if (seen != null && !isSafe(line, now, seen)) {
         reply.fail(OVERTAKEN);
       } else if (terms.recheck().passes(reply::fail)) {
         line.forEach(job -> noteVersion(job.ref.id(), job.control().version()));
@@ -176,7 +194,8 @@ public final class JobChanger {
 
     final @Nullable ChangeScope scopeOn(int shard, JobRecord job) {
       long had = shard == name.homeIn(jobs.lanes()) ? job.contents() : job.tasksOn(shard);
-      return ifShardsCompare(new ChangeScope(job.ref, had, promptUntilDateMs));
+      long untilMs = stale && reachesLaterTasks(job) ? 0 : promptUntilDateMs;
+      return ifShardsCompare(new ChangeScope(job.ref, had, untilMs));
     }
 
     final void noteVersion(long id, long version) {
@@ -211,7 +230,13 @@ public final class JobChanger {
       rpc.call(
           home,
           new Request.SetControl(
-              jobs.lanes().version(), job.ref, job.control().version(), next, change, stamp, scope),
+              jobs.lanes().version(),
+              job.ref,
+              job.control().version(),
+              next,
+              changeOf(job),
+              stamp,
+              scope),
           0,
           Response.Controlled.class,
           answer -> {
@@ -285,6 +310,18 @@ public final class JobChanger {
                 "job: there is no job '%s' in lane %s".formatted(change.job(), change.lane()));
       }
       goOn(then);
+    }
+
+    @Override
+    JobChange changeOf(JobRecord job) {
+      return stale && Boolean.FALSE.equals(change.held()) && !job.mayHoldTasks()
+          ? new JobChange(change.lane(), change.job(), null, change.priority())
+          : change;
+    }
+
+    @Override
+    boolean reachesLaterTasks(JobRecord job) {
+      return Boolean.FALSE.equals(changeOf(job).held());
     }
 
     @Override

@@ -417,7 +417,7 @@ public final class JobRecord {
     Stream.concat(triesAt(name).stream(), Stream.of(name)).forEach(this::closeOne);
   }
 
-  private List<String> triesAt(String name) {
+  List<String> triesAt(String name) {
     return openParts.keySet().stream().filter(part -> stemOf(part).equals(stemOf(name))).toList();
   }
 

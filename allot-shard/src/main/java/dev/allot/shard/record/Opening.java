@@ -52,7 +52,7 @@ public record Opening(
    *
    * @param tallies by shard, so that one can tell if it has lost tasks
    * @param mayCloseCycle whether an older job has begun to wait for another
-   * @param partsBefore those of the request's parts that were open already
+   * @param partsBefore the parts that were open already, and that the request names or closes
    * @param refusal why the job takes no new task; a resend may still get its id
    * @param images those that all the job's tasks must have
    */

@@ -27,6 +27,7 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,11 @@ public final class Registry {
 
   /** The requests under way whose openings have named parts, and closed none. */
   private final SequencedSet<Entry> closedNoPart = new LinkedHashSet<>();
+
+  /** The parts that only one request has named, which alone may take them back. */
+  private final SequencedMap<PartOfJob, Long> soleOpeners = new LinkedHashMap<>();
+
+  private record PartOfJob(long job, String part) {}
 
   private record Entry(long request, int lane, String job) {
     Entry(long request, JobRef job) {
@@ -87,7 +93,7 @@ public final class Registry {
             || !record.openParts.isEmpty()
             || record.gaps.keySet().stream().anyMatch(gap -> gap != request);
     List<String> partsBefore =
-        opening.parts().stream().map(OpenPart::part).filter(record.openParts::containsKey).toList();
+        opening.parts().stream().flatMap(part -> openPartsMeant(record, part)).toList();
     record.sentAtAgeMs = state.ageMs;
     record.discountIfExpired();
     record.neverExtended = state.level >= 6 && record.endings == 0;
@@ -113,6 +119,7 @@ public final class Registry {
       if (Boolean.TRUE.equals(part.last())) {
         closeOnce(record, part.part());
       } else if (!records.hasClosed(record, part.part())) {
+        noteOpener(request, record, part.part());
         record.openPart(part.part(), requireNonNullElse(part.remaining(), 0L));
         record.owedDigests.compute(part.part(), (_, _) -> part.remainingDigest());
       }
@@ -129,6 +136,25 @@ public final class Registry {
       older = true;
     }
     return new Opening.Answer(record, older && newWaits, partsBefore, null);
+  }
+
+  /** The end of a part also closes the other tries at it, and its tasks then stand for theirs. */
+  private Stream<String> openPartsMeant(JobRecord record, OpenPart part) {
+    return Boolean.TRUE.equals(part.last()) && !records.hasClosed(record, part.part())
+        ? record.triesAt(part.part()).stream()
+        : Stream.of(part.part()).filter(record.openParts::containsKey);
+  }
+
+  private void noteOpener(long request, JobRecord record, String part) {
+    PartOfJob key = new PartOfJob(record.id, part);
+    if (record.openParts.containsKey(part)) {
+      soleOpeners.computeIfPresent(key, (_, opener) -> opener == request ? opener : null);
+    } else {
+      soleOpeners.put(key, request);
+    }
+    if (soleOpeners.size() > SETTLED_KEPT) {
+      soleOpeners.pollFirstEntry();
+    }
   }
 
   /** A rerun may be announced before it has a task that could ask for them. */
@@ -189,7 +215,7 @@ public final class Registry {
     if (record != null
         && (record.origin != null || record.total().tasks() > 0 || !record.gaps.isEmpty())
         && rerun != null
-        && rerun.own()
+        && (rerun.own() || record.isOwnRerun())
         && !rerun.origin().equals(record.origin)) {
       return new ApiError(ApiError.Code.CONFLICT, Reruns.nameTaken(name, rerun.origin().job()));
     }
@@ -257,7 +283,9 @@ public final class Registry {
     if (outcome.unsure()) {
       records.recount(record);
     }
-    outcome.unusedParts().forEach(record.openParts::remove);
+    outcome.unusedParts().stream()
+        .filter(part -> soleOpeners.remove(new PartOfJob(record.id, part), request))
+        .forEach(record.openParts::remove);
     record.settleSiblings(request, outcome);
     record.settleHolds(request, outcome);
     Set<String> arrived = keysOf(outcome.accepted());

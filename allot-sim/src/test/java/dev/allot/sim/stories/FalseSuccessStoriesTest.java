@@ -85,6 +85,17 @@ class FalseSuccessStoriesTest {
   }
 
   @Test
+  void aJobsRerunTakesNoRepeatsOfAnotherJob() {
+    send(tooSlow("x"), tooSlow("y"));
+    pass(5);
+    stage.rerun("a", "x");
+
+    Stage.assertFails(
+        () -> stage.rerun(new JobRerun("a", "y", null, "x.rerun-1", null, null)),
+        ApiError.Code.CONFLICT);
+  }
+
+  @Test
   @ExpectedToFail("jobs-4: a rerun finds followers only by their jobs")
   void aFollowerWithNoJobIsRerun() {
     send(tooSlow("build"));

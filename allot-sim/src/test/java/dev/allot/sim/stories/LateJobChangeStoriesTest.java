@@ -205,6 +205,37 @@ class LateJobChangeStoriesTest {
   }
 
   @Test
+  void aCopyOfAConfirmedCancelHasNoMomentForLaterTasks() {
+    assertThat(statesOfTasksSentDuringACopy(null)).containsOnly(Task.State.WAITING);
+  }
+
+  @Test
+  void norHasOneOfAConfirmedRelease() {
+    assertThat(statesOfTasksSentDuringACopy(RELEASE)).containsOnly(Task.State.WAITING);
+  }
+
+  /** With no change, the call is a cancel. */
+  private List<Task.State> statesOfTasksSentDuringACopy(@Nullable JobChange change) {
+    String revision = revision();
+    BiConsumer<PoolApi, Reply<List<Job>>> call =
+        change == null
+            ? (api, reply) -> api.cancelJob("a", "j", revision, reply)
+            : (api, reply) -> api.changeJob(change, revision, reply);
+    stage.call(call);
+    stage.world.runForMs(500);
+    onceStalledSends(Request.FindJobs.class, () -> {});
+    stalled.call(call, Reply.of(_ -> {}, _ -> {}));
+    assertThat(stage.world.runUntil(() -> hungUp, 1_000)).isTrue();
+    // The answer to its read waits for it.
+    stalled.machine().pause();
+    stage.world.runForMs(100);
+    List<String> later = stage.submit(20, sleep("j", 1).hold(true).build());
+    stalled.machine().resume();
+    wake();
+    return stage.states(later);
+  }
+
+  @Test
   void aPromptHoldPassesThoughItsJobHadRestedBeforeTheRead() {
     stage.world.runForMs(3_000);
     String revision = revision();
@@ -411,6 +442,12 @@ class LateJobChangeStoriesTest {
 
   /** Cuts the peer off as it sends that request, which it repeats when it is back. */
   private void stallAt(Class<?> step, BiConsumer<PoolApi, Reply<List<Job>>> call) {
+    onceStalledSends(step, () -> stage.world.network().split(List.of(stalled.machine())));
+    stalled.call(call, Reply.of(_ -> {}, _ -> {}));
+    assertThat(stage.world.runUntil(() -> hungUp, 1_000)).isTrue();
+  }
+
+  private void onceStalledSends(Class<?> step, Runnable action) {
     stage.world.watch(
         new Observer() {
           @Override
@@ -420,12 +457,10 @@ class LateJobChangeStoriesTest {
                 && envelope.body() instanceof CallMessage.Call message
                 && step.isInstance(message.request())) {
               hungUp = true;
-              stage.world.network().split(List.of(from));
+              action.run();
             }
           }
         });
-    stalled.call(call, Reply.of(_ -> {}, _ -> {}));
-    assertThat(stage.world.runUntil(() -> hungUp, 1_000)).isTrue();
   }
 
   private void wake() {

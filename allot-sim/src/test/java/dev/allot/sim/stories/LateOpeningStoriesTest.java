@@ -4,11 +4,13 @@ import static dev.allot.sim.stories.PipelineStage.job;
 import static dev.allot.sim.stories.PipelineStage.sleep;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
 import dev.allot.api.Lanes;
 import dev.allot.api.OpenPart;
+import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskRequest;
@@ -18,6 +20,7 @@ import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
 import dev.allot.shard.model.JobRef;
 import dev.allot.sim.pool.SimulatedHost;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -64,6 +67,51 @@ class LateOpeningStoriesTest {
     stage.world.runForMs(5_000);
 
     assertThat(job(stage, "j").succeeded()).isZero();
+  }
+
+  @Test
+  void aWithdrawnRequestLeavesAPartThatAnotherHasNamedSince() {
+    stage.submit(List.of(sleep("k", 1).hold(true).build(), sleep("j", 1).build()));
+    OpenPart part = new OpenPart("a", "j", "p", 1_000L, false);
+    TaskBatch first =
+        new TaskBatch(List.of(sleep("j", 1).after(List.of("k")).build()), List.of(part));
+    stage
+        .world
+        .network()
+        .lose(
+            envelope ->
+                envelope.body() instanceof CallMessage.Call call
+                    && call.request() instanceof Request.ReadWaits);
+    List<Object> answers = new ArrayList<>();
+    awayFromTheHome()
+        .<List<Submission>>call(
+            (api, reply) -> api.submit(first, null, reply), Reply.of(answers::add, answers::add));
+    stage.world.runForMs(200);
+
+    stage.send(List.of(sleep("j", 2).build()), part);
+    assertThat(answers).isEmpty();
+    stage.world.runForMs(30_000);
+
+    assertThat(answers).hasSize(1);
+    assertThat(job(stage, "j").openParts()).containsExactly("p");
+  }
+
+  @Test
+  void anInvalidLastRequestDoesNotCompleteAnEarlierTry() {
+    stage.send(List.of(sleep("j", 1).build()), new OpenPart("a", "j", "s/1", 1L, false));
+    stage.submit(1, sleep("next", 1).after(List.of("j")).build());
+    TaskRequest rest = sleep("j", 1).key("rest").build();
+    OpenPart end = new OpenPart("a", "j", "s/2", null, true);
+
+    assertThatThrownBy(
+            () -> stage.send(List.of(rest.toBuilder().after(List.of("next")).build()), end))
+        .hasMessageContaining("cycle");
+    stage.world.runForMs(5_000);
+    assertThat(job(stage, "j").state()).isEqualTo(Job.State.INCOMPLETE);
+
+    stage.send(List.of(rest), end);
+    stage.world.runForMs(5_000);
+    assertThat(job(stage, "next").state()).isEqualTo(Job.State.SUCCEEDED);
   }
 
   @Test
