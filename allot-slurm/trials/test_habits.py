@@ -1,5 +1,7 @@
 """What Slurm's users count on without asking for it."""
 
+import unittest
+
 from slurm_pool import SlurmTestCase
 
 
@@ -53,6 +55,7 @@ class Habits(SlurmTestCase):
             cat out-*""")
         ids = dict(line.split() for line in printed.splitlines())
         self.assertEqual(len(ids), 9)
+        self.assertLess(max(map(int, ids)), 2**31)
         shown = self.ok(f"sacct -XnP -j {','.join(ids)} -o jobidraw,jobid")
         self.assertEqual(dict(line.split("|") for line in shown.splitlines()), ids)
         left = self.ok("""
@@ -134,3 +137,8 @@ class Habits(SlurmTestCase):
     def test_an_array_that_does_not_fit_in_memory_is_told_so(self) -> None:
         said = self.fails("sbatch --test-only -a 0-999999 --wrap true")
         self.assertIn("send it as several", said)
+
+    @unittest.expectedFailure
+    def test_a_job_has_its_callers_limit_on_the_stack(self) -> None:
+        self.ok("ulimit -Ss 5000; sbatch -QW -o out --wrap 'ulimit -Ss'")
+        self.assertEqual(self.ok("cat out"), "5000\n")

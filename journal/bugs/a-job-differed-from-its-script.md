@@ -18,3 +18,5 @@
 **Tests.** One for each, in `test_habits.py`.
 
 **Cost.** A signal that only `srun` gets reaches the ranks half a second later. A rank with piped input has one more process.
+
+**Run later on the code before the mend (91a3c143).** All eight tests that were added to `test_habits.py` for these fail there, each with its own symptom.

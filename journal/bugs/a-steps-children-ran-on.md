@@ -27,6 +27,14 @@ A step of several ranks now gets the second and the last, unless it has `--mpi=n
 
 Ranks that set `OMPI_MCA_pml` themselves still ran alone. With that set to `ob1`, a false `OMPI_MCA_op` also stopped Open MPI at its start, and scripts have little reason to set that one. So ranks get both. No test has Open MPI.
 
-**`sinfo` (N24)** spread the pool's use evenly over its machines. It now places the running tasks that its token sees, and spreads only the rest. That costs a listing. Other teams' tasks, and the further slots of tasks that `sbatch` did not send, are still spread, as no call shows them. `test_sinfo_tells_a_full_machine_from_an_idle_one` was an expected failure.
+**`sinfo` (N24)** spread the pool's use evenly over its machines. It now places the running tasks that its token sees, and spreads only the rest. That costs a listing. Other teams' tasks, and the further slots of tasks that `sbatch` did not send, are still spread, as no call shows them. `test_sinfo_tells_a_full_machine_from_an_idle_one` was an expected failure, and fails at 91a3c143.
 
-**Still open of N24.** `--exclusive` runs beside slowed tasks, which is how the pool gives back a share at once.
+**Still open of N24.** `--exclusive` runs beside slowed tasks, which is how the pool gives back a share at once. We tried this at the top of `PeerRoom.obstacleTo`, so that a task of a whole peer shares it with none:
+
+```java
+if (slots > 1 && tasks.stream().anyMatch(other -> Math.max(task.slots(), other.slots()) >= slots)) {
+  return Obstacle.SLOTS;
+}
+```
+
+`ExclusiveTaskStoriesTest` then sees nothing beside an exclusive task, but only because none has started. The lane of weight 9 had no slot at 20 s, while the borrower of weight 1 kept all 16. Its three tasks ran only at 600 s, when the borrower's had ended. Three tests of `PeerRoomTest` failed too. That breaks the promise that a lender gets its share back within a minute, so it stays out. To keep both, the pool would have to evict the borrowers, whose lanes have not agreed to lose work.

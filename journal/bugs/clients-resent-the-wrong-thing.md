@@ -18,3 +18,5 @@
 **A deadlock that this caused (recheck-fronts-4).** A model tester found that Python's one lock was held while the caller's generator was read. So the rest of another half-sent job waited past any patience, and for ever if its thread fed that generator. A generator's call now takes the open parts, and the lock, for one request at a time. A lock for each job would still have hung two threads that share one job's rest. Java takes only lists.
 
 `test_the_rest_of_one_job_does_not_wait_for_anothers_generator` was an expected failure, and the test after it has the shared job. The find's script passes three times, and with its control.
+
+**Run later on the code before the mend (91a3c143).** The four Python tests of the table above fail there.

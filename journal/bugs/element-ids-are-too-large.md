@@ -23,3 +23,5 @@ The cause of the first was that a task did not keep `spare_ids`, and `TaskSpecTe
 **Cost.** `sbatch` makes two more calls for an array, and the other commands one more for each id. An array with uneven gaps, such as `1,2,9999`, takes ids for the gaps too.
 
 **Still open.** Ids jump by up to 2^24 counts when all of a shard's replicas restart, and by over 2^30 after a restore, so that no id is given twice. Once they pass 2^31, no job's id is a seed, in an array or not. A smaller jump would let `scancel` or a follower hit a stranger's job after a restore, which is worse. `JobStoriesTest.anIdIsStillASeedAfterAShardMayHaveBeenRestored` is expected to fail.
+
+**Run later on the code before the mend (91a3c143).** `test_an_elements_id_can_be_a_seed` fails there. The test of reruns passed, as the long ids were unique too, so it now also requires that its nine ids fit 31 bits.

@@ -16,10 +16,12 @@
 
 **Two more kinds (fronts-12).** A subclass of `Random` lost its fields as it was split for a call, and a `WeakSet` arrived empty. The first now keeps them, and the second holds its members for the call.
 
-**A lead.** A file that was opened with `newline=""` no longer ended a line at a lone CR. Its copy now does, as `test_a_file_keeps_its_idea_of_a_line` shows.
+**A lead.** A file that was opened with `newline=""` no longer ended a line at a lone CR. Its copy now does, as `test_a_file_keeps_its_idea_of_a_line` shows. It fails at 91a3c143.
 
 **Cost.** A call with overlapping arrays is pickled twice, and carries all the memory between them. A view of a dict brings the whole dict.
 
 **Left.** Pickle keeps no identity of floats, so `numpy.nan in LIST` turns false. A set may change its order, and NumPy changes the byte order of a strided array.
 
 **Tests.** `test_travelling_globals.py`, run on Python 3.10, 3.11 and 3.14, and with cloudpickle 2.2. The arrays ran only on 3.11.
+
+**A try for the NaN.** Pickle calls only one hook for a float, `persistent_id`. A small pickler and loader that named each NaN by its id kept `NAN in GAPS` true. But that hook runs for every object of every call, and a million floats took 94 ms for 24 ms. It was not built into the client.

@@ -27,3 +27,18 @@ Model testers of the clients and of faults known from other schedulers left thes
 | A new pool refused tasks for over 30 s with "shard is moving". | It was seen twice on overloaded cores, and was not tried again. |
 
 The other leads of those testers have files of their own: [an outage taken for lost output](clients-guessed-what-output-was-lost.md), [classes and cached functions](returned-object-rewrote-its-class.md), [items with zeros](job-logs-out-of-order.md), [a feed that lags](feed-said-caught-up.md), [sums in CSV](sums-that-left-something-out.md), [tokens in held calls](token-judged-only-once.md) and [one call that holds up others](one-refusal-failed-every-future.md).
+
+## Leads in Python calls and Slurm's commands
+
+The testers of calls, Slurm and tools left these. Each was run once on real peers.
+
+| Lead | What the run showed |
+| --- | --- |
+| An exception loses `errno`, `filename` or `code`. | It keeps them. A local pool loses all three. |
+| A field of an `ndarray` subclass is lost. | It arrives. |
+| A semicolon on `stderr="/dev/stdout"` kills a `map`'s thread. | The sum was right, and no thread raised. |
+| `random.seed(3)` in the script does not make `submit(random.random)` repeat. | True, and so for NumPy. To copy that generator would give all calls one number. The manual now says to seed it in the call. |
+| `afternotok` may miss a follower that was cancelled. | It runs after one whose dependency failed. It is cancelled after an `afternotok` job that was not needed, since that counts as [skipped](../../docs/pipelines.md#clean-up-and-failure-handlers). That fits what the tester's storm saw. |
+| `aftercorr` with no counterpart, and `afterok:A_9` with no such element | Those jobs are cancelled, and `sbatch -W` exits with 1. |
+| submitit may get an error from a job that then runs again. | True. After `allot requeue`, the call's child died of SIGTERM, `result()` raised, and the job then completed. submitit ignores that signal and stores the error. It raises, and gives no wrong value. No real Slurm was run to compare. |
+| The caller's `ulimit -s` does not reach the job. | **Open.** The job has its peer's limit. The manual now says so, and `test_a_job_has_its_callers_limit_on_the_stack` is expected to fail. No fix was built, as it would change the limits of jobs that run today. |

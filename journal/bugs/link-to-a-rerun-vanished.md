@@ -19,3 +19,5 @@ A follower of `JOB.rerun-1` also waits for the reruns of the job's other lanes, 
 **Unsent calls (N22).** An `Executor`'s `submit` now opens a part of its job, and waits up to 1 s for that. The part closes when no call is unsent, so any program's follower waits for them. `test_so_does_a_follower_that_another_program_sends` was an expected failure. A lone call costs two more requests, which was not timed. A program that is cut off for longer still cannot tell the pool of its calls.
 
 **Tests.** `FalseSuccessStoriesTest` and `JobModelTest`.
+
+**Run later on the code before the mend (91a3c143).** `test_so_does_a_follower_that_another_program_sends` fails there.

@@ -44,3 +44,5 @@ A model tester of the operator's tools ran 1,200 short tasks beside a healthy bu
 **What stays.** The queue holds 10,000 copies, and is forgotten if the peer is killed, or exits in a longer outage.
 
 **Test.** `aStablePeersExitWaitsForTheCopiesThatItOwes` failed before.
+
+**Run later on the code before the mend (91a3c143).** `test_output_outlasts_its_peer` fails there.

@@ -13,3 +13,5 @@
 **Cost.** A large array starts only once it is sent. An interrupted `sbatch` takes up to 30 s to end. `scancel` takes 15 s for a job whose sender has died.
 
 **Left.** A sender that stalls for over 15 s can still go on after `scancel`, which warns of that. `allot job cancel` is unchanged. Beside a `submit` of 100,000 tasks, the tester saw it leave 85,000. `LateOpeningStoriesTest.theRestOfAPartDoesNotRunAfterItsJobsCancel` is expected to fail.
+
+**Run later on the code before the mend (91a3c143).** The test fails there, at its first case: elements are left after the signal.

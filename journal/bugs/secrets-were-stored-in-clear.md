@@ -23,3 +23,5 @@
 **Cost.** A backup's secrets need the key of its time. No design avoids that, as a new key is made with no knowledge of the backup. `allot keys` needs a quorum while a key is being added. A secret takes a third more room, and about 50 bytes.
 
 **Left.** Other variables, arguments, scripts, input and output are stored as they are, and so are tasks from level 5. A weak password can be guessed against its task's digest. Equal secrets have equal texts. A backup that is taken while the file has both keys lets either key open what the other seals.
+
+**Run later on the code before the mend (91a3c143).** Both tests of `test_choices.py` fail there, and find the secret in the stores.

@@ -30,3 +30,5 @@ None of these was built.
 If the store had lost a set's list, a resend with touched files was a duplicate that mended nothing (recheck-store-18). The peer that finds a duplicate now looks up its first sets. For one that is lost, it notes the new set as a stand-in, which workers and sweeps follow. The task then sees the times that its latest sender saw. Taking any set of the same content would have been simpler, but another task's times could give `make` a wrong result. `FileStoreTest.sendingATouchedFileAgainMendsALostSet` and `test_a_resend_of_touched_files_mends_a_lost_list` keep it.
 
 That costs a resend one look-up for each distinct list of sets. So if a job's tasks were first sent with several sets of times, one request mends only those of its last task.
+
+**Run later on the code before the mend (91a3c143).** `test_a_resend_of_touched_files_mends_a_lost_list` fails there.

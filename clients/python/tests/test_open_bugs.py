@@ -30,10 +30,19 @@ class OpenBugs(PoolTestCase):
         self.assert_no_success("submit", "--lane=a", "--array=1-2", "--hold", "--", "jq", "{}")
 
     def test_a_stored_script_does_not_succeed_without_its_index(self) -> None:
+        self.assert_no_success_of_stored('echo "part-$SLURM_ARRAY_TASK_ID"')
+
+    @unittest.expectedFailure
+    def test_nor_does_one_that_asks_whether_it_has_an_index(self) -> None:
+        """N25: one that asks may have a default, so it gets only a warning."""
+        text = 'test -z "$SLURM_ARRAY_TASK_ID" && echo "part-$SLURM_ARRAY_TASK_ID"'
+        self.assert_no_success_of_stored(text)
+
+    def assert_no_success_of_stored(self, text: str) -> None:
         shared = TemporaryDirectory()
         self.addCleanup(shared.cleanup)
         script = Path(shared.name, "element.sh")
-        script.write_text('echo "part-$SLURM_ARRAY_TASK_ID"')
+        script.write_text(text)
         options = ("--lane=a", "--array=1-2", "--wait", f"--cwd={shared.name}")
         self.assert_no_success("submit", *options, "--", "sh", script.name)
 
