@@ -29,6 +29,8 @@ The cause is [two lenders on one core](../cpu-weights.md#two-lenders-on-one-core
 | 4 of 32 cores, Linux 7.3 | 66%, 55% | 74%, 64% |
 | All 4 of an emulated machine, Linux 6.1 | 69%, 71% | 73%, 74% |
 
-So moving them helps, and we did not build it. The only way to move a thread is to narrow its affinity for a moment. A child that is forked then keeps the narrow mask, and a program that sets its own can lose it. The script also knew where every heavy task was, which a peer does not know of its neighbours'. A quota on borrowers would free the cores, but they could no longer use idle ones.
+So moving them helps, and we did not build it. The only way to move a thread is to narrow its affinity for a moment. A child that is forked then keeps the narrow mask, and a program that sets its own can lose it. The script also knew where every heavy task was, which a peer does not know of its neighbours'.
+
+**A quota was tried later, and left out.** Each task that does not come first was held to one core, in periods of 20 ms, so that the cores which it left would look idle. In two runs of the find's script on four quiet cores, taken in turn, the heavy lane got 81 and 67% with it, and 77 and 65% without. That is within the spread of the runs, and a borrower of many processes could no longer use idle cores.
 
 **Tests.** In `SpeedTest`: `aTaskAtFullSpeedComesBeforeTheSlowedOneOfAnotherPeer` and `peersThatShareCoresLeaveEachOthersGroupsAloneAndNoneBehind`. `aTaskAtFullSpeedLeavesAnothersCoreForABorrowers` is an expected failure, on hosts with 16 cores or more. It is the test of K63 too, as it holds a task at full speed to at most 10% more than its CPU time beside a borrower.

@@ -16,6 +16,8 @@
 
 **A later try, which was left out.** Tasks that cannot be slowed, and are beyond their sure share, left a peer's last slot to any other lane's task, and not only to a lane within its share. The stranded task then had 1.0 slots, where it had 0. But in the plainest case, a GPU lane that is due 8 slots beside a backlog of hour-long borrowers, that lane fell from 7.75 to 7.00, and a GPU idled throughout. A peer cannot know which borrower's lane will later fall within its share.
 
+**A third try, also left out.** A stranded task within its sure share ran at full speed beside the GPU tasks, on a ninth slot of eight. The expected failure of the stranded task then passed. That of half a peer did not, with 16.8 of the 18.9 slots that it asks. But a peer then gives out more slots than it has, which the judge counts as a broken promise of capacity. On real cores the GPU tasks would pay for the ninth, though they are never to be slowed. We ran only the stories.
+
 **Why half a peer idles.** In the story of recheck-widths-1, each peer of 8 slots has one task of 1 slot, whose lane gets all 3 slots that it asks for. A second GPU task of 4 would stop that task, as GPU tasks are never slowed. For the 18.9 slots that the test asks, the small lane would have to fall to 1.3 of its 3, at equal weights. So 12 and 3 is the fair division, and the due of 21 that the status shows cannot be met. Letting wide GPU tasks take the borrowers' floor changed nothing: after 13 refusals the lane all but stops asking, probably because it earns only by the service that is given. The two open faults therefore pull opposite ways. Slowing a GPU task by one slot would mend both, but the manual promises not to.
 
 **A lane that wakes.** In 2 of 4 runs, a GPU lane that was due 11 of 12 slots woke, took 3 on each of its four shards, and left a lane that was due 1 with nothing. Each shard rounds its part of the sure share by itself. We had no time to try a fix. `UnfairStoriesTest.aGpuLaneThatWakesLeavesTheLastSlotToALaneThatIsDueIt` is the expected failure.

@@ -8,8 +8,8 @@
 
 **Fix.** Negative use no longer lowers the due. For a minute it is set against later use that the reports did not show, so that the work of a worker that comes back is not due twice.
 
-**Test.** `MisleadingReportsStoriesTest.aWorkerThatFallsSilentMakesNoLeapInWhatWasDue`. With a worker that stays away, the due fell to 0 before. Its other case passed before, and guards against counting twice.
+**Test.** `MisleadingReportsStoriesTest.aWorkerThatFallsSilentMakesNoLeapInWhatWasDue`. With a worker that stays away, the due fell to 0 before. Its other case passed before, and guards against counting twice. On real peers, the find's script then held in three runs of three, with 15.4 slots at the least, and so did its control.
 
 **Cost.** In five simulated trickles of 10 ms to 3 s, the due rose by 0.2% at most.
 
-**What is left.** If a shard's owner is paused for 7 s and comes back, one step of 10 s can show too much due: 29 slots for 20, in simulation. It was 45 before [lag was carried over a change of owner](lag-leapt-when-a-decider-moved.md). We did not trace the rest, and it has no test.
+**What is left.** If a shard's owner is paused for 7 s and comes back, one step of 10 s can show too much due: 29 slots for 20, in simulation. It was 45 before [lag was carried over a change of owner](lag-leapt-when-a-decider-moved.md). We did not trace the rest. `norDoesAnOwnerThatComesBack` is expected to fail.

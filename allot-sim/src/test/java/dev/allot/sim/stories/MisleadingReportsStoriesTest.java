@@ -62,6 +62,21 @@ class MisleadingReportsStoriesTest {
   }
 
   @Test
+  @ExpectedToFail("some of the work of a peer that comes back is due a second time")
+  void norDoesAnOwnerThatComesBack() {
+    Stage stage = new Stage(8, Map.of("a", lane(1)), peers(5, 4));
+    stage.submit(20, Stage.sleep("a", 600_000));
+    stage.world.runForMs(120_000);
+    stage.pool.host(4).machine().pause();
+    stage.world.afterMs(7_000, stage.pool.host(4).machine()::resume);
+    stage.world.runForMs(60_000);
+
+    Usage usage = stage.call((api, reply) -> api.usage(80_000, 8, reply));
+    assertThat(usage.lanes().getFirst().dueMs())
+        .allSatisfy(dueMs -> assertThat(1.0 * dueMs / usage.stepMs()).isBetween(15.0, 22.0));
+  }
+
+  @Test
   void workThatWasLostWithItsPeerIsShownAsLost() {
     Stage stage = new Stage(2, Map.of("a", lane(1)), peers(4, 1), peers(1, 1, "doomed"));
     stage.submit(1, Stage.sleep("a", 600_000, 0, 1, "doomed"));
