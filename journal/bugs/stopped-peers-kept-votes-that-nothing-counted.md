@@ -15,3 +15,5 @@ Ids: seats-1, seats-2, seats-4. A model tester of membership found them on real 
 **Not changed.** A successor that is added before SIGTERM makes a pool of four, of which one then stops. That cannot be told from the start of a whole stop, so the seat stays. The status now says that one more loss would stop the pool, and how to end that.
 
 **Tests.** `RepairStoriesTest` and `PoolRisksTest`. I expected a pool of seven to halt after a replacement too. It did not, as four members may decide without the kept seats, so that story checks the seats themselves.
+
+**One decree that does both (fault seed 102640).** The swarm later found a replaced peer that kept its vote all the same. One decree had removed it and admitted its successor, and the rule looked for a seat to take only among the members that stayed. So a pool of seven had eight seats for a day. The rule now also looks among those that the decree removes. `ViewDraftTest.aSuccessorTakesTheSeatOfAPeerThatLeavesByTheSameDecree` fails without that. The race is a few milliseconds wide, and was not shown on real peers.

@@ -478,9 +478,11 @@ public final class ViewDraft {
     if (Quorums.seatsToKeep(voters.size()) <= Quorums.seatsToKeep(sitting.size())) {
       return voters;
     }
-    roster.stable().stream()
+    Stream.concat(
+            sitting.stream().filter(voter -> removed.contains(voter.id())),
+            roster.stable().stream())
         .filter(member -> member.stopping() && voters.contains(member.id()))
-        .sorted(Comparator.comparing(member -> member.state() != State.SUSPECT))
+        .sorted(Comparator.comparing(member -> trusts(member.id())))
         .limit(grown)
         .forEach(member -> unseat(member.id()));
     return drawVoters(roster, sitting);

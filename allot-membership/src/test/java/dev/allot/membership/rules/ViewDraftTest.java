@@ -17,6 +17,7 @@ import dev.allot.view.Seat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -124,6 +125,24 @@ class ViewDraftTest {
     change(draft -> draft.admit(afterEnded(member(5, 5, 5, 4))));
 
     assertThat(view.members()).hasSize(4).noneMatch(Member::cordoned);
+  }
+
+  @Test
+  void aSuccessorTakesTheSeatOfAPeerThatLeavesByTheSameDecree() {
+    IntStream.rangeClosed(4, 7)
+        .forEach(n -> change(draft -> draft.admit(afterEnded(member(n, n, n, n)))));
+    PeerId stopping = new PeerId(7);
+    change(draft -> draft.markStopping(stopping));
+    change(draft -> draft.mark(stopping, Member.State.SUSPECT));
+
+    change(
+        draft -> {
+          draft.removeSuspect(stopping);
+          draft.admit(afterEnded(member(8, 8, 8, 8)));
+        });
+
+    assertThat(view.member(stopping)).isNull();
+    assertThat(view.voterIds()).hasSize(7).doesNotContain(stopping);
   }
 
   private void revise(Revision parts) {

@@ -44,6 +44,7 @@ public final class SimulatedHost {
   private boolean hibernating;
   private Supplier<Release> release = () -> Release.OWN;
   private boolean leftWithLeave;
+  private int starts;
   private long tasksNotAccepted;
   private Runnable serviceManager = () -> {};
 
@@ -144,6 +145,10 @@ public final class SimulatedHost {
     return join;
   }
 
+  int starts() {
+    return starts;
+  }
+
   void start(List<Address> join) {
     this.join = join;
     PeerConfig config =
@@ -162,6 +167,7 @@ public final class SimulatedHost {
             ownUrl);
     Peer started = machine.start(environment -> new Peer(config, environment));
     peer = started;
+    starts++;
     leftWithLeave = false;
     started.onLeave(
         GRACE_MS,

@@ -70,17 +70,23 @@ public final class SimulatedPool {
   /** Adds a host with an empty disk, and does not start it. */
   public SimulatedHost add(Workload.Group group) {
     SimulatedHost host = new SimulatedHost(world, world.addMachine(), group);
-    host.setServiceManager(() -> world.afterMs(RESTART_MS, () -> startIfDown(host)));
+    host.setServiceManager(() -> restartLater(host));
     hosts.add(host);
     inService.add(host);
     setUps.forEach(setUp -> setUp.accept(host));
     return host;
   }
 
-  private void startIfDown(SimulatedHost host) {
-    if (!host.machine().running() && inService.contains(host)) {
-      start(host);
-    }
+  /** As under systemd, a start by hand takes the place of the pending one. */
+  private void restartLater(SimulatedHost host) {
+    int starts = host.starts();
+    world.afterMs(
+        RESTART_MS,
+        () -> {
+          if (host.starts() == starts && inService.contains(host)) {
+            start(host);
+          }
+        });
   }
 
   /** Sets up the hosts that there are, and those yet to be added. */
