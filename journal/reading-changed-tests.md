@@ -160,3 +160,5 @@ A fourth model, which wrote none of these changes, read each commit's changed te
 | Two scripts that now call `logging.disable()` | As strict about values. Another test asks for the warning. |
 | Python functions, in the manual | **Less than at 5e5d9978**, by that undoing, and no less than 0.7.0 promised |
 | Scheduling, in the manual | More than at 5e5d9978. It is still less than 0.7.0 promised once a lane is 16 s ahead, where [no rule keeps both promises](bugs/floors-beside-tasks-that-cannot-be-slowed.md). |
+| The test of N25's stored script (66f226b7) | Stricter. The script that the third reading found eased is back, as an expected failure. |
+| `LateJobChangeStoriesTest` (ae0b0c02) | As strict. Only a shared step moved. |
