@@ -15,8 +15,11 @@ record ObjectKeys(long identity) {
   /** Ends the key of a stable peer's copy of output, which is no part of the quota. */
   static final String EXTRA = ".extra";
 
-  /** Follows a job's {@link #pins}, for those which say that it ended without success. */
-  static final String ENDED = "ended/";
+  /**
+   * Begins the name of a pin which says that its job ended without success. Peers of 0.7.0 would
+   * delete one that lay in a folder of its own.
+   */
+  static final String ENDED = "ended.";
 
   String all() {
     return LANES + identity + "/";
@@ -83,7 +86,8 @@ record ObjectKeys(long identity) {
 
   /** Any other name is a draft, which a killed peer may have left. */
   static boolean isFinished(String key) {
-    return FileRules.isDigest(nameOf(key));
+    String name = nameOf(key);
+    return FileRules.isDigest(name.startsWith(ENDED) ? name.substring(ENDED.length()) : name);
   }
 
   static String nameOf(String key) {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * A copy of what the results of a job and its reruns say of their files, as they were seen once.
  *
  * @param succeeded how many tasks had
- * @param ended whether the job as a whole had succeeded. Under {@link ObjectKeys#ENDED}, it had
+ * @param ended whether the job as a whole had succeeded. With {@link ObjectKeys#ENDED}, it had
  *     ended in some other way.
  * @param era that of the pool when it was made, if the pool has ever gone back in time
  * @param undone tasks that earlier pins name, and that have ended without success since it did
@@ -111,7 +111,7 @@ record Pin(
         .with(List.copyOf(byTask.values()));
   }
 
-  void write(ObjectStore store, String folder, boolean atLevel6) throws IOException {
+  void write(ObjectStore store, String start, boolean atLevel6) throws IOException {
     Pin kept =
         atLevel6
             ? this
@@ -119,7 +119,7 @@ record Pin(
                 Lists.transform(
                     tasks, each -> new Collected(each.task(), each.item(), each.set())));
     byte[] json = JSON.writeValueAsBytes(kept);
-    store.put(folder + FileSets.digest(json), json);
+    store.put(start + FileSets.digest(json), json);
   }
 
   /** For a key that a listing has shown. */
@@ -128,13 +128,15 @@ record Pin(
   }
 
   /**
-   * Oldest first. A damaged one is left out, and its key given to {@code damaged}, on any thread.
+   * Those whose keys are this start and a digest, oldest first. A damaged one is left out, and its
+   * key given to {@code damaged}, on any thread.
    */
-  static List<Pin> readAll(ObjectStore store, String folder, Consumer<String> damaged)
+  static List<Pin> readAll(ObjectStore store, String start, Consumer<String> damaged)
       throws IOException {
     List<ObjectStore.Listed> objects =
-        store.list(folder).stream()
-            .filter(object -> FileRules.isDigest(object.key().substring(folder.length())))
+        store.list(start.substring(0, start.lastIndexOf('/') + 1)).stream()
+            .filter(object -> object.key().startsWith(start))
+            .filter(object -> FileRules.isDigest(object.key().substring(start.length())))
             .sorted(Comparator.comparingLong(ObjectStore.Listed::writtenAtMs))
             .toList();
     Map<ObjectStore.Listed, Pin> pins = new ConcurrentHashMap<>();

@@ -335,6 +335,10 @@ class JobOutputsTest extends StoreCase {
     age();
     sweep();
 
+    String pins = new ObjectKeys(1).pins("map");
+    assertThat(store.list(pins))
+        .as("0.7.0 keeps only those that lie in the job's own folder")
+        .noneMatch(pin -> pin.key().indexOf('/', pins.length()) >= 0);
     assertThat(find(JobInput.of("map"), task -> task.afterAny(List.of("map"))))
         .containsExactly(set);
     assertThatThrownBy(() -> find(JobInput.of("map"))).hasMessageContaining("expired");
