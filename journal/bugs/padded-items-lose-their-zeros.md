@@ -11,3 +11,13 @@
 **Cost.** A script that stripped the zeros must stop that.
 
 **Test.** `test_an_items_folder_keeps_its_leading_zeros`.
+
+## A job across the upgrade's finish had both spellings (steward-2)
+
+A model tester of the operator's tools got `7 8 9 010 011 012` for one job, so `cat map/*/part` succeeded in a wrong order. Items that end at level 5 cannot record their zeros.
+
+**Fix.** Such an item gets as many digits as the padded items of its job have, in a follower's folder and in both clients.
+
+**What stays.** If no padded item is among those that are fetched, nothing tells of the zeros, and the folders are named as 0.7.0 named them. So a follower by `--after-each` finds such an item under `7`, and fails if it looks under `007`.
+
+**Tests.** `TaskInputsTest.anItemFromLevel5GetsTheZerosThatItsJobsOthersHave` failed before. `test_files.py` has the same case for Python.

@@ -166,9 +166,10 @@ class LaneFiles:
             if task.result and task.result.files
         ]
         listed = _in_parallel(lambda each: self._set(each[1]), sets)
+        names = _spell([label for label, _ in sets], listed)
         entries = [
-            entry | {"path": f"{_spell(label, of_task)}/{entry['path']}"}
-            for (label, _), of_task in zip(sets, listed, strict=True)
+            entry | {"path": f"{name}/{entry['path']}"}
+            for name, of_task in zip(names, listed, strict=True)
             for entry in of_task["entries"]
         ]
         files = self._unpack(entries, Path(folder))
@@ -315,10 +316,18 @@ def _walk(
             yield from _walk(child.name if name == "." else f"{name}/{child.name}", child, stamps)
 
 
-def _spell(folder: str, listing: Json) -> str:
-    """The name of a task's folder, with the zeros that its item had."""
-    item: str = listing.get("item", folder)
-    return item if item == folder.zfill(len(item)) else folder
+def _spell(folders: Sequence[str], listings: Sequence[Json]) -> list[str]:
+    """The names of tasks' folders, with the zeros that their items had."""
+    digits = max((len(listing.get("item", "")) for listing in listings), default=0)
+
+    def spell(folder: str, listing: Json) -> str:
+        # A set from level 5 has no times, and does not say.
+        says = any("mtime_ms" in entry for entry in listing["entries"])
+        guess = folder.zfill(digits) if folder.isdigit() and not says else folder
+        item: str = listing.get("item", guess)
+        return item if item == folder.zfill(len(item)) else folder
+
+    return list(map(spell, folders, listings))
 
 
 def _stays_inside(path: str, link: str) -> bool:

@@ -13,6 +13,7 @@ from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
 from allot import AllotError, Client, Executor, Result, TaskRequest
+from allot.files import _spell
 from tests.local_pool import LAUNCHER, PoolTestCase
 
 EDITS_ITS_MODULES = """
@@ -212,6 +213,11 @@ print(links, seen[0])"""
         self.cli("job get padded java")
         self.files.get_job("padded", self.here / "python")
         self.assertEqual(len(list(self.here.glob("*/0[01][09]/part"))), 4)
+
+    def test_an_item_from_level_5_gets_the_zeros_of_its_jobs_others(self) -> None:
+        timed = {"entries": [{"mtime_ms": 1}]}
+        sets: list[Any] = [{"entries": [{}]}, timed | {"item": "010"}, timed, {"entries": []}]
+        self.assertEqual(_spell(["9", "10", "5", "w"], sets), ["009", "010", "5", "w"])
 
     def test_two_files_never_get_one_name(self) -> None:
         (self.here / "a").write_text("one")

@@ -109,8 +109,19 @@ public record FileSet(List<Entry> entries, @Since(6) @Nullable String item) {
     return item == null && entries.stream().allMatch(entry -> entry.mtimeMs() == null);
   }
 
-  /** The name of its task's folder, with the zeros that the task's item had. */
-  public String spell(String folder) {
+  /** How many digits its task's item had, or 0 if that is not known to have leading zeros. */
+  public int paddedDigits() {
+    return item == null ? 0 : item.length();
+  }
+
+  /**
+   * The name of its task's folder, with the zeros that the task's item had. A set from level 5 does
+   * not say, so it goes by the most {@link #paddedDigits} in its job.
+   */
+  public String spell(String folder, int digitsInJob) {
+    if (suitsLevel5() && folder.matches("[0-9]+")) {
+      return "0".repeat(Math.max(0, digitsInJob - folder.length())) + folder;
+    }
     return item != null && item.replaceFirst("^0+(?=.)", "").equals(folder) ? item : folder;
   }
 

@@ -19,9 +19,8 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** One lane's files in the pool's file store. */
 public final class LaneFiles {
@@ -129,14 +128,13 @@ public final class LaneFiles {
       expired += Math.max(0, states.stream().mapToLong(each::count).sum() - found.size());
       tasks.putAll(found);
     }
-    Queue<FileSet.Entry> entries = new ConcurrentLinkedQueue<>();
+    Map<String, FileSet> sets = new ConcurrentHashMap<>();
     Parallel.forEach(
         Collected.byFolder(tasks.values()),
-        each -> {
-          FileSet own = FileSets.read(depot.set(each.getValue()));
-          entries.addAll(own.under(prefix + own.spell(each.getKey())).entries());
-        });
-    FileSet set = FileSets.of(entries.stream());
+        each -> sets.put(each.getKey(), FileSets.read(depot.set(each.getValue()))));
+    int digits = sets.values().stream().mapToInt(FileSet::paddedDigits).max().orElse(0);
+    sets.replaceAll((name, own) -> own.under(prefix + own.spell(name, digits)));
+    FileSet set = FileSets.of(sets.values().stream().flatMap(own -> own.entries().stream()));
     Unpacker.unpack(set, folder, depot, progress);
     if (expired > 0) {
       throw new ApiException(

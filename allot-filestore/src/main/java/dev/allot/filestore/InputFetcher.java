@@ -26,6 +26,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,7 @@ final class InputFetcher {
   private final List<List<Source>> groups = new ArrayList<>();
 
   private final List<FileSet.Entry> foldersOfJobs = new ArrayList<>();
+  private final Map<String, Integer> digitsByJob = new ConcurrentHashMap<>();
   private final AtomicLong names = new AtomicLong();
   private final AtomicLong bytes = new AtomicLong();
 
@@ -132,11 +135,19 @@ final class InputFetcher {
           long listBytes = cached != null ? cached : depot.sizeOfSet(source.digest());
           try (var _ = heap.take(lane.identity(), listBytes)) {
             FileSet whole = FileSets.read(cache.get(lane, source.digest(), depot::set));
-            String folder =
-                source.job() == null ? null : source.job() + "/" + whole.spell(source.task());
-            use.of(folder, FileSets.matching(whole, source.wanted()));
+            use.of(folderOf(source, whole), FileSets.matching(whole, source.wanted()));
           }
         });
+  }
+
+  /** It is final once all sets have been counted. */
+  private @Nullable String folderOf(Source source, FileSet set) {
+    String job = source.job();
+    return job == null
+        ? null
+        : job
+            + "/"
+            + set.spell(source.task(), digitsByJob.merge(job, set.paddedDigits(), Math::max));
   }
 
   /** Under any peer but root's, the task has the peer's account anyway. */

@@ -11,6 +11,7 @@ import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.linux.UnixAccount;
 import dev.allot.files.Collected;
 import dev.allot.files.FileSets;
+import dev.allot.files.OutputPacker;
 import dev.allot.files.Packer;
 import dev.allot.files.Throttle;
 import java.io.IOException;
@@ -74,6 +75,30 @@ class TaskInputsTest extends StoreCase {
       }
     }
     assertThat(copyOf(set).resolve("file7")).hasContent("sound7");
+  }
+
+  @Test
+  void anItemFromLevel5GetsTheZerosThatItsJobsOthersHave() throws IOException {
+    level = 5;
+    String before = send("before");
+    level = 6;
+    String after =
+        new OutputPacker(local, local, _ -> {})
+            .ofItem("010")
+            .addMatches(List.of("file"))
+            .store(depot(LANE), new Throttle(1));
+    InputFetcher inputs = fetcher();
+    inputs.addJob(
+        JobInput.of("map"),
+        List.of(
+            new Collected("t", 9L, before),
+            new Collected("u", 10L, after),
+            new Collected("v", 5L, send("had none")),
+            new Collected("w", null, before)));
+    inputs.writeTo(local.resolve("copy"), ME, new Throttle(1));
+
+    assertThat(local.resolve("copy/map").toFile().list())
+        .containsExactlyInAnyOrder("009", "010", "5", "w");
   }
 
   @Test
