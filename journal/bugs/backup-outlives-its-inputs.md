@@ -51,3 +51,23 @@ A model tester of the operator's tools let a backup to a pipe end while another 
 **What stays.** The files of a result that expires between the two backups' ends may go. A restored pool expires that result too.
 
 **Test.** In `HeldBackupStoriesTest`, `oneThatEndsWhileAnotherIsSyncedStandsForIt` failed before.
+
+## A try at older backups (the rest of N4)
+
+I let `BackupHold` also keep the listings of earlier saved backups, which takes one line:
+
+```java
+census.listings.reversed().stream().map(KeyListing::saved).distinct().limit(keep)
+```
+
+A test then took 30 nightly backups of a lane with a quota of 1 MiB, each with a new input of 400 kB.
+
+| Backups kept | Whole at the end | In the store |
+| --- | --- | --- |
+| The last, as now | 1 | 0.4 MB |
+| The last two | 2 | 0.8 MB |
+| All | 30 | 12.0 MB, none of it charged |
+
+With two, the expected failure passed, but eight cases of `BackupFilesTest` failed. In one of them the next backup no longer frees a full store. The third-last backup still lost its files. With all, a lane fills the store with no bound. So it was undone.
+
+**Level 5 is no worse than 0.7.0.** Three real peers with a retention of 20 s, which stands for the day, saved a backup and then ran a task that had been held for 22 s. On 0.7.0 its input was gone 1 s after its end. On this release at level 5 it stayed for 18 s. A collected file stayed for 18 or 19 s on both. Each ran twice.

@@ -14,4 +14,6 @@ The first version also refused pieces by those counts. A model tester ended thre
 
 N55 has no fix short of a new call that gives files up. Send 700 kB under a quota of 1 MiB, and then another 700 kB. To take the second, the pool must delete the first. But the sender may next submit a task that names the first, which the manual allows for a day, and nothing before that tells the two senders apart. The refusal now names the ways out. That a full store expired nothing was mended earlier.
 
+A later model built that deletion. A sweep gave no grace to a lane that was over half its quota, so that `youngFromMs` was the present. With the store's clock a minute on, the second file was then taken. But a task that named the first was refused with "has no set", a minute after its upload had been confirmed. That trades a refusal for a loss, so it was undone.
+
 **Tests.** In `FileStoreTest`, `aLaneKeepsToItsQuotaThroughSeveralPeers` failed before. `aLaneAtItsQuotaCanMakeRoom` is expected to fail.

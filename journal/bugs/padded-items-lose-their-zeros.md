@@ -18,6 +18,6 @@ A model tester of the operator's tools got `7 8 9 010 011 012` for one job, so `
 
 **Fix.** Such an item gets as many digits as the padded items of its job have, in a follower's folder and in both clients.
 
-**What stays.** If no padded item is among those that are fetched, nothing tells of the zeros, and the folders are named as 0.7.0 named them. So a follower by `--after-each` finds such an item under `7`, and fails if it looks under `007`.
+**What stays.** If no padded item is among those that are fetched, nothing tells of the zeros, and the folders are named as 0.7.0 named them. So a follower by `--after-each` finds such an item under `7`, and fails if it looks under `007`, as it did on 0.7.0. Going by the follower's own item would break those that were written for 0.7.0, so there is no test, and the find's script still fails in that half. Its other half held three times on real peers.
 
 **Tests.** `TaskInputsTest.anItemFromLevel5GetsTheZerosThatItsJobsOthersHave` failed before. `test_files.py` has the same case for Python.

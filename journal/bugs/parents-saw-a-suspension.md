@@ -7,7 +7,7 @@
 | A script with `set -m` went on to its next line while the one before still ran, and succeeded with half a file (steward-4). | Parents got the signal first, but one that waited for a CPU woke in `wait` to find its child stopped. | A child is signalled only once its parent no longer wants a CPU. | `aShellWithJobControlNeverTakesAFreezeForItsChildsStop` |
 | A task that used `script` stayed stopped for ever after a cut of 12 s (steward-3). | The SIGCHLD of a stop is still pending when the parent wakes, and `script` stops itself at it. | For 5 s after a thaw, a parent that stops again is woken again. | `aParentThatStopsItselfAtAThawIsWokenAgain` |
 
-Both tests failed before. The first did so only once its shell was a batch process on its child's CPU.
+Both tests failed before. The first did so only once its shell was a batch process on its child's CPU. The script of steward-4 then held twice on real peers, and that of steward-3 once. Their tester saw each hold once more.
 
 **Cost.** Without a freezer, a suspension takes up to 1 s longer on crowded cores. A parent that is stopped on purpose within 5 s of a thaw is woken, as it is by the thaw itself.
 

@@ -24,11 +24,11 @@ A later model tried a fix. For 5 s, a peer that was no member declined any view 
 
 **Tasks missing after a restore with `allot forget` (N10).** That path was run once more on four real peers, with three copies refounded and the fourth forgotten. All 40 tasks from before the copies were there.
 
-**Busy peers taken for silent on starved cores (N52).** It was not reproduced or traced.
+**Busy peers taken for silent on starved cores (N52)** has [an entry of its own](starved-machines.md).
 
 **Seeds 1389, 1977 and 2054 (N47)** have been [traced](three-old-seeds.md).
 
-**A grant that is taken back, and then cancelled.** If its peer is cut off from both and removed, it takes the removal for its leave, and exits.
+**A grant that is taken back, and then cancelled.** If its peer is cut off from both and removed, it takes the removal for its leave, and exits. `noExitFollowsTheCancelOfAGrantThatWasTakenBack` shows that, and is expected to fail. I tried to have `Peer.ended` join again, and not exit, if the peer had been out of touch. That story then passed, as did the other stories of stops, restarts and rolls. But a peer whose grant stands would then also come back, after `allot stop` had said that it may be powered off, and at level 5 the view no longer has its request. A peer that stays down costs less, and needs a cut, a second failure within 2 s and a cancel. So it was undone.
 
 ## Leads
 

@@ -13,6 +13,9 @@ public final class Commands {
   /** The CPU time that each command reports. */
   public long cpuMs;
 
+  /** How much longer a launch takes, as on an overloaded machine. */
+  public long launchDelayMicros;
+
   /** Whether a client is about to read output that has ended. */
   public boolean outputAwaited;
 

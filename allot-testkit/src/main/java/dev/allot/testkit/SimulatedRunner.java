@@ -122,6 +122,7 @@ final class SimulatedRunner implements Runner {
             ? (long) (Double.parseDouble(command.get(1)) * 1e6)
             : 0;
     Command run = new Command(micros, program.equals("false") ? 1 : 0, useMb, computes, onExit);
+    run.advance(-commands.launchDelayMicros);
     run.ignoresTerm = stubborn;
     run.collects = files != null && !files.globs().isEmpty();
     run.codeAtTerm = obliging ? 0 : TERMINATED_EXIT_CODE;
@@ -349,7 +350,7 @@ final class SimulatedRunner implements Runner {
               true,
               killed,
               keptFromCpuMs(),
-              0,
+              commands.launchDelayMicros,
               (long) Math.max(0, -remainingMicros)));
     }
   }

@@ -1,5 +1,6 @@
 package dev.allot.sim.stories;
 
+import static com.google.common.base.Preconditions.checkState;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.sleep;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the pool answers to a stop, a restart or a cancel is what then happens. */
 class StopRequestStoriesTest {
@@ -169,6 +171,32 @@ class StopRequestStoriesTest {
     stage.world.runForMs(60_000);
     assertThat(host.machine().running()).isFalse();
     assertThat(stage.runs(run -> run.machine().equals(host.machine()))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a peer that never heard that its grant was taken back takes its removal for leave",
+      withExceptions = AssertionError.class)
+  void noExitFollowsTheCancelOfAGrantThatWasTakenBack() {
+    form(peers(4, 1));
+    SimulatedHost host = stage.pool.host(3);
+    Peer peer = requireNonNull(host.peer());
+    PeerId id = peer.id();
+    plan(Action.STOP, StopRequest.of("m3"));
+    checkState(
+        stage.world.runUntil(
+            () -> requireNonNull(requireNonNull(peer.view()).member(id)).plannedStop().granted(),
+            30_000));
+    stage.world.network().split(List.of(host.machine()));
+    stage.pool.host(2).machine().crash();
+    stage.world.runForMs(1_500);
+    stage.pool.start(stage.pool.host(2));
+    plan(Action.CANCEL, StopRequest.ALL);
+    checkState(stage.pool.await(() -> stage.view().member(id) == null, 60_000));
+    stage.world.network().heal();
+    stage.world.runForMs(30_000);
+
+    assertThat(host.machine().running()).isTrue();
   }
 
   @Test
