@@ -33,6 +33,8 @@ The black box's `slowed-split` once left four borrowers at speed 0. A lender's r
 | 810001 to 810200, which were traced | 15, then 11 | 3, then 3 | 92.2%, then 92.2% |
 | 920001 to 920200, which chose no rule | 12, then 13 | 4, then 5 | 91.6%, then 91.7% |
 
+On the scheduler of 0.8.0, 200 further fresh seeds (940001 to 940200) were run. By the mended judge 21 fail, and 5 have a backlog under half its due, with 91.4% of the slots busy. By the old judge 18 fail. All those 18 also fail on 5e5d9978, before the last mends of [lag](lag-leapt-when-a-decider-moved.md) and [floors](floors-beside-tasks-that-cannot-be-slowed.md). None was traced.
+
 On real peers with crowded cores, `tenmin.py` ran once for each of three mixes. With `gpus` and `limits`, every lane was within 3.5% of its due. With `caps`, a lane of 0.4 s tasks that may not be slowed had 6.76 slots, of a share of 7.2 that allows it 7 tasks. The others were within 3%.
 
 ## What is left
