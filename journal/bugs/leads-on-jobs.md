@@ -11,6 +11,8 @@
 
 At first a failed item also cancelled its follower early. A model tester showed that a handler which was not needed then failed (recheck-jobs-3). Only successes count early now (`aFailedItemCountsOnlyIfItsHandlerIsNeeded`).
 
+A model tester of upgrades then saw that a follower which already waited at `allot upgrade finish` was never asked for early (steward-7). A shard's owner now goes through its queues once when the level rises (`UpgradeStoriesTest.anItemCountsThoughItExpiresWhileAFollowerFromBeforeTheFinishWaits`, which failed without that). If the shard moves during that pass, the rest behave as at level 5.
+
 **Cost.** A resumed `submit` reads its job once more.
 
 **What failed.** I had the home lower every other part's count by each new task. `aLaterPartDoesNotHideTasksThatWereNeverSent` then failed, as the home cannot tell a part's rest from other tasks. So `missing` stays stale for other senders, and `MisleadingReportsStoriesTest.tasksThatAnotherSenderBroughtAreNotMissing` is still expected to fail.

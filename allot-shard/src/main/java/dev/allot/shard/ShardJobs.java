@@ -92,6 +92,9 @@ public final class ShardJobs {
   private Mark mark;
   private @Nullable Recovery recovery;
 
+  /** Once this owner has seen level 5, the first queue that may have missed an early question. */
+  private @Nullable Long unaskedFrom;
+
   ShardJobs(
       ShardState state,
       ShardBatch batch,
@@ -335,6 +338,11 @@ public final class ShardJobs {
 
   void tick(long retentionMs) {
     beginTimes.tick();
+    if (state.level < 6) {
+      unaskedFrom = 0L;
+    } else if (unaskedFrom != null && batch.room().atLeast(Room.SCARCE)) {
+      unaskedFrom = gates.askEarlyFrom(unaskedFrom);
+    }
     items.askSome();
     home.tick(retentionMs);
     recover();

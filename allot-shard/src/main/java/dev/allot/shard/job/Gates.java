@@ -104,6 +104,27 @@ public final class Gates {
     return page.next();
   }
 
+  /** Level 5 asked for no item early. Catches up for a page of queues, and gives the next. */
+  public @Nullable Long askEarlyFrom(long fromQueue) {
+    Parking.Page page = parking.page(fromQueue);
+    for (TaskQueue found : page.queues()) {
+      if (found.items != null
+          && found.unfinished() > 0
+          && found.awaitsJobs()
+          && found.gate.metBeforeEra() == null
+          && mayAskForItems(found)) {
+        TaskQueue queue = requireNonNull(parking.load(found.id));
+        items.askEarly(queue);
+        state.changed(queue);
+      }
+    }
+    return page.next();
+  }
+
+  private static boolean mayAskForItems(TaskQueue queue) {
+    return awaitedBy(queue.row()).stream().noneMatch(on -> on.kind() == WaitKind.EACH);
+  }
+
   /** Call it before a queue in memory can start a task, as its page may come too late. */
   public void checkAgainIfDue(TaskQueue queue) {
     if (queue.unfinished() > 0 && waitsWereMet(queue) && mustCheckAgain(queue)) {
@@ -167,8 +188,7 @@ public final class Gates {
       String job = asked.on().ref().describeTo(queue.key().lane(), state.lanes);
       decide(queue, WAS_TO_FOLLOW + job + ", " + verdict.failure());
     } else if (!awaitedBy(queue.row()).isEmpty()) {
-      if (asked.on().kind() == WaitKind.EACH
-          && awaitedBy(queue.row()).stream().noneMatch(on -> on.kind() == WaitKind.EACH)) {
+      if (asked.on().kind() == WaitKind.EACH && mayAskForItems(queue)) {
         items.askEarly(queue);
       }
       state.changed(queue);

@@ -9,6 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.Job;
+import dev.allot.api.JobChange;
+import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
 import dev.allot.api.Task;
 import dev.allot.api.Upgrade;
@@ -47,6 +50,34 @@ class UpgradeStoriesTest {
   private final List<SimulatedHost> hosts = List.copyOf(stage.pool.hosts());
   private final SimulatedHost gateway = hosts.getFirst();
   private final SimulatedHost worker = hosts.getLast();
+
+  @Test
+  void anItemCountsThoughItExpiresWhileAFollowerFromBeforeTheFinishWaits() {
+    stage.submit(
+        List.of(
+            PipelineStage.sleep("j", 1).key("j:1").build(),
+            PipelineStage.sleep("gate", 1).hold(true).build()));
+    List<String> follower =
+        stage.submit(
+            1,
+            PipelineStage.sleep("next", 1)
+                .position(1L)
+                .afterEach("j")
+                .after(List.of("gate"))
+                .build());
+    roll(hosts, SECOND);
+    finish();
+    stage.world.runForMs(5_000);
+    stage.<Lanes>call(
+        (api, reply) -> api.setLanes(new Lanes(Map.of("a", lane(1)), "10s"), false, reply));
+    stage.world.runForMs(30_000);
+
+    stage.<List<Job>>call(
+        (api, reply) -> api.changeJob(new JobChange("a", "gate", false, null), null, reply));
+    stage.world.runForMs(2_000);
+
+    assertThat(stage.states(follower)).containsOnly(Task.State.SUCCEEDED);
+  }
 
   @Test
   void peersGoForwardAndBackUntilTheUpgradeIsFinished() {
