@@ -99,11 +99,32 @@ class PipelinesTest {
   @Test
   void aJobThatWasKeyedByLineIsResumedSo() {
     String submit = "submit --lane a --job older --hold --json-lines - --sleep 1ms";
-    shell.typing("{}\n").ok(submit);
+    var _ =
+        client()
+            .submit(List.of(TaskRequest.sleep("a", "older:1", 1).toBuilder().job("older").build()));
 
     shell.typing("{\"position\": 2021}\n{\"position\": 2022}\n").ok(submit);
 
     assertThat(client().jobs("a", "older").getFirst().total()).isEqualTo(2);
+  }
+
+  @Test
+  void linesWithPositionsExtendAJobOfPlainOnes() {
+    String submit = "submit --lane a --job grown --hold --json-lines - --sleep 1ms";
+    shell.typing("{}\n{}\n").ok(submit);
+
+    shell.typing("{\"position\": 3}\n{\"position\": 4}\n").ok(submit);
+
+    assertThat(client().jobs("a", "grown").getFirst().total()).isEqualTo(4);
+  }
+
+  /** Release 0.7.0 dropped them before it made the name. */
+  @Test
+  void positionsAreNoPartOfTheNameOfAJobOfKeyedLines() {
+    String submit = "submit --lane a --hold --json-lines - --sleep 1ms";
+    shell.typing("{\"key\": \"named-1\"}\n{\"key\": \"named-2\"}\n").ok(submit);
+
+    shell.typing("{\"key\": \"named-1\", \"position\": 10}\n{\"key\": \"named-2\"}\n").ok(submit);
   }
 
   @Test

@@ -161,13 +161,15 @@ public final class JobSender {
     source.forEach(
         item -> {
           TaskRequest task = item.task();
-          if (task.key() == null
-              && task.position() != null
-              && unplaced.contains(job + ":" + item.number())) {
+          if (task.key() == null && isMoved(item) && unplaced.contains(job + ":" + item.number())) {
             found.set(true);
           }
         });
     return found.get();
+  }
+
+  private static boolean isMoved(JobSource.Item item) {
+    return requireNonNullElse(item.task().position(), item.number()) != item.number();
   }
 
   private JobSource keyedByLine(String job) {
@@ -391,7 +393,7 @@ public final class JobSender {
     numbers.add(item.number());
     unsentByLane.merge(task.lane(), 1L, Long::sum);
     withOwnKeys += task.key() == null ? 0 : 1;
-    anyPositions |= task.position() != null;
+    anyPositions |= isMoved(item);
     limited |= task.maxRunning() != null;
     total++;
   }
@@ -403,14 +405,14 @@ public final class JobSender {
    */
   private void measure(JobSource.Item item) {
     try {
-      // A relative --begin and files' times may differ, and must not give the same tasks a new
-      // name.
+      // What a resend may state anew must not give the same tasks a new name.
       List<String> send = item.task().send();
       byte[] json =
           JSON.writeValueAsBytes(
               item.task().toBuilder()
                   .hold(null)
                   .beginAtMs(null)
+                  .position(null)
                   .send(send == null ? null : send.stream().map(FileSpec::contentIn).toList())
                   .build());
       fingerprint.putLong(item.number()).putBytes(json);

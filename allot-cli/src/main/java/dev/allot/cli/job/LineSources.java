@@ -54,7 +54,11 @@ public final class LineSources {
             throw ApiException.invalid("lane: missing, and no --lane was given");
           }
           OtherSchedulers.check(own.toBuilder().env(task.env()).build(), warn);
-          return Templates.withFilesLocated(task).build();
+          // A stored line then lacks a position only if 0.7.0, which dropped them, has sent it.
+          boolean placed = own.key() != null || own.position() != null;
+          return Templates.withFilesLocated(task)
+              .position(placed ? own.position() : Long.valueOf(number))
+              .build();
         });
   }
 
