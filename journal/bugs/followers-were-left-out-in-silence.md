@@ -12,11 +12,18 @@ Followers by item need care. Their homes hear of no cancel, so each is a suspect
 
 | For a follower with no job | Outcome |
 | --- | --- |
-| List the lane's cancelled tasks, and send them again | Not built. It scans all of a lane's results, and the new tasks would have no name to wait by. |
+| List the lane's cancelled tasks, and send them again | Tried, and left out (see below). It scans all of a lane's results, and the new tasks would have no name to wait by. |
 | Name the lane, and fail | Built. |
 
 **Cost.** The command fails every time for a job that had such a follower, even once the user has sent it again. Followers that 0.6.0 cancelled [are now rerun](old-followers-are-not-rerun.md).
 
 **Tests.** `FalseSuccessStoriesTest`, `JobModelTest` and `PipelinesTest.aFollowerThatCannotBeRerunFailsTheCommand`. `FalseSuccessStoriesTest.aFollowerWithNoJobIsRerun` is expected to fail.
 
-**Why a listing would not do,** by reading. Nothing counts a job's followers that have no job. A listing misses one whose cancel is still under way or whose result has expired, and the command would then exit with 0 without it.
+**Why a listing does not do.** We [built it](../three-tries-on-jobs.patch) and ran it in the simulator. It lists the lane's cancelled tasks that have no job, picks them by their reasons, and sends each again under a key made of its id. The expected failure then passed, and two new stories gave wrong answers:
+
+| Story | Outcome |
+| --- | --- |
+| The user has already sent the follower again, as the command and its reason advise. | It ran twice. The new task has no job or key that ties it to the old one, so no check can see that it is the same work. |
+| The follower's result expires while a long rerun runs, and that is then rerun. | It did not run, and the answer named nothing as left out. |
+
+A count at the job's home could mend the second, but not the first. Failing with the lane's name is safer than either, so the try was undone.
