@@ -162,3 +162,6 @@ A fourth model, which wrote none of these changes, read each commit's changed te
 | Scheduling, in the manual | More than at 5e5d9978. It is still less than 0.7.0 promised once a lane is 16 s ahead, where [no rule keeps both promises](bugs/floors-beside-tasks-that-cannot-be-slowed.md). |
 | The test of N25's stored script (66f226b7) | Stricter. The script that the third reading found eased is back, as an expected failure. |
 | `LateJobChangeStoriesTest` (ae0b0c02) | As strict. Only a shared step moved. |
+| `SimulatedPool.restartLater` (9e7221cb) | As strict. A restart that was pending no longer fires after a start by hand and a later stop, as under systemd. No check, limit or fault changed, and a peer that was stopped again now stays down until the swarm starts it. |
+| `aJobThatWasKeyedByLineIsResumedSo` (f2c4ec80) | As strict. It stores its first task as 0.7.0 did, which the command line no longer does. |
+| `SimulatedRunner` (17784f34) | It only reports a delay that is zero in other tests. |

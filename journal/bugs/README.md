@@ -47,6 +47,8 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N46 | [Tasks wait for their own lane for ever.](tasks-wait-for-their-own-lane.md) | `NestedTasksStoriesTest` |
 | | [Two jobs wait for each other if two shards go back to different moments.](met-wait-outlived-its-result.md) | `LostWritesStoriesTest` |
 | N47, in part | [A death during a stop leaves too few seats.](three-old-seeds.md) | `ReplacedDiskStoriesTest` |
+| | [A peer exits though its stop was called off.](waits-of-membership-that-stay.md) | `StopRequestStoriesTest` |
+| N52, N53 | [Starved machines make many views, and go on taking tasks.](starved-machines.md) | `StarvedMachineStoriesTest` |
 | N56 | [One absent shard holds up jobs, and `--no-suspend` tasks.](absent-shard-holds-up-jobs.md) | `JobHomeAwayStoriesTest`, `CapsInASplitStoriesTest` |
 | N27 | [`missing` is stale.](leads-on-jobs.md) | `MisleadingReportsStoriesTest` |
 | | [Usage shows too much due after an owner's pause.](usage-says-little-was-due-after-a-crash.md) | `MisleadingReportsStoriesTest` |
@@ -60,6 +62,8 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | --- | --- | --- |
 | N62 | [Layers with `urls` are refused](two-valid-images-do-not-run.md), and [loose data files do not travel](calls-lost-the-context-and-arguments.md). | Both are on purpose, as either fix would open a hole. |
 | levels-3, in part | [A keyless job that 0.7.0 has imported stays incomplete.](old-keyless-job-stays-incomplete.md) | That import dropped what a fix would need. |
+| steward-2, in part | [An item from before the upgrade's finish lacks its zeros.](padded-items-lose-their-zeros.md) | Followers that were written for 0.7.0 need the opposite. |
+| scripts-12, in part | [JSON lines that extend an array are taken for its tasks.](json-lines-position-was-not-its-key.md) | A repeat of a job of 0.7.0 looks the same. |
 | N40 | [A peer that is cut off takes old tokens for a few calls.](revocation-confirmed-beside-a-silent-peer.md) | No fix can lift it, and a revocation names such peers. |
 | N29 | A single task of 0.5.0 is added again if it is resent. | It was not reproduced. |
 | | [A late cancel with no revision touches later tasks.](late-cancel-ended-a-rerun.md) | Nothing in such a call tells that it is late. |
@@ -72,7 +76,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | callers-18, in part | [`sbatch` refuses a million elements for lack of memory.](a-job-differed-from-its-script.md) | It fails with the cause and the ways out. |
 | | [submitit can raise after a requeue.](leads-in-the-clients.md) | It gives no wrong value, and nobody has checked that it differs under Slurm. |
 | fair-5, in part | [A small lane among many teams was 15% over.](small-lanes-kept-their-first-grab.md) | It was seen in one seed, which the judge passes, and was not traced. |
-| N69, N52, N53, N86, N87 | On starved cores, shares and waits are off, peers are taken for silent, and checks of real peers fail. [`main-job` swings.](main-job-shares-swing.md) | They depend on the load of real cores. |
+| N69, N86, N87 | On starved cores, shares and waits are off, and [checks of real peers fail](checks-starved-each-other.md). | They depend on the load of real cores. |
 | N7, N49, N51, N59 | [Waits and risks of membership](waits-of-membership-that-stay.md) | Most have no safe fix. |
 | N30, N33, N35 to N39 | Workers hold the pool key, and isolation has [limits](limits-of-isolation.md). | The manual states them, and lifting them takes new features. |
 | N9, N83, N103 | [Limits of copies and of returning allowance](waits-of-membership-that-stay.md) | That entry has the reasons. |
