@@ -155,7 +155,7 @@ A fourth model, which wrote none of these changes, read each commit's changed te
 | `FileStoreTest`, `StoreCase` (492a0d05) | Only an argument and a new switch |
 | `TaskSpecTest`, `StutteringPeersStoriesTest` | Stricter. The excuse of `spareIds` is gone, and seeds 7 and 29 join the ordinary case with its limits. |
 | `aPeerThatIsCutOffTakesATokenOnlyToSayHowItIs` | Stricter about a revoked token, and less available. A team's token must be refused three more calls, which the admin's must still get. The changelog has the cost. |
-| Five tests of `test_like_a_local_pool.py` | **Weaker, as their mends were undone.** They are expected failures with the same checks. The mends gave [wrong values to programs that 0.7.0 ran rightly](bugs/calls-parted-from-their-imports.md#what-is-left-of-it), which nine new tests guard. The known issues have what is open again. |
+| Five tests of `test_like_a_local_pool.py` | **Weaker, as their mends were undone.** They are expected failures with the same checks. The mends gave [wrong values to programs that 0.7.0 ran rightly](bugs/calls-parted-from-their-imports.md#sending-only-assignments), which nine new tests guard. The known issues have what is open again. |
 | `test_a_call_has_what_the_script_set...` | **Narrower.** An assignment stands for its `append`, which is a new expected failure. |
 | Two scripts that now call `logging.disable()` | As strict about values. Another test asks for the warning. |
 | Python functions, in the manual | **Less than at 5e5d9978**, by that undoing, and no less than 0.7.0 promised |

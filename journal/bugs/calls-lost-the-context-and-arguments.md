@@ -14,7 +14,7 @@
 
 **Changes to modules (N17).** `config.RATE = 5` in the script was lost on its calls. The script's text is now searched for the globals of modules that it changes by name, and those that the call's own code reaches go with it. Sending all of a module's globals would also send what it took from the environment. A test that required the loss, as under a pool that spawns, now requires what a pool that forks gives.
 
-**Left.** Only assignments travel, as [sending more did harm](calls-parted-from-their-imports.md#what-is-left-of-it). A change that a module's function makes is still lost, such as a logger's level. Nothing can see them all: `csv.field_size_limit(5)` sets a variable in C. Running the script's top level again, as a pool that spawns does, would send its calls again unless it has a guard, which the manual never asked for. `test_a_module_has_what_its_function_set_for_the_script` is expected to fail.
+**Left.** That mend is undone, as [sending changes did harm](calls-parted-from-their-imports.md#back-to-what-070-sent). Every change to a module is lost, such as a logger's level. Nothing can see them all: `csv.field_size_limit(5)` sets a variable in C. Running the script's top level again, as a pool that spawns does, would send its calls again unless it has a guard, which the manual never asked for. `test_a_module_has_what_its_function_set_for_the_script` is expected to fail.
 
 **Data beside a lone module (N62)** stays behind on purpose. That folder is mostly the script's own, with whatever else lies there, and the call fails with the file's name.
 

@@ -1,6 +1,6 @@
-# A call was parted from its script's imports (fronts-2, fronts-3, recheck-calls-1 to recheck-calls-6, scripts-1 to scripts-8, scripts-10)
+# A call was parted from its script's imports (fronts-2, fronts-3, recheck-calls-1 to recheck-calls-6, scripts-1 to scripts-8, scripts-10, last-calls-1 to last-calls-4, last-calls-6, last-calls-7)
 
-**Found by.** Model testers of the clients. Most of the mends below are undone. [The last section](#what-is-left-of-it) has what holds now.
+**Found by.** Model testers of the clients. Most of the mends below are undone. [The last section](#back-to-what-070-sent) has what holds now.
 
 **How it showed.** After `from model import SETTINGS, train`, a sweep that set `SETTINGS["rate"]` and called `train()` gave `[0, 0, 0]`. An imported sentinel was not itself. A module that the script imported only for what it registers had no effect on calls.
 
@@ -34,11 +34,11 @@ A changed global that holds an environment variable's value does not travel, and
 
 **A container's own methods (recheck-fronts-3, open in part).** A model tester saw a call lack what `difference_update`, `appendleft`, `subtract` and NumPy's `fill` had done to a module's globals. The search of the script's text counts only twelve methods as changes. Observing mended the first three, in one run. An array is not looked into, so after `config.W.fill(2)` a call still gets zeros. `test_a_call_has_what_a_method_put_into_a_modules_array` is expected to fail.
 
-## What is left of it
+## Sending only assignments
 
 A fourth model tester ran plain programs with the client of 0.7.0 as well. It had answered eight of them rightly that now got a wrong value or an error. We ran them with four clients on one pool:
 
-| Find | 0.7.0 | Filling what the text changes (91a3c143) | Observing (5e5d9978) | Now |
+| Find | 0.7.0 | Filling what the text changes (91a3c143) | Observing (5e5d9978) | Assignments (e2c66a76) |
 | --- | --- | --- | --- | --- |
 | scripts-1: a lazy set-up loads its data twice | Right | Right | Wrong | Right |
 | scripts-2: a list of closures is replaced by the peer's | Right | Right | Wrong | Right |
@@ -54,7 +54,7 @@ The tester ran the first and third cell of the last row.
 
 **Cause.** Half of a module's state is worse than none. Whatever sends a module's whole object also replaces its members, brings a lazy set-up's data without its flag or the reverse, and joins objects that were copies.
 
-**Fix.** Observing and filling are both undone. What stays is the part that moves only what the script's author wrote (`_module_changes.py`):
+**Fix.** Observing and filling are both undone. What stayed was the part that moves only what the script's author wrote (`_module_changes.py`):
 
 - An assignment by name or constant key is made again on the peer, at that one place. It stays behind if the call's own code assigns there too.
 - Sentinels and the objects of `sys` stay their modules' own. They have no content to send.
@@ -70,6 +70,23 @@ The tester ran the first and third cell of the last row.
 
 These three were argued from the tests above, and not built.
 
-**Open again, as in 0.7.0.** A call's change to its copy of an imported object does not reach the module (fronts-2). A call lacks a change that was made by a method, a computed key or a module's function (recheck-fronts-3, part of N17), or that it reads by `getattr` (scripts-6). A module that the script uses, and the call does not, registers nothing (part of fronts-3). The client warns of the first, and of methods and computed keys. `test_like_a_local_pool.py` and `test_own_modules.py` have the expected failures.
+## Back to what 0.7.0 sent
 
-**Tests.** `test_own_modules.py` has each find. Its nine ordinary tests all fail with the client of 5e5d9978.
+A fifth model tester found six more programs that 0.7.0 answered rightly, and the assignments did not.
+
+| Id | How it showed |
+| --- | --- |
+| last-calls-1 | An assignment in a branch that was not taken sent the caller's default, which could be a path or a secret. |
+| last-calls-2 | After `config.MODE = config.EXACT`, the call had a copy, so the two differed. |
+| last-calls-3 | The script reset a flag, a method set it again, and it travelled without its data. |
+| last-calls-4 | An entry that the peer could not load failed a call that never read it. |
+| last-calls-6 | A module that the script imported first was imported last, and overrode the call's own. |
+| last-calls-7 | Assignments came after the imports, so a module was parted from those that import from it. |
+
+We wrote one more narrowing, and did not finish running it. It sent only numbers, texts and `None`, only while a frame of the script was at a later line of the assignment's block, and only if a literal was still the value. It still could not order an assignment among a peer's imports: a module that the call imports late would see a value that the script's never saw. Four mends in a row had each been broken, so we stopped.
+
+**Now.** A call sends no change to a module, and imports only what it needs. Sentinels and the objects of `sys` stay their modules' own. The client warns of each change in the script's text to something of its own modules that the call leads to.
+
+**Open again, as in 0.7.0.** A call lacks its program's changes to modules (N17, recheck-fronts-3, scripts-6). What it does to its copy of an imported object does not reach the module (fronts-2). A module that it does not need registers nothing (fronts-3). `test_like_a_local_pool.py` and `test_own_modules.py` have the expected failures.
+
+**Tests.** The ordinary tests of `test_own_modules.py` hold the programs that the mends broke. Their first versions were seen to fail with the client of 5e5d9978 or e2c66a76, but for that of last-calls-6.

@@ -14,7 +14,7 @@
 | recheck-links-6, caused by the mend | Followers ahead of their new job filled the lane, so the call could never finish. It used to get 400. | The part made the job exist, and no later request is sent while one is refused. |
 | recheck-links-7, caused by the mend | After an invalid call, the client's next one left the awaited job `incomplete`. | The client kept a part that the pool had taken back. |
 
-**Fix.** In a list of several requests, both clients send a follower behind the list's tasks of the jobs that it awaits (`_order.py`, `SendingOrder`). They look an id up to learn its name. One that follows item by item waits only for the job's first task, so an interleaved list keeps its order, and no item expires ahead of its follower. We weighed a refusal of such lists. It needs the same look-up, and would stop programs that work.
+**Fix.** In a list of several requests, both clients send a follower behind the list's tasks of the jobs that it awaits (`_order.py`, `SendingOrder`). They look an id up to learn its name. One that follows item by item keeps its place once the job has begun, so an interleaved list keeps its order, and no item expires ahead of its follower. Those ahead of the job's first task were at first sent right behind that one, and filled the lane again, as a third model tester found (last-calls-5). They now go behind the whole job. We weighed a refusal of such lists. It needs the same look-up, and would stop programs that work.
 
 Our guess that only the first mend caused recheck-links-7 was wrong. A test showed that a typo in the first request of any long list did the same, so the corrected call left its job `incomplete`. A client now forgets the parts that an invalid request was the first to name, unless an earlier try of it may have arrived.
 

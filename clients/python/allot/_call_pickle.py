@@ -10,7 +10,6 @@ import os
 import pickle
 import sys
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from types import CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
@@ -18,8 +17,8 @@ import cloudpickle
 
 from allot import _environment, _globals, _pickler
 from allot._generators import Generators, leads_to_generator
-from allot._imported import Home, ImportedObjects, modules_for_effect
-from allot._module_changes import Changes
+from allot._imported import Home, ImportedObjects
+from allot._module_changes import warn_of_changes
 from allot._own_code import is_own_module
 from allot._parcel import Pieces, TooLargeError
 from allot._preload import module_of
@@ -66,6 +65,7 @@ def dumps(call: tuple[object, object, object], classes: Sequence[type] = ()) -> 
         pickler = _CallPickler(pieces := Pieces(), generators, arrays)
         pickler.dump_call(call, classes, imported)
     _environment.refuse_copy(pieces)
+    warn_of_changes(generators)
     bases = (kind for kind in pickler.definitions if type.__subclasses__(kind))
     if pickler.lists_subclasses and (base := next(bases, None)):
         raise pickle.PicklingError(
@@ -168,7 +168,6 @@ class _CallPickler(_pickler.Pickler):
         self.lists_subclasses = False
         self._generators = generators
         self._arrays = arrays
-        self._changes = Changes(generators)
         self._imported = ImportedObjects()
         # Inside a function or a class is what a fork would inherit. Outside are the arguments.
         self._open_definitions = 0
@@ -182,31 +181,12 @@ class _CallPickler(_pickler.Pickler):
         decimal = sys.modules.get("decimal")
         precision = decimal and _pickler.Step(decimal.setcontext, decimal.getcontext())
         whole = _then(_then(call, lambda: classes) if classes else call, self.unnamed_globals)
-        if modules := modules_for_effect():
-            self.modules.update(modules)
-            whole = _then(whole, lambda: _pickler.Step(_globals.import_all, modules))
-        if self._changes:
-            whole = _then(whole, self._changed_globals)
         if imported:
             whole = _after(self._tie(imported), whole)
         locks = [_pickler.Step(type(each).setflags, each, False) for each in self._arrays.read_only]
         # The lists are complete by the time that their turn comes.
         rest = self.definitions, self.hooks, precision, self._generators.of_modules
         self.dump((whole, *rest, *locks))
-
-    def _changed_globals(self) -> object:
-        if not (change := self._changes.take_next()):
-            return None
-        (module, name), value, step = change.home, change.value, None
-        # One that cannot be pickled is like a connection, of which the peer's module makes its own.
-        with suppress(Exception):
-            _pickler.Pickler(trial := Pieces()).dump(value)
-            _environment.refuse_copy(trial)
-            self._imported.note(value)
-            place = module, ((True, name), *change.keys)
-            step = _pickler.Step(_globals.once, place, _globals.assign, *place, value)
-        self._open_definitions += 1
-        return _then(step, self._changed_globals)
 
     def imported_objects(self) -> list[tuple[Any, Home]]:
         """Those of the call that it has dumped, unless they have another way to travel."""

@@ -11,7 +11,6 @@ import importlib
 import itertools
 import operator
 import pickle
-import sys
 import weakref
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable
@@ -95,60 +94,6 @@ def set_generator(module: str, name: str, given: Any) -> Any:
     return found
 
 
-def import_all(modules: list[str]) -> None:
-    """Most calls need none of them, so one that a peer cannot import fails nothing.
-
-    Nor may one seed the libraries' generators, or all calls would draw the same numbers.
-    """
-    modules = [each for each in modules if each not in sys.modules]
-    names = ("random", "numpy.random") if modules else ()
-    states = {name: _state_functions(name)[0]() for name in names if name in sys.modules}
-    for module in modules:
-        try:
-            importlib.import_module(module)
-        except (Exception, SystemExit) as error:
-            # With no file store, modules do not travel.
-            if not (isinstance(error, ModuleNotFoundError) and error.name == module):
-                print(f"allot: the call goes without {module}: {error!r}", file=sys.stderr)
-    for name in names:
-        if name in states:
-            _state_functions(name)[1](states[name])
-        elif name in sys.modules:
-            sys.modules[name].seed()
-
-
-def _state_functions(name: str) -> tuple[Any, Any]:
-    module = sys.modules[name]
-    return (
-        (module.getstate, module.setstate)
-        if name == "random"
-        else (module.get_state, module.set_state)
-    )
-
-
-def once(key: object, function: Any, *args: object) -> None:
-    """A chunk's calls share their modules, so each finds those as the one before left them."""
-    done = vars(sys).setdefault("_allot_changes", set())
-    if key not in done:
-        done.add(key)
-        function(*args)
-
-
-def assign(module: str, keys: tuple[tuple[bool, Any], ...], value: object) -> None:
-    """Each key says whether it is an attribute's. A call that needs the module fails by itself."""
-    try:
-        holder: Any = importlib.import_module(module)
-        for is_attribute, key in keys[:-1]:
-            holder = getattr(holder, key) if is_attribute else holder[key]
-        is_attribute, key = keys[-1]
-        if is_attribute and isinstance(holder, type):
-            setattr(holder, key, value)
-        else:
-            (vars(holder) if is_attribute else holder)[key] = value
-    except (Exception, SystemExit) as error:
-        print(f"allot: the call goes without a change to {module}: {error!r}", file=sys.stderr)
-
-
 def find(module: str, name: str) -> object:
     """The module's own sentinel, or else a new one."""
     try:
@@ -197,12 +142,12 @@ def reduce(value: Any, protocol: int, travels: Callable[[type], bool], *, is_own
     maker, arguments, first, items, pairs = (*reduced, None, None, None)[:5]
     if maker is kind:
         maker, arguments = _make, (kind, kind, arguments, reducer)
-    return maker, arguments, (first, fields_of(value)), items, pairs, _set_state_and_fields
+    return maker, arguments, (first, _fields(value)), items, pairs, _set_state_and_fields
 
 
 def reduce_with_state(value: object, base: type, state: object) -> Any:
     """It gets the fields that it has now, and then the state, and its constructor does not run."""
-    kind, (plain, slots) = type(value), fields_of(value)
+    kind, (plain, slots) = type(value), _fields(value)
     whole = state, (dict(plain), slots)
     return _make, (kind, base, (), None), whole, None, None, _set_state_and_fields
 
@@ -219,7 +164,7 @@ def _own_state(value: Any) -> Any:
     if any("__getstate__" in vars(each) for each in kind.__mro__[:-1]):
         state = value.__getstate__()
         return state if hasattr(kind, "__setstate__") or type(state) is tuple else (state, {})
-    plain, slots = fields_of(value)
+    plain, slots = _fields(value)
     return (plain or None) if hasattr(kind, "__setstate__") and not slots else (plain, slots)
 
 
@@ -275,14 +220,14 @@ def _reduce_without_new(value: Any, protocol: int, travels: Callable[[type], boo
             f"a global {kind.__name__} would be made again by its __new__; pass it as an argument"
         )
     items, pairs = (*reduced[3:5], None, None)[:2]
-    return _make, arguments, fields_of(value), items, pairs, _set_fields
+    return _make, arguments, _fields(value), items, pairs, _set_fields
 
 
 def _reducer_of(kind: type) -> type:
     return next(each for each in kind.__mro__ if {"__reduce__", "__reduce_ex__"} & {*vars(each)})
 
 
-def fields_of(value: object) -> tuple[dict[str, Any], dict[str, Any]]:
+def _fields(value: object) -> tuple[dict[str, Any], dict[str, Any]]:
     classes = (each for each in type(value).__mro__ if "__slots__" in vars(each))
     members = (item for each in classes for item in vars(each).items())
     names = (name for name, member in members if type(member) is MemberDescriptorType)

@@ -1,11 +1,10 @@
-"""What a script has from its imports: the modules, and the objects that it shares with them."""
+"""What a script has from its imports: the objects that it shares with their modules."""
 
 import ast
 import functools
 import sys
 from collections.abc import Iterable
 from contextlib import suppress
-from importlib.util import resolve_name
 from pathlib import Path
 from types import ModuleType
 from typing import Any
@@ -16,40 +15,10 @@ from allot._own_code import is_own_module, loaded_spec
 Home = tuple[str, str]
 
 
-def modules_for_effect() -> list[str]:
-    """The program's own that the script imports and never names, as they register things."""
-    if not (own := _own_modules(len(sys.modules))):
-        return []
-    script = vars(sys.modules["__main__"])
-    names = _unused_imports_of(script.get("__file__"), script.get("__package__"))
-    # One that sends calls as it is imported would do so again in each of them.
-    done = (name for name in names if not getattr(loaded_spec(name), "_initializing", False))
-    return [name for name in dict.fromkeys(done) if name in own]
-
-
-@functools.lru_cache(maxsize=2)
 def nodes_of(file: str | None) -> list[ast.AST]:
     with suppress(OSError, SyntaxError, ValueError, RecursionError):
         return list(ast.walk(ast.parse(Path(file or "").read_bytes())))
     return []
-
-
-@functools.lru_cache(maxsize=1)
-def _unused_imports_of(file: str | None, package: str | None) -> tuple[str, ...]:
-    used = {getattr(node, "id", getattr(node, "attr", None)) for node in nodes_of(file)}
-    found: list[tuple[int, str]] = []
-    with suppress(ValueError, ImportError):
-        for node in nodes_of(file):
-            if isinstance(node, ast.Import):
-                prefix = ""
-            elif isinstance(node, ast.ImportFrom):
-                prefix = resolve_name("." * node.level + (node.module or ""), package) + "."
-            else:
-                continue
-            for alias in node.names:
-                if (alias.asname or alias.name.rpartition(".")[2]) not in used:
-                    found.append((node.lineno, prefix + alias.name))
-    return tuple(name for _, name in sorted(found, key=lambda each: each[0]))
 
 
 def own_homes() -> dict[int, Home]:

@@ -41,7 +41,7 @@ def followers_behind(
                 continue
             yield place, task
             unsent[task.job] -= 1
-            if unsent[task.job] in (0, sizes[task.job] - 1):
+            if not unsent[task.job]:
                 ready.extend(behind.pop(task.job, ()))
     # These wait in a circle, if their names mean this list's jobs. The pool is the judge of that.
     yield from sorted(placed for held in behind.values() for placed in held)

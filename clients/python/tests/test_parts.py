@@ -67,11 +67,11 @@ class PartsTest(unittest.TestCase):
         self.assertEqual(keys, ["last", "1", "next", "2"])
         self.assertEqual(self.keys_sent(), ["1", "2", "next", "last"])
 
-    def test_but_one_that_follows_item_by_item_only_behind_the_first(self) -> None:
+    def test_but_one_that_follows_item_by_item_keeps_its_place_once_its_job_has_begun(self) -> None:
         each = replace(LARGE, job="f", after_each="j")
         keys = ["f:1", "j:1", "j:2", "f:2", "j:3"]
         self.client.submit([replace(each if "f" in key else LARGE, key=key) for key in keys])
-        self.assertEqual(self.keys_sent(), ["j:1", "f:1", "j:2", "f:2", "j:3"])
+        self.assertEqual(self.keys_sent(), ["j:1", "j:2", "f:2", "j:3", "f:1"])
 
     def test_followers_in_a_circle_are_left_to_the_pool(self) -> None:
         self.client.submit([replace(LARGE, job=a, key=a, after=[b]) for a, b in ("jk", "kj")])

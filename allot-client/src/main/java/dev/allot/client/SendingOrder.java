@@ -51,7 +51,7 @@ final class SendingOrder {
         }
         places.add(place);
         int count = order.sent.merge(task.job(), 1, Integer::sum);
-        if (count == 1 || count == order.sizes.getOrDefault(task.job(), 0)) {
+        if (count == order.sizes.getOrDefault(task.job(), 0)) {
           ready.addAll(requireNonNullElse(behind.remove(task.job()), List.of()));
         }
       }

@@ -115,7 +115,7 @@ class JobPartsTest {
   }
 
   @Test
-  void butOneThatFollowsItemByItemOnlyBehindTheFirst() throws IOException {
+  void butOneThatFollowsItemByItemKeepsItsPlaceOnceItsJobHasBegun() throws IOException {
     TaskRequest each = LARGE.toBuilder().job("f").afterEach("j").build();
 
     assertThat(
@@ -125,7 +125,7 @@ class JobPartsTest {
                 LARGE.withKey("j:2"),
                 each.withKey("f:2"),
                 LARGE.withKey("j:3")))
-        .containsExactly("j:1", "f:1", "j:2", "f:2", "j:3");
+        .containsExactly("j:1", "j:2", "f:2", "j:3", "f:1");
   }
 
   @Test
