@@ -43,6 +43,8 @@ A model tester of the operator's tools ran 1,200 short tasks beside a healthy bu
 
 **What stays.** The queue holds 10,000 copies, and is forgotten if the peer is killed, or exits in a longer outage.
 
-**Test.** `aStablePeersExitWaitsForTheCopiesThatItOwes` failed before.
+A tester of that fix queued one lane's copies behind 1,200 of a lane that had no room, and lost 19 of 20 (last-store-2). Turning those down did not count as progress, and now does.
+
+**Tests.** `aStablePeersExitWaitsForTheCopiesThatItOwes` and `itWaitsHalfAMinuteFromTheLastThatWasMadeOrFoundNoRoom` failed before.
 
 **Run later on the code before the mend (91a3c143).** `test_output_outlasts_its_peer` fails there.

@@ -102,7 +102,9 @@ public final class StoredOutput {
   /** Those that are owed, or being written. */
   private final AtomicInteger unsettled = new AtomicInteger();
 
-  /** When a copy was last made, or else when this peer began to owe some. */
+  /**
+   * When a copy was last made or turned down for good, or else when this peer began to owe some.
+   */
   private volatile long movedAtNanos;
 
   // Only the thread that retries uses these.
@@ -160,8 +162,11 @@ public final class StoredOutput {
 
   /** Whether it owes copies that this peer's exit should wait for. */
   boolean owesAny() {
-    return unsettled.get() > 0
-        && (mayVanish || System.nanoTime() - movedAtNanos < EXIT_PATIENCE_NANOS);
+    return owesAnyAt(System.nanoTime());
+  }
+
+  boolean owesAnyAt(long nowNanos) {
+    return unsettled.get() > 0 && (mayVanish || nowNanos - movedAtNanos < EXIT_PATIENCE_NANOS);
   }
 
   private void owe(Owed copy) {
@@ -228,6 +233,7 @@ public final class StoredOutput {
     } catch (IOException _) {
       owe(copy);
     } catch (RuntimeException e) {
+      movedAtNanos = System.nanoTime();
       giveUp(String.valueOf(e.getMessage()));
     } finally {
       turns.release();

@@ -247,6 +247,27 @@ class SweepFaultsTest extends StoreCase {
   }
 
   @Test
+  void itWaitsHalfAMinuteFromTheLastThatWasMadeOrFoundNoRoom() {
+    inject(
+        (method, _, real) -> {
+          if (method.equals("put")) {
+            throw new IOException("503 Slow Down");
+          }
+          return real.call();
+        });
+    hasTakenStore = false;
+    StoredOutput output = printedOnAStablePeer();
+    var tooLong = new Runner.Output(0, new byte[20_000], true);
+    output.keep(launchOf(task -> task), Output.Stream.STDERR, _ -> tooLong);
+    long laterNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    assertThat(output.owesAnyAt(laterNanos)).isFalse();
+
+    hasTakenStore = true;
+    output.retry();
+    assertThat(output.owesAnyAt(laterNanos)).isTrue();
+  }
+
+  @Test
   void aCollectorKeepsItsRoomThroughAnOutageThoughItsLaneIsSlowToList() throws IOException {
     String text = "x".repeat(700_000);
     String set = send(text);
