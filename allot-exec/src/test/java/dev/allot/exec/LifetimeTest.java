@@ -108,13 +108,13 @@ public class LifetimeTest extends RunnerCase {
   }
 
   @Test
-  void aShellWithJobControlNeverTakesAFreezeForItsChildsStop() throws InterruptedException {
+  void aShellWithJobControlNeverTakesAFreezeForItsChildsStop() throws Exception {
     String script = "set -m; sh -c 'sleep $0 & while :; do :; done' $1; exit 0";
     // On its child's CPU, and as a batch process, the shell does not run as soon as it is woken.
     String oneCpu = "taskset -c $(taskset -pc $$ | grep -o '[0-9]*$') chrt --batch 0";
     var request = shell("a", "exec " + oneCpu + " bash -c \"$1\" - $2", script, seconds);
     TestRunner.Started task = peer.start(request.toBuilder().killLeftovers(true).build());
-    await(() -> sleepers(seconds).size() == 1);
+    awaitShellsThatGetACpu();
     for (int turn = 0; turn < 10; turn++) {
       task.run().freeze();
       await(() -> task.exit().isDone() || stoppedSleepers() == 1);
@@ -139,6 +139,33 @@ public class LifetimeTest extends RunnerCase {
 
     await(() -> task.exit().isDone());
     assertThat(sleepers(seconds)).isEmpty();
+  }
+
+  @Test
+  void norDoesAShellWithJobControlSeeThatStop() throws Exception {
+    assumeFalse(means().cgroups());
+    String once = "trap \"trap - CONT; kill -STOP $$\" CONT; wait";
+    String script = "set -m; sh -c 'sleep $0 & while :; do " + once + "; done' $1; exit 0";
+    var request = shell("a", "exec bash -c \"$1\" - $2", script, seconds);
+    TestRunner.Started task = peer.start(request.toBuilder().killLeftovers(true).build());
+    awaitShellsThatGetACpu();
+    for (int turn = 0; turn < 4 && !task.exit().isDone(); turn++) {
+      task.run().freeze();
+      await(() -> task.exit().isDone() || stoppedSleepers() == 1);
+      task.run().thaw();
+      Thread.sleep(200);
+    }
+    task.run().kill();
+
+    assertKilled(task.exit().join());
+  }
+
+  /** At a task's nice level, any other work could starve them for longer than a peer waits. */
+  private void awaitShellsThatGetACpu() throws IOException, InterruptedException {
+    await(() -> sleepers(seconds).size() == 1);
+    ProcessHandle inner = sleepers(seconds).getFirst().parent().orElseThrow();
+    long outer = inner.parent().orElseThrow().pid();
+    TestRunner.onHost("renice 0 -p $1 $2 2>&1 || true", inner.pid(), outer);
   }
 
   @Test

@@ -27,6 +27,7 @@ public final class CellProcesses {
   private static final long PARENTS_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long PARENT_LOOK_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+  private static final long CPU_FOR_A_SIGNAL_MS = 20;
   private static final long WATCH_WOKEN_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long WOKEN_LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -152,8 +153,27 @@ public final class CellProcesses {
       List<Long> all = list();
       wokenParents = all.stream().filter(CellProcesses::isParent).collect(Collectors.toSet());
       wokenAtNanos = System.nanoTime();
-      all.reversed().forEach(pid -> Kernel.signal(pid, Linux.SIGCONT));
+      Set<Long> topmost = Set.copyOf(ProcessTree.children(first.pid()));
+      for (long pid : all.reversed()) {
+        Kernel.signal(pid, Linux.SIGCONT);
+        if (wokenParents.contains(pid) && !topmost.contains(pid) && stopsItself(pid)) {
+          Kernel.signal(pid, Linux.SIGCONT);
+        }
+      }
     }
+  }
+
+  /** Gives a parent that has just been woken the time to do so. See {@link #keepThawed}. */
+  private boolean stopsItself(long pid) {
+    ProcessTree.Load load = ProcessTree.load(List.of(pid));
+    long enoughMs = load.cpuMs() + CPU_FOR_A_SIGNAL_MS;
+    while (load.runnable() > 0
+        && load.cpuMs() < enoughMs
+        && System.nanoTime() - wokenAtNanos < PARENTS_PATIENCE_NANOS) {
+      LockSupport.parkNanos(PARENT_LOOK_NANOS);
+      load = ProcessTree.load(List.of(pid));
+    }
+    return ProcessTree.isStopped(pid);
   }
 
   /**
