@@ -12,6 +12,6 @@
 
 Another model tester found that both mends had done harm. Lines with positions that extended a job of plain lines were taken for such a repeat, and dropped with exit code 0 (scripts-12). Every line with no key is now stored with its position, so only older jobs lack them (`linesWithPositionsExtendAJobOfPlainOnes`). And positions had become a part of the name of a job of keyed lines, so one of 0.7.0 could not be resumed (scripts-9, `positionsAreNoPartOfTheNameOfAJobOfKeyedLines`). Both tests failed without their fixes.
 
-**What stays.** A job whose first tasks came from 0.7.0, an array or a program still looks like an older one. Lines that extend it need keys, or they are compared with its first tasks, and taken for those if they are equal. To go by positions whenever the tasks differ would run an older job twice if it was repeated with another option.
+**What stays.** A job whose first tasks came from 0.7.0, an array or a program still looks like an older one. Lines that extend it need keys, or they are compared with its first tasks, and taken for those if they are equal. To go by positions whenever the tasks differ would run an older job twice if it was repeated with another option. `soDoTheyExtendAnArray` is expected to fail.
 
 **Test.** `PipelinesTest.aLineIsFoundByItsPosition`.

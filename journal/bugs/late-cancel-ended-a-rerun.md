@@ -1,4 +1,4 @@
-# A late cancel, release or close undid later work (record-1, record-2, record-4, calls-13, core-7, witness-1)
+# A late cancel, release or close undid later work (record-1, record-2, record-4, calls-13, core-7, witness-1, witness-5)
 
 **Found by.** The model tester who [checked the promises](../checking-the-promises-for-0.7.md), and then model testers of the record and of Python's calls.
 
@@ -33,7 +33,7 @@ This mend first left new clients unable to cancel through a peer of the release 
 
 **A late rerun with followers** also reran those of a later rerun, whose sender had left them out. It now gets 412 (`aLateRerunLeavesTheFollowersOfALaterOneAlone`). Its caller has seen no follower's revision, so behind a proxy it could also rerun a follower that had been cancelled once more since. From level 6 a control has the date of its last cancel, and the rerun gets 412 if that is later than its own read. Two peers' dates may differ by 4 s, so a cancel within 4 s of the read counts as an earlier one. Otherwise a user's own cancel could refuse the rerun that follows it. `aLateRerunLeavesAFollowerThatWasCancelledSinceAlone` was expected to fail.
 
-**A copy of a call that was confirmed (witness-1).** A model tester of the clients' records sent new tasks half a second after a confirmed cancel, and a copy behind a slow link cancelled them. A release's copy lifted their hold. Such a copy passes because it could change nothing at its own read, but it then had those 2 s too. A cancel or release whose revision is stale now has none. If such a release finds nothing held, it lifts nothing, so a live sender cannot make it fail. `aCopyOfAConfirmedCancelHasNoMomentForLaterTasks` and `norHasOneOfAConfirmedRelease` failed without the fix. My first story split the network, which delayed the cancel by over 2 s, and so passed on the old code.
+**A copy of a call that was confirmed (witness-1).** A model tester of the clients' records sent new tasks half a second after a confirmed cancel, and a copy behind a slow link cancelled them. A release's copy lifted their hold. Such a copy passes because it could change nothing at its own read, but it then had those 2 s too. A cancel or release whose revision is stale now has none. If such a release finds nothing held, it lifts nothing, so a live sender cannot make it fail. `aCopyOfAConfirmedCancelHasNoMomentForLaterTasks` and `norHasOneOfAConfirmedRelease` failed without the fix. My first story split the network, which delayed the cancel by over 2 s, and so passed on the old code. The same change mends a copy that had been overtaken once, and then had no time limit at all (witness-5), which only its script shows.
 
 **What is left.** A shard whose date is behind widens the window by as much. Nothing can protect a plain HTTP call that names no revision, behind a proxy that keeps waiting.
 

@@ -14,4 +14,6 @@
 
 **Left.** A sender that stalls for over 15 s can still go on after `scancel`, which warns of that. `allot job cancel` is unchanged. Beside a `submit` of 100,000 tasks, the tester saw it leave 85,000. `LateOpeningStoriesTest.theRestOfAPartDoesNotRunAfterItsJobsCancel` is expected to fail.
 
+**A try.** We [had a cancelled job refuse further tasks of its open parts](../two-more-tries-on-jobs.patch), in the simulator. That test then passed, but a sender that repeated its request a minute after the cancel was refused too, where it now resumes the job. `submit` resumes under the part that it finds, so the two send the same requests. We undid it.
+
 **Run later on the code before the mend (91a3c143).** The test fails there, at its first case: elements are left after the signal.

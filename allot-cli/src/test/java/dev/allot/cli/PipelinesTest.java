@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pipelines through the command line and the Java client, against real peers. */
 @Timeout(180)
@@ -116,6 +117,20 @@ class PipelinesTest {
     shell.typing("{\"position\": 3}\n{\"position\": 4}\n").ok(submit);
 
     assertThat(client().jobs("a", "grown").getFirst().total()).isEqualTo(4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "scripts-12: an array's tasks have no positions, as the lines of 0.7.0 had none",
+      withExceptions = AssertionError.class)
+  void soDoTheyExtendAnArray() {
+    shell.ok("submit --lane a --job ranged --hold --array 1-2 --sleep 1ms");
+
+    shell
+        .typing("{\"position\": 3}\n{\"position\": 4}\n")
+        .ok("submit --lane a --job ranged --hold --json-lines - --sleep 1ms");
+
+    assertThat(client().jobs("a", "ranged").getFirst().total()).isEqualTo(4);
   }
 
   /** Release 0.7.0 dropped them before it made the name. */
