@@ -76,7 +76,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | callers-18, in part | [`sbatch` refuses a million elements for lack of memory.](a-job-differed-from-its-script.md) | It fails with the cause and the ways out. |
 | | [submitit can raise after a requeue.](leads-in-the-clients.md) | It gives no wrong value, and nobody has checked that it differs under Slurm. |
 | fair-5, in part | [A small lane among many teams was 15% over.](small-lanes-kept-their-first-grab.md) | It was seen in one seed, which the judge passes, and was not traced. |
-| N69, N86, N87 | On starved cores, shares and waits are off, and [checks of real peers fail](checks-starved-each-other.md). | They depend on the load of real cores. |
+| N69, N86, N87 | On starved cores, [shares](shares-missed-on-some-mixes.md) and waits are off, and [checks of real peers fail](checks-starved-each-other.md). | They depend on the load of real cores. |
 | N7, N49, N51, N59 | [Waits and risks of membership](waits-of-membership-that-stay.md) | Most have no safe fix. |
 | N30, N33, N35 to N39 | Workers hold the pool key, and isolation has [limits](limits-of-isolation.md). | The manual states them, and lifting them takes new features. |
 | N9, N83, N103 | [Limits of copies and of returning allowance](waits-of-membership-that-stay.md) | That entry has the reasons. |

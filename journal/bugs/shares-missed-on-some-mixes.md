@@ -18,6 +18,8 @@ Replay a seed with `./allot swarm --shares --seeds N`. The figures are from `061
 
 When they were traced again, seeds 87 and 19 turned out to have wide tasks in the trickle's way too. The test for K61 and K69 shows their likely cause. K61's own workload, `short-of-cpu.json`, is too slow for a test, and missed by too little to fail every time.
 
+At 0.7.0, K56 was numbered N71, and K61 and K69 were N72. N69 is the error of shares when the peers' CPU limits starts, whose figures and designs are in [sharing starts](../sharing-starts.md). No mend of these three was tried for 0.8.0.
+
 Seeds 10, 37 and 62 now pass, which may be chance, as any change reshuffles a run. For that reason a test has several seeds, and ends at the first that shows its fault.
 
 ## Traced after 0.7.0
