@@ -16,7 +16,7 @@
 
 **Fix.** In a list of several requests, both clients send a follower behind the list's tasks of the jobs that it awaits (`_order.py`, `SendingOrder`). They look an id up to learn its name. One that follows item by item keeps its place once the job has begun, so an interleaved list keeps its order, and no item expires ahead of its follower. Those ahead of the job's first task were at first sent right behind that one, and filled the lane again, as a third model tester found (last-calls-5). They now go behind the whole job. We weighed a refusal of such lists. It needs the same look-up, and would stop programs that work.
 
-Our guess that only the first mend caused recheck-links-7 was wrong. A test showed that a typo in the first request of any long list did the same, so the corrected call left its job `incomplete`. A client now forgets the parts that an invalid request was the first to name, unless an earlier try of it may have arrived.
+Our guess that only the first mend caused recheck-links-7 was wrong. A test showed that a typo in the first request of any long list did the same, so the corrected call left its job `incomplete`. A client now forgets the parts that an invalid request was the first to name, unless an earlier try of it stored a task. At first any earlier try kept them, and the test on real peers failed once in five runs on crowded cores. We did not keep that run's message, and take a retry for the cause. `test_parts.py` now shows that case without a pool, and the test on real peers uses one URL.
 
 **Cost.** A list of several requests and several jobs reads each job that it awaits by id, once. Java encodes a list a second time if its order changes. Neither was timed.
 

@@ -230,8 +230,6 @@ class _Batch:
     def __init__(self, bodies: list[_Body]) -> None:
         self.places = [body.place for body in bodies]
         self._bodies = bodies
-        # Whether the pool may have acted on an earlier try.
-        self._may_have_arrived = False
         self.outcomes = [Submission(body.key, "refused", error=_NOT_SENT) for body in bodies]
 
     def spoilt_jobs(self) -> set[str]:
@@ -265,7 +263,7 @@ class _Batch:
         try:
             return self._resend(transport, unsettled, shown)
         except AllotError:
-            if not self._may_have_arrived:
+            if not any(outcome.stored for outcome in self.outcomes):
                 parts.withdraw()
             raise
         finally:
@@ -292,7 +290,6 @@ class _Batch:
                 for index in unsettled:
                     key = self._bodies[index].key
                     self._record(index, Submission(key, status, error=attempts.failure))
-            self._may_have_arrived |= reply.was_sent
             unsettled = [i for i in unsettled if not _is_final(self.outcomes[i])]
             if not unsettled:
                 return True

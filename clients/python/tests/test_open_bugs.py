@@ -5,7 +5,7 @@ import unittest
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from allot import AllotError, TaskRequest
+from allot import AllotError, Client, TaskRequest
 
 from .local_pool import PoolTestCase
 
@@ -75,7 +75,9 @@ class OpenBugs(PoolTestCase):
     def test_nor_does_one_whose_first_request_had_a_task_of_the_job(self) -> None:
         invalid = TaskRequest("a", ["true"], job="mistyped", after=["typo"])
         valid = TaskRequest("a", ["true"], job="mistyped")
+        # With one URL, a slow peer's try cannot race with a second one.
+        client = Client(self.urls[0], self.token)
         with self.assertRaises(AllotError):
-            self.client.submit([invalid, *FILLER, valid])
-        self.client.submit([valid, *FILLER, valid])
+            client.submit([invalid, *FILLER, valid])
+        client.submit([valid, *FILLER, valid])
         self.assertFalse(self.client.jobs("a", "mistyped")[0].open_parts)

@@ -6,9 +6,11 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from typing import Any
+from unittest import mock
 
-from allot import Client, TaskRequest
+from allot import AllotError, Client, TaskRequest
 from allot._parts import Parts, Unclosed
+from allot._peer import Reply
 from tests.fake_peer import FakePeer
 
 STEP = TaskRequest("a", sleep_ms=1, job="j")
@@ -138,6 +140,15 @@ class PartsTest(unittest.TestCase):
 
             self.client.submit(rest())
         self.assertEqual(list(map(bool, self.open_after_each_request())), [True] * 4 + [False])
+
+    def test_an_invalid_request_leaves_no_part_though_its_first_try_had_no_answer(self) -> None:
+        away = Reply(None, {}, AllotError("unavailable", "away"))
+        invalid = Reply(400, {}, AllotError("invalid", "no"))
+        client = self.client._with_patience(60)
+        with mock.patch("allot._peer.Peer.send", side_effect=[away, invalid]):
+            self.assertRaises(AllotError, client.submit, [LARGE, LARGE])
+        client.submit([STEP])
+        self.assertEqual(self.open_after_each_request(), [[]])
 
     def test_a_users_key_that_begins_as_a_made_up_one_still_names_its_part(self) -> None:
         self.client.submit([replace(LARGE, key=f"auto-tune:{item}") for item in range(2)])

@@ -165,7 +165,7 @@ final class SubmissionBatch {
       List<OpenPart> declared = parts.declare(sent.stream().map(given::get).toList());
       return send(failover, declared, encode(sent, declared));
     } catch (ApiException e) {
-      if (!mayHaveArrived) {
+      if (outcomes.stream().allMatch(outcome -> outcome.id() == null)) {
         parts.withdraw();
       }
       throw e;
