@@ -111,6 +111,11 @@ class Habits(SlurmTestCase):
         self.ok("mkdir -p a b/a; CDPATH=$PWD/b sbatch -QW -o out --wrap 'srun -D a pwd'")
         self.assertEqual(self.ok("cat out"), f"{self.work}/a\n")
 
+    def test_a_step_has_its_code_in_posix_mode(self) -> None:
+        code = "export POSIXLY_CORRECT=1; srun printenv POSIXLY_CORRECT; echo $?"
+        self.ok(f"sbatch -QW -o out --wrap '{code}'")
+        self.assertEqual(self.ok("cat out"), "1\n0\n")
+
     def test_a_directive_that_is_not_utf_8_is_refused(self) -> None:
         (self.work / "s").write_bytes(b"#!/bin/sh\n#SBATCH --export=CITY=Z\xfcrich\ntrue")
         self.assertIn("not UTF-8", self.fails("sbatch s"))

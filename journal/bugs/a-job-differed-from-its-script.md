@@ -20,3 +20,5 @@
 **Cost.** A signal that only `srun` gets reaches the ranks half a second later. A rank with piped input has one more process.
 
 **Run later on the code before the mend (91a3c143).** All eight tests that were added to `test_habits.py` for these fail there, each with its own symptom.
+
+**POSIX mode (last-calls-9).** A model tester saw every step exit with 127 if the job had `POSIXLY_CORRECT`. The step waits twice for each rank, and in that mode bash forgets a code once it is read. The step now leaves that mode once its ranks have started. `test_a_step_has_its_code_in_posix_mode` failed before.

@@ -12,3 +12,5 @@ Both tests were expected failures. Another program's bare braces still look like
 **Still open: a script that asks whether the variable is set** gets only a warning. The second test's script first asked, and was changed so that it passed. That script is back as an expected failure, `test_nor_does_one_that_asks_whether_it_has_an_index`. We tried refusing such scripts too, by dropping `isGuarded`. Six cases of `OtherToolsTest` then failed, all of them sound scripts such as `[ -n "$PBS_O_WORKDIR" ] && cd $PBS_O_WORKDIR`. Only running the script tells which branch it takes, and a rule for this one test's spelling would mend nothing else.
 
 **Still open: a leftover that fails.** A task has its main process's exit code, and `test_a_leftover_that_fails_fails_its_task` is expected to fail. The peer does reap leftovers, so we tried the rule that their codes count, on a small reaper. It cannot tell failed work from a helper that was told to go. After `eval $(ssh-agent); ssh-agent -k`, the agent exits with 2, just as `(sleep 0.2; exit 2) &` does. The rule would fail sound tasks, by the chance of which process ends first.
+
+**A relative `--cwd` hid the script (last-calls-8).** A model tester saw `--cwd .` pass the check, which ran before that folder was located. It now runs after. `test_nor_does_one_in_a_relative_folder` failed before. That tester also got braces past the check of `jq`, behind an option with a value and in a filter of several lines. Those were not tried.

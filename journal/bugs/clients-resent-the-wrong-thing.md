@@ -20,3 +20,5 @@
 `test_the_rest_of_one_job_does_not_wait_for_anothers_generator` was an expected failure, and the test after it has the shared job. The find's script passes three times, and with its control.
 
 **Run later on the code before the mend (91a3c143).** The four Python tests of the table above fail there.
+
+**The testers' scripts, run again.** All of callers-1 to callers-21 hold but callers-6, which is [open](sbatch-was-cancelled-while-it-sent.md). Three of them (5, 10 and 11) first ran out of time on crowded cores, and held on a second run. callers-20 holds, but `srun` printed a stack trace as its signal came just before its hook was set. recheck-fronts-1, 2 and 4 hold, and 3 is open. Each ran once, most with no control.

@@ -17,3 +17,5 @@
 **A try.** We [had a cancelled job refuse further tasks of its open parts](../two-more-tries-on-jobs.patch), in the simulator. That test then passed, but a sender that repeated its request a minute after the cancel was refused too, where it now resumes the job. `submit` resumes under the part that it finds, so the two send the same requests. We undid it.
 
 **Run later on the code before the mend (91a3c143).** The test fails there, at its first case: elements are left after the signal.
+
+**A cost that a later model tester found (last-calls-10).** A held array does not drain, so one of several requests must now fit under its lane's `max_waiting`. Otherwise `sbatch` fails after 30 s, and nothing runs. In 0.7.0 it was sent as the lane drained. We kept the hold, since this failure is loud and the old one left elements running.

@@ -1,7 +1,9 @@
 """Bugs, open or mended, that need real peers. Each test asserts the right behaviour."""
 
+import os
 import subprocess
 import unittest
+from collections.abc import Callable
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -32,18 +34,21 @@ class OpenBugs(PoolTestCase):
     def test_a_stored_script_does_not_succeed_without_its_index(self) -> None:
         self.assert_no_success_of_stored('echo "part-$SLURM_ARRAY_TASK_ID"')
 
+    def test_nor_does_one_in_a_relative_folder(self) -> None:
+        self.assert_no_success_of_stored('echo "part-$SLURM_ARRAY_TASK_ID"', os.path.relpath)
+
     @unittest.expectedFailure
     def test_nor_does_one_that_asks_whether_it_has_an_index(self) -> None:
         """N25: one that asks may have a default, so it gets only a warning."""
         text = 'test -z "$SLURM_ARRAY_TASK_ID" && echo "part-$SLURM_ARRAY_TASK_ID"'
         self.assert_no_success_of_stored(text)
 
-    def assert_no_success_of_stored(self, text: str) -> None:
+    def assert_no_success_of_stored(self, text: str, spell: Callable[[str], str] = str) -> None:
         shared = TemporaryDirectory()
         self.addCleanup(shared.cleanup)
         script = Path(shared.name, "element.sh")
         script.write_text(text)
-        options = ("--lane=a", "--array=1-2", "--wait", f"--cwd={shared.name}")
+        options = ("--lane=a", "--array=1-2", "--wait", f"--cwd={spell(shared.name)}")
         self.assert_no_success("submit", *options, "--", "sh", script.name)
 
     @unittest.expectedFailure

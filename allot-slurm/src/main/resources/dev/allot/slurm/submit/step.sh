@@ -188,6 +188,8 @@ for allot_rank in "${allot_all[@]}"; do
 done
 allot_groups=("${allot_running[@]}")
 set +m
+# In POSIX mode, a second wait for a process loses its code. The ranks have their variables by now.
+set +o posix
 
 allot_pass_on() {
   local tries

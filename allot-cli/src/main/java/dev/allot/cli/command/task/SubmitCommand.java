@@ -51,7 +51,7 @@ public final class SubmitCommand extends Subcommand {
         && host().stdio().inputIsFed()) {
       err().println("allot: piped input is not sent to the task; `--stdin -` sends it");
     }
-    OtherSchedulers.check(template, warn);
+    OtherSchedulers.check(Templates.withFolderLocated(template), warn);
     return job.given() == 0 ? submitOne(client, template) : submitJob(client, template);
   }
 
