@@ -43,7 +43,7 @@ A model tester of the operator's tools ran 1,200 short tasks beside a healthy bu
 
 **What stays.** The queue holds 10,000 copies, and is forgotten if the peer is killed, or exits in a longer outage.
 
-A tester of that fix queued one lane's copies behind 1,200 of a lane that had no room, and lost 19 of 20 (last-store-2). Turning those down did not count as progress, and now does.
+A tester of that fix queued one lane's copies behind 1,200 of a lane that had no room, and lost 19 of 20 (last-store-2). Turning those down did not count as progress, and now does. The same tester drained a peer just after its store had been mended, during the pause between two tries, and lost all ten copies (last-store-4). An exit now ends that pause, and waits at least 5 s for the try (`anExitEndsThePause`, which failed before). A drain does that once, at its start, so a store that is mended while its last tasks run can still be missed.
 
 **Tests.** `aStablePeersExitWaitsForTheCopiesThatItOwes` and `itWaitsHalfAMinuteFromTheLastThatWasMadeOrFoundNoRoom` failed before.
 

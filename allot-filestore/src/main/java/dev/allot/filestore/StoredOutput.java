@@ -50,6 +50,8 @@ public final class StoredOutput {
   /** A stable peer's exit waits no longer for a store that takes nothing, or a roll would stall. */
   private static final long EXIT_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  private static final long LAST_TRY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** About a minute's retries. A lane that is still unknown by then has died. */
   private static final int MOST_LOOKS_FOR_A_LANE = 120;
 
@@ -107,9 +109,12 @@ public final class StoredOutput {
    */
   private volatile long movedAtNanos;
 
-  // Only the thread that retries uses these.
+  private volatile long askedAtNanos = System.nanoTime() - EXIT_PATIENCE_NANOS;
+  private volatile long exitBeganAtNanos = askedAtNanos;
+  private volatile long retryAtNanos = System.nanoTime();
+
+  /** Only the thread that retries uses it. */
   private long pauseSeconds;
-  private long retryAtNanos = System.nanoTime();
 
   /** A reader asks for a stream in several pieces. */
   private final Cache<String, Copy> lately =
@@ -160,13 +165,23 @@ public final class StoredOutput {
     }
   }
 
-  /** Whether it owes copies that this peer's exit should wait for. */
+  /** Whether it owes copies that this peer's exit should wait for. An exit asks again and again. */
   boolean owesAny() {
-    return owesAnyAt(System.nanoTime());
+    long nowNanos = System.nanoTime();
+    if (nowNanos - askedAtNanos >= EXIT_PATIENCE_NANOS) {
+      // The store may have been mended during the pause.
+      exitBeganAtNanos = nowNanos;
+      retryAtNanos = nowNanos;
+    }
+    askedAtNanos = nowNanos;
+    return owesAnyAt(nowNanos);
   }
 
   boolean owesAnyAt(long nowNanos) {
-    return unsettled.get() > 0 && (mayVanish || nowNanos - movedAtNanos < EXIT_PATIENCE_NANOS);
+    return unsettled.get() > 0
+        && (mayVanish
+            || nowNanos - movedAtNanos < EXIT_PATIENCE_NANOS
+            || nowNanos - exitBeganAtNanos < LAST_TRY_NANOS);
   }
 
   private void owe(Owed copy) {

@@ -211,6 +211,24 @@ class SweepFaultsTest extends StoreCase {
   }
 
   @Test
+  void anExitEndsThePause() throws IOException {
+    var writes = new AtomicInteger();
+    inject(
+        (method, _, real) -> {
+          if (method.equals("put") && writes.incrementAndGet() <= 2) {
+            throw new IOException("No space left on device");
+          }
+          return real.call();
+        });
+    StoredOutput output = printedOnAStablePeer();
+    output.retry();
+
+    assertThat(output.owesAny()).isTrue();
+    output.retry();
+    assertThat(store.list(KEYS.outputs())).hasSize(1);
+  }
+
+  @Test
   void aCopyOfOutputWaitsUntilThePoolHasTakenItsStore() throws IOException {
     hasTakenStore = false;
     StoredOutput output = printedOnAStablePeer();
