@@ -318,16 +318,18 @@ def _walk(
 
 def _spell(folders: Sequence[str], listings: Sequence[Json]) -> list[str]:
     """The names of tasks' folders, with the zeros that their items had."""
-    digits = max((len(listing.get("item", "")) for listing in listings), default=0)
 
-    def spell(folder: str, listing: Json) -> str:
+    def spell(folder: str, listing: Json, digits: int) -> str:
         # A set from level 5 has no times, and does not say.
         says = any("mtime_ms" in entry for entry in listing["entries"])
         guess = folder.zfill(digits) if folder.isdigit() and not says else folder
         item: str = listing.get("item", guess)
         return item if item == folder.zfill(len(item)) else folder
 
-    return list(map(spell, folders, listings))
+    tasks = list(zip(folders, listings, strict=True))
+    padded = [len(own["item"]) for name, own in tasks if own.get("item") == spell(name, own, 0)]
+    digits = max(padded, default=0)
+    return [spell(name, own, digits) for name, own in tasks]
 
 
 def _stays_inside(path: str, link: str) -> bool:

@@ -218,6 +218,7 @@ print(links, seen[0])"""
         timed = {"entries": [{"mtime_ms": 1}]}
         sets: list[Any] = [{"entries": [{}]}, timed | {"item": "010"}, timed, {"entries": []}]
         self.assertEqual(_spell(["9", "10", "5", "w"], sets), ["009", "010", "5", "w"])
+        self.assertEqual(_spell(["1", "2"], [sets[0], timed | {"item": "02139"}]), ["1", "2"])
 
     def test_two_files_never_get_one_name(self) -> None:
         (self.here / "a").write_text("one")

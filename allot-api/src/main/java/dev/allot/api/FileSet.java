@@ -109,9 +109,9 @@ public record FileSet(List<Entry> entries, @Since(6) @Nullable String item) {
     return item == null && entries.stream().allMatch(entry -> entry.mtimeMs() == null);
   }
 
-  /** How many digits its task's item had, or 0 if that is not known to have leading zeros. */
-  public int paddedDigits() {
-    return item == null ? 0 : item.length();
+  /** How many digits its task's folder has, or 0 if that is not known to have leading zeros. */
+  public int paddedDigits(String folder) {
+    return item != null && item.equals(spell(folder, 0)) ? item.length() : 0;
   }
 
   /**

@@ -132,7 +132,11 @@ public final class LaneFiles {
     Parallel.forEach(
         Collected.byFolder(tasks.values()),
         each -> sets.put(each.getKey(), FileSets.read(depot.set(each.getValue()))));
-    int digits = sets.values().stream().mapToInt(FileSet::paddedDigits).max().orElse(0);
+    int digits =
+        sets.entrySet().stream()
+            .mapToInt(each -> each.getValue().paddedDigits(each.getKey()))
+            .max()
+            .orElse(0);
     sets.replaceAll((name, own) -> own.under(prefix + own.spell(name, digits)));
     FileSet set = FileSets.of(sets.values().stream().flatMap(own -> own.entries().stream()));
     Unpacker.unpack(set, folder, depot, progress);

@@ -147,7 +147,8 @@ final class InputFetcher {
         ? null
         : job
             + "/"
-            + set.spell(source.task(), digitsByJob.merge(job, set.paddedDigits(), Math::max));
+            + set.spell(
+                source.task(), digitsByJob.merge(job, set.paddedDigits(source.task()), Math::max));
   }
 
   /** Under any peer but root's, the task has the peer's account anyway. */

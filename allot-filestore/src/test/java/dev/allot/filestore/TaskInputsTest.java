@@ -87,18 +87,24 @@ class TaskInputsTest extends StoreCase {
             .ofItem("010")
             .addMatches(List.of("file"))
             .store(depot(LANE), new Throttle(1));
+    String ofALine =
+        new OutputPacker(local, local, _ -> {})
+            .ofItem("02139")
+            .addMatches(List.of("file"))
+            .store(depot(LANE), new Throttle(1));
     InputFetcher inputs = fetcher();
     inputs.addJob(
         JobInput.of("map"),
         List.of(
             new Collected("t", 9L, before),
             new Collected("u", 10L, after),
+            new Collected("x", 2L, ofALine),
             new Collected("v", 5L, send("had none")),
             new Collected("w", null, before)));
     inputs.writeTo(local.resolve("copy"), ME, new Throttle(1));
 
     assertThat(local.resolve("copy/map").toFile().list())
-        .containsExactlyInAnyOrder("009", "010", "5", "w");
+        .containsExactlyInAnyOrder("009", "010", "2", "5", "w");
   }
 
   @Test
