@@ -93,7 +93,7 @@ public final class Registry {
             || !record.openParts.isEmpty()
             || record.gaps.keySet().stream().anyMatch(gap -> gap != request);
     List<String> partsBefore =
-        opening.parts().stream().flatMap(part -> openPartsMeant(record, part)).toList();
+        opening.parts().stream().flatMap(part -> openPartsMeant(request, record, part)).toList();
     record.sentAtAgeMs = state.ageMs;
     record.discountIfExpired();
     record.neverExtended = state.level >= 6 && record.endings == 0;
@@ -139,7 +139,11 @@ public final class Registry {
   }
 
   /** The end of a part also closes the other tries at it, and its tasks then stand for theirs. */
-  private Stream<String> openPartsMeant(JobRecord record, OpenPart part) {
+  private Stream<String> openPartsMeant(long request, JobRecord record, OpenPart part) {
+    if (Boolean.TRUE.equals(part.last()) && record.gaps.containsKey(request)) {
+      // The opening is repeated, and its first answer, which said what it closed, may be lost.
+      return Stream.of(part.part());
+    }
     return Boolean.TRUE.equals(part.last()) && !records.hasClosed(record, part.part())
         ? record.triesAt(part.part()).stream()
         : Stream.of(part.part()).filter(record.openParts::containsKey);

@@ -23,6 +23,7 @@ import dev.allot.sim.pool.SimulatedHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -112,6 +113,34 @@ class LateOpeningStoriesTest {
     stage.send(List.of(rest), end);
     stage.world.runForMs(5_000);
     assertThat(job(stage, "next").state()).isEqualTo(Job.State.SUCCEEDED);
+  }
+
+  @Test
+  void norDoesOneWhoseOpeningIsRepeated() {
+    stage.send(List.of(sleep("j", 1).build()), new OpenPart("a", "j", "p", 1L, false));
+    stage.submit(1, sleep("next", 1).after(List.of("j")).build());
+    TaskBatch last =
+        new TaskBatch(
+            List.of(sleep("j", 1).after(List.of("next")).build()),
+            List.of(new OpenPart("a", "j", "p", null, true)));
+    AtomicBoolean lost = new AtomicBoolean();
+    stage
+        .world
+        .network()
+        .lose(
+            envelope ->
+                envelope.body() instanceof CallMessage.Answer answer
+                    && answer.response() instanceof Response.JobsOpened
+                    && !lost.getAndSet(true));
+
+    assertThatThrownBy(
+            () ->
+                stage.<List<Submission>>call(
+                    awayFromTheHome(), (api, reply) -> api.submit(last, null, reply)))
+        .hasMessageContaining("cycle");
+    stage.world.runForMs(5_000);
+
+    assertThat(job(stage, "j").state()).isEqualTo(Job.State.INCOMPLETE);
   }
 
   @Test
