@@ -3,8 +3,10 @@ package dev.allot.sim.stories;
 import static dev.allot.sim.stories.Stage.inJob;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.OpenPart;
 import dev.allot.api.PoolStatus;
@@ -15,6 +17,7 @@ import dev.allot.sim.pool.SimulatedHost;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +77,47 @@ class MisleadingReportsStoriesTest {
     Usage usage = stage.call((api, reply) -> api.usage(80_000, 8, reply));
     assertThat(usage.lanes().getFirst().dueMs())
         .allSatisfy(dueMs -> assertThat(1.0 * dueMs / usage.stepMs()).isBetween(15.0, 22.0));
+  }
+
+  @Test
+  @ExpectedToFail("last-shares-1: too much is due while shards move to a new peer")
+  void norDoesAPeerThatJoins() {
+    Map<String, Lanes.Node> lanes =
+        Stream.of("a", "b", "c", "d", "e", "f").collect(toMap(name -> name, _ -> lane(1)));
+    Stage stage = new Stage(8, lanes, peers(4, 8));
+    lanes.keySet().stream().sorted().forEach(name -> stage.submit(4, Stage.sleep(name, 600_000)));
+    stage.world.runForMs(45_000);
+    stage.pool.start(stage.pool.add(peers(1, 8)));
+    stage.world.runForMs(75_000);
+
+    Usage usage = stage.call((api, reply) -> api.usage(90_000, 9, reply));
+    assertThat(usage.lanes())
+        .flatExtracting(Usage.Lane::dueMs)
+        .allSatisfy(dueMs -> assertThat(1.0 * dueMs / usage.stepMs()).isBetween(3.0, 5.0));
+  }
+
+  @Test
+  @ExpectedToFail("last-shares-2: work taken back later keeps the deadline of the crashed worker's")
+  void aPauseAMinuteAfterACrashIsNotDueTwice() {
+    Stage stage =
+        new Stage(
+            2,
+            Map.of("a", lane(1)),
+            peers(3, 8),
+            peers(1, 16, "crashes").asWorkerOnly(),
+            peers(1, 16, "pauses").asWorkerOnly());
+    stage.submit(16, Stage.sleep("a", 600_000, 0, 1, "crashes"));
+    stage.submit(2, Stage.sleep("a", 600_000, 0, 1, "pauses"));
+    stage.world.runForMs(25_000);
+    stage.pool.host(3).machine().crash();
+    stage.world.runForMs(55_000);
+    stage.pool.host(4).machine().pause();
+    stage.world.afterMs(11_000, stage.pool.host(4).machine()::resume);
+    stage.world.runForMs(31_000);
+
+    Usage usage = stage.call((api, reply) -> api.usage(50_000, 5, reply));
+    assertThat(usage.lanes().getFirst().dueMs())
+        .allSatisfy(dueMs -> assertThat(1.0 * dueMs / usage.stepMs()).isLessThan(5.0));
   }
 
   @Test
