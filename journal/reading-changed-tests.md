@@ -165,3 +165,8 @@ A fourth model, which wrote none of these changes, read each commit's changed te
 | `SimulatedPool.restartLater` (9e7221cb) | As strict. A restart that was pending no longer fires after a start by hand and a later stop, as under systemd. No check, limit or fault changed, and a peer that was stopped again now stays down until the swarm starts it. |
 | `aJobThatWasKeyedByLineIsResumedSo` (f2c4ec80) | As strict. It stores its first task as 0.7.0 did, which the command line no longer does. |
 | `SimulatedRunner` (17784f34) | It only reports a delay that is zero in other tests. |
+| Three more tests of what a call gets from modules (c292f0cc) | **Weaker, as the rest of that mend was undone.** They are expected failures with the same checks, and the `append` is back in its test. |
+| `test_a_module_keeps...`, `test_an_argument_is_a_copy...` | **Narrower.** Each lost the half that needed an assignment to travel. Expected failures have those halves. |
+| Python functions, in the manual (c292f0cc) | **Less again**, and what 0.7.0 promised: a call lacks the script's changes to modules. |
+| The order of item-by-item followers, in both clients | As strict. They ask for another exact order, as the first stalled a lane (last-calls-5). |
+| `aShellWithJobControlNeverTakesAFreezeForItsChildsStop` (6872417b) | **Eased in its conditions.** Its shells now run at nice 0, so other load cannot starve them for the 1 s that a peer waits. Its check is the same, and by its author's run it still fails without the mend. The starved case is a known issue with no test. |

@@ -19,6 +19,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N20 | [A task takes a step after a limit.](next-step-after-memory-kill.md) | `KernelLimitsTest` |
 | N26 | [Charges are too high on crowded cores.](charges-on-crowded-cores.md) | `KernelLimitsTest` |
 | N13, in part | [An identical task fills another's gap.](identical-task-fills-anothers-gap.md) | `LateOpeningStoriesTest` |
+| scripts-12, in part | [JSON lines that extend an array are taken for its tasks.](json-lines-position-was-not-its-key.md) | `PipelinesTest` |
 | N15, in part | [After a restore, a late follower of an extended job does not wait again.](met-wait-outlived-its-result.md) | `LostWritesStoriesTest` |
 | N8, N40 | [A restore forgets](record-kept-what-shards-forgot.md) cancels, revocations and requests. | `ForgottenChangesStoriesTest`, for a revocation |
 | callers-6, in part | [A job's cancel does not stop its sender.](sbatch-was-cancelled-while-it-sent.md) | `LateOpeningStoriesTest` |
@@ -51,7 +52,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N52, N53 | [Starved machines make many views, and go on taking tasks.](starved-machines.md) | `StarvedMachineStoriesTest` |
 | N56 | [One absent shard holds up jobs, and `--no-suspend` tasks.](absent-shard-holds-up-jobs.md) | `JobHomeAwayStoriesTest`, `CapsInASplitStoriesTest` |
 | N27 | [`missing` is stale.](leads-on-jobs.md) | `MisleadingReportsStoriesTest` |
-| | [Usage shows too much due after an owner's pause.](usage-says-little-was-due-after-a-crash.md) | `MisleadingReportsStoriesTest` |
+| last-shares-1, last-shares-2 | [Usage shows too much due after a pause or a join.](usage-says-little-was-due-after-a-crash.md) | `MisleadingReportsStoriesTest` |
 | N27 | [Demand counts parked jobs several times.](demand-counts-parked-jobs-twice.md) | `DemandStoriesTest` |
 | K37 | [Each waiting lane costs CPU.](many-lanes-cost-each-start.md) | `WaitingLanesStoriesTest` |
 | | [Placing a task takes too many messages.](fan-out-test-passed-by-luck.md) | `FanOutTest` |
@@ -63,7 +64,6 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N62 | [Layers with `urls` are refused](two-valid-images-do-not-run.md), and [loose data files do not travel](calls-lost-the-context-and-arguments.md). | Both are on purpose, as either fix would open a hole. |
 | levels-3, in part | [A keyless job that 0.7.0 has imported stays incomplete.](old-keyless-job-stays-incomplete.md) | That import dropped what a fix would need. |
 | steward-2, in part | [An item from before the upgrade's finish lacks its zeros.](padded-items-lose-their-zeros.md) | Followers that were written for 0.7.0 need the opposite. |
-| scripts-12, in part | [JSON lines that extend an array are taken for its tasks.](json-lines-position-was-not-its-key.md) | A repeat of a job of 0.7.0 looks the same. |
 | N40 | [A peer that is cut off takes old tokens for a few calls.](revocation-confirmed-beside-a-silent-peer.md) | No fix can lift it, and a revocation names such peers. |
 | N29 | A single task of 0.5.0 is added again if it is resent. | It was not reproduced. |
 | | [A late cancel with no revision touches later tasks.](late-cancel-ended-a-rerun.md) | Nothing in such a call tells that it is late. |
@@ -74,6 +74,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N48, in part | [A roll misses a build whose commands start and then fail.](roll-went-on-past-a-bad-build.md) | The pool cannot tell those from tasks that fail by themselves. |
 | N22, in part | [A follower misses the unsent calls of a program that is cut off.](link-to-a-rerun-vanished.md) | The pool cannot know of them. |
 | callers-18, in part | [`sbatch` refuses a million elements for lack of memory.](a-job-differed-from-its-script.md) | It fails with the cause and the ways out. |
+| last-calls-8, in part | [`submit` misses two spellings of a `jq` filter.](checks-see-only-what-is-sent.md) | There was no time. |
 | | [submitit can raise after a requeue.](leads-in-the-clients.md) | It gives no wrong value, and nobody has checked that it differs under Slurm. |
 | fair-5, in part | [A small lane among many teams was 15% over.](small-lanes-kept-their-first-grab.md) | It was seen in one seed, which the judge passes, and was not traced. |
 | N69, N86, N87 | On starved cores, [shares](shares-missed-on-some-mixes.md) and waits are off, and [checks of real peers fail](checks-starved-each-other.md). | They depend on the load of real cores. |
@@ -81,7 +82,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N30, N33, N35 to N39 | Workers hold the pool key, and isolation has [limits](limits-of-isolation.md). | The manual states them, and lifting them takes new features. |
 | N9, N83, N103 | [Limits of copies and of returning allowance](waits-of-membership-that-stay.md) | That entry has the reasons. |
 
-The leads of [the first testers](../testing-after-0.7.md), of [the next](../testing-after-0.7-again.md) and of [the third](../testing-after-0.7-a-third-time.md) are not among these.
+The leads of [the first testers](../testing-after-0.7.md), of [the next](../testing-after-0.7-again.md), of [the third](../testing-after-0.7-a-third-time.md) and of [the last](../testing-before-0.8.md) are not among these.
 
 ## Known from before 0.7.0, with no test
 
