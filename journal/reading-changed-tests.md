@@ -170,3 +170,5 @@ A fourth model, which wrote none of these changes, read each commit's changed te
 | Python functions, in the manual (c292f0cc) | **Less again**, and what 0.7.0 promised: a call lacks the script's changes to modules. |
 | The order of item-by-item followers, in both clients | As strict. They ask for another exact order, as the first stalled a lane (last-calls-5). |
 | `aShellWithJobControlNeverTakesAFreezeForItsChildsStop` (6872417b) | **Eased in its conditions.** Its shells now run at nice 0, so other load cannot starve them for the 1 s that a peer waits. Its check is the same, and by its author's run it still fails without the mend. The starved case is a known issue with no test. |
+| `test_nor_does_one_whose_first_request_had_a_task_of_the_job` | **Narrower.** It failed once in five runs, and now uses one URL, so two tries cannot race. The product was mended too, and a new test has the retry. |
+| `TaskInputsTest`, and the test of a stored script | Stricter. Each gained a case. |

@@ -29,6 +29,8 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | jobs-4, in part | [Followers with no job are named, and not rerun.](followers-were-left-out-in-silence.md) | `FalseSuccessStoriesTest` |
 | N21, in part | [Two senders in different sets of lanes fix a tag differently.](a-job-ran-two-images.md) | `FileStoriesTest` |
 | N25, in part | [A failed leftover passes, as does a script that asks for Slurm's index.](checks-see-only-what-is-sent.md) | `test_open_bugs.py` |
+| last-calls-8, in part | [`submit` misses two spellings of a `jq` filter.](checks-see-only-what-is-sent.md) | `test_open_bugs.py` |
+| last-calls-11 | [A sentinel imports its module, which can seed all calls alike.](calls-parted-from-their-imports.md) | `test_own_modules.py` |
 | N17, in part | [A call lacks some changes to libraries](calls-lost-the-context-and-arguments.md), and [a NaN's identity](globals-changed-on-the-way.md). | `test_travelling_globals.py` |
 | N17, fronts-2, fronts-3, recheck-fronts-3, scripts-6 | [A call lacks changes to modules, and is parted from imported objects.](calls-parted-from-their-imports.md) | `test_own_modules.py`, `test_like_a_local_pool.py` |
 | field-4, in part | [After a restore, a job's id is no use as a seed.](element-ids-are-too-large.md) | `JobStoriesTest` |
@@ -74,7 +76,6 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N48, in part | [A roll misses a build whose commands start and then fail.](roll-went-on-past-a-bad-build.md) | The pool cannot tell those from tasks that fail by themselves. |
 | N22, in part | [A follower misses the unsent calls of a program that is cut off.](link-to-a-rerun-vanished.md) | The pool cannot know of them. |
 | callers-18, in part | [`sbatch` refuses a million elements for lack of memory.](a-job-differed-from-its-script.md) | It fails with the cause and the ways out. |
-| last-calls-8, in part | [`submit` misses two spellings of a `jq` filter.](checks-see-only-what-is-sent.md) | There was no time. |
 | | [submitit can raise after a requeue.](leads-in-the-clients.md) | It gives no wrong value, and nobody has checked that it differs under Slurm. |
 | fair-5, in part | [A small lane among many teams was 15% over.](small-lanes-kept-their-first-grab.md) | It was seen in one seed, which the judge passes, and was not traced. |
 | N69, N86, N87 | On starved cores, [shares](shares-missed-on-some-mixes.md) and waits are off, and [checks of real peers fail](checks-starved-each-other.md). | They depend on the load of real cores. |

@@ -90,3 +90,5 @@ We wrote one more narrowing, and did not finish running it. It sent only numbers
 **Open again, as in 0.7.0.** A call lacks its program's changes to modules (N17, recheck-fronts-3, scripts-6). What it does to its copy of an imported object does not reach the module (fronts-2). A module that it does not need registers nothing (fronts-3). `test_like_a_local_pool.py` and `test_own_modules.py` have the expected failures.
 
 **Tests.** The ordinary tests of `test_own_modules.py` hold the programs that the mends broke. Their first versions were seen to fail with the client of 5e5d9978 or e2c66a76, but for that of last-calls-6.
+
+**Still open: a sentinel imports its module (last-calls-11).** A model tester found this after the last undoing, and it is new since 0.7.0. To keep a sentinel its module's own, a peer imports that module. If the module seeds `random` at its import, all calls then draw the same number. There was no time to try a mend, which could use the module's sentinel only where the call imports it anyway. `test_a_sentinel_brings_no_module_that_seeds_every_call` is expected to fail.

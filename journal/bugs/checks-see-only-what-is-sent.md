@@ -13,4 +13,4 @@ Both tests were expected failures. Another program's bare braces still look like
 
 **Still open: a leftover that fails.** A task has its main process's exit code, and `test_a_leftover_that_fails_fails_its_task` is expected to fail. The peer does reap leftovers, so we tried the rule that their codes count, on a small reaper. It cannot tell failed work from a helper that was told to go. After `eval $(ssh-agent); ssh-agent -k`, the agent exits with 2, just as `(sleep 0.2; exit 2) &` does. The rule would fail sound tasks, by the chance of which process ends first.
 
-**A relative `--cwd` hid the script (last-calls-8).** A model tester saw `--cwd .` pass the check, which ran before that folder was located. It now runs after. `test_nor_does_one_in_a_relative_folder` failed before. That tester also got braces past the check of `jq`, behind an option with a value and in a filter of several lines. Those were not tried.
+**A relative `--cwd` hid the script (last-calls-8).** A model tester saw `--cwd .` pass the check, which ran before that folder was located. It now runs after. `test_nor_does_one_in_a_relative_folder` failed before. That tester also got braces past the check of `jq`, behind an option with a value and in a filter of several lines. No mend of those was tried, and `test_nor_are_those_behind_an_option_with_a_value` is expected to fail.

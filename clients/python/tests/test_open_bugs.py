@@ -31,6 +31,12 @@ class OpenBugs(PoolTestCase):
     def test_the_braces_of_jq_are_not_taken_for_the_item(self) -> None:
         self.assert_no_success("submit", "--lane=a", "--array=1-2", "--hold", "--", "jq", "{}")
 
+    @unittest.expectedFailure
+    def test_nor_are_those_behind_an_option_with_a_value(self) -> None:
+        """last-calls-8: the option's value is taken for the filter."""
+        command = ("jq", "--indent", "2", ". // {}")
+        self.assert_no_success("submit", "--lane=a", "--array=1-2", "--hold", "--", *command)
+
     def test_a_stored_script_does_not_succeed_without_its_index(self) -> None:
         self.assert_no_success_of_stored('echo "part-$SLURM_ARRAY_TASK_ID"')
 

@@ -228,3 +228,15 @@ class OwnModulesTest(alike.ScriptTestCase):
             print(call(read))
         """
         self.assert_both_print("[9]", script)
+
+    @unittest.expectedFailure
+    def test_a_sentinel_brings_no_module_that_seeds_every_call(self) -> None:
+        """last-calls-11: a peer imports the sentinel's module to find it."""
+        script = """
+            import random
+            own_module("utils", "import random; random.seed(0); MISSING = object()")
+            from utils import MISSING
+            def draw(given=MISSING): return random.random()
+            print(count_draws(draw))
+        """
+        self.assert_prints("4", script, "allot")
