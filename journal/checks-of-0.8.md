@@ -20,11 +20,11 @@ The same folders were then started on the new build, and these were checked:
 | 0.4.0 | 3b71660 | 2,064 | 1,184 | None |
 | 0.3.0 | 93b350c | 2,224 | 1,924 | None |
 
-Each ran once, on 9e09e58a. The killed pools of 0.7.0 and 0.6.0 held again on e6f682ff.
+Each ran once, on 9e09e58a. All five killed pools held again on e6f682ff, which pins the level. Six small mends followed that commit, one of them of the folders of items across an upgrade.
 
 ## The manual of 0.7.0
 
-Its blocks of code were taken from 6ec30c84 and run on 9e09e58a, with its own copy of the recipes and the new clients. They ran again on e6f682ff. Small scripts stood in for programs such as `render`, paths and hosts were local, and the largest arrays and lists were cut down.
+Its blocks of code were taken from 6ec30c84 and run on 9e09e58a, with its own copy of the recipes and the new clients. All but `sim-waits` ran again on e6f682ff. Small scripts stood in for programs such as `render`, paths and hosts were local, and the largest arrays and lists were cut down.
 
 | Pages | Outcome |
 | --- | --- |
@@ -36,10 +36,10 @@ Its blocks of code were taken from 6ec30c84 and run on 9e09e58a, with its own co
 | The audit log | The commands run. A cancel that changes nothing now has no entry, as the changelog says. |
 | Workloads | `sim`, `swarm` and `sim-waits` work, on a few seeds and files. |
 
-No block needed an upgrade step. One first failed by the check's own fault, as its shared folder was in `/var/tmp`, of which each task has its own.
+No block needed an upgrade step. Three failed in one of the runs by the check's own set-up, and passed in the other. In the first, tasks could not write to the shared folder. In the second, the working folder was open to all, so `find` ran under its lane's account, which could not delete a file.
 
 These were not run here: the demo, the archive, the systemd unit, the Ansible play, the benchmarks, a remote registry and its login, S3, and the JSON of a job's parts. Commands that stand only in the manual's sentences and tables were not run either.
 
 ## The level
 
-Level 6 is pinned by the changelog's heading, and `format-6.json` is the sample that this code makes.
+Level 6 is pinned by the changelog's heading, and `format-6.json` is the sample that this code makes. Made afresh on 3ae41356, it had the same bytes.
