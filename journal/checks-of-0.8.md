@@ -20,7 +20,7 @@ The same folders were then started on the new build, and these were checked:
 | 0.4.0 | 3b71660 | 2,064 | 1,184 | None |
 | 0.3.0 | 93b350c | 2,224 | 1,924 | None |
 
-Each ran once, on 9e09e58a. All five killed pools held again on e6f682ff, which pins the level. Six small mends followed that commit, one of them of the folders of items across an upgrade.
+Each ran once, on 9e09e58a. All five killed pools held again on e6f682ff, which pins the level. Five small mends followed that commit, one of them of the folders of items across an upgrade.
 
 ## The manual of 0.7.0
 
