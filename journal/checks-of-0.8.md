@@ -43,3 +43,35 @@ These were not run here: the demo, the archive, the systemd unit, the Ansible pl
 ## The level
 
 Level 6 is pinned by the changelog's heading, and `format-6.json` is the sample that this code makes. Made afresh on 3ae41356, it had the same bytes.
+
+## What the fixes cost
+
+`./allot bench workloads/NAME.json --json` ran uncut on a machine of 32 cores that did nothing else. The two builds ran in turn, three times each. No run lost a task or repeated a result.
+
+| | 0.7.0 | 0.8.0 |
+| --- | --- | --- |
+| **`main-job`**, on 145a122d: median start wait, ms | 4.9, 5.0, 4.8 | 5.6, 5.3, 5.1 |
+| Its p99, ms | 12.2, 13.9, 11.0 | 13.9, 12.3, 10.8 |
+| CPU for a task, ms | 17.1, 17.7, 16.5 | 17.8, 17.4, 17.2 |
+| The worst share error, % | 8.7, 8.2, 6.5 | 1.1, 1.1, 1.6 |
+| The same, of lanes that are due 20 slots | 8.7, 8.2, 6.5 | 0.5, 0.9, 0.8 |
+| **`short-tasks`**, on 54a3c9ba: thousands a second | 86, 103, 100 | 93, 97, 103 |
+| CPU for a task, µs | 163, 144, 149 | 160, 164, 147 |
+| The worst share error, % | 9.6, 4.5, 5.9 | 2.8, 5.9, 5.1 |
+
+The median start wait rose by about 0.4 ms, and we did not trace which fix costs that. The other differences in speed are within the runs' spread. Six more runs of `main-job`, on 398d9377 and 5e5d9978, had the large lanes within 1.4, 0.3, 0.4, 1.4, 0.9 and 1.3%.
+
+## The black box
+
+The whole set ran on 5e5d9978, with four cores for each scenario, and 137 of 148 passed. Among them are `shares` and `slowed-split`, which had each failed once on 91a3c143. Nine need 13 cores, and did not run. Two failed:
+
+- In `roll`, a healthy peer got SIGKILL, 80 s after its restart. The kernel logged no lack of memory, and the checker had sent no signal. Other tests shared the machine, whose process ids wrap at 32,768, so we suspect a stale id in one of theirs. We read the places where a peer kills, and found no cause. It is unexplained.
+- In `hopeless-job`, the status named a peer that had answered late. The machine's other cores were full at the time.
+
+## Fault seeds
+
+Of seeds 100001 to 104000, two failed on 23e0645c. One showed [a kept vote](bugs/stopped-peers-kept-votes-that-nothing-counted.md), and one [a fault of the swarm's](bugs/simulated-service-manager-started-twice.md). With both mended, about 4,000 seeds from 200001 passed on 9e7221cb, and seeds 300001 to 303000 on e6f682ff.
+
+## The scripts of the finds
+
+On 5e5d9978, all 93 scripts of `backup`, `calls`, `field`, `files`, `jobs`, `record`, `slurm` and `tools` held once, [some of them adapted](adapted-scripts.patch).

@@ -18,6 +18,6 @@ Fading the mean lag, and not the least, put the tiny lanes of `many-light-lanes.
 
 We had a silent run keep its work until it is written off. With that and the third fix, six seeds of the second story went from 4.6 to 8.9% off to 0.7 to 3.3%. But lost work was then repaid later, and `FrozenHoldingsTest` found lanes 6 to 9% off after a crash. We undid it.
 
-**On real peers it is not confirmed.** These runs had that undone change, and lacked the first fix. On six cores, one uncut `main-job` had its large lanes within 1.8%. With 8 peers, a pause of 2 s and a window of 30 s, they were 7.6 and 11.4% off before, and 3.9, 15.7, 2.8 and 3.7% after. In the run with 15.7%, the lane had been short by about as much in the cold start. The aim of ten runs within 5% has not been checked.
+**On real peers.** On 32 quiet cores, the finished mends kept every lane that is due 20 slots within 1.5% in nine runs of nine. [The checks of 0.8.0](../checks-of-0.8.md#what-the-fixes-cost) have them. Our first runs had said little. They had that undone change, and lacked the first fix. On six cores, one uncut `main-job` had its large lanes within 1.8%. With 8 peers, a pause of 2 s and a window of 30 s, they were 7.6 and 11.4% off before, and 3.9, 15.7, 2.8 and 3.7% after. In the run with 15.7%, the lane had been short by about as much in the cold start.
 
 **Leads.** After a pause of all peers for 5 s, a lane with 135 claims counted 2.7 slots, as the pause was taken for transit, and it started more. While a peer's CPU is full, the report compares a lane by its starts even if its tasks are long. It called a lane 100% off that had 2.1 of its 2.3 slots.
