@@ -30,7 +30,6 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N21, in part | [Two senders in different sets of lanes fix a tag differently.](a-job-ran-two-images.md) | `FileStoriesTest` |
 | N25, in part | [A failed leftover passes, as does a script that asks for Slurm's index.](checks-see-only-what-is-sent.md) | `test_open_bugs.py` |
 | last-calls-8, in part | [`submit` misses two spellings of a `jq` filter.](checks-see-only-what-is-sent.md) | `test_open_bugs.py` |
-| last-calls-11 | [A sentinel imports its module, which can seed all calls alike.](calls-parted-from-their-imports.md) | `test_own_modules.py` |
 | N17, in part | [A call lacks some changes to libraries](calls-lost-the-context-and-arguments.md), and [a NaN's identity](globals-changed-on-the-way.md). | `test_travelling_globals.py` |
 | N17, fronts-2, fronts-3, recheck-fronts-3, scripts-6 | [A call lacks changes to modules, and is parted from imported objects.](calls-parted-from-their-imports.md) | `test_own_modules.py`, `test_like_a_local_pool.py` |
 | field-4, in part | [After a restore, a job's id is no use as a seed.](element-ids-are-too-large.md) | `JobStoriesTest` |

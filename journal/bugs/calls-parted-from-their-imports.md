@@ -91,4 +91,4 @@ We wrote one more narrowing, and did not finish running it. It sent only numbers
 
 **Tests.** The ordinary tests of `test_own_modules.py` hold the programs that the mends broke. Their first versions were seen to fail with the client of 5e5d9978 or e2c66a76, but for that of last-calls-6.
 
-**Still open: a sentinel imports its module (last-calls-11).** A model tester found this after the last undoing, and it is new since 0.7.0. To keep a sentinel its module's own, a peer imports that module. If the module seeds `random` at its import, all calls then draw the same number. There was no time to try a mend, which could use the module's sentinel only where the call imports it anyway. `test_a_sentinel_brings_no_module_that_seeds_every_call` is expected to fail.
+**A sentinel's module seeded every call (last-calls-11).** A model tester found this after the last undoing, and it was new since 0.7.0. To keep a sentinel its module's own, a peer imports that module. If the module seeds `random` at its import, all calls then drew the same number. The peer now puts the generators of `random` and NumPy back after that import. Using the module's sentinel only where the call imports it anyway would miss an import inside a function. `test_a_sentinel_brings_no_module_that_seeds_every_call` failed before. The module's other work at import still runs, as the changelog says. No tester has tried this mend.

@@ -11,6 +11,7 @@ import importlib
 import itertools
 import operator
 import pickle
+import sys
 import weakref
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable
@@ -95,11 +96,25 @@ def set_generator(module: str, name: str, given: Any) -> Any:
 
 
 def find(module: str, name: str) -> object:
-    """The module's own sentinel, or else a new one."""
+    """The module's own sentinel, or else a new one.
+
+    The import may not seed the libraries' generators, or all calls would draw the same numbers.
+    """
+    kept = {} if module in sys.modules else {"random": "{}state", "numpy.random": "{}_state"}
+    states = {
+        library: getattr(sys.modules[library], accessor.format("get"))()
+        for library, accessor in kept.items()
+        if library in sys.modules
+    }
     try:
         own = vars(importlib.import_module(module)).get(name)
     except (Exception, SystemExit):
         own = None
+    for library, accessor in kept.items():
+        if library in states:
+            getattr(sys.modules[library], accessor.format("set"))(states[library])
+        elif library in sys.modules:
+            sys.modules[library].seed()
     return own if type(own) is object else object()
 
 

@@ -229,7 +229,6 @@ class OwnModulesTest(alike.ScriptTestCase):
         """
         self.assert_both_print("[9]", script)
 
-    @unittest.expectedFailure
     def test_a_sentinel_brings_no_module_that_seeds_every_call(self) -> None:
         """last-calls-11: a peer imports the sentinel's module to find it."""
         script = """
