@@ -78,7 +78,7 @@ On 5e5d9978, all 93 scripts of `backup`, `calls`, `field`, `files`, `jobs`, `rec
 
 ## The storms, run again
 
-A tester's fault storms ran again on e6f682ff, and four of their rules failed. A model traced each from its record, the manual and the code. None is a broken promise or comes from the last mends. The checkers were not changed.
+A tester's fault storms ran again on e6f682ff, and six of their rules failed. A model traced each from its record, the manual and the code. One is a new bug, which is open. None comes from the last mends. The checkers were not changed.
 
 **A rerun read as `incomplete` with `missing: 2`, though both its tasks had succeeded.** This is most likely the documented delay, but the record cannot prove it. A home answers a routine settlement before it commits it. If its owner changes just then, the gap stays until the new owner looks for the tasks, [after 5 s](../docs/internals/jobs.md#a-request). Each further owner begins those 5 s again, as in 0.7.0. The rerun was sent as an emptied peer came back, and about 70 epochs followed in 11 s. The job was read only once, 4.0 s after the last of them, and the pool's folders were not kept. In the simulator, an owner that died with the settlement uncommitted gave the same readings of the rerun and its origin. Both succeeded after 5 s, or after 13 s if two more owners died 4 s apart.
 
@@ -87,3 +87,7 @@ A tester's fault storms ran again on e6f682ff, and four of their rules failed. A
 **A task was `lost`, and the checker had not seen its peer go.** The checker missed the removal, as its last list of peers was from 3 s before. The peer had been killed under the at-most-once task. The logs show that epoch 337 removed it, and the result is dated 0.4 s later.
 
 **A resend got 400, with no ids for its three stored tasks.** Its fourth task had gone to a lane that was since removed, listed again and removed again. A name that is listed again is [a new, empty lane](../docs/lanes.md#removing-a-lane), so that task was new and invalid, and the request stored nothing, as its answer said. The checker excuses such a key, but not the others in its request. One of the three was sent again 0.3 s later, and was a duplicate. The simulator gives the same answers, and the check is as in 0.7.0. So a request gets ids beside an invalid task only if a task that is invalid by now may be stored. [The manual](../docs/http.md#submitting-safely) can be read as if any duplicate were enough.
+
+**An at-most-once task had two attempts.** Its command started once, as promised, and the checker counts attempts. The first peer could not isolate it, as a folder of another pool that it was to hide had just been deleted. So [the task went to another peer](../docs/tasks.md).
+
+**A task started 5 s before its begin time.** This is [the new bug](bugs/wrong-clocks-start-tasks-after-a-power-cut.md). After a power cut, two wrong clocks of five tied with the two right ones that were back.

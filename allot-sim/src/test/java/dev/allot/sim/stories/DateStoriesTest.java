@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pool has one date, which a minority of wrong clocks does not move. */
 class DateStoriesTest {
@@ -157,6 +158,37 @@ class DateStoriesTest {
     mixed.world.runForMs(15_000);
 
     mixed.pool.hosts().forEach(host -> assertRightDate(mixed, host));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a peer whose date is not confirmed starts tasks by its own clock",
+      withExceptions = AssertionError.class)
+  void twoWrongClocksOfFiveStartNoTaskEarlyAfterAPowerCut() {
+    assertThat(startsAfterAPowerCut(Duration.ofDays(400))).isZero();
+  }
+
+  @Test
+  void rightClocksStartNoTaskEarlyAfterAPowerCut() {
+    assertThat(startsAfterAPowerCut(Duration.ZERO)).isZero();
+  }
+
+  /** Two clocks of five are ahead, and a peer with a right one comes back 5 s after the rest. */
+  private static int startsAfterAPowerCut(Duration ahead) {
+    Stage five = new Stage(8, Map.of("a", lane(1)), peers(5, 4));
+    List<SimulatedHost> hosts = five.pool.hosts();
+    hosts.subList(2, 4).forEach(host -> host.machine().moveWallClockMs(ahead.toMillis()));
+    five.world.runForMs(15_000);
+    long inAnHourMs = World.START_WALL_MICROS / 1000 + Duration.ofHours(1).toMillis();
+    five.submit(100, Stage.inJob("a", "j").toBuilder().beginAtMs(inAnHourMs).build());
+
+    hosts.forEach(host -> host.machine().crash());
+    hosts.subList(0, 4).forEach(five.pool::start);
+    five.world.runForMs(5_000);
+    five.pool.start(hosts.getLast());
+    five.world.runForMs(30_000);
+
+    return five.runs(_ -> true).size();
   }
 
   private static void assertRightDate(Stage stage, SimulatedHost host) {

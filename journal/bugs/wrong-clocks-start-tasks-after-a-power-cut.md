@@ -1,0 +1,11 @@
+# Two wrong clocks of five start a task early after a power cut
+
+**Found by.** A tester's storm of wrong clocks, on real peers of e6f682ff, once in 197 timed tasks. That tester had named it as a lead.
+
+**How it showed.** Two of five stable peers were 400 days ahead, and all lost power. Four came back first, both wrong ones among them. A task then started 5 s before its `begin_at_ms`, though [a minority of wrong clocks should change nothing](../../docs/machines.md#clocks). In the simulator, 71 of 100 tasks started an hour early.
+
+**Cause.** By reading, the pool's date does not outlast a restart of all its peers. Until it is confirmed, `PoolClock` gives the peer's own, and two clocks against two confirm nothing. A shard's owner judges begin times by that guess. The code of 0.7.0 also keeps its own clock in such a tie.
+
+**Fix.** None was tried, as it was found at the end of the round. A shard could leave begin times alone until its peer's date is confirmed.
+
+**Test.** `DateStoriesTest.twoWrongClocksOfFiveStartNoTaskEarlyAfterAPowerCut` is expected to fail. The same story passes with right clocks.
