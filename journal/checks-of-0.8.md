@@ -68,13 +68,15 @@ The whole set ran on 5e5d9978, with four cores for each scenario, and 137 of 148
 - In `roll`, a healthy peer got SIGKILL, 80 s after its restart. The kernel logged no lack of memory, and the checker had sent no signal. Other tests shared the machine, whose process ids wrap at 32,768, so we suspect a stale id in one of theirs. We read the places where a peer kills, and found no cause. It is unexplained.
 - In `hopeless-job`, the status named a peer that had answered late. The machine's other cores were full at the time.
 
+On c8539208, `upgrade`, `upgrade-stopped` and `rolling-restart` passed with 0.7.0 as the earlier release. `roll` passed with two seeds. `hopeless-job` passed with one, and failed with the other as above, while CI ran on the same cores.
+
 ## Fault seeds
 
 Of seeds 100001 to 104000, two failed on 23e0645c. One showed [a kept vote](bugs/stopped-peers-kept-votes-that-nothing-counted.md), and one [a fault of the swarm's](bugs/simulated-service-manager-started-twice.md). With both mended, about 4,000 seeds from 200001 passed on 9e7221cb, and seeds 300001 to 303000 on e6f682ff.
 
 ## The scripts of the finds
 
-On 5e5d9978, all 93 scripts of `backup`, `calls`, `field`, `files`, `jobs`, `record`, `slurm` and `tools` held once, [some of them adapted](adapted-scripts.patch).
+On 5e5d9978, all 93 scripts of `backup`, `calls`, `field`, `files`, `jobs`, `record`, `slurm` and `tools` held once, [some of them adapted](adapted-scripts.patch). On e6f682ff, so did all 41 of `calls`, `levels`, `record`, `rolls` and `seats`.
 
 ## The storms, run again
 
