@@ -56,6 +56,7 @@ class FolderCommandTest {
   void aNameThatTheEarlierReleaseMayHaveUsedIsRefused() throws IOException {
     var shell = new Shell(home);
     String folder = folder("of level 5", 7);
+    Files.writeString(Path.of(folder, "format"), "allot data format 5\n");
 
     assertThat(shell.run("folder refound --as name", folder).err()).contains("--one-release");
     assertThat(stateOf(folder).pool()).isEqualTo(7);

@@ -110,9 +110,7 @@ public final class RpcServer {
 
   public void receive(PeerId from, CallMessage.ReadRevision read) {
     var view = router.view();
-    Response known =
-        new Response.AtRevision(
-            view.poolConfig().revision(), view.level() >= 6 ? Long.valueOf(view.epoch()) : null);
+    Response known = new Response.AtRevision(view.poolConfig().revision(), view.epoch());
     router.send(from, new CallMessage.Answer(read.id(), known));
   }
 

@@ -141,7 +141,7 @@ public final class Gateway {
     tasks = new TaskCalls(context.loop(), router, rpc);
     feed = new FeedReader(context.loop(), router, rpc, fresh);
     output = new OutputReader(whole, rpc, tasks);
-    runs = new RunCalls(router, rpc, tasks);
+    runs = new RunCalls(rpc, tasks);
     lister = new TaskLister(context.loop(), router, rpc, fresh);
     charges = new ChargeReader(context.loop(), router, rpc, fresh);
     jobs = new JobCalls(context.loop(), router, rpc, fresh, stamps);

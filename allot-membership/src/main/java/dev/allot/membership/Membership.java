@@ -21,9 +21,9 @@ public interface Membership {
    *
    * @param member one to ask before the seeds, which a healed split's crowd would overwhelm
    * @param onceWritable whether to wait until the disk has taken a write
-   * @param formerLevel the pool's when this process was last a member, or 0 if it never was
+   * @param wasMember whether this process has been a member before
    */
-  void start(@Nullable Address member, boolean onceWritable, int formerLevel);
+  void start(@Nullable Address member, boolean onceWritable, boolean wasMember);
 
   /** The member, if any, that told this incarnation of its removal. The link to it is open. */
   @Nullable Address dismissedBy();

@@ -83,7 +83,7 @@ public final class ViewKeeper implements Membership {
   }
 
   @Override
-  public void start(@Nullable Address member, boolean onceWritable, int formerLevel) {
+  public void start(@Nullable Address member, boolean onceWritable, boolean wasMember) {
     try {
       self.disk().load();
       heldUpBecause = null;
@@ -95,7 +95,7 @@ public final class ViewKeeper implements Membership {
         self.log(reason);
       }
       heldUpBecause = reason;
-      self.afterMs(READ_AGAIN_MS, () -> start(member, onceWritable, formerLevel));
+      self.afterMs(READ_AGAIN_MS, () -> start(member, onceWritable, wasMember));
       return;
     }
     if (self.disk().ofAnotherNode()) {
@@ -117,7 +117,7 @@ public final class ViewKeeper implements Membership {
     if (onceWritable) {
       self.disk().touch();
     }
-    parts.joiner.start(member, formerLevel);
+    parts.joiner.start(member, wasMember);
     tickedAtMs = self.nowMs();
     self.afterMs(self.random().nextLong(Heartbeats.TICK_MS), this::tick);
   }

@@ -50,7 +50,7 @@ final class MembershipHost implements Network.Listener, Membership.Listener {
             config,
             0,
             this);
-    keeper.start(member, false, 0);
+    keeper.start(member, false, false);
   }
 
   PeerId id() {

@@ -13,10 +13,8 @@ public record PlannedStop(Stage stage, long epoch, long sinceMs, @Nullable Terms
   /** A peer that is back must stay up for this long, or the change may be what ended it. */
   public static final long TRIAL_MS = 60_000;
 
-  /**
-   * From this level, a request outlasts a removal for silence, and a cancel always leaves a mark.
-   */
-  public static final int KEPT_FROM_LEVEL = 6;
+  /** From this level a request outlasts a removal for silence. Older decrees are still replayed. */
+  static final int KEPT_FROM_LEVEL = 6;
 
   /**
    * The stages from {@link #QUEUED} on follow in this order. Only a grant can be taken back, to
@@ -82,13 +80,6 @@ public record PlannedStop(Stage stage, long epoch, long sinceMs, @Nullable Terms
   /** A request from before this epoch no longer applies. */
   public PlannedStop calledOffIn(long newEpoch) {
     return new PlannedStop(Stage.NONE, newEpoch, requested() ? 0 : sinceMs, null);
-  }
-
-  /**
-   * Whether a cancel has anything to change. Its mark keeps out a request that is still under way.
-   */
-  public boolean changesWithCancel(int level) {
-    return !granted() && (requested() || level >= KEPT_FROM_LEVEL);
   }
 
   /** When it came back from a stop that was asked for, or null. */

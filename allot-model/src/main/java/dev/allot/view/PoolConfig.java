@@ -165,11 +165,7 @@ public record PoolConfig(
   public ShardRestore finishedRestore(int shard, long backup, long era, long wallMs) {
     long skipped =
         Math.max((wallMs - START_OF_2026_MS) / 1000, attemptsSkipped(shard) + LEAST_SKIP);
-    return new ShardRestore(
-        shard,
-        backup,
-        era,
-        level >= 6 ? Integer.valueOf(Math.clamp(skipped, 0, MOST_SKIPPED)) : null);
+    return new ShardRestore(shard, backup, era, Math.clamp(skipped, 0, MOST_SKIPPED));
   }
 
   /** See {@link ShardRestore#attemptsSkipped}. */

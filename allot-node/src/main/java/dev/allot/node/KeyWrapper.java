@@ -21,7 +21,7 @@ record KeyWrapper(StoredSecrets secrets, Peer peer, PeerSnapshot snapshot) {
 
   void tick() {
     View view = peer.view();
-    if (view != null && view.level() >= 6) {
+    if (view != null) {
       readView();
       List<String> present = view.poolConfig().wrappedKeysOrNone();
       List<String> wanted = secrets.wanted();
@@ -34,7 +34,7 @@ record KeyWrapper(StoredSecrets secrets, Peer peer, PeerSnapshot snapshot) {
   /** An operator who is told of the keys goes on to retire one. Any thread may ask. */
   List<String> onceWrapped(List<String> keyIds) {
     View view = snapshot.view();
-    if (view != null && view.level() >= 6 && !secrets.isSettled()) {
+    if (view != null && !secrets.isSettled()) {
       throw new ApiException(
           ApiError.Code.UNAVAILABLE,
           "not each of this peer's keys opens the stored secrets yet; that needs a quorum, and the same key file on every peer");

@@ -22,9 +22,7 @@ record CallNotes(Loop loop, Router router, RpcClient rpc) {
   private static final long REPEAT_MS = 1_000;
 
   void ofPool(AuditStamp stamp, AuditAction action, String subject) {
-    if (router.view().level() >= 6) {
-      send(AuditRows.ARCHIVE, AuditRecord.ofPool(stamp, action, subject, ""), loop.nowMs());
-    }
+    send(AuditRows.ARCHIVE, AuditRecord.ofPool(stamp, action, subject, ""), loop.nowMs());
   }
 
   void ofTask(

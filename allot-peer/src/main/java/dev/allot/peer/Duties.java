@@ -100,7 +100,7 @@ final class Duties {
   }
 
   private void tellOwnUrl(PeerId self, String url) {
-    if (router.view().level() >= 6 && requireNonNull(router.view().member(self)).ownUrl() == null) {
+    if (requireNonNull(router.view().member(self)).ownUrl() == null) {
       membership.propose(new OwnUrl(self, url));
     }
   }

@@ -38,8 +38,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
   /** What it says of its own stop, once it has left. */
   @Nullable Stops farewell;
 
-  /** The pool's, or 0 until a view admits it. */
-  int level;
+  boolean wasAdmitted;
 
   boolean drainNoted;
 
@@ -134,7 +133,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
     if (duties == null) {
       duties = new Duties(context, clock, runner, membership, view, config, replies, stamps);
     }
-    level = view.level();
+    wasAdmitted = true;
     // Shards that this view takes away are closed before anything acts on it.
     duties.router.viewChanged(view);
     replication.viewChanged(view);

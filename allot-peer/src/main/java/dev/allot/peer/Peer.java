@@ -30,7 +30,7 @@ public final class Peer implements Network.Listener {
   private @Nullable IdleWatch idleWatch;
   private Consumer<Exit> onExit = _ -> {};
   private boolean over;
-  private int formerLevel;
+  private boolean wasMember;
 
   /** How a peer that was asked to go came to its end. */
   public enum Exit {
@@ -63,7 +63,7 @@ public final class Peer implements Network.Listener {
   }
 
   public void start() {
-    present.membership.start(null, false, 0);
+    present.membership.start(null, false, false);
     world.loop().everyMs(DISK_TEST_MS, this::testDisk);
   }
 
@@ -232,10 +232,10 @@ public final class Peer implements Network.Listener {
       return;
     }
     Address member = present.membership.dismissedBy();
-    formerLevel = present.level == 0 ? formerLevel : present.level;
+    wasMember |= present.wasAdmitted;
     boolean steppedDown = present.membership.steppingDown();
     present = new Incarnation(config, world, plannedStop::viewChanged, this::ended);
-    present.membership.start(member, steppedDown, formerLevel);
+    present.membership.start(member, steppedDown, wasMember);
     if (draining) {
       prepareToLeave(present);
     }

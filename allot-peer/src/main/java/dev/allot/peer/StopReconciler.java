@@ -145,7 +145,7 @@ final class StopReconciler {
     if (owed != null) {
       life.membership.propose(
           new StopAmendment.AskLeave(stop.epoch(), List.of(life.context.self()), owed));
-    } else if (onTrial() && duties.worker.startsNothing() && life.level >= 6) {
+    } else if (onTrial() && duties.worker.startsNothing()) {
       life.membership.propose(new StopAmendment.StartsNothing(stop.epoch(), life.context.self()));
     } else if (stop.failing()
         && !duties.worker.startsNothing()

@@ -157,7 +157,7 @@ final class RigHost implements Network.Listener, ShardLog.Listener, Membership {
   }
 
   @Override
-  public void start(Address member, boolean onceWritable, int formerLevel) {
+  public void start(Address member, boolean onceWritable, boolean wasMember) {
     throw new UnsupportedOperationException();
   }
 

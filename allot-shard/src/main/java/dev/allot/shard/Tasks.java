@@ -185,7 +185,7 @@ public final class Tasks {
   private void noteCancel(Task task, int laneId, AuditStamp stamp) {
     String detail = task.job() == null ? "" : "of job " + task.job();
     jobs.auditRows.add(stamp, AuditAction.TASK_CANCEL, laneId, task.id(), detail);
-    if (state.level >= 6 && state.lanes.has(laneId)) {
+    if (state.lanes.has(laneId)) {
       Lane lane = state.lanes.get(laneId);
       List<Integer> shards = lane.shards();
       int next = shards.get((shards.indexOf(state.shard) + 1) % shards.size());

@@ -211,6 +211,6 @@ public final class Disk {
   /** The level that a release must reach to start on this disk. */
   public int stamp() {
     byte[] stamp = files.get(STAMP);
-    return stamp == null ? Release.FIRST_LEVEL : Ints.fromByteArray(stamp);
+    return stamp == null ? Release.OWN.lowestLevel() : Ints.fromByteArray(stamp);
   }
 }

@@ -78,9 +78,7 @@ public final class LaneCalls {
         next,
         false,
         reply,
-        forReal && poolConfig.level() >= 6
-            ? () -> unlessInUse(poolConfig, next, true, reply, agree)
-            : agree);
+        forReal ? () -> unlessInUse(poolConfig, next, true, reply, agree) : agree);
   }
 
   private void unlessInUse(

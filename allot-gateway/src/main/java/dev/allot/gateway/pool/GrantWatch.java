@@ -26,12 +26,12 @@ final class GrantWatch {
 
   GrantWatch(Loop loop, RpcClient rpc, View granted) {
     granted.members().forEach(member -> silent.add(member.id()));
-    // At level 5 an answer only shows that the member is in reach of the news.
+
     poll =
         new MemberPoll(
             loop,
             rpc,
-            known -> known.epoch() == null || known.epoch() >= granted.epoch(),
+            known -> known.epoch() != null && known.epoch() >= granted.epoch(),
             this::confirmedBy);
     loop.afterMs(PATIENCE_MS, this::end);
     poll.begin(granted);

@@ -41,8 +41,7 @@ final class StopOrder {
     Stream<Member> changing =
         terms == null
             ? Stream.concat(
-                view.members().stream()
-                    .filter(peer -> peer.plannedStop().changesWithCancel(view.level())),
+                view.members().stream().filter(peer -> !peer.plannedStop().granted()),
                 view.goneWithStops().stream())
             : view.members().stream().filter(peer -> peer.stopChangesWith(terms));
     List<PeerId> left =

@@ -9,7 +9,6 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskSignal;
 import dev.allot.env.PeerId;
 import dev.allot.gateway.job.Recheck;
-import dev.allot.routing.Router;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
@@ -26,14 +25,13 @@ import org.jspecify.annotations.Nullable;
 public final class RunCalls {
   private static final long TIMEOUT_MS = 2_000;
 
-  private final Router router;
   private final RpcClient rpc;
   private final TaskCalls tasks;
 
   /**
    * What a sender of a signal has seen of a task.
    *
-   * @param ticket the signal's place among those to the attempt; null at level 5
+   * @param ticket the signal's place among those to the attempt
    */
   private record Seen(String task, int attempt, @Nullable Long ticket) {
     private static final Pattern TEXT = Pattern.compile("([^.]+)\\.(\\d{1,9})(?:\\.(\\d{1,18}))?");
@@ -54,8 +52,7 @@ public final class RunCalls {
     }
   }
 
-  public RunCalls(Router router, RpcClient rpc, TaskCalls tasks) {
-    this.router = router;
+  public RunCalls(RpcClient rpc, TaskCalls tasks) {
     this.rpc = rpc;
     this.tasks = tasks;
   }
@@ -67,10 +64,6 @@ public final class RunCalls {
   private void look(String id, Reply<Seen> reply) {
     Consumer<Task> count =
         task -> {
-          if (router.view().level() < 6) {
-            reply.ok(new Seen(task.id(), task.attempts(), null));
-            return;
-          }
           ask(
               task,
               call -> new CallMessage.CountSignals(call, task.id(), task.attempts()),
@@ -124,7 +117,7 @@ public final class RunCalls {
                 task,
                 call ->
                     new CallMessage.SignalRun(
-                        call, task.id(), seen.attempt(), signal, seen.ticket(), ifSpoken(stamp)),
+                        call, task.id(), seen.attempt(), signal, seen.ticket(), stamp),
                 reply);
           }
         };
@@ -146,15 +139,11 @@ public final class RunCalls {
               } else {
                 tell(
                     task,
-                    call -> new CallMessage.RequeueRun(call, task.id(), attempt, ifSpoken(stamp)),
+                    call -> new CallMessage.RequeueRun(call, task.id(), attempt, stamp),
                     reply);
               }
             },
             reply::fail));
-  }
-
-  private @Nullable AuditStamp ifSpoken(AuditStamp stamp) {
-    return router.view().level() >= 6 ? stamp : null;
   }
 
   private void tell(Task task, LongFunction<CallMessage> message, Reply<Task> reply) {

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Holds the code to the description of each level that it speaks, in the folder `formats`. */
+/** Holds the code to the description of each level whose data it reads, in `formats`. */
 class LevelsTest {
   private static final Path ROOT = Path.of("..");
   private static final String REWRITE = "formats.rewrite";
@@ -43,7 +43,7 @@ class LevelsTest {
           .importPackages("dev.allot");
 
   static IntStream levels() {
-    return IntStream.rangeClosed(Release.OWN.lowestLevel(), Release.OWN.highestLevel());
+    return IntStream.rangeClosed(Release.FIRST_LEVEL, Release.OWN.highestLevel());
   }
 
   @ParameterizedTest
@@ -72,8 +72,7 @@ class LevelsTest {
 
   @Test
   void aReleaseSpeaksItsOwnLevelAndTheOneBefore() {
-    assertThat(Release.OWN.lowestLevel())
-        .isEqualTo(Math.max(Release.FIRST_LEVEL, Release.OWN.highestLevel() - 1));
+    assertThat(Release.OWN.lowestLevel()).isEqualTo(Release.OWN.highestLevel() - 1);
   }
 
   @Test

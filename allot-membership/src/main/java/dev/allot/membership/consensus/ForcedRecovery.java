@@ -147,7 +147,7 @@ public final class ForcedRecovery {
     AgreedView base = latestPossible();
     Decree decree = draft(base);
     if (decree == null) {
-      fail(ApiError.Code.UNAVAILABLE, whyTooFewAt(base.level()));
+      fail(ApiError.Code.UNAVAILABLE, whyTooFewAt(ViewDraft.levelAfter(base)));
       return;
     }
     String risk = describeRisk(answers);

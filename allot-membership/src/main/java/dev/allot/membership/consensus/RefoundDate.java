@@ -21,9 +21,7 @@ final class RefoundDate {
 
   /** What this peer tells of its clock. Null unless its folder has just been refounded. */
   static @Nullable Long toTell(Self self) {
-    return self.disk().justRefounded() && self.view().level() >= 6
-        ? Long.valueOf(self.wallMs())
-        : null;
+    return self.disk().justRefounded() ? Long.valueOf(self.wallMs()) : null;
   }
 
   void hear(long disk, @Nullable Long wallMs) {

@@ -16,6 +16,7 @@ import dev.allot.membership.message.MembershipMessage.Sighting;
 import dev.allot.membership.message.Petition;
 import dev.allot.membership.message.Petition.Application;
 import dev.allot.membership.rules.LeaveRules;
+import dev.allot.membership.rules.ViewDraft;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Member;
 import java.util.List;
@@ -90,8 +91,8 @@ public final class JoinSponsor {
       reply(peer, new Referral(null, MAX_WAIT_MS, List.of(), reason, leftOut));
       return;
     }
-    if (self.hasView() && !peer.release().speaks(self.view().level())) {
-      int level = self.view().level();
+    if (self.hasView() && !peer.release().speaks(ViewDraft.levelAfter(self.view()))) {
+      int level = ViewDraft.levelAfter(self.view());
       // A level never falls, but this peer may not have heard yet that it has risen.
       boolean forGood = level > peer.release().highestLevel();
       long waitMs = forGood ? MAX_WAIT_MS : OTHER_POOL_WAIT_MS;

@@ -20,7 +20,6 @@ import dev.allot.membership.message.MembershipMessage.Sighting;
 import dev.allot.membership.message.Petition.Application;
 import dev.allot.membership.rules.Quorums;
 import dev.allot.view.Member;
-import dev.allot.view.PlannedStop;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -85,8 +84,8 @@ public final class Joiner {
     startedAtMs = self.nowMs();
   }
 
-  public void start(@Nullable Address member, int formerLevel) {
-    rejoins = formerLevel >= PlannedStop.KEPT_FROM_LEVEL ? true : null;
+  public void start(@Nullable Address member, boolean wasMember) {
+    rejoins = wasMember ? true : null;
     if (member != null) {
       contact = member;
       contactUntilMs = self.nowMs() + MIN_WAIT_MS;

@@ -106,7 +106,7 @@ public final class StopGrants {
   private void cancel(StopAmendment.CancelLeave cancel) {
     List<Member> named =
         unchangedSince(cancel.epoch(), cancel.peers())
-            .filter(peer -> peer.plannedStop().changesWithCancel(base.level()))
+            .filter(peer -> !peer.plannedStop().granted())
             .toList();
     if (named.stream().anyMatch(peer -> peer.plannedStop().is(Kind.POOL))) {
       endPoolStop();

@@ -5,6 +5,7 @@ import dev.allot.api.AuditAction;
 import dev.allot.api.Lanes;
 import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
+import dev.allot.env.Release;
 import dev.allot.membership.message.Petition.Application;
 import dev.allot.view.AccountsRefused;
 import dev.allot.view.AgreedView;
@@ -27,6 +28,7 @@ import dev.allot.view.Roster;
 import dev.allot.view.ShardAmendment;
 import dev.allot.view.ShardTable;
 import dev.allot.view.StopAmendment;
+import dev.allot.view.View;
 import dev.allot.view.plan.ShardPlanner;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -106,6 +108,15 @@ public final class ViewDraft {
         0,
         false,
         List.of());
+  }
+
+  /**
+   * The least level of a view that follows this one. A pool that stopped at a level which this
+   * release no longer speaks is raised by the decree that restarts it, so that no two peers can
+   * differ on the level of one view.
+   */
+  public static int levelAfter(View view) {
+    return Math.max(view.level(), Release.OWN.lowestLevel());
   }
 
   /** The member as the next view will have it. */
@@ -219,7 +230,7 @@ public final class ViewDraft {
             .filter(Objects::nonNull)
             .toList();
     if (base.member(newcomer.id()) == null
-        && newcomer.release().speaks(base.level())
+        && newcomer.release().speaks(levelAfter(base))
         && !base.mayHaveRemoved(newcomer.id(), application.sinceEpoch())
         && lives.stream().allMatch(life -> application.knowsOf(life.id()))
         && replaced.stream().allMatch(life -> hasEnded(life, application))
@@ -338,6 +349,12 @@ public final class ViewDraft {
     List<ShardAmendment> ofShards = new ArrayList<>();
     List<ConfigAmendment> ofConfig = new ArrayList<>(stops.notes());
     PoolConfig poolConfig = base.poolConfig();
+    if (levelAfter(base) > base.level()) {
+      ofConfig.add(
+          new ConfigAmendment.Revised(
+              poolConfig.revision(), id, Revision.ofLevel(levelAfter(base))));
+      poolConfig = poolConfig.amend(ofConfig.getLast(), base.slots());
+    }
     ShardTable noted = base.shards();
     ProbationLimits probation = new ProbationLimits(base, this);
     for (Amendment amendment : amendments) {

@@ -198,11 +198,8 @@ public final class ReplicaManager implements Replication {
         context.trace().log("an operator forces the recovery of shard " + shard);
         insist(new ShardAmendment.Force(shard, set.term(), stamp));
       }
-      String unfinished =
-          view.level() >= 6
-              ? ""
-              : " Unless you run `allot upgrade finish` first, it may forget holds and cancels of jobs, and repeat the numbers of attempts.";
-      whatCouldBeLost.ok("Shard " + shard + " " + set.waiting() + "." + unfinished);
+
+      whatCouldBeLost.ok("Shard " + shard + " " + set.waiting() + ".");
     }
   }
 

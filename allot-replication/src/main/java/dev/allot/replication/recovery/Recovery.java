@@ -103,7 +103,7 @@ public final class Recovery {
           .log("shard " + term.shard() + " opens once its history is copied here");
     }
     if (!finished && ticks >= PATIENCE_TICKS && !Objects.equals(blockedBy, term.set().waiting())) {
-      List<Long> best = term.view().level() >= 6 ? survey().bestDisks() : null;
+      List<Long> best = survey().bestDisks();
       term.propose(new ShardAmendment.Waiting(term.shard(), term.number(), blockedBy, best));
     }
   }

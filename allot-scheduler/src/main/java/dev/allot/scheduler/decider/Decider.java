@@ -316,7 +316,7 @@ final class Decider {
       standbySlots += kept;
       boolean even = !queue.fit.scarce() && queue.fit.usable().even() && !queue.shape.neverSlowed();
       if (!even) {
-        long urgent = pool.level() >= 6 ? order.urgentOf(queue) : 0;
+        long urgent = order.urgentOf(queue);
         special.merge(
             queue.kind(),
             new ShapeDemand(

@@ -139,7 +139,7 @@ public final class Results {
     queue.finished(finalState, state.nextBlock);
     if (finished.wasSkipped()) {
       queue.countSkipped();
-    } else if (finalState != Task.State.SUCCEEDED && state.era() > 0 && state.level >= 6) {
+    } else if (finalState != Task.State.SUCCEEDED && state.era() > 0) {
       queue.lastFailureBlock = state.nextBlock;
     }
     onFinish.accept(queue, finished);

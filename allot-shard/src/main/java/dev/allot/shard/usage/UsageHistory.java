@@ -12,7 +12,6 @@ import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The samples from which a shard says what its lanes used in the past. A row stands for a period in
@@ -144,7 +143,7 @@ public final class UsageHistory {
               changedAtWallMs,
               lastSampleWallMs,
               usedMs,
-              state.level >= 6 && workedMs < usedMs ? workedMs : null));
+              workedMs < usedMs ? workedMs : null));
     }
   }
 
@@ -175,7 +174,7 @@ public final class UsageHistory {
         wallMs.stream()
             .map(time -> time >= nowMs ? present : usageAt(time, present, nowMs, lost))
             .toList(),
-        state.level >= 6 ? lostRuns.between(wallMs, nowMs) : Map.of());
+        lostRuns.between(wallMs, nowMs));
   }
 
   /** Reads between two samples, or a short step would get all of a period's use or none. */

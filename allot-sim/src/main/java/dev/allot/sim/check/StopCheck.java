@@ -50,23 +50,21 @@ public final class StopCheck implements Observer {
 
   /** Takes the answer to a request that is sent now, as of the latest view. */
   public Reply<Stops> sending(StopRequest.Action action, StopRequest request) {
-    boolean viewKeepsRequests = views.latest().level() >= PlannedStop.KEPT_FROM_LEVEL;
+
     if (action != StopRequest.Action.CANCEL) {
       asked++;
       toStay.clear();
       return Reply.of(
           answer -> {
             confirmed++;
-            if (viewKeepsRequests) {
-              named(request).forEach(host -> expectToGo(host, answer));
-            }
+            named(request).forEach(host -> expectToGo(host, answer));
           },
           _ -> {});
     }
     cancelledUpToEpoch = views.latest().epoch();
     int askedBefore = asked;
     // An unanswered stop of the whole pool may yet apply through any member that this leaves out.
-    boolean overtakesAll = confirmed == asked || (viewKeepsRequests && request.all());
+    boolean overtakesAll = confirmed == asked || request.all();
     return Reply.of(
         answer -> {
           if (overtakesAll && asked == askedBefore && answer.pool().equals("running")) {

@@ -16,7 +16,6 @@ import dev.allot.gateway.PoolApi;
 import dev.allot.sim.check.Promise;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.TaskStory;
-import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.pool.SimulatedPool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -40,7 +39,6 @@ final class LateRepeats {
   }
 
   private final SimulatedPool pool;
-  private final ViewCheck views;
   private final LanePlan lanes;
 
   /** Held tasks could fill any other, which would then refuse the rest for ever. */
@@ -52,9 +50,8 @@ final class LateRepeats {
   private int begun;
   private int ended;
 
-  LateRepeats(SimulatedPool pool, ViewCheck views, LanePlan lanes, TaskCheck tasks, Dice dice) {
+  LateRepeats(SimulatedPool pool, LanePlan lanes, TaskCheck tasks, Dice dice) {
     this.pool = pool;
-    this.views = views;
     this.lanes = lanes;
     roomyLanes =
         lanes.leaves().stream()
@@ -66,8 +63,7 @@ final class LateRepeats {
   }
 
   void joinStorm() {
-    // Shards compare revisions only from this level on.
-    if (dice.chance(0.3) && views.latest().level() >= 6 && !roomyLanes.isEmpty()) {
+    if (dice.chance(0.3) && !roomyLanes.isEmpty()) {
       new Story().play();
     }
   }

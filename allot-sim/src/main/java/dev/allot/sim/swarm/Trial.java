@@ -155,7 +155,6 @@ public final class Trial {
     repeats =
         new LateRepeats(
             pool,
-            views,
             scenario.lanes(),
             tasks,
             new Dice(new SplittableRandom(~Long.reverseBytes(seed))));

@@ -113,6 +113,7 @@ class FormatTest {
     FormatSample sample = FormatSample.of(version);
     Stage stage = new Stage(FormatSample.PEERS, sample.disks());
 
+    assertThat(stage.view().level()).isEqualTo(Math.max(version, Release.OWN.lowestLevel()));
     assertThat(sample.finished()).hasSize(5).allMatch(task -> task.equals(stage.task(task.id())));
     ResultPage feed = stage.call((api, reply) -> api.results(null, null, 0, reply));
     assertThat(feed.tasks()).containsAll(sample.finished());

@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The disks are those of a simulated pool of 0.6.0, with a retention of ten minutes. */
 class OldJobStoriesTest {
@@ -80,8 +79,7 @@ class OldJobStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("levels-4: at level 5, no row has a place for the id")
-  void andKeepsItThroughARestart() {
+  void aNewTaskOfAnOldJobKeepsItsIdThroughARestart() {
     String id = stage.submit(List.of(inJob("paused", "train").withKey("later"))).getFirst();
 
     stage.age(Duration.ofSeconds(1));

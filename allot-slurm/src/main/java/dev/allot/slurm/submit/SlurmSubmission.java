@@ -295,12 +295,10 @@ final class SlurmSubmission {
         parts.length == 2 ? Integer.parseInt(parts[1]) : 0);
   }
 
-  /** Empty while the pool's level has no spare ids, or the peer that answers is no member yet. */
+  /** Empty while the peer that answers is no member yet. */
   private Optional<ElementIds> elementIds(Array array) {
-    return caller.client().admin().upgrade().level() < 6
-        ? Optional.empty()
-        : Optional.of(ElementIds.of(array.indexes(), caller.client().status().shards().size()))
-            .filter(ids -> ids.shards() > 0);
+    return Optional.of(ElementIds.of(array.indexes(), caller.client().status().shards().size()))
+        .filter(ids -> ids.shards() > 0);
   }
 
   /** They share one map of variables, and each has its index as its first argument. */

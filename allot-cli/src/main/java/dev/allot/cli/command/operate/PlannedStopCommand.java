@@ -11,7 +11,6 @@ import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import dev.allot.client.PoolAdmin;
 import dev.allot.gateway.pool.PeerNames;
-import dev.allot.view.PlannedStop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -84,9 +83,7 @@ abstract class PlannedStopCommand extends Subcommand {
                 .distinct()
                 .toList();
     AllotClient client = connection.openWithSpares(peers.peers(), host(), key.file);
-    // At level 5 a member that was cut off leaves no more trace than one that has drained.
-    drainsExcused =
-        request.all() && client.admin().upgrade().level() >= PlannedStop.KEPT_FROM_LEVEL;
+    drainsExcused = request.all();
     Stops stops = ask(client.admin(), taskWait == null ? request : request.withTaskWait(taskWait));
     if (noWait) {
       err().println("The pool has the request. `allot stops` shows how far it is.");
