@@ -21,7 +21,6 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N13, in part | [An identical task fills another's gap.](identical-task-fills-anothers-gap.md) | `LateOpeningStoriesTest` |
 | scripts-12, in part | [JSON lines that extend an array are taken for its tasks.](json-lines-position-was-not-its-key.md) | `PipelinesTest` |
 | N15, in part | [After a restore, a late follower of an extended job does not wait again.](met-wait-outlived-its-result.md) | `LostWritesStoriesTest` |
-| | [Two wrong clocks of five start a task early after a power cut.](wrong-clocks-start-tasks-after-a-power-cut.md) | `DateStoriesTest` |
 | N8, N40 | [A restore forgets](record-kept-what-shards-forgot.md) cancels, revocations and requests. | `ForgottenChangesStoriesTest`, for a revocation |
 | callers-6, in part | [A job's cancel does not stop its sender.](sbatch-was-cancelled-while-it-sent.md) | `LateOpeningStoriesTest` |
 | callers-16, in part | [A follower does not wait for what its generator gives later.](follower-ahead-of-its-calls-tasks.md) | `test_parts.py` |
